@@ -1,0 +1,44 @@
+package blackboard.api;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+
+/** A multiset of tuples {@code B}, placed by key {@code K}. */
+public interface Bag<K, B> {
+  /** Folds an arriving tuple into the one that waits at its key, before any rule sees it. */
+  Bag<K, B> merge(BinaryOperator<B> waitingThenNew);
+
+  /** Folds an arriving tuple into the one that waits with the same key and {@code row}. */
+  Bag<K, B> merge(ToLongFunction<B> row, BinaryOperator<B> waitingThenNew);
+
+  /** Removes each tuple that is still here after this long. */
+  Bag<K, B> expireAfter(Duration age);
+
+  /** Consumes one tuple at a key. The task waits until there is one. */
+  <T> Template<T, B> take(Function<T, K> key);
+
+  /** Consumes one tuple at a key that suits the trigger. The task waits until there is one. */
+  <T> Template<T, B> take(Function<T, K> key, BiPredicate<T, B> suits);
+
+  /** Consumes one tuple at the first of several keys that has one. */
+  <T> Template<T, B> takeAny(Function<T, List<K>> keys);
+
+  /** Reads one tuple at a key and leaves it. The task waits until there is one. */
+  <T> Template<T, B> read(Function<T, K> key);
+
+  /**
+   * Consumes the tuples that have arrived at the trigger's key so far, oldest first. More may be on
+   * their way. On the trigger's own bag the list includes the trigger.
+   */
+  <T> Template<T, List<B>> gather();
+
+  /**
+   * Sees every tuple at a key, or that there is none, and leaves them. To keep that view complete,
+   * any rule that emits to this bag must name the key with this template too.
+   */
+  <T> Template<T, View<B>> all(Function<T, K> key);
+}

@@ -1,0 +1,38 @@
+package blackboard.api;
+
+import java.util.function.BiFunction;
+import java.util.function.ToLongFunction;
+
+/**
+ * Where a program declares itself. Each record class belongs to one bag or table, and its simple
+ * name is the tuple type's name.
+ */
+public interface Rules {
+  /** Keys spread evenly over the partitions. Equal keys are placed together. */
+  <K> Keys<K> hashed(Class<K> type);
+
+  /** Keys from 0 up to {@code end}, exclusive, cut into equal ranges: neighbours stay together. */
+  Keys<Long> ranged(long end);
+
+  /**
+   * Makes the space work in runs: writes are saved at once but wait for the next run, and reads see
+   * only finished runs. Without it, rules fire as soon as tuples match.
+   */
+  void inRuns();
+
+  /** A multiset of tuples. */
+  <K, T extends Record> Bag<K, T> bag(Class<T> type, Keys<K> keys, Field<T, K> key);
+
+  /** A table with at most one row at each key. */
+  <K, T extends Record> Table<K, T> table(Class<T> type, Keys<K> keys, Field<T, K> key);
+
+  /** A table with many rows at each key, told apart and ordered by {@code row}. */
+  <K, T extends Record> Table<K, T> table(
+      Class<T> type, Keys<K> keys, Field<T, K> key, ToLongFunction<T> row);
+
+  /** Starts a rule. Each of its tasks consumes one tuple of {@code trigger}. */
+  <T> Rule<T> rule(String name, Bag<?, T> trigger);
+
+  /** Declares read-only code that answers a question from one snapshot. */
+  <Q extends Record, R> void query(Class<Q> question, BiFunction<Q, Snapshot, R> body);
+}

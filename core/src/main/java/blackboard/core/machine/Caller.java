@@ -1,0 +1,7 @@
+package blackboard.core.machine;
+
+/** Where the answer to one client call goes. Any thread may use it. */
+public interface Caller {
+  /** Answers at once. Only for facts that are already committed, and for refusals. */
+  void answer(byte[] body);
+}

@@ -1,0 +1,58 @@
+package blackboard.core.machine;
+
+import blackboard.wire.Group;
+
+/**
+ * The state of one replica of a group. The host calls it from one thread at a time, except {@link
+ * #read}.
+ *
+ * <p>A follower's state changes only by {@link #apply}. A leader changes its state first and
+ * proposes the change as an entry, so it runs ahead of the commit; its own entries are never
+ * applied to it.
+ */
+public interface Machine {
+  /** Applies a committed entry that this replica did not propose in its present term. */
+  void apply(byte[] entry);
+
+  /** This replica now leads, and every earlier entry is committed and applied. */
+  void lead(Leadership leadership);
+
+  /** The oldest proposal that was outstanding has committed. */
+  void committed();
+
+  /**
+   * This replica no longer leads. It must return to the state of its last committed proposal; later
+   * ones that do commit come back through {@link #apply}. The host redirects unanswered calls.
+   */
+  void follow();
+
+  /** A client's call to the leader. */
+  void call(Caller caller, byte[] body);
+
+  /** A message to the leader from another group's. It may be lost, late or repeated. */
+  void receive(Group from, byte[] body);
+
+  /**
+   * Does about a millisecond of work. The host calls it after handing over each burst of events.
+   *
+   * @return milliseconds until it should be called again with no event: 0 for at once, {@link
+   *     Long#MAX_VALUE} for never
+   */
+  long step();
+
+  /** A client's call to any replica. Runs on a reader thread, beside the other methods. */
+  void read(Caller caller, byte[] body);
+
+  /** Freezes the committed state: all entries applied, and all proposals reported committed. */
+  Image image();
+
+  /** Starts to replace the whole state. Never called on a leader. */
+  Restore restore();
+
+  /** An image being read back. The old state stands until {@link #finish}. */
+  interface Restore {
+    void add(byte[] piece);
+
+    void finish();
+  }
+}

@@ -1,0 +1,5 @@
+/** The seam between replication and what is replicated. */
+@NullMarked
+package blackboard.core.machine;
+
+import org.jspecify.annotations.NullMarked;

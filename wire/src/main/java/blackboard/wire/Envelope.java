@@ -1,0 +1,23 @@
+package blackboard.wire;
+
+/** One frame between a client and a node. The body belongs to whoever is addressed. */
+public sealed interface Envelope {
+  /** For a group's leader. Any other node answers {@link Redirect}. */
+  record ToLeader(long call, Group group, byte[] body) implements Envelope {}
+
+  /** For any replica of a group that may answer clients; it is served from frozen state. */
+  record ToReplica(long call, Group group, byte[] body) implements Envelope {}
+
+  /** For the node itself, which answers without a majority: its status and its cluster map. */
+  record ToNode(long call, byte[] body) implements Envelope {}
+
+  record Answer(long call, byte[] body) implements Envelope {}
+
+  /**
+   * This node cannot answer the call, or no longer can. A write may still take effect.
+   *
+   * @param leader the node to try, or 0 if none is known
+   * @param reason what the group waits for, in words for a user; empty if it has a leader
+   */
+  record Redirect(long call, int leader, String reason) implements Envelope {}
+}

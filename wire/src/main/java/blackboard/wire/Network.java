@@ -1,0 +1,47 @@
+package blackboard.wire;
+
+/**
+ * Frames between processes, with the one thread that handles them: real sockets or the simulator's.
+ * A connection delivers frames in order until it closes; any suffix may be lost. Every method but
+ * {@link #execute} must be called on the loop thread, which also makes every callback.
+ */
+public interface Network extends java.util.concurrent.Executor {
+  /** Starts to connect to {@code host:port}. Frames sent meanwhile are queued. */
+  Connection connect(String address, Receiver receiver);
+
+  /** Runs a job on the loop thread. Any thread may call this. */
+  @Override
+  void execute(Runnable job);
+
+  /** Runs a job on the loop thread after a delay. */
+  void schedule(long delayMillis, Runnable job);
+
+  /** Runs a job once the frames and jobs that are ready now are handled, before any flush. */
+  void atEndOfTurn(Runnable job);
+
+  /** A monotonic clock. Any thread may call this. */
+  long nanos();
+
+  /** One end of a connection. */
+  interface Connection {
+    /** Queues one frame, the concatenation of the parts. The arrays must not change afterwards. */
+    void send(byte[]... parts);
+
+    /** Bytes queued and not yet handed to the operating system. */
+    long queuedBytes();
+
+    /** Stops or resumes reading, to push back on the sender. */
+    void setReading(boolean reading);
+
+    void close();
+  }
+
+  /** What hears from connections. */
+  interface Receiver {
+    /** The buffer is valid only during the call. */
+    void frame(Connection from, java.nio.ByteBuffer frame);
+
+    /** The connection failed to open, broke or was closed by the other end. */
+    void closed(Connection connection, String reason);
+  }
+}

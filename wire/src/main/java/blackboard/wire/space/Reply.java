@@ -1,0 +1,107 @@
+package blackboard.wire.space;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/** A partition's reply to a {@link Request}. */
+public sealed interface Reply {
+  /** The request changed nothing. */
+  record Refused(Why why, String message) implements Reply {}
+
+  /** The kinds of refusal. */
+  enum Why {
+    /** The request is wrong, and will stay wrong. */
+    INVALID,
+    /** Too much is waiting; send it again soon. */
+    BUSY,
+    /** A heap or disk budget is spent; send it again when there is room. */
+    FULL,
+    /** This replica lacks the version or the program so far; try again, here or at another. */
+    NOT_YET,
+    /** This replica no longer has the version; another may. */
+    DROPPED,
+    /** Another partition did not answer within the wait; the message says which. */
+    UNAVAILABLE,
+    /** The request id, lease or watch is too old. */
+    EXPIRED
+  }
+
+  /** The change is durable, and part of this version: in a space that works in runs, its run. */
+  record Saved(long version) implements Reply {}
+
+  /** The tuples that were taken; {@code leases} is as long if they were leased, else empty. */
+  record Taken(List<byte[]> tuples, List<Lease> leases) implements Reply {}
+
+  record Remembered(byte[] value) implements Reply {}
+
+  record Counted(long count) implements Reply {}
+
+  /** Encoded tuples, numbered from the poll's {@code from}. */
+  record Events(List<byte[]> tuples) implements Reply {}
+
+  /** Some matches, and the position after which to go on unless there are no more. */
+  record Page(List<Found> found, Optional<Position> next) implements Reply {}
+
+  /** A readable version, with the count of parked tasks when it closed. */
+  record Version(long version, long parked) implements Reply {}
+
+  /** Whether no task can fire; if one may, {@code reason} says what the space waits for. */
+  record Progress(boolean finished, long parked, String reason) implements Reply {}
+
+  record Changed(List<Key> keys) implements Reply {}
+
+  /** The tuples at each key, in the request's order. To keep a reply small it may stop early. */
+  record Fetched(List<List<Row>> keys) implements Reply {}
+
+  /** A tuple's bytes or, if {@code patch}, a {@code Patch} to its bytes at the older version. */
+  record Row(long row, boolean patch, byte[] bytes) {}
+
+  /** Waiting changes, each a {@link Request.Write} or a {@link Request.Remove}. */
+  record Waiting(List<Request> changes, OptionalLong next) implements Reply {}
+
+  record Traced(List<TraceEvent> events, OptionalLong next) implements Reply {}
+
+  record Explained(List<Explanation> tuples) implements Reply {}
+
+  /** One tuple, and for each rule that it could trigger, why that has not fired. */
+  record Explanation(Found tuple, List<String> reasons) {}
+
+  record ParkedTasks(List<ParkedTask> tasks, long total) implements Reply {}
+
+  record ParkedTask(String rule, int type, Found trigger, String error) {}
+
+  /**
+   * A partition's figures. Counts of events start at 0 with each leader's term.
+   *
+   * @param revision the revision of the program that it runs
+   * @param backlog tasks that are enabled or being reserved for
+   * @param oldestWaitMillis how long the oldest of those has waited
+   * @param waitsFor what keeps it from being quiet, in words; empty when it is quiet
+   */
+  record Stats(
+      long term,
+      long version,
+      int stage,
+      int revision,
+      long sizeBytes,
+      long busyNanos,
+      long loggedBytes,
+      long backlog,
+      long oldestWaitMillis,
+      long outboxBytes,
+      long parked,
+      String waitsFor,
+      List<TypeStats> types,
+      List<RuleStats> rules,
+      List<HotKey> hotKeys)
+      implements Reply {}
+
+  record TypeStats(String type, long tuples) {}
+
+  /** A rule's committed tasks, its waiting ones, and the types that it has emitted. */
+  record RuleStats(String rule, long fired, long backlog, long blocked, List<String> emits) {}
+
+  /** A key, as text, and its share of a recent sample of tasks. */
+  record HotKey(String type, String key, double share) {}
+}

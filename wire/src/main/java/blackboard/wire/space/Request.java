@@ -1,0 +1,129 @@
+package blackboard.wire.space;
+
+import java.util.List;
+import java.util.Optional;
+
+/** A call to one partition. Any of them may get {@link Reply.Refused}. */
+public sealed interface Request {
+  /** The most bytes that one encoded tuple may have. */
+  int MAX_TUPLE_BYTES = 32 << 20;
+
+  /** A change, sent to the leader. It applies once however often it is sent. */
+  sealed interface Change extends Request {
+    RequestId id();
+  }
+
+  /** Adds tuples to bags and stores rows in tables, all or none. Gets {@link Reply.Saved}. */
+  record Write(RequestId id, List<Tuple> tuples) implements Change {}
+
+  /** Removes a table's row, if it is there. Gets {@link Reply.Saved}. */
+  record Remove(RequestId id, int type, Position position) implements Change {}
+
+  /**
+   * Takes up to {@code most} matches that are here now. Gets {@link Reply.Taken}. With a positive
+   * {@code leaseMillis} a bag's tuple is only set aside until it is settled or the lease runs out.
+   */
+  record Take(RequestId id, Filter filter, int most, long leaseMillis) implements Change {}
+
+  /** Consumes a leased tuple and emits these bag tuples with it. Gets {@link Reply.Saved}. */
+  record Complete(RequestId id, Lease lease, List<Tuple> outputs) implements Change {}
+
+  /** Makes a lease run out this long from now; 0 returns the tuple. Gets {@link Reply.Saved}. */
+  record Renew(RequestId id, Lease lease, long leaseMillis) implements Change {}
+
+  /** Gets {@link Reply.Remembered}, with the first value that was sent under this id. */
+  record Remember(RequestId id, byte[] value) implements Change {}
+
+  /**
+   * Retries or drops one parked trigger, or all of a type. Gets {@link Reply.Counted}.
+   *
+   * @param drop whether to remove the tuple instead of trying it again
+   */
+  record Unpark(RequestId id, int type, Optional<Position> position, boolean drop)
+      implements Change {}
+
+  /**
+   * Starts to record each matching tuple that arrives in a bag, or is stored in a table, here. Gets
+   * {@link Reply.Saved}.
+   */
+  record StartWatch(RequestId id, long watch, Filter filter) implements Change {}
+
+  /** Gets {@link Reply.Saved}. */
+  record StopWatch(RequestId id, long watch) implements Change {}
+
+  /**
+   * To the leader: the events from number {@code from}, counting from 0; earlier ones may then be
+   * dropped. Waits for one. Gets {@link Reply.Events}.
+   */
+  record PollWatch(long watch, long from, long waitMillis) implements Request {}
+
+  /**
+   * To the leader of a free-running space: the matches that are here now, waiting up to {@code
+   * waitMillis} for one. With {@code takeable}, leased and parked tuples do not count. Gets {@link
+   * Reply.Page}, without a next position. An empty page proves nothing about a bag, whose tuples may
+   * be on their way. In a space that works in runs it is only a hint of when to look again.
+   */
+  record Peek(Filter filter, int most, boolean takeable, long waitMillis) implements Request {}
+
+  /** To the leader: why the matching tuples have not fired. Gets {@link Reply.Explained}. */
+  record Explain(Filter filter, int most) implements Request {}
+
+  /** To the leader. Gets {@link Reply.ParkedTasks}. */
+  record ListParked(int most) implements Request {}
+
+  /** To the leader. Gets {@link Reply.Stats}. */
+  record GetStats() implements Request {}
+
+  /**
+   * To partition 0's leader: a readable version that covers every write acknowledged before this
+   * call. Gets {@link Reply.Version}.
+   */
+  record FreshVersion(long waitMillis) implements Request {}
+
+  /**
+   * To partition 0's leader: the newest readable version, once it is at least {@code least} or the
+   * wait is over. Gets {@link Reply.Version}, whose version is -1 while there is none.
+   */
+  record LatestVersion(long least, long waitMillis) implements Request {}
+
+  /** To partition 0's leader: waits until no task can fire. Gets {@link Reply.Progress}. */
+  record Await(long waitMillis) implements Request {}
+
+  /** A read of a snapshot, sent to any replica. */
+  sealed interface Read extends Request {
+    long version();
+  }
+
+  /**
+   * Keeps a version at this replica for a while, in place of the one that the same holder had
+   * pinned. Gets {@link Reply.Version}.
+   */
+  record Pin(long version, long holder, long millis) implements Read {}
+
+  /** Matches after a position. A page may be short, or empty, and still go on: {@link Reply.Page}. */
+  record Scan(long version, Filter filter, boolean takeable, Optional<Position> after, int most)
+      implements Read {}
+
+  /** Gets {@link Reply.Counted}. */
+  record Count(long version, Filter filter) implements Read {}
+
+  /**
+   * The keys of a type whose tuples differ between two versions. Gets {@link Reply.Changed}.
+   *
+   * @param since the older version
+   */
+  record Changes(long version, long since, int type) implements Read {}
+
+  /**
+   * All tuples at each of some keys. Gets {@link Reply.Fetched}.
+   *
+   * @param since a version at which the caller holds all these keys' tuples, or -1
+   */
+  record Fetch(long version, long since, int type, List<Key> keys) implements Read {}
+
+  /** The writes that wait for a later run, oldest first. Gets {@link Reply.Waiting}. */
+  record ScanInbox(long version, long from) implements Read {}
+
+  /** The trace, if the space keeps one, from this time on. Gets {@link Reply.Traced}. */
+  record ScanTrace(long version, long from) implements Read {}
+}

@@ -1,0 +1,38 @@
+package blackboard.wire.space;
+
+import java.util.List;
+
+/**
+ * One committed step of a traced space. Sorting all partitions' events by {@code time}, a logical
+ * clock, gives a serial order of them; ties may go either way.
+ */
+public sealed interface TraceEvent {
+  long time();
+
+  /** A client's tuple entered its bag or table, or a leased take's output was emitted. */
+  record Wrote(long time, Tuple tuple) implements TraceEvent {}
+
+  /** A tuple was taken, removed or dropped by a client, or its lease was completed. */
+  record Removed(long time, Tuple tuple) implements TraceEvent {}
+
+  /**
+   * A tuple that was written or emitted earlier reached its bag, which has a merge. Only then does
+   * it become part of that bag.
+   */
+  record Merged(long time, Tuple tuple) implements TraceEvent {}
+
+  /**
+   * A task committed.
+   *
+   * @param chosen for each of the rule's inputs, the bag tuples that it took, read or gathered, or
+   *     saw with {@code all}; empty for a table
+   */
+  record Fired(
+      long time,
+      String rule,
+      int stage,
+      byte[] trigger,
+      List<List<byte[]>> chosen,
+      List<Tuple> emitted)
+      implements TraceEvent {}
+}
