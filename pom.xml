@@ -22,6 +22,8 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- Linted and unlinted classes are kept apart, so that neither build is taken for the other. -->
+    <blackboard.build>target</blackboard.build>
     <errorprone>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-(test-)?sources/.*</errorprone>
   </properties>
 
@@ -41,6 +43,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${blackboard.build}</directory>
     <plugins>
       <plugin><artifactId>maven-compiler-plugin</artifactId><version>3.16.0</version></plugin>
       <plugin><artifactId>maven-resources-plugin</artifactId><version>3.5.0</version></plugin>
