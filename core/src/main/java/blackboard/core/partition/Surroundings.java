@@ -9,8 +9,8 @@ public interface Surroundings {
   long nanos();
 
   /**
-   * The newest revision of the space whose program this node has loaded, once there is one. The node
-   * steps the space's partitions whenever this changes.
+   * The newest revision of the space whose program this node has loaded, once there is one. The
+   * node steps the space's partitions whenever this changes.
    */
   Optional<Loaded> program();
 

@@ -60,8 +60,8 @@ public sealed interface Request {
   /**
    * To the leader of a free-running space: the matches that are here now, waiting up to {@code
    * waitMillis} for one. With {@code takeable}, leased and parked tuples do not count. Gets {@link
-   * Reply.Page}, without a next position. An empty page proves nothing about a bag, whose tuples may
-   * be on their way. In a space that works in runs it is only a hint of when to look again.
+   * Reply.Page}, without a next position. An empty page proves nothing about a bag, whose tuples
+   * may be on their way. In a space that works in runs it is only a hint of when to look again.
    */
   record Peek(Filter filter, int most, boolean takeable, long waitMillis) implements Request {}
 
@@ -100,7 +100,9 @@ public sealed interface Request {
    */
   record Pin(long version, long holder, long millis) implements Read {}
 
-  /** Matches after a position. A page may be short, or empty, and still go on: {@link Reply.Page}. */
+  /**
+   * Matches after a position. A page may be short, or empty, and still go on: {@link Reply.Page}.
+   */
   record Scan(long version, Filter filter, boolean takeable, Optional<Position> after, int most)
       implements Read {}
 
