@@ -51,7 +51,12 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
-        <configuration><failIfNoSpecifiedTests>false</failIfNoSpecifiedTests></configuration>
+        <configuration>
+          <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <!-- Where a test finds the launchers, the examples and the docs. -->
+          <systemPropertyVariables><blackboard.home>${maven.multiModuleProjectDirectory}</blackboard.home></systemPropertyVariables>
+        </configuration>
       </plugin>
       <plugin>
         <groupId>com.diffplug.spotless</groupId>
@@ -65,6 +70,28 @@
   </build>
 
   <profiles>
+    <!-- Puts each module's runtime dependencies in lib/, beside its jar. -->
+    <profile>
+      <id>launchers</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <version>3.8.1</version>
+            <executions>
+              <execution>
+                <phase>package</phase>
+                <goals><goal>copy-dependencies</goal></goals>
+                <configuration>
+                  <includeScope>runtime</includeScope>
+                  <outputDirectory>${project.build.directory}/lib</outputDirectory>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- The launchers build without the linter, so that a first run starts sooner. -->
     <profile>
       <id>lint</id>

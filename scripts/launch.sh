@@ -1,0 +1,116 @@
+# shellcheck shell=bash
+# What the launchers and ./test share. The caller sets $home to the folder that holds them.
+#
+# A release has its jars in lib/. A checkout builds the same layout under target/builds/, in a new
+# folder each time, so that a rebuild never changes the jars of a node that is running.
+: "${home:?}"
+
+die() {
+  echo "${0##*/}: $*" >&2
+  exit 1
+}
+
+is_jdk_25() {
+  local line
+  [[ -x $1/bin/javac && -r $1/release ]] || return 1
+  while read -r line; do
+    [[ $line =~ ^JAVA_VERSION=\"([0-9]+) ]] && ((BASH_REMATCH[1] >= 25)) && return 0
+  done <"$1/release"
+  return 1
+}
+
+# Exports JAVA_HOME. It must be a JDK, because `deploy` compiles single-file programs.
+find_jdk() {
+  local candidate on_path
+  is_jdk_25 "${JAVA_HOME:-}" && return
+  on_path=$(readlink -f "$(command -v java)" 2>/dev/null) || true
+  for candidate in "${on_path%/bin/java}" /usr/lib/jvm/* /usr/java/* /opt/java/* /opt/*jdk* \
+    "${HOME:-}"/.sdkman/candidates/java/* "${HOME:-}"/.jdks/* \
+    /Library/Java/JavaVirtualMachines/*/Contents/Home \
+    /opt/homebrew/opt/openjdk*/libexec/openjdk.jdk/Contents/Home; do
+    if is_jdk_25 "$candidate"; then
+      export JAVA_HOME=$candidate
+      return
+    fi
+  done
+  die "no JDK 25 or later was found; install one, or point JAVA_HOME at it"
+}
+
+maven() {
+  command -v mvn >/dev/null || die "Maven was not found; install Maven 3.8 or later"
+  (cd "$home" && MAVEN_OPTS="--sun-misc-unsafe-memory-access=allow --enable-native-access=ALL-UNNAMED \
+    -XX:TieredStopAtLevel=1 -XX:+UseSerialGC ${MAVEN_OPTS:-}" mvn -B -ntp "$@")
+}
+
+# A folder's time changes when a file in it is deleted or renamed, so folders count too.
+is_built() {
+  local stamp=$home/target/builds/current/started
+  [[ -e $stamp && -z $(find "$home"/pom.xml "$home"/*/pom.xml "$home"/*/src/main \
+    -path "$home/sim" -prune -o -path "$home/sim/*" -prune -o -newer "$stamp" -print -quit) ]]
+}
+
+lock_builds() {
+  local lock=$home/target/builds/lock holder
+  until ln -s $$ "$lock" 2>/dev/null; do
+    holder=$(readlink "$lock") || [[ -w ${lock%/*} ]] || die "cannot write to ${lock%/*}"
+    if [[ -n $holder && -z $(ps -p "$holder" -o pid=) && $(readlink "$lock") == "$holder" ]]; then
+      rm -f "$lock"
+    fi
+    sleep 0.2
+  done
+  trap 'rm -f "$home/target/builds/lock"' EXIT
+}
+
+# Keeps the last hour's builds, which a launcher may be about to start, and any that are in use.
+remove_unused_builds() {
+  local old running
+  running=$(ps -eww -o args=)
+  while read -r old; do
+    [[ $running == *"$old/"* ]] || rm -rf "$old"
+  done < <(find "$home/target/builds" -maxdepth 1 -name 'build-*' -mmin +60)
+}
+
+build() (
+  local builds=$home/target/builds fresh
+  mkdir -p "$builds" || die "cannot write to $home/target"
+  lock_builds
+  is_built && return
+  echo "Building Blackboard..." >&2
+  fresh=$(mktemp -d "$builds/build-XXXXXX")
+  chmod 755 "$fresh"
+  touch "$fresh/started"
+  rm -rf "$home"/*/target/launcher/lib
+  if ! maven -q -T4 -Plaunchers -Dblackboard.build=target/launcher -Dmaven.test.skip \
+    -pl node,meridian-app -am package </dev/null >"$builds/log" 2>&1; then
+    cat "$builds/log" >&2
+    rm -rf "$fresh"
+    die "the build failed"
+  fi
+  mkdir -p "$fresh"/lib/{blackboard,meridian}
+  cp "$home"/node/target/launcher/{,lib/}*.jar "$fresh/lib/blackboard"
+  cp "$home"/meridian-app/target/launcher/{,lib/}*.jar "$fresh/lib/meridian"
+  ln -sfn "${fresh##*/}" "$builds/current"
+  remove_unused_builds
+)
+
+# Sets $lib to the folder that holds blackboard/ and meridian/, building it if need be.
+find_jars() {
+  if [[ -e $home/pom.xml ]]; then
+    is_built || build || exit 1
+    lib=$(cd -P "$home/target/builds/current/lib" && pwd)
+  else
+    lib=$home/lib
+  fi
+}
+
+# launch PRODUCT MAIN_CLASS ARGUMENTS...
+launch() {
+  local product=$1 main=$2 lib options
+  shift 2
+  find_jdk
+  find_jars
+  read -ra options <<<"${BLACKBOARD_JAVA_OPTS:-}"
+  exec "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED \
+    --sun-misc-unsafe-memory-access=allow -Xlog:disable -Xlog:all=warning:stderr \
+    -Dblackboard.home="$home" ${options[@]+"${options[@]}"} -cp "$lib/$product/*" "$main" "$@"
+}
