@@ -1,0 +1,41 @@
+package meridian.graph;
+
+import java.io.BufferedInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.zip.GZIPInputStream;
+
+/** Opens users' files, and words the reasons why one could not be read. */
+public final class InputFiles {
+  private InputFiles() {}
+
+  /** A file's bytes, unzipped if it is gzipped. */
+  public static InputStream open(Path file) throws IOException {
+    var in = new BufferedInputStream(Files.newInputStream(file));
+    try {
+      in.mark(2);
+      boolean gzipped = (in.read() | in.read() << 8) == GZIPInputStream.GZIP_MAGIC;
+      in.reset();
+      return gzipped ? new GZIPInputStream(in, 1 << 16) : in;
+    } catch (IOException e) {
+      in.close();
+      throw e;
+    }
+  }
+
+  public static BadInputException unreadable(Object file, IOException cause) {
+    String why =
+        switch (cause) {
+          case NoSuchFileException _ -> "no such file";
+          case AccessDeniedException _ -> "permission denied";
+          case EOFException _ -> "the file is cut short; copy or download it again";
+          default -> String.valueOf(cause.getMessage());
+        };
+    return new BadInputException(file + ": " + why);
+  }
+}

@@ -1,0 +1,49 @@
+package meridian.graph;
+
+/** Numbers as users type them, with one wording for the ones that are wrong. */
+public final class Numbers {
+  private static final int MAX_SHOWN_CHARACTERS = 60;
+
+  private Numbers() {}
+
+  public static long vertexId(String text) {
+    return whole(text, "vertex id", 0, Long.MAX_VALUE);
+  }
+
+  public static long whole(String text, String what, long least, long most) {
+    try {
+      long value = Long.parseLong(text);
+      if (value >= least && value <= most) {
+        return value;
+      }
+    } catch (NumberFormatException _) {
+      // Worded below, like a number out of range.
+    }
+    throw new BadInputException(
+        "the %s must be a whole number from %d to %d, not \"%s\""
+            .formatted(what, least, most, shown(text)));
+  }
+
+  public static double decimal(String text, String what, int least, int most) {
+    try {
+      double value = Double.parseDouble(text);
+      if (value >= least && value <= most) {
+        return value;
+      }
+    } catch (NumberFormatException _) {
+      // Worded below, like a number out of range.
+    }
+    throw new BadInputException(
+        "the %s must be a number from %d to %d, not \"%s\""
+            .formatted(what, least, most, shown(text)));
+  }
+
+  /** A user's text, made short and safe to print. */
+  public static String shown(String text) {
+    String cut =
+        text.length() > MAX_SHOWN_CHARACTERS
+            ? text.substring(0, MAX_SHOWN_CHARACTERS) + "..."
+            : text;
+    return cut.strip().replaceAll("\\p{Cc}", "?");
+  }
+}

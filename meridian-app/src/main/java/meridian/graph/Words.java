@@ -1,0 +1,140 @@
+package meridian.graph;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+
+/** Reads lines of blank-separated words without making strings: a graph has 10^8 of them. */
+final class Words {
+  private static final int MAX_LINE_BYTES = 1 << 20;
+
+  private final InputStream in;
+  private final String source;
+  private final byte[] buffer = new byte[MAX_LINE_BYTES];
+  private int filled;
+  private int at;
+  private int lineEnd = -1;
+  private long line;
+  private boolean exhausted;
+
+  Words(InputStream in, String source) {
+    this.in = in;
+    this.source = source;
+  }
+
+  /** Moves to the next line that is not blank, if there is one. */
+  boolean nextLine() throws IOException {
+    do {
+      at = lineEnd + 1;
+      line++;
+      if (!findLineEnd()) {
+        return false;
+      }
+      if (line == 1 && new String(buffer, 0, 3, UTF_8).equals("\uFEFF")) {
+        at = 3;
+      }
+    } while (!hasWord());
+    return true;
+  }
+
+  private boolean findLineEnd() throws IOException {
+    int end = at;
+    while (true) {
+      while (end < filled && buffer[end] != '\n') {
+        end++;
+      }
+      if (end < filled || exhausted) {
+        lineEnd = end;
+        return at < filled;
+      }
+      if (filled - at == buffer.length) {
+        throw error("the line is longer than 1 MiB; this is not a DIMACS text file");
+      }
+      System.arraycopy(buffer, at, buffer, 0, filled - at);
+      filled -= at;
+      end = filled;
+      at = 0;
+      filled += in.readNBytes(buffer, filled, buffer.length - filled);
+      exhausted = filled < buffer.length;
+    }
+  }
+
+  boolean hasWord() {
+    while (at < lineEnd && isBlank(buffer[at])) {
+      at++;
+    }
+    return at < lineEnd;
+  }
+
+  /** The letter that says what kind of line this is, in lower case. Any comment gives 'c'. */
+  char kind() {
+    int letter = Character.toLowerCase(buffer[at] & 0xff);
+    if (letter == 'c' || letter == '#') {
+      return 'c';
+    }
+    if (at + 1 < lineEnd && !isBlank(buffer[at + 1])) {
+      return '?';
+    }
+    at++;
+    return (char) letter;
+  }
+
+  String word() {
+    int start = hasWord() ? at : lineEnd;
+    while (at < lineEnd && !isBlank(buffer[at])) {
+      at++;
+    }
+    return printable(start, at);
+  }
+
+  long number(String what, long least, long most) {
+    if (!hasWord()) {
+      throw error("the " + what + " is missing");
+    }
+    int start = at;
+    long value = 0;
+    while (at < lineEnd && at - start < 18 && buffer[at] >= '0' && buffer[at] <= '9') {
+      value = value * 10 + (buffer[at++] - '0');
+    }
+    if ((at == lineEnd || isBlank(buffer[at])) && value >= least && value <= most) {
+      return value;
+    }
+    at = start;
+    try {
+      return Numbers.whole(word(), what, least, most);
+    } catch (BadInputException e) {
+      throw error(String.valueOf(e.getMessage()));
+    }
+  }
+
+  void endLine() {
+    if (hasWord()) {
+      throw error("unexpected \"" + word() + "\" at the end of the line");
+    }
+  }
+
+  BadInputException unknownLine(String expected) {
+    int start = at;
+    while (start > 0 && buffer[start - 1] != '\n') {
+      start--;
+    }
+    return error("expected " + expected + ", but found \"" + printable(start, lineEnd) + "\"");
+  }
+
+  long line() {
+    return line;
+  }
+
+  BadInputException error(String cause) {
+    return new BadInputException(source, line, cause);
+  }
+
+  private String printable(int from, int to) {
+    return Numbers.shown(new String(buffer, from, to - from, UTF_8));
+  }
+
+  private static boolean isBlank(byte b) {
+    return b == ' ' || b == '\t' || b == '\r';
+  }
+}
