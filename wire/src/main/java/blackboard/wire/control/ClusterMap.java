@@ -1,0 +1,157 @@
+package blackboard.wire.control;
+
+import blackboard.wire.Group;
+import blackboard.wire.space.SpaceSpec;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+
+/**
+ * The members, the spaces and where each group lives. It never changes; a {@link MapDelta} makes
+ * the next version. Any node gives out its copy, which may be a little behind.
+ *
+ * @param cluster drawn at random by the cluster's first start
+ * @param term the control group's term when this version was made
+ * @param members in the order of their ids
+ * @param spaces in the order of their ids
+ * @param lastSpace the highest space id so far, dropped ones included
+ */
+public record ClusterMap(
+    long cluster,
+    long version,
+    long term,
+    List<Member> members,
+    Placement control,
+    List<Space> spaces,
+    int lastSpace) {
+  /** A space, with the placement of each of its partitions. */
+  public record Space(SpaceSpec spec, List<Placement> partitions) {}
+
+  public Optional<Member> member(int id) {
+    int index = indexOf(members, id);
+    return index < 0 ? Optional.empty() : Optional.of(members.get(index));
+  }
+
+  public boolean isUp(int node) {
+    int index = indexOf(members, node);
+    return index >= 0 && members.get(index).up();
+  }
+
+  public Optional<Space> space(String name) {
+    return spaces.stream().filter(space -> space.spec().name().equals(name)).findFirst();
+  }
+
+  public Optional<Space> space(int id) {
+    for (Space space : spaces) {
+      if (space.spec().id() == id) {
+        return Optional.of(space);
+      }
+    }
+    return Optional.empty();
+  }
+
+  public Optional<Placement> placement(Group group) {
+    if (group.equals(Group.CONTROL)) {
+      return Optional.of(control);
+    }
+    return space(group.space())
+        .filter(space -> group.partition() >= 0 && group.partition() < space.partitions().size())
+        .map(space -> space.partitions().get(group.partition()));
+  }
+
+  /** Visits the control group, then every partition in order. */
+  public void forEachGroup(BiConsumer<Group, Placement> visitor) {
+    visitor.accept(Group.CONTROL, control);
+    for (Space space : spaces) {
+      for (int i = 0; i < space.partitions().size(); i++) {
+        visitor.accept(new Group(space.spec().id(), i), space.partitions().get(i));
+      }
+    }
+  }
+
+  /** A group's name in a message to a user. */
+  public String describe(Group group) {
+    if (group.equals(Group.CONTROL)) {
+      return "the control group";
+    }
+    String name = space(group.space()).map(space -> space.spec().name()).orElse("a dropped space");
+    return "partition " + group.partition() + " of " + name;
+  }
+
+  /** The next version, which shares what has not changed with this one. */
+  public ClusterMap apply(MapDelta delta) {
+    if (delta.version() != version + 1) {
+      throw new IllegalStateException("map " + version + " got the delta to " + delta.version());
+    }
+    long nextTerm = term;
+    int nextLast = lastSpace;
+    Placement nextControl = control;
+    List<Member> nextMembers = new ArrayList<>(members);
+    TreeMap<Integer, Space> nextSpaces = new TreeMap<>();
+    for (Space space : spaces) {
+      nextSpaces.put(space.spec().id(), space);
+    }
+    TreeMap<Integer, List<Placement>> copied = new TreeMap<>();
+    for (MapDelta.Edit edit : delta.edits()) {
+      switch (edit) {
+        case MapDelta.PutMember(Member member) -> {
+          int index = indexOf(nextMembers, member.id());
+          if (index >= 0) {
+            nextMembers.set(index, member);
+          } else {
+            nextMembers.add(-index - 1, member);
+          }
+        }
+        case MapDelta.RemoveMember(int node) -> nextMembers.removeIf(each -> each.id() == node);
+        case MapDelta.AddSpace(Space space) -> {
+          nextSpaces.put(space.spec().id(), space);
+          nextLast = space.spec().id();
+        }
+        case MapDelta.ReviseSpace(SpaceSpec spec) ->
+            nextSpaces.computeIfPresent(spec.id(), (_, old) -> new Space(spec, old.partitions()));
+        case MapDelta.DropSpace(int space) -> nextSpaces.remove(space);
+        case MapDelta.Place(Group group, Placement placement) -> {
+          if (group.equals(Group.CONTROL)) {
+            nextControl = placement;
+          } else {
+            nextSpaces.computeIfPresent(
+                group.space(),
+                (id, old) -> {
+                  var partitions =
+                      copied.computeIfAbsent(id, _ -> new ArrayList<>(old.partitions()));
+                  partitions.set(group.partition(), placement);
+                  return new Space(old.spec(), Collections.unmodifiableList(partitions));
+                });
+          }
+        }
+        case MapDelta.NewTerm(long newTerm) -> nextTerm = newTerm;
+      }
+    }
+    return new ClusterMap(
+        cluster,
+        delta.version(),
+        nextTerm,
+        Collections.unmodifiableList(nextMembers),
+        nextControl,
+        List.copyOf(nextSpaces.values()),
+        nextLast);
+  }
+
+  /** As {@link Collections#binarySearch}, by id. */
+  private static int indexOf(List<Member> sorted, int id) {
+    int low = 0;
+    int high = sorted.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (sorted.get(middle).id() < id) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low < sorted.size() && sorted.get(low).id() == id ? low : -low - 1;
+  }
+}

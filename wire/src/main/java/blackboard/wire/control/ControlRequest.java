@@ -1,0 +1,94 @@
+package blackboard.wire.control;
+
+import blackboard.wire.Group;
+import java.util.List;
+
+/**
+ * A call to the control group's leader. Any of them may get {@link ControlReply.Refused}. A change
+ * carries a random {@code token}: sent again with the same one, it gets its first reply.
+ */
+public sealed interface ControlRequest {
+  /** The most bytes that a program's jar may have. */
+  int MAX_PROGRAM_BYTES = 16 << 20;
+
+  /** The most partitions that one space may have. */
+  int MAX_PARTITIONS = 16_384;
+
+  /** A change that applies once, however often it is sent. */
+  sealed interface Change extends ControlRequest {
+    long token();
+  }
+
+  /** Gets {@link ControlReply.Current}: a map that has every change acknowledged so far. */
+  record GetMap() implements ControlRequest {}
+
+  /**
+   * Gets {@link ControlReply.Deployed}, or a {@code CONFLICT} if the name is taken.
+   *
+   * @param partitions 0 for a default that suits the cluster
+   * @param layout the encoded layout, which the caller got by checking the program
+   */
+  record CreateSpace(
+      long token,
+      String name,
+      int partitions,
+      boolean traced,
+      long firstVersion,
+      byte[] jar,
+      byte[] layout)
+      implements Change {}
+
+  /**
+   * Makes the space's next revision: an upgrade, or a rollback to a jar from its history. Gets
+   * {@link ControlReply.Deployed}, or a {@code CONFLICT} if the revision has moved on.
+   *
+   * @param revision the revision against whose layout the caller checked the program
+   */
+  record UpgradeSpace(long token, int space, int revision, byte[] jar, byte[] layout)
+      implements Change {}
+
+  /** Pauses or resumes a rule, in a new revision. Gets {@link ControlReply.Deployed}. */
+  record PauseRule(long token, int space, String rule, boolean paused) implements Change {}
+
+  /** Deletes a space and all its tuples. Gets {@link ControlReply.Done}. */
+  record DropSpace(long token, int space) implements Change {}
+
+  /** Gets {@link ControlReply.History}. */
+  record GetHistory(int space) implements ControlRequest {}
+
+  /** The jar of any revision in a history. Gets {@link ControlReply.Jar}. */
+  record GetJar(String program) implements ControlRequest {}
+
+  /**
+   * Starts or stops moving every replica off some nodes, each of which leaves the cluster once it
+   * holds none. Gets {@link ControlReply.Done}.
+   */
+  record Drain(long token, List<Integer> nodes, boolean draining) implements Change {}
+
+  /** Gets {@link ControlReply.Loads}. */
+  record GetLoads() implements ControlRequest {}
+
+  /**
+   * From a node that is new, is back or has changed. Gets {@link ControlReply.Joined}.
+   *
+   * @param cluster 0 if its data folder is empty
+   * @param node 0 to take the id that this address last had, or else a new one
+   */
+  record Join(long cluster, int node, Member.Profile profile) implements ControlRequest {}
+
+  /** From a node at the top of the tree, or cut off from it. Gets {@link ControlReply.Followed}. */
+  record Follow(NodeRequest.Follow follow) implements ControlRequest {}
+
+  /**
+   * From a node that has not heard from its children in the tree. Gets {@link ControlReply.Done}.
+   */
+  record Suspect(List<Integer> nodes) implements ControlRequest {}
+
+  /** From the leader of groups whose members match a placement. Gets {@link ControlReply.Done}. */
+  record Settled(List<GroupEpoch> groups) implements ControlRequest {}
+
+  record GroupEpoch(Group group, long epoch) {}
+
+  /** From a node whose load has changed. Gets {@link ControlReply.Done}. */
+  record ReportLoad(NodeLoad load) implements ControlRequest {}
+}

@@ -1,0 +1,14 @@
+package blackboard.wire.control;
+
+import blackboard.wire.Group;
+import java.util.List;
+
+/**
+ * How busy a node has lately been. Work is in thousandths of a core.
+ *
+ * @param backlog tasks waiting in the partitions that it leads
+ * @param leading the partitions that it leads and that are not idle
+ */
+public record NodeLoad(int node, int cores, int work, long backlog, List<GroupLoad> leading) {
+  public record GroupLoad(Group group, int work) {}
+}

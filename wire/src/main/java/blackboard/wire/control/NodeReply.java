@@ -1,0 +1,35 @@
+package blackboard.wire.control;
+
+import java.util.List;
+import java.util.Optional;
+
+/** A node's reply to a {@link NodeRequest}. */
+public sealed interface NodeReply {
+  /** This node cannot answer, or not yet; another may. */
+  record Refused(String message) implements NodeReply {}
+
+  record Whole(ClusterMap map) implements NodeReply {}
+
+  /** The deltas after the caller's version, in order. */
+  record Deltas(List<MapDelta> deltas) implements NodeReply {}
+
+  record Jar(byte[] bytes) implements NodeReply {}
+
+  record Status(NodeStatus status) implements NodeReply {}
+
+  /** The caller's map after this reply, if the reply makes it newer. */
+  default Optional<ClusterMap> advance(Optional<ClusterMap> had) {
+    long version = had.map(ClusterMap::version).orElse(0L);
+    if (this instanceof Whole(ClusterMap map)) {
+      return map.version() > version ? Optional.of(map) : Optional.empty();
+    }
+    if (this instanceof Deltas(List<MapDelta> deltas) && had.isPresent()) {
+      ClusterMap map = had.get();
+      for (MapDelta delta : deltas) {
+        map = delta.version() == map.version() + 1 ? map.apply(delta) : map;
+      }
+      return map.version() > version ? Optional.of(map) : Optional.empty();
+    }
+    return Optional.empty();
+  }
+}

@@ -1,0 +1,38 @@
+package blackboard.wire.control;
+
+import java.util.List;
+
+/**
+ * A call to one node, which answers from what it has, without a majority. Any of them may get
+ * {@link NodeReply.Refused}.
+ */
+public sealed interface NodeRequest {
+  /**
+   * Gets {@link NodeReply.Whole}, or {@link NodeReply.Deltas}, which are empty if the node has
+   * nothing newer.
+   *
+   * @param have the version of the caller's map, or 0 if it has none
+   */
+  record GetMap(long have) implements NodeRequest {}
+
+  /** The jar of a space's present revision. Gets {@link NodeReply.Jar}. */
+  record GetJar(String program) implements NodeRequest {}
+
+  /** Gets {@link NodeReply.Status}. */
+  record GetStatus() implements NodeRequest {}
+
+  /**
+   * From a child in the tree: a sign of life, and {@link GetMap} that waits a moment for news.
+   *
+   * @param address where the child listens now
+   */
+  record Follow(long cluster, int node, String address, long have) implements NodeRequest {}
+
+  /**
+   * The operator's word that some nodes are gone for good: the groups here that wait for them stop
+   * counting them. Gets {@link NodeReply.Status}.
+   *
+   * @param acceptLoss whether to do so even in groups that may have saved data only on those nodes
+   */
+  record Abandon(List<Integer> nodes, boolean acceptLoss) implements NodeRequest {}
+}

@@ -1,0 +1,37 @@
+package blackboard.wire.control;
+
+import blackboard.wire.Group;
+import java.util.List;
+
+/**
+ * What one node sees.
+ *
+ * @param problems what is wrong at this node, in words for a user
+ */
+public record NodeStatus(
+    long cluster,
+    int node,
+    long mapVersion,
+    NodeLoad load,
+    List<String> problems,
+    List<Replica> replicas) {
+  /**
+   * One of the node's replicas.
+   *
+   * @param leader the node that it takes for the leader, or 0
+   * @param sure false until it has caught up after starting on a disk that it cannot vouch for
+   * @param current from a leader: the voters that are in touch, sure and caught up
+   * @param ready whether its space's present program is loaded
+   */
+  public record Replica(
+      Group group,
+      long term,
+      int leader,
+      boolean sure,
+      long commit,
+      List<Integer> voters,
+      List<Integer> learners,
+      List<Integer> current,
+      boolean ready,
+      long sizeBytes) {}
+}
