@@ -1,0 +1,92 @@
+package blackboard.wire.codec;
+
+import java.lang.reflect.Type;
+import java.nio.ByteBuffer;
+
+/**
+ * Turns values of one type into bytes and back. It covers primitives and their boxes, strings,
+ * enums, arrays, lists, optionals, records of these, and sealed interfaces of records. Nothing may
+ * be null.
+ *
+ * <p>The bytes hold no names: a record is its fields in order, and a case of an enum or a sealed
+ * interface is its index. Integers take as few bytes as they need, except in a record that holds an
+ * array, where a change of one field should not move the bytes of the others.
+ */
+public abstract class Codec<T> {
+  /** How deep sealed interfaces and recursive records may nest. */
+  public static final int MAX_DEPTH = 100;
+
+  protected Codec() {}
+
+  /**
+   * The codec of a class. It is built when first asked for, and goes when the class does.
+   *
+   * @throws IllegalArgumentException if the type cannot be encoded
+   */
+  @SuppressWarnings("unchecked") // Codecs keeps each codec under its own class.
+  public static <T> Codec<T> of(Class<T> type) {
+    return (Codec<T>) Codecs.of(type);
+  }
+
+  /** The codec of a type that may be generic, such as that of a record's field. */
+  public static Codec<Object> ofType(Type type) {
+    return Codecs.of(type);
+  }
+
+  /**
+   * A codec for stored tuples, which may have been written by an older or a newer program. Fields
+   * after the first {@code required} get defaults where the bytes end early, and extra bytes are
+   * ignored.
+   *
+   * @param fixedWidth whether the first version of the record held an array
+   */
+  public static Codec<Object> ofTuple(Class<?> record, boolean fixedWidth, int required) {
+    return RecordCompiler.compile(record, fixedWidth, required, true);
+  }
+
+  /** Whether {@link #of} writes this record's integers at their full width. */
+  public static boolean isFixedWidth(Class<?> record) {
+    for (var component : record.getRecordComponents()) {
+      if (component.getType().isArray()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Appends a value.
+   *
+   * @throws IllegalArgumentException if it holds a null; some of its bytes may have been written
+   */
+  public abstract void write(T value, Output out);
+
+  public abstract T read(Input in);
+
+  public final byte[] encode(T value) {
+    var out = new Output();
+    write(value, out);
+    return out.toArray();
+  }
+
+  public final T decode(byte[] bytes) {
+    return readAll(new Input(bytes));
+  }
+
+  public final T decode(byte[] bytes, int offset, int length) {
+    return readAll(new Input(bytes, offset, length));
+  }
+
+  /** Decodes a buffer's remaining bytes without moving its position. */
+  public final T decode(ByteBuffer buffer) {
+    return readAll(Input.of(buffer));
+  }
+
+  private T readAll(Input in) {
+    T value = read(in);
+    if (in.hasRemaining()) {
+      throw new MalformedException(in.remaining() + " bytes are left over after the value");
+    }
+    return value;
+  }
+}

@@ -1,0 +1,158 @@
+package blackboard.wire.codec;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Objects;
+
+/**
+ * Reads what an {@link Output} wrote. Bad bytes throw {@link MalformedException}, and no length in
+ * them can make it allocate more than they could hold.
+ */
+public final class Input {
+  private byte[] bytes;
+  private int position;
+  private int end;
+  int depth;
+
+  public Input(byte[] bytes) {
+    this(bytes, 0, bytes.length);
+  }
+
+  public Input(byte[] bytes, int offset, int length) {
+    this.bytes = bytes;
+    this.position = Objects.checkFromIndexSize(offset, length, bytes.length);
+    this.end = offset + length;
+  }
+
+  /** Reads a buffer's remaining bytes without moving its position. A direct buffer is copied. */
+  public static Input of(ByteBuffer buffer) {
+    if (buffer.hasArray()) {
+      return new Input(
+          buffer.array(), buffer.arrayOffset() + buffer.position(), buffer.remaining());
+    }
+    var copy = new byte[buffer.remaining()];
+    buffer.get(buffer.position(), copy);
+    return new Input(copy);
+  }
+
+  /** Starts again on other bytes. */
+  public void reset(byte[] from, int offset, int length) {
+    position = Objects.checkFromIndexSize(offset, length, from.length);
+    end = offset + length;
+    bytes = from;
+  }
+
+  /** The backing array. */
+  public byte[] array() {
+    return bytes;
+  }
+
+  /** The index in {@link #array} of the next byte. */
+  public int position() {
+    return position;
+  }
+
+  public int remaining() {
+    return end - position;
+  }
+
+  public boolean hasRemaining() {
+    return position < end;
+  }
+
+  /** Passes over some bytes and returns the index in {@link #array} of the first. */
+  public int skip(int length) {
+    int at = position;
+    if (length < 0 || length > end - at) {
+      throw new MalformedException("needed " + length + " bytes, but " + (end - at) + " are left");
+    }
+    position = at + length;
+    return at;
+  }
+
+  public byte fixedByte() {
+    return bytes[skip(1)];
+  }
+
+  public boolean bool() {
+    return below(2) == 1;
+  }
+
+  public int fixedInt() {
+    return (int) Output.INTS.get(bytes, skip(4));
+  }
+
+  public long fixedLong() {
+    return (long) Output.LONGS.get(bytes, skip(8));
+  }
+
+  public long varLong() {
+    long zigzag = unsigned();
+    return (zigzag >>> 1) ^ -(zigzag & 1);
+  }
+
+  public int varInt() {
+    long value = varLong();
+    if (value != (int) value) {
+      throw new MalformedException(value + " does not fit an int");
+    }
+    return (int) value;
+  }
+
+  public long unsigned() {
+    byte[] from = bytes;
+    int at = position;
+    long value = 0;
+    int shift = 0;
+    while (at < end && shift < 64) {
+      byte next = from[at++];
+      value |= (next & 0x7fL) << shift;
+      if (next >= 0) {
+        position = at;
+        return value;
+      }
+      shift += 7;
+    }
+    throw new MalformedException("an integer is cut short or too long");
+  }
+
+  /** An unsigned count of things that follow and take at least a byte each. */
+  public int count() {
+    long count = unsigned();
+    if (count < 0 || count > remaining()) {
+      throw new MalformedException("a length of " + count + " with " + remaining() + " bytes left");
+    }
+    return (int) count;
+  }
+
+  public byte[] bytes() {
+    return raw(count());
+  }
+
+  public byte[] raw(int length) {
+    int at = skip(length);
+    return Arrays.copyOfRange(bytes, at, at + length);
+  }
+
+  public String string() {
+    int length = count();
+    return new String(bytes, skip(length), length, StandardCharsets.UTF_8);
+  }
+
+  /** An unsigned choice among so many cases. */
+  int below(int cases) {
+    long choice = unsigned();
+    if (choice < 0 || choice >= cases) {
+      throw new MalformedException("case " + choice + " of a type that has " + cases);
+    }
+    return (int) choice;
+  }
+
+  /** Reads an array's length and returns its elements' bytes. */
+  ByteBuffer elements(int width) {
+    int length = (int) Math.min(Integer.MAX_VALUE, (long) count() * width);
+    return ByteBuffer.wrap(bytes, skip(length), length).order(ByteOrder.LITTLE_ENDIAN);
+  }
+}
