@@ -55,7 +55,7 @@ final class Codecs {
   }
 
   private static Codec<Object> build(Class<?> type) {
-    var plain = PlainCodec.of(type);
+    var plain = PlainCodec.find(type);
     if (plain != null) {
       return plain;
     } else if (type.isRecord()) {

@@ -29,6 +29,6 @@ public final class Defaults {
     } else if (type.isEnum() && type.getEnumConstants().length > 0) {
       return Optional.of(type.getEnumConstants()[0]);
     }
-    return Optional.ofNullable(PlainCodec.of(type)).map(c -> c.read(new Input(new byte[8])));
+    return Optional.ofNullable(PlainCodec.find(type)).map(c -> c.read(new Input(new byte[8])));
   }
 }

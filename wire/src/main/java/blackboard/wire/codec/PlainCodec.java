@@ -42,7 +42,7 @@ final class PlainCodec extends Codec<Object> {
     this.kind = kind;
   }
 
-  static @Nullable PlainCodec of(Class<?> type) {
+  static @Nullable PlainCodec find(Class<?> type) {
     for (Kind kind : Kind.values()) {
       if (kind.classes.contains(type)) {
         return new PlainCodec(kind);
