@@ -1,0 +1,24 @@
+package blackboard.core.host;
+
+import blackboard.core.machine.Caller;
+import blackboard.wire.Group;
+import java.util.List;
+import java.util.Optional;
+
+/** What a host needs from the node around it. Every call is on the loop thread. */
+public interface Owner {
+  /** Where a node listens, as {@code host:port}. */
+  Optional<String> address(int node);
+
+  /** The nodes thought to hold a group's replicas, the likeliest leader first. */
+  List<Integer> replicas(Group group);
+
+  /** A call to the node itself, from a client or another node. */
+  void call(Caller caller, byte[] body);
+
+  /** A local replica's leader, members or sureness has changed. */
+  void changed(Group group);
+
+  /** Something that an operator may want in the node's log. */
+  void note(String event);
+}
