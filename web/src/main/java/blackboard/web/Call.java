@@ -1,0 +1,106 @@
+package blackboard.web;
+
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+
+/** One request, with its whole body. Accessors throw {@link HttpError} for a malformed value. */
+public final class Call {
+  private static final int MAX_KEY_LENGTH = 255;
+
+  private final HttpRequest request;
+  private final QueryStringDecoder target;
+  private final Map<String, String> pathValues;
+  private final byte[] body;
+  private final CompletableFuture<Void> abandoned;
+
+  Call(
+      HttpRequest request,
+      QueryStringDecoder target,
+      Map<String, String> pathValues,
+      byte[] body,
+      CompletableFuture<Void> abandoned) {
+    this.request = request;
+    this.target = target;
+    this.pathValues = pathValues;
+    this.body = body;
+    this.abandoned = abandoned;
+  }
+
+  /** The path as it was sent, without the query. */
+  public String rawPath() {
+    return target.rawPath();
+  }
+
+  /** The segment that matched {@code {name}} in the route. */
+  public String path(String name) {
+    String value = pathValues.get(name);
+    if (value == null) throw new IllegalArgumentException("the route has no {" + name + "}");
+    return value;
+  }
+
+  /** All query parameters, in the order they were sent. */
+  public Map<String, List<String>> parameters() {
+    try {
+      return target.parameters();
+    } catch (IllegalArgumentException e) {
+      throw HttpError.badRequest("the query is not well formed: " + e.getMessage());
+    }
+  }
+
+  public Optional<String> query(String name) {
+    List<String> values = parameters().get(name);
+    if (values == null) return Optional.empty();
+    if (values.size() > 1) throw HttpError.badRequest("give " + name + " only once");
+    return Optional.of(values.getFirst());
+  }
+
+  /** A whole-number parameter between two inclusive bounds. */
+  public OptionalLong number(String name, long least, long most) {
+    Optional<String> text = query(name);
+    if (text.isEmpty()) return OptionalLong.empty();
+    try {
+      long value = Long.parseLong(text.get());
+      if (value >= least && value <= most) return OptionalLong.of(value);
+    } catch (NumberFormatException _) {
+      // Gets the same advice as a number out of range.
+    }
+    throw HttpError.badRequest(
+        "%s must be a whole number from %d to %d, not '%s'"
+            .formatted(name, least, most, text.get()));
+  }
+
+  /** A parameter that is {@code true} or {@code false}; false when absent. */
+  public boolean flag(String name) {
+    return switch (query(name).orElse("false")) {
+      case "true" -> true;
+      case "false" -> false;
+      default -> throw HttpError.badRequest(name + " must be true or false");
+    };
+  }
+
+  public Optional<String> header(String name) {
+    return Optional.ofNullable(request.headers().get(name));
+  }
+
+  public Optional<String> idempotencyKey() {
+    Optional<String> key = header("idempotency-key");
+    if (key.isPresent() && (key.get().isEmpty() || key.get().length() > MAX_KEY_LENGTH)) {
+      throw HttpError.badRequest("an Idempotency-Key has 1 to " + MAX_KEY_LENGTH + " characters");
+    }
+    return key;
+  }
+
+  public byte[] body() {
+    return body;
+  }
+
+  /** Runs an action if the client hangs up before it has its reply. */
+  public void onAbandoned(Runnable action) {
+    var _ = abandoned.thenRun(action);
+  }
+}

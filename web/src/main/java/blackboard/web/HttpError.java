@@ -1,0 +1,48 @@
+package blackboard.web;
+
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Thrown by a handler, or failing its future, to send an error as JSON. */
+public final class HttpError extends RuntimeException {
+  private final int status;
+  private final String code;
+  private final String advice;
+
+  public HttpError(int status, String code, String message) {
+    super(message, null, false, false);
+    this.status = status;
+    this.code = code;
+    this.advice = message;
+  }
+
+  public static HttpError badRequest(String message) {
+    return new HttpError(400, "bad_request", message);
+  }
+
+  public static HttpError notFound(String message) {
+    return new HttpError(404, "not_found", message);
+  }
+
+  public static HttpError tooLarge(String message) {
+    return new HttpError(413, "too_large", message);
+  }
+
+  public static HttpError busy(String message) {
+    return new HttpError(429, "busy", message);
+  }
+
+  public static HttpError unavailable(String message) {
+    return new HttpError(503, "unavailable", message);
+  }
+
+  Response response() {
+    Response response =
+        Response.json(status, new TreeMap<>(Map.of("error", code, "message", advice)));
+    return switch (status) {
+      case 401 -> response.with("www-authenticate", "Basic realm=\"blackboard\"");
+      case 429, 503 -> response.with("retry-after", "1");
+      default -> response;
+    };
+  }
+}

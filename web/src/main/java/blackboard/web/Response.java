@@ -1,0 +1,40 @@
+package blackboard.web;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A whole reply. */
+public record Response(int status, String contentType, byte[] body, Map<String, String> headers) {
+  private static final String JSON = "application/json";
+
+  /** Replies 200 with a value, such as a record or a map, written as JSON. */
+  public static Response json(Object value) {
+    return json(200, value);
+  }
+
+  public static Response json(int status, Object value) {
+    return new Response(status, JSON, JsonMapper.shared().writeValueAsBytes(value), Map.of());
+  }
+
+  /** Replies 200 with JSON that is already encoded. */
+  public static Response encodedJson(byte[] json) {
+    return of(JSON, json);
+  }
+
+  public static Response of(String contentType, byte[] body) {
+    return new Response(200, contentType, body, Map.of());
+  }
+
+  public Response with(String header, String value) {
+    var more = new HashMap<>(headers);
+    more.put(header, value);
+    return new Response(status, contentType, body, more);
+  }
+
+  /** This reply, for a handler that has no need to wait. */
+  public CompletableFuture<Response> now() {
+    return CompletableFuture.completedFuture(this);
+  }
+}

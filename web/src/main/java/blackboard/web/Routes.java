@@ -1,0 +1,133 @@
+package blackboard.web;
+
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Which handler answers which method and path. A segment written {@code {name}} matches any. */
+public final class Routes {
+  /** Answers a call. It runs on a thread that serves many connections, so it must not block. */
+  @FunctionalInterface
+  public interface Handler {
+    CompletableFuture<Response> handle(Call call);
+  }
+
+  private record Route(HttpMethod method, List<String> segments, Handler handler) {}
+
+  private static final System.Logger LOG = System.getLogger(Routes.class.getName());
+
+  private final List<Route> routes = new ArrayList<>();
+  private final Map<String, Handler> plainGets = new HashMap<>();
+  private Function<Throwable, @Nullable HttpError> translation = _ -> null;
+
+  public Routes get(String pattern, Handler handler) {
+    if (!pattern.contains("{")) plainGets.put(pattern, handler);
+    return add(HttpMethod.GET, pattern, handler);
+  }
+
+  public Routes post(String pattern, Handler handler) {
+    return add(HttpMethod.POST, pattern, handler);
+  }
+
+  public Routes put(String pattern, Handler handler) {
+    return add(HttpMethod.PUT, pattern, handler);
+  }
+
+  public Routes delete(String pattern, Handler handler) {
+    return add(HttpMethod.DELETE, pattern, handler);
+  }
+
+  /**
+   * Turns the handlers' own exceptions into replies. One that gives null is logged and gets 500.
+   */
+  public Routes translating(Function<Throwable, @Nullable HttpError> translation) {
+    this.translation = translation;
+    return this;
+  }
+
+  private Routes add(HttpMethod method, String pattern, Handler handler) {
+    routes.add(new Route(method, List.of(pattern.split("/", -1)), handler));
+    return this;
+  }
+
+  CompletableFuture<Response> answer(
+      HttpRequest request, byte[] body, CompletableFuture<Void> abandoned) {
+    try {
+      return dispatch(request, body, abandoned).exceptionally(this::failure);
+    } catch (RuntimeException e) {
+      return failure(e).now();
+    }
+  }
+
+  private CompletableFuture<Response> dispatch(
+      HttpRequest request, byte[] body, CompletableFuture<Void> abandoned) {
+    var target = new QueryStringDecoder(request.uri());
+    String path = target.rawPath();
+    HttpMethod method =
+        request.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : request.method();
+    Handler plain = method.equals(HttpMethod.GET) ? plainGets.get(path) : null;
+    if (plain != null) return plain.handle(new Call(request, target, Map.of(), body, abandoned));
+
+    String[] segments = path.split("/", -1);
+    List<String> allowed = new ArrayList<>();
+    for (Route route : routes) {
+      Map<String, String> values = match(route.segments(), segments);
+      if (values == null) continue;
+      if (route.method().equals(method)) {
+        return route.handler().handle(new Call(request, target, values, body, abandoned));
+      }
+      allowed.add(route.method().name());
+    }
+    if (allowed.isEmpty()) throw HttpError.notFound("nothing is served at " + path);
+    String methods = String.join(", ", allowed);
+    return new HttpError(405, "wrong_method", path + " takes " + methods + ", not " + method)
+        .response()
+        .with("allow", methods)
+        .now();
+  }
+
+  private static @Nullable Map<String, String> match(List<String> pattern, String[] segments) {
+    if (pattern.size() != segments.length) return null;
+    Map<String, String> values = new HashMap<>();
+    for (int i = 0; i < segments.length; i++) {
+      String wanted = pattern.get(i);
+      if (wanted.startsWith("{") && !segments[i].isEmpty()) {
+        values.put(wanted.substring(1, wanted.length() - 1), decode(segments[i]));
+      } else if (!wanted.equals(segments[i])) {
+        return null;
+      }
+    }
+    return values;
+  }
+
+  private static String decode(String segment) {
+    try {
+      // In a path, unlike a query, a plus sign stands for itself.
+      return URLDecoder.decode(segment.replace("+", "%2B"), StandardCharsets.UTF_8);
+    } catch (IllegalArgumentException e) {
+      throw HttpError.badRequest("the path is not well formed: " + e.getMessage());
+    }
+  }
+
+  private Response failure(Throwable thrown) {
+    Throwable cause =
+        thrown instanceof CompletionException && thrown.getCause() != null
+            ? thrown.getCause()
+            : thrown;
+    HttpError error = cause instanceof HttpError known ? known : translation.apply(cause);
+    if (error != null) return error.response();
+    LOG.log(System.Logger.Level.ERROR, "a request failed unexpectedly", cause);
+    return new HttpError(500, "internal", "the server failed; its log has the details: " + cause)
+        .response();
+  }
+}
