@@ -1,0 +1,67 @@
+package blackboard.core.log;
+
+import blackboard.wire.Network;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** Slow file work, done in the background one job at a time and in the order it was asked for. */
+final class Chores {
+  private record Chore(Runnable job, Consumer<Boolean> done) {}
+
+  private final Network loop;
+  private final Executor background;
+  private final Queue<Chore> queue = new ArrayDeque<>();
+  private boolean closed;
+
+  Chores(Network loop, Executor background) {
+    this.loop = loop;
+    this.background = background;
+  }
+
+  void run(Runnable job) {
+    run(job, _ -> {});
+  }
+
+  /** Tells {@code done}, on the loop thread, whether the disk had room for the job. */
+  void run(Runnable job, Consumer<Boolean> done) {
+    queue.add(new Chore(job, done));
+    if (queue.size() == 1) {
+      startNext();
+    }
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  private void startNext() {
+    Chore chore = queue.peek();
+    if (chore != null && !closed) {
+      background.execute(() -> loop.execute(attempt(chore)));
+    }
+  }
+
+  /** Does the job, and gives what the loop thread is to do about it. */
+  private Runnable attempt(Chore chore) {
+    try {
+      chore.job().run();
+      return () -> finish(true);
+    } catch (Disk.FullException _) {
+      return () -> finish(false);
+    } catch (RuntimeException failure) {
+      return () -> {
+        throw failure;
+      };
+    }
+  }
+
+  private void finish(boolean hadRoom) {
+    Chore chore = queue.remove();
+    startNext();
+    if (!closed) {
+      chore.done().accept(hadRoom);
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package blackboard.core.log;
+
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a run of {@link Frames} from a file, and stops at the first that is not whole. */
+final class FrameReader {
+  private final Disk.File file;
+  private final long salt;
+  private final long endOffset;
+  private final ByteBuffer ahead;
+  private long offset;
+
+  /** Reads from {@code offset} up to {@code endOffset}, {@code aheadBytes} at a time. */
+  FrameReader(Disk.File file, long salt, long offset, long endOffset, int aheadBytes) {
+    this.file = file;
+    this.salt = salt;
+    this.offset = offset;
+    this.endOffset = endOffset;
+    this.ahead = ByteBuffer.allocate(Math.clamp(endOffset - offset, 0, aheadBytes)).limit(0);
+  }
+
+  /** The end of the last good frame. */
+  long offset() {
+    return offset;
+  }
+
+  /** The next payload, or null at the end or at damage. */
+  byte @Nullable [] next() {
+    ByteBuffer head = ByteBuffer.allocate(Frames.HEAD_BYTES);
+    long payloadOffset = offset + Frames.HEAD_BYTES;
+    if (payloadOffset > endOffset || !fill(offset, head)) {
+      return null;
+    }
+    int length = head.getInt(0);
+    int checksum = head.getInt(4);
+    if (head.getInt(8) != Frames.seal(salt, offset, length, checksum)
+        || length < 0
+        || length > endOffset - payloadOffset) {
+      return null;
+    }
+    byte[] payload = new byte[length];
+    if (!fill(payloadOffset, ByteBuffer.wrap(payload))
+        || checksum != Frames.checksum(payload, length)) {
+      return null;
+    }
+    offset = payloadOffset + length;
+    return payload;
+  }
+
+  private boolean fill(long from, ByteBuffer into) {
+    takeAhead(into);
+    if (into.remaining() > ahead.capacity() / 2) {
+      file.read(from + into.position(), into);
+    } else if (into.hasRemaining()) {
+      file.read(from + into.position(), ahead.clear());
+      ahead.flip();
+      takeAhead(into);
+    }
+    return !into.hasRemaining();
+  }
+
+  private void takeAhead(ByteBuffer into) {
+    int count = Math.min(ahead.remaining(), into.remaining());
+    into.put(ahead.slice(ahead.position(), count));
+    ahead.position(ahead.position() + count);
+  }
+}

@@ -1,0 +1,280 @@
+package blackboard.core.log;
+
+import blackboard.core.machine.Image;
+import blackboard.wire.Group;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * One replica's share of a node's {@link Storage}: its state, its checkpoint and the entries after
+ * it. Every change shows at once, and is durable when a later {@link Storage#sync} says so. Only
+ * the loop thread may use it. Once the group is removed, changes reach the disk no more.
+ */
+public final class GroupLog {
+  /** A group that has let this many requests for a checkpoint pass cannot write one. */
+  private static final int PATIENCE_REQUESTS = 30;
+
+  private final Storage storage;
+  private final Group group;
+  private final EntryIndex entries;
+  private final long bootId;
+  private boolean sure;
+  private byte[] state;
+  private Optional<Checkpoint> checkpoint;
+  private long releasedIndex;
+  private long firstCachedIndex;
+  private long retainedIndex = Long.MAX_VALUE;
+  private int checkpointsUnderWay;
+  private int unansweredRequests;
+  private boolean removed;
+
+  GroupLog(Storage storage, LogRecord.Replica replica, EntryIndex entries) {
+    this.storage = storage;
+    this.group = replica.group();
+    this.bootId = replica.bootId();
+    this.sure = replica.sure();
+    this.state = replica.state();
+    this.checkpoint = replica.checkpoint();
+    this.entries = entries;
+    this.firstCachedIndex = entries.last() + 1;
+  }
+
+  public Group group() {
+    return group;
+  }
+
+  /** Random, and drawn again whenever this replica may have forgotten something. */
+  public long bootId() {
+    return bootId;
+  }
+
+  /** Whether {@link #markSure} has been called under this boot id. */
+  public boolean sure() {
+    return sure;
+  }
+
+  public void markSure() {
+    sure = true;
+    save();
+  }
+
+  /** What {@link #saveState} was last given; no bytes at first. */
+  public byte[] state() {
+    return state;
+  }
+
+  public void saveState(byte[] newState) {
+    state = newState;
+    save();
+  }
+
+  /** The oldest entry that can be read. It is at most one past the checkpoint. */
+  public long firstIndex() {
+    return entries.first();
+  }
+
+  public long lastIndex() {
+    return entries.last();
+  }
+
+  /** The term of an entry from {@code firstIndex() - 1} on. */
+  public long term(long index) {
+    return entries.term(index);
+  }
+
+  public int kind(long index) {
+    return entries.kind(index);
+  }
+
+  /** The length of an entry's body. */
+  public int size(long index) {
+    return entries.size(index);
+  }
+
+  /** An entry, from memory until it is released and then by a blocking read. */
+  public Entry entry(long index) {
+    byte[] body = entries.body(index);
+    if (body == null) {
+      body = storage.log().read(entries.position(index), entries.size(index));
+    }
+    return new Entry(entries.term(index), entries.kind(index), body);
+  }
+
+  /** Adds the entry at {@code lastIndex() + 1}. */
+  public void append(Entry entry) {
+    write(lastIndex() + 1, entry);
+  }
+
+  public void truncateAfter(long index) {
+    if (index < checkpointIndex()) {
+      throw new IllegalArgumentException(
+          group + " cannot cut its log to " + index + ", before checkpoint " + checkpointIndex());
+    }
+    if (index < lastIndex()) {
+      entries.endAt(index);
+      releasedIndex = Math.min(releasedIndex, index);
+      save();
+    }
+  }
+
+  /** Lets the bodies of the entries up to this one leave memory, once they are durable. */
+  public void release(long index) {
+    releasedIndex = Math.max(releasedIndex, index);
+    evict();
+  }
+
+  /**
+   * Asks that entries from this one on be kept for a lagging follower, though a checkpoint covers
+   * them. The request is ignored once the log is twice its usual size.
+   */
+  public void retainFrom(long index) {
+    retainedIndex = index;
+  }
+
+  public Optional<Checkpoint> checkpoint() {
+    return checkpoint;
+  }
+
+  /** Opens the checkpoint, which must exist. */
+  public CheckpointReader readCheckpoint() {
+    return new CheckpointReader(storage.disk(), group, checkpoint.orElseThrow());
+  }
+
+  /** Writes this replica's own state; {@code done} is as in {@link CheckpointWriter#finish}. */
+  public void writeCheckpoint(
+      long index, long term, byte[] meta, Image image, Consumer<Boolean> done) {
+    checkpointsUnderWay++;
+    storage.writeImage(
+        image,
+        receiveCheckpoint(index, term, meta),
+        adopted -> {
+          checkpointsUnderWay--;
+          done.accept(adopted);
+        });
+  }
+
+  /**
+   * Starts a checkpoint whose pieces come from elsewhere. When it is finished, later entries stay
+   * if the log holds this index with this term; otherwise the log ends at the checkpoint.
+   */
+  public CheckpointWriter receiveCheckpoint(long index, long term, byte[] meta) {
+    return storage.newCheckpoint(this, index, term, meta);
+  }
+
+  boolean adopt(Checkpoint next) {
+    if (removed || (checkpoint.isPresent() && next.index() <= checkpointIndex())) {
+      return false;
+    }
+    if (next.index() <= lastIndex() && term(next.index()) == next.term()) {
+      // A follower is often just behind the checkpoint, so the stretch before it stays.
+      dropThrough(Math.min(checkpointIndex(), retainedIndex - 1));
+    } else {
+      entries.dropThrough(lastIndex());
+      entries.startAfter(next.index(), next.term());
+      releasedIndex = Math.min(releasedIndex, next.index());
+    }
+    Optional<Checkpoint> old = checkpoint;
+    checkpoint = Optional.of(next);
+    unansweredRequests = 0;
+    save();
+    old.ifPresent(replaced -> storage.deleteCheckpoint(group, replaced));
+    return true;
+  }
+
+  LogRecord.Replica record() {
+    return new LogRecord.Replica(group, bootId, sure, state, checkpoint, lastIndex());
+  }
+
+  void markRemoved() {
+    removed = true;
+  }
+
+  long checkpointIndex() {
+    return checkpoint.isPresent() ? checkpoint.get().index() : 0;
+  }
+
+  long checkpointBytes() {
+    return checkpoint.isPresent() ? checkpoint.get().sizeBytes() : 0;
+  }
+
+  void askedForCheckpoint() {
+    unansweredRequests++;
+  }
+
+  boolean declinedCheckpoint() {
+    return unansweredRequests > PATIENCE_REQUESTS;
+  }
+
+  boolean isWritingCheckpoint() {
+    return checkpointsUnderWay > 0;
+  }
+
+  /** Whether a restart would need an entry from before this position. */
+  boolean needsBefore(long position) {
+    return holdsBefore(checkpointIndex() + 1, position);
+  }
+
+  boolean retainsBefore(long position) {
+    return holdsBefore(Math.max(retainedIndex, firstIndex()), position);
+  }
+
+  /** Forgets the entries before a position, none of which is needed. */
+  void dropBefore(long position) {
+    long index = firstIndex();
+    while (holdsBefore(index, position)) {
+      index++;
+    }
+    dropThrough(index - 1);
+  }
+
+  /** Whether the entries after the checkpoint come to no more than this, each with its overhead. */
+  boolean neededFitIn(long bytes, int entryOverheadBytes) {
+    long left = bytes;
+    for (long index = checkpointIndex() + 1; index <= lastIndex() && left >= 0; index++) {
+      left -= size(index) + entryOverheadBytes;
+    }
+    return left >= 0;
+  }
+
+  /** Writes the entries after the checkpoint again, so that the old segments can go. */
+  void carryForward() {
+    unansweredRequests = 0;
+    for (long index = checkpointIndex() + 1; index <= lastIndex(); index++) {
+      write(index, entry(index));
+    }
+  }
+
+  void evict() {
+    firstCachedIndex = Math.max(firstCachedIndex, firstIndex());
+    long last = Math.min(releasedIndex, lastIndex());
+    while (firstCachedIndex <= last
+        && !removed
+        && storage.log().isDurable(entries.position(firstCachedIndex))) {
+      entries.cache(firstCachedIndex++, null);
+    }
+  }
+
+  private boolean holdsBefore(long index, long position) {
+    return index <= lastIndex() && entries.position(index) < position;
+  }
+
+  private void dropThrough(long index) {
+    if (index >= firstIndex()) {
+      entries.dropThrough(index);
+    }
+  }
+
+  private void write(long index, Entry entry) {
+    EntryHead head = new EntryHead(group, index, entry.term(), entry.kind());
+    long position = removed ? EntryIndex.MISSING : storage.log().append(head, entry.body());
+    entries.put(head, entry.body().length, position);
+    entries.cache(index, entry.body());
+    firstCachedIndex = Math.min(firstCachedIndex, index);
+  }
+
+  private void save() {
+    if (!removed) {
+      storage.log().append(record());
+    }
+  }
+}

@@ -1,0 +1,4 @@
+package blackboard.core.log;
+
+/** Whose data a folder holds. */
+public record Identity(long cluster, int node) {}

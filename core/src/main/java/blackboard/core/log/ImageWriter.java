@@ -1,0 +1,105 @@
+package blackboard.core.log;
+
+import blackboard.core.machine.Image;
+import blackboard.wire.Network;
+import java.util.Iterator;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Writes a node's own checkpoints, all together no faster than a set rate. */
+final class ImageWriter {
+  private static final long NANOS_PER_MILLI = 1_000_000;
+
+  /** Small checkpoints cost a sync each, however few their bytes. */
+  private static final long LEAST_COST_BYTES = 1 << 20;
+
+  private static final long MOST_AT_ONCE_BYTES = 64 << 20;
+
+  private final Network loop;
+  private final Chores chores;
+  private final long bytesPerSecond;
+  private long nextWriteNanos;
+  private long underWayBytes;
+  private boolean hurrying;
+
+  ImageWriter(Network loop, Chores chores, long bytesPerSecond) {
+    this.loop = loop;
+    this.chores = chores;
+    this.bytesPerSecond = bytesPerSecond;
+    this.nextWriteNanos = loop.nanos();
+  }
+
+  /** How many more bytes of checkpoints to start now. A frozen image holds memory as it waits. */
+  long roomBytes() {
+    return MOST_AT_ONCE_BYTES - underWayBytes;
+  }
+
+  static long costBytes(long sizeBytes) {
+    return Math.max(sizeBytes, LEAST_COST_BYTES);
+  }
+
+  /** Lifts the limit, while the log grows faster than checkpoints let it be trimmed. */
+  void hurry(boolean hurry) {
+    hurrying = hurry;
+  }
+
+  void write(Image image, CheckpointWriter target, Consumer<Boolean> done) {
+    long costBytes = costBytes(image.sizeBytes());
+    underWayBytes += costBytes;
+    Consumer<Boolean> release =
+        adopted -> {
+          underWayBytes -= costBytes;
+          done.accept(adopted);
+        };
+    new Copy(image, target, release).step();
+  }
+
+  private final class Copy {
+    private final Image image;
+    private final CheckpointWriter target;
+    private final Consumer<Boolean> done;
+    private @Nullable Iterator<byte[]> pieces;
+    private int pieceBytes;
+    private boolean more;
+
+    Copy(Image image, CheckpointWriter target, Consumer<Boolean> done) {
+      this.image = image;
+      this.target = target;
+      this.done = done;
+    }
+
+    void step() {
+      chores.run(this::writePiece, this::written);
+    }
+
+    /** Runs in the background, where making the piece holds up nothing else. */
+    private void writePiece() {
+      if (pieces == null) {
+        pieces = image.pieces();
+      }
+      if (pieces.hasNext()) {
+        byte[] piece = pieces.next();
+        pieceBytes = piece.length;
+        target.write(piece);
+      }
+      more = pieces.hasNext();
+    }
+
+    private void written(boolean hadRoom) {
+      if (!hadRoom || !more) {
+        target.finish(done);
+        return;
+      }
+      long now = loop.nanos();
+      long costNanos = hurrying ? 0 : pieceBytes * 1_000_000_000L / bytesPerSecond;
+      // The piece's own time counts towards its share.
+      nextWriteNanos = now + Math.max(nextWriteNanos - now + costNanos, 0);
+      long waitMillis = (nextWriteNanos - now) / NANOS_PER_MILLI;
+      if (waitMillis > 0) {
+        loop.schedule(waitMillis, this::step);
+      } else {
+        step();
+      }
+    }
+  }
+}

@@ -1,0 +1,245 @@
+package blackboard.core.log;
+
+import blackboard.wire.Group;
+import blackboard.wire.codec.MalformedException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a data folder at start, and decides whether to trust it.
+ *
+ * <p>Whatever has happened to the files, each group comes back as a prefix of a log that it once
+ * had. The folder is trusted only if nothing that a group needs is missing, and the log reaches the
+ * witness. Nothing past the witness was acknowledged, so a torn tail there does no harm.
+ */
+final class Recovery {
+  private static final int READ_AHEAD_BYTES = 64 << 10;
+
+  /** One group as the log left it. */
+  static final class Found {
+    final EntryIndex entries = new EntryIndex();
+    LogRecord.Replica replica;
+
+    Found(LogRecord.Replica replica) {
+      this.replica = replica;
+    }
+  }
+
+  private final Disk disk;
+  private final List<String> names;
+  private final Optional<Mark> witness;
+  private final Map<Segment, Long> segments = new LinkedHashMap<>();
+  private final List<String> damage = new ArrayList<>();
+  private TreeMap<Group, Found> groups = new TreeMap<>();
+  private Optional<Identity> identity = Optional.empty();
+  private long bootId;
+  private long lastNumber;
+  private Mark end = Mark.START;
+  private boolean witnessed;
+
+  Recovery(Disk disk) {
+    this.disk = disk;
+    this.names = disk.list();
+    this.witness = Mark.ofWitness(disk.readWitness());
+    for (String name : names) {
+      Segment.numberIn(name).ifPresent(number -> scan(name, number));
+    }
+    groups.values().forEach(this::checkWhole);
+    disk.syncNames();
+    // The groups may acknowledge any entry found here, so the witness must cover them all.
+    disk.writeWitness(doubt().isEmpty() ? end.toWitness() : Frames.NO_BYTES);
+  }
+
+  /** Why the folder may lack something that this node has acknowledged. */
+  Optional<String> doubt() {
+    if (!damage.isEmpty()) {
+      String more = damage.size() > 1 ? " (and " + (damage.size() - 1) + " more faults)" : "";
+      return Optional.of(damage.getFirst() + more);
+    } else if (witnessed) {
+      return Optional.empty();
+    } else if (segments.isEmpty()) {
+      return Optional.of("the data folder holds no log");
+    } else if (witness.isEmpty()) {
+      return Optional.of("the machine has restarted, or the data folder is a copy");
+    }
+    return Optional.of("the log ends before the last write that this node acknowledged");
+  }
+
+  /** The segments in order, with the length of each one's good part. */
+  Map<Segment, Long> segments() {
+    return segments;
+  }
+
+  Collection<Found> groups() {
+    return groups.values();
+  }
+
+  Optional<Identity> identity() {
+    return identity;
+  }
+
+  long bootId() {
+    return bootId;
+  }
+
+  /** The highest number that any segment file bears, good or not. */
+  long lastNumber() {
+    return lastNumber;
+  }
+
+  Mark end() {
+    return end;
+  }
+
+  /** Segments and checkpoints that nothing refers to. */
+  List<String> leftovers() {
+    Set<String> used = new HashSet<>();
+    segments.keySet().forEach(segment -> used.add(segment.name()));
+    for (Found found : groups.values()) {
+      LogRecord.Replica replica = found.replica;
+      replica.checkpoint().ifPresent(c -> used.add(CheckpointReader.name(replica.group(), c.id())));
+    }
+    return names.stream()
+        .filter(name -> Segment.numberIn(name).isPresent() || CheckpointReader.isName(name))
+        .filter(name -> !used.contains(name))
+        .toList();
+  }
+
+  private void scan(String name, long number) {
+    lastNumber = number;
+    try (Disk.File file = disk.open(name)) {
+      OptionalLong salt = Frames.salt(name, file);
+      if (salt.isEmpty()) {
+        return;
+      }
+      Segment segment = new Segment(number, salt.getAsLong());
+      FrameReader frames =
+          new FrameReader(
+              file, segment.salt(), Frames.PROLOGUE_BYTES, file.size(), READ_AHEAD_BYTES);
+      // A recycled file still has its former number until its first sync.
+      if (!(decode(frames.next()) instanceof LogRecord.Opening opening)
+          || opening.segment() != number) {
+        return;
+      }
+      open(opening);
+      long offset = frames.offset();
+      while (replay(frames.next(), segment.position(offset))) {
+        offset = frames.offset();
+      }
+      segments.put(segment, offset);
+      end = new Mark(segment.salt(), offset);
+      witnessed |=
+          witness.filter(w -> w.salt() == end.salt() && w.offset() <= end.offset()).isPresent();
+      // A killed process leaves writes that can be read but that a power cut would still lose.
+      file.sync();
+    }
+  }
+
+  private void open(LogRecord.Opening opening) {
+    if (!opening.previous().equals(end)) {
+      // The entries so far may have been replaced in the part that is missing.
+      groups.clear();
+      segments.clear();
+      witnessed = false;
+    }
+    bootId = opening.bootId();
+    identity = opening.identity();
+    TreeMap<Group, Found> restated = new TreeMap<>();
+    for (LogRecord.Replica replica : opening.replicas()) {
+      restated.put(replica.group(), restate(replica));
+    }
+    groups = restated;
+  }
+
+  /** Takes in one frame, and says whether it was a good one. */
+  private boolean replay(byte @Nullable [] payload, long position) {
+    if (payload != null && EntryHead.starts(payload)) {
+      EntryHead head = EntryHead.decode(payload);
+      Found found = groups.get(head.group());
+      if (found == null
+          || head.index() < found.entries.first()
+          || head.index() > found.entries.last() + 1) {
+        return false;
+      }
+      found.entries.put(head, payload.length - EntryHead.BYTES, position);
+      return true;
+    }
+    switch (decode(payload)) {
+      case LogRecord.Replica replica -> groups.put(replica.group(), restate(replica));
+      case LogRecord.Removed(Group group) -> groups.remove(group);
+      case LogRecord.Identified(Identity given) -> identity = Optional.of(given);
+      case LogRecord.Opening _ -> {
+        return false;
+      }
+      case null -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static @Nullable LogRecord decode(byte @Nullable [] payload) {
+    if (payload == null || payload.length == 0 || payload[0] != LogRecord.TAG) {
+      return null;
+    }
+    try {
+      return LogRecord.CODEC.decode(payload, 1, payload.length - 1);
+    } catch (MalformedException _) {
+      return null;
+    }
+  }
+
+  private Found restate(LogRecord.Replica replica) {
+    Found found = groups.getOrDefault(replica.group(), new Found(replica));
+    found.replica = replica;
+    found.entries.startAfter(
+        replica.checkpoint().map(Checkpoint::index).orElse(0L),
+        replica.checkpoint().map(Checkpoint::term).orElse(0L));
+    found.entries.endAt(replica.lastIndex());
+    return found;
+  }
+
+  /** Cuts a group's log back to the part that is all there. */
+  private void checkWhole(Found found) {
+    LogRecord.Replica replica = found.replica;
+    EntryIndex entries = found.entries;
+    Optional<String> fault = replica.checkpoint().flatMap(c -> faultIn(replica.group(), c));
+    if (fault.isPresent()) {
+      damage.add(fault.get());
+      entries.startAfter(0, 0);
+      found.replica =
+          new LogRecord.Replica(
+              replica.group(), replica.bootId(), false, replica.state(), Optional.empty(), 0);
+    }
+    for (long index = entries.first(); index <= entries.last(); index++) {
+      if (entries.position(index) == EntryIndex.MISSING) {
+        damage.add(
+            "the log has lost entry %d of partition %d of space %d"
+                .formatted(index, replica.group().partition(), replica.group().space()));
+        entries.endAt(index - 1);
+      }
+    }
+  }
+
+  private Optional<String> faultIn(Group group, Checkpoint checkpoint) {
+    String name = CheckpointReader.name(group, checkpoint.id());
+    if (!names.contains(name)) {
+      return Optional.of(name + " is missing");
+    }
+    try (CheckpointReader reader = new CheckpointReader(disk, group, checkpoint)) {
+      reader.checkAndSync();
+      return Optional.empty();
+    } catch (DamagedException damaged) {
+      return Optional.of(String.valueOf(damaged.getMessage()));
+    }
+  }
+}

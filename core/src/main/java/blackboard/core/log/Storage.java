@@ -1,0 +1,353 @@
+package blackboard.core.log;
+
+import blackboard.core.machine.Image;
+import blackboard.wire.Group;
+import blackboard.wire.Network;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * All that one node keeps on disk. The groups share one log, so one sync serves them all; this
+ * class keeps that log short by choosing which of them should write a checkpoint.
+ *
+ * <p>Only the loop thread may use it, unless a method says otherwise. A failure of the disk, other
+ * than a lack of room, is thrown on the loop thread and must stop the node.
+ */
+public final class Storage implements AutoCloseable {
+  /**
+   * Sizes and rates.
+   *
+   * @param leastLogBytes the log may grow to this, or to twice the checkpoints if that is more
+   * @param reserveBytes with less free space than this and the largest checkpoint, the disk is full
+   */
+  public record Options(
+      int segmentBytes, long leastLogBytes, long reserveBytes, long checkpointBytesPerSecond) {
+    /** For one of many nodes on a machine. */
+    public static Options small() {
+      return new Options(2 << 20, 12 << 20, 32 << 20, 32 << 20);
+    }
+
+    public static Options large() {
+      return new Options(32 << 20, 512 << 20, 512 << 20, 256 << 20);
+    }
+  }
+
+  private static final long FREE_SPACE_PERIOD_NANOS = 100_000_000;
+  private static final long CHECKPOINT_RETRY_NANOS = 1_000_000_000;
+
+  /** What an entry costs beside its body, in memory and in time to read, as bytes of checkpoint. */
+  private static final int ENTRY_OVERHEAD_BYTES = 512;
+
+  private final Disk disk;
+  private final Network loop;
+  private final RandomGenerator random;
+  private final Options options;
+  private final Chores chores;
+  private final ImageWriter images;
+  private final Blobs blobs;
+  private final SharedLog log;
+  private final Optional<String> doubt;
+  private final long bootId;
+  private final TreeMap<Group, GroupLog> groups = new TreeMap<>();
+  private Optional<Identity> identity;
+  private long nextFreeSpaceNanos;
+  private long nextCheckpointNanos;
+  private volatile Optional<String> full = Optional.empty();
+
+  private Storage(
+      Disk disk,
+      Network loop,
+      Executor syncer,
+      Executor background,
+      RandomGenerator random,
+      Options options,
+      Recovery recovered) {
+    this.disk = disk;
+    this.loop = loop;
+    this.random = random;
+    this.options = options;
+    this.chores = new Chores(loop, background);
+    this.images = new ImageWriter(loop, chores, options.checkpointBytesPerSecond());
+    this.blobs = new Blobs(disk, chores);
+    this.doubt = recovered.doubt();
+    this.bootId = doubt.isEmpty() ? recovered.bootId() : newBootId();
+    this.identity = recovered.identity();
+    this.nextFreeSpaceNanos = loop.nanos();
+    this.nextCheckpointNanos = loop.nanos();
+    this.log =
+        new SharedLog(disk, loop, syncer, random, options.segmentBytes(), recovered, this::opening);
+  }
+
+  /**
+   * Reads and checks the whole folder, blocking meanwhile.
+   *
+   * @param syncer runs the log's writes and syncs
+   * @param background runs the writes of checkpoints and blobs, and deletes
+   * @param random must give other values after each restart
+   */
+  public static Storage open(
+      Disk disk,
+      Network loop,
+      Executor syncer,
+      Executor background,
+      RandomGenerator random,
+      Options options) {
+    Recovery recovered = new Recovery(disk);
+    Storage storage = new Storage(disk, loop, syncer, background, random, options, recovered);
+    storage.resume(recovered);
+    return storage;
+  }
+
+  /** Why the folder was not trusted. If so, every group is unsure and has a new boot id. */
+  public Optional<String> doubt() {
+    return doubt;
+  }
+
+  /** Random, and the same across restarts for as long as the folder is trusted. */
+  public long bootId() {
+    return bootId;
+  }
+
+  public Optional<Identity> identity() {
+    return identity;
+  }
+
+  public void setIdentity(Identity given) {
+    identity = Optional.of(given);
+    log.append(new LogRecord.Identified(given));
+  }
+
+  /** The groups that have a replica here, in order. */
+  public List<GroupLog> groups() {
+    return List.copyOf(groups.values());
+  }
+
+  /** A group's log; an empty and unsure one if it had none. */
+  public GroupLog group(Group group) {
+    GroupLog found = groups.get(group);
+    if (found == null) {
+      var empty =
+          new LogRecord.Replica(group, newBootId(), false, new byte[0], Optional.empty(), 0);
+      found = new GroupLog(this, empty, new EntryIndex());
+      groups.put(group, found);
+      log.append(empty);
+    }
+    return found;
+  }
+
+  /** Forgets all about a group, if it is here. */
+  public void remove(Group group) {
+    GroupLog removed = groups.remove(group);
+    if (removed != null) {
+      removed.markRemoved();
+      log.append(new LogRecord.Removed(group));
+      removed.checkpoint().ifPresent(checkpoint -> deleteCheckpoint(group, checkpoint));
+    }
+  }
+
+  /** Runs a job once every change so far is durable and witnessed. Jobs run in order. */
+  public void sync(Runnable then) {
+    log.sync(then);
+  }
+
+  public long unsyncedBytes() {
+    return log.unsyncedBytes();
+  }
+
+  /** The bytes of log and checkpoints in use. */
+  public long sizeBytes() {
+    return log.sizeBytes() + checkpointBytes();
+  }
+
+  /** Why clients' writes should be refused, in words for a user. Any thread may call this. */
+  public Optional<String> full() {
+    return log.outOfRoom() ? Optional.of("its disk is full; free some space") : full;
+  }
+
+  /**
+   * Trims the log, and names the groups that should now write a checkpoint. Call it several times a
+   * second. A group with nothing new committed may ignore the request.
+   */
+  public List<GroupLog> dueForCheckpoint() {
+    long now = loop.nanos();
+    if (now - nextFreeSpaceNanos >= 0) {
+      nextFreeSpaceNanos = now + FREE_SPACE_PERIOD_NANOS;
+      checkFreeSpace();
+    }
+    groups.values().forEach(GroupLog::evict);
+    long budgetBytes = budgetBytes();
+    trim(budgetBytes);
+    images.hurry(log.sizeBytes() > budgetBytes * 3 / 2);
+    return now - nextCheckpointNanos >= 0 ? chooseCheckpoints(budgetBytes) : List.of();
+  }
+
+  /** A small file's content, or empty if it is missing or damaged. This blocks. */
+  public Optional<byte[]> readBlob(String name) {
+    return blobs.read(name);
+  }
+
+  /** Replaces a small file that holds only a cache: on a full disk, it stays as it was. */
+  public void writeBlob(String name, byte[] bytes, Runnable done) {
+    blobs.write(name, bytes, done);
+  }
+
+  public void deleteBlob(String name) {
+    blobs.delete(name);
+  }
+
+  public List<String> blobNames() {
+    return blobs.names();
+  }
+
+  /** Stops writing. No job that waits for a sync will run. */
+  @Override
+  public void close() {
+    chores.close();
+    log.close();
+  }
+
+  Disk disk() {
+    return disk;
+  }
+
+  SharedLog log() {
+    return log;
+  }
+
+  CheckpointWriter newCheckpoint(GroupLog group, long index, long term, byte[] meta) {
+    return new CheckpointWriter(group, disk, chores, index, term, meta, random.nextLong());
+  }
+
+  void writeImage(Image image, CheckpointWriter target, Consumer<Boolean> done) {
+    images.write(
+        image,
+        target,
+        adopted -> {
+          if (!adopted) {
+            nextCheckpointNanos = loop.nanos() + CHECKPOINT_RETRY_NANOS;
+          }
+          done.accept(adopted);
+        });
+  }
+
+  /** Deletes a checkpoint's file once the log durably stops naming it. */
+  void deleteCheckpoint(Group group, Checkpoint checkpoint) {
+    log.sync(() -> chores.run(() -> disk.delete(CheckpointReader.name(group, checkpoint.id()))));
+  }
+
+  private void resume(Recovery recovered) {
+    for (Recovery.Found found : recovered.groups()) {
+      LogRecord.Replica replica = found.replica;
+      if (doubt.isPresent()) {
+        replica =
+            new LogRecord.Replica(
+                replica.group(), newBootId(), false, replica.state(), replica.checkpoint(), 0);
+      }
+      groups.put(replica.group(), new GroupLog(this, replica, found.entries));
+    }
+    // This opening makes every replica unsure in one frame, before any witness is written.
+    log.begin(recovered.end());
+    // Half-written checkpoints may be what fills the disk, so this cannot wait for a sync.
+    recovered.leftovers().forEach(name -> chores.run(() -> disk.delete(name)));
+    checkFreeSpace();
+  }
+
+  private LogRecord.Opening opening(long segment, Mark previous) {
+    List<LogRecord.Replica> replicas = groups.values().stream().map(GroupLog::record).toList();
+    return new LogRecord.Opening(segment, previous, bootId, identity, replicas);
+  }
+
+  /** Positive, so that 0 can stand for none. */
+  private long newBootId() {
+    return random.nextLong(1, Long.MAX_VALUE);
+  }
+
+  private long checkpointBytes() {
+    long sum = 0;
+    for (GroupLog group : groups.values()) {
+      sum += group.checkpointBytes();
+    }
+    return sum;
+  }
+
+  /** The size that the log should stay near. A full disk is worth more checkpoints. */
+  private long budgetBytes() {
+    return full().isPresent()
+        ? 3L * options.segmentBytes()
+        : Math.max(options.leastLogBytes(), 2 * checkpointBytes());
+  }
+
+  private void checkFreeSpace() {
+    long neededBytes = options.reserveBytes();
+    for (GroupLog group : groups.values()) {
+      neededBytes = Math.max(neededBytes, options.reserveBytes() + group.checkpointBytes());
+    }
+    long freeBytes = disk.freeBytes();
+    full =
+        freeBytes >= neededBytes
+            ? Optional.empty()
+            : Optional.of(
+                "its disk has %d MiB free and must keep %d MiB; free some space or add a node"
+                    .formatted(freeBytes >> 20, Math.ceilDiv(neededBytes, 1 << 20)));
+  }
+
+  private void trim(long budgetBytes) {
+    long keepBytes = budgetBytes + budgetBytes / 4;
+    while (log.segmentCount() > 2) {
+      long end = log.oldestEnd();
+      boolean roomToRetain = log.sizeBytes() <= 2 * budgetBytes;
+      for (GroupLog group : groups.values()) {
+        if (group.needsBefore(end) || (roomToRetain && group.retainsBefore(end))) {
+          log.dropSpares(keepBytes, chores);
+          return;
+        }
+      }
+      groups.values().forEach(group -> group.dropBefore(end));
+      log.dropOldest(keepBytes, chores);
+    }
+    log.dropSpares(keepBytes, chores);
+  }
+
+  private List<GroupLog> chooseCheckpoints(long budgetBytes) {
+    boolean tooLong = log.sizeBytes() > budgetBytes && log.segmentCount() > 2;
+    long oldestEnd = log.oldestEnd();
+    long roomBytes = images.roomBytes();
+    List<GroupLog> due = new ArrayList<>();
+    for (GroupLog group : groups.values()) {
+      boolean pins = tooLong && group.needsBefore(oldestEnd);
+      if (group.isWritingCheckpoint() || !(pins || hasManyEntries(group))) {
+        continue;
+      }
+      if (pins && shouldCarry(group, budgetBytes)) {
+        group.carryForward();
+      } else if (roomBytes > 0) {
+        due.add(group);
+        group.askedForCheckpoint();
+        roomBytes -= ImageWriter.costBytes(group.checkpointBytes());
+      }
+    }
+    return due;
+  }
+
+  private boolean hasManyEntries(GroupLog group) {
+    return (group.lastIndex() - group.checkpointIndex()) * ENTRY_OVERHEAD_BYTES
+        > Math.max(options.segmentBytes(), 2 * group.checkpointBytes());
+  }
+
+  /**
+   * Copying a quiet group's few entries costs less than its checkpoint. And a group that has lost
+   * its majority cannot checkpoint its last entries at all, yet must not make the log grow forever.
+   */
+  private boolean shouldCarry(GroupLog group, long budgetBytes) {
+    long cheapBytes = Math.min(group.checkpointBytes() / 2, options.segmentBytes() / 16);
+    return group.neededFitIn(cheapBytes, ENTRY_OVERHEAD_BYTES)
+        || (group.declinedCheckpoint()
+            && !log.outOfRoom()
+            && group.neededFitIn(budgetBytes / 2, 0));
+  }
+}

@@ -1,0 +1,162 @@
+package blackboard.core.log;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The side of the log that waits for the disk. It checksums and writes every batch that is queued,
+ * syncs once for all of them, and then moves the witness.
+ *
+ * <p>A segment is synced before the next is begun, so a power cut leaves a prefix of the log.
+ */
+final class Syncer {
+  /** Consecutive frames of one segment. */
+  static final class Batch {
+    final Segment segment;
+    final long offset;
+
+    /** Each frame's prefix, then its body. */
+    final List<byte[]> parts = new ArrayList<>();
+
+    /** For a segment's first batch, a file to use again. */
+    @Nullable String recycled;
+
+    Batch(Segment segment, long offset) {
+      this.segment = segment;
+      this.offset = offset;
+    }
+  }
+
+  private final Disk disk;
+  private final int segmentBytes;
+  private final ByteBuffer scratch;
+  private final Queue<Batch> queue = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean drainDue = new AtomicBoolean();
+
+  private @Nullable Segment segment;
+  private Disk.@Nullable File file;
+  private long fileBytes;
+  private long writtenOffset;
+  private boolean named;
+  private long durablePosition;
+  private boolean stopped;
+  private volatile boolean outOfRoom;
+
+  Syncer(Disk disk, int segmentBytes) {
+    this.disk = disk;
+    this.segmentBytes = segmentBytes;
+    this.scratch = ByteBuffer.allocate(Math.clamp(segmentBytes / 64, 256, 256 << 10));
+  }
+
+  /** Any thread may call this. */
+  void add(Batch batch) {
+    queue.add(batch);
+  }
+
+  /** Whether the caller must ask for a {@link #drain}, because none is waiting to start. */
+  boolean claimDrain() {
+    return !drainDue.getAndSet(true);
+  }
+
+  /** Whether a batch is waiting for room on the disk. Any thread may call this. */
+  boolean outOfRoom() {
+    return outOfRoom;
+  }
+
+  /** Writes and syncs what is queued, and gives the position up to which the log is durable. */
+  synchronized long drain() {
+    drainDue.set(false);
+    if (stopped) {
+      return durablePosition;
+    }
+    // Whatever is thrown leaves this set: after a failed sync, a second one could wrongly succeed.
+    stopped = true;
+    writeQueued();
+    sync();
+    stopped = false;
+    return durablePosition;
+  }
+
+  synchronized void close() {
+    stopped = true;
+    if (file != null) {
+      file.close();
+    }
+  }
+
+  private void writeQueued() {
+    try {
+      // Batches that arrive meanwhile wait for the next sync, so that a flood cannot put this off.
+      for (int left = queue.size(); left > 0; left--) {
+        write(queue.element());
+        queue.remove();
+      }
+      outOfRoom = false;
+    } catch (Disk.FullException _) {
+      outOfRoom = true;
+    }
+  }
+
+  private void write(Batch batch) {
+    Disk.File target = file != null && batch.segment.equals(segment) ? file : begin(batch);
+    FrameWriter frames = new FrameWriter(target, batch.segment.salt(), batch.offset, scratch);
+    for (int i = 0; i < batch.parts.size(); i += 2) {
+      frames.add(batch.parts.get(i), batch.parts.get(i + 1));
+    }
+    frames.flush();
+    long end = frames.offset();
+    if (end > fileBytes) {
+      fileBytes = end - batch.offset < scratch.capacity() ? writeAhead(target, end) : end;
+    }
+    writtenOffset = end;
+  }
+
+  /**
+   * Syncing a file that has grown takes a second write, for its size. Zeros written ahead spare the
+   * following small batches that; for large ones they would cost more than they save.
+   */
+  private long writeAhead(Disk.File target, long from) {
+    int length = Math.clamp(segmentBytes - from, 0, scratch.capacity() * 2);
+    target.write(from, ByteBuffer.allocate(length));
+    return from + length;
+  }
+
+  private Disk.File begin(Batch first) {
+    sync();
+    if (first.recycled != null) {
+      disk.rename(first.recycled, first.segment.name());
+      first.recycled = null;
+    }
+    Disk.File next = disk.open(first.segment.name());
+    if (file != null) {
+      file.close();
+    }
+    file = next;
+    segment = first.segment;
+    fileBytes = next.size();
+    writtenOffset = 0;
+    named = false;
+    return next;
+  }
+
+  private void sync() {
+    if (file == null
+        || segment == null
+        || writtenOffset == 0
+        || segment.position(writtenOffset) == durablePosition) {
+      return;
+    }
+    file.sync();
+    if (!named) {
+      disk.syncNames();
+      named = true;
+    }
+    disk.writeWitness(new Mark(segment.salt(), writtenOffset).toWitness());
+    durablePosition = segment.position(writtenOffset);
+  }
+}
