@@ -1,5 +1,6 @@
 package blackboard.core.partition;
 
+import blackboard.wire.program.Schema;
 import blackboard.wire.space.SpaceSpec;
 import java.util.Optional;
 
@@ -21,5 +22,5 @@ public interface Surroundings {
   long queueBytes();
 
   /** A revision of a space, with its code. */
-  record Loaded(SpaceSpec spec, Object schema) {}
+  record Loaded(SpaceSpec spec, Schema schema) {}
 }

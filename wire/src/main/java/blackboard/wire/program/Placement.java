@@ -1,0 +1,59 @@
+package blackboard.wire.program;
+
+import blackboard.api.Keys;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.Input;
+import blackboard.wire.space.Key;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+
+/**
+ * How keys are identified and spread over partitions. Stored data depends on every detail of it.
+ *
+ * @param end the end of a range of keys, or 0 if they are hashed
+ */
+record Placement<K>(Class<K> type, long end) implements Keys<K> {
+  private static final ThreadLocal<MessageDigest> SHA_256 =
+      ThreadLocal.withInitial(Placement::sha256);
+
+  static MessageDigest sha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+
+  boolean isInteger() {
+    return type == Long.class || type == Integer.class;
+  }
+
+  Key key(Object raw) {
+    if (!type.isInstance(raw)) {
+      throw new IllegalArgumentException("the key " + raw + " is not a " + type.getSimpleName());
+    }
+    if (isInteger()) {
+      return new Key(((Number) raw).longValue(), 0);
+    }
+    var digest = new Input(SHA_256.get().digest(Codec.of(type).encode(type.cast(raw))));
+    return new Key(digest.fixedLong(), digest.fixedLong());
+  }
+
+  int partitionOf(long high, int partitions) {
+    if (end == 0) {
+      // A full mix, so that keys in any arithmetic pattern spread evenly and independently.
+      long hash = (high ^ (high >>> 32)) * 0x9e3779b97f4a7c15L;
+      hash = (hash ^ (hash >>> 29)) * 0xbf58476d1ce4e5b9L;
+      return (int) Math.unsignedMultiplyHigh(hash, partitions);
+    }
+    if (high < 0 || high >= end) {
+      throw new IllegalArgumentException("the key " + high + " is outside 0 to " + (end - 1));
+    }
+    boolean mayOverflow = end > 1L << 32;
+    return (int) (mayOverflow ? high / Math.ceilDiv(end, partitions) : high * partitions / end);
+  }
+
+  String describe() {
+    return end == 0 ? "hashed(" + Shapes.describe(type) + ")" : "ranged(" + end + ")";
+  }
+}

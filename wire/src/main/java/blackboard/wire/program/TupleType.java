@@ -1,0 +1,332 @@
+package blackboard.wire.program;
+
+import blackboard.api.Bag;
+import blackboard.api.Field;
+import blackboard.api.Rows;
+import blackboard.api.Slot;
+import blackboard.api.Table;
+import blackboard.api.Template;
+import blackboard.api.View;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.program.InputDef.Kind;
+import blackboard.wire.space.Filter;
+import blackboard.wire.space.Key;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.RecordComponent;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.function.BiPredicate;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One bag or table. The program holds this very object as its {@link Bag} or {@link Table}, and it
+ * no longer changes once the program is defined.
+ */
+public final class TupleType implements Bag<Object, Object>, Table<Object, Object> {
+  private final Declarations owner;
+  private final int id;
+  private final String name;
+  private final Class<?> recordClass;
+  private final List<RecordComponent> fields;
+  private final boolean bag;
+  private final Placement<?> placement;
+  private final boolean longKeys;
+  private final Field<Object, Object> key;
+  private final OptionalInt keyField;
+  private final Codec<Object> codec;
+  private final boolean immutable;
+  private @Nullable ToLongFunction<Object> row;
+  private @Nullable BinaryOperator<Object> merge;
+  private boolean guarded;
+
+  TupleType(
+      Declarations owner,
+      int id,
+      Class<?> recordClass,
+      boolean bag,
+      Placement<?> placement,
+      Field<Object, Object> key,
+      @Nullable ToLongFunction<Object> row,
+      Codec<Object> codec) {
+    this.owner = owner;
+    this.id = id;
+    this.name = recordClass.getSimpleName();
+    this.recordClass = recordClass;
+    this.fields = List.of(recordClass.getRecordComponents());
+    this.bag = bag;
+    this.placement = placement;
+    this.longKeys = placement.type() == Long.class;
+    this.key = key;
+    this.keyField = Shapes.fieldOf(recordClass, key);
+    this.row = row;
+    this.codec = codec;
+    this.immutable = Shapes.isImmutable(recordClass);
+  }
+
+  /** A small number that the type keeps through every revision of its space. */
+  public int id() {
+    return id;
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public Class<?> recordClass() {
+    return recordClass;
+  }
+
+  public boolean isBag() {
+    return bag;
+  }
+
+  /** Whether a function tells apart the tuples at one key, of a table or of a merged bag. */
+  public boolean hasRows() {
+    return row != null;
+  }
+
+  /** Whether a tuple holds no array or list, so that one instance can be shared. */
+  public boolean immutable() {
+    return immutable;
+  }
+
+  /** Whether some rule sees this bag with {@code all}. */
+  public boolean guarded() {
+    return guarded;
+  }
+
+  public Codec<Object> codec() {
+    return codec;
+  }
+
+  public Class<?> keyClass() {
+    return placement.type();
+  }
+
+  /** Whether a {@link Key} holds the key itself, and not a digest. */
+  public boolean hasIntegerKeys() {
+    return placement.isInteger();
+  }
+
+  /** Whether equal keys of the two types are always on one partition. */
+  public boolean placedWith(TupleType other) {
+    return placement.equals(other.placement);
+  }
+
+  /** The key as the program computes it. */
+  public Object rawKeyOf(Object tuple) {
+    return key.apply(tuple);
+  }
+
+  public Key keyOf(Object tuple) {
+    return key(rawKeyOf(tuple));
+  }
+
+  public Key key(Object rawKey) {
+    return longKeys && rawKey instanceof Long value ? new Key(value, 0) : placement.key(rawKey);
+  }
+
+  /**
+   * The partition that holds a key.
+   *
+   * @throws IllegalArgumentException for a key outside a range
+   */
+  public int partitionOf(Key key, int partitions) {
+    return placement.partitionOf(key.high(), partitions);
+  }
+
+  /** The partition that holds the key with this {@link Key#high}; the rest of it plays no part. */
+  public int partitionOf(long keyHigh, int partitions) {
+    return placement.partitionOf(keyHigh, partitions);
+  }
+
+  /** The tuple's row, or 0 without a row function. */
+  public long rowOf(Object tuple) {
+    return row == null ? 0 : row.applyAsLong(tuple);
+  }
+
+  /** The index of the field that is the key, if the key is a plain accessor. */
+  public OptionalInt keyField() {
+    return keyField;
+  }
+
+  /** The fields' names and types, in order. */
+  public List<RecordComponent> fields() {
+    return fields;
+  }
+
+  /** The index of the field with this name. */
+  public OptionalInt field(String fieldName) {
+    return Shapes.fieldNamed(recordClass, fieldName);
+  }
+
+  /** The index of the field that a plain accessor such as {@code Account::id} reads. */
+  public OptionalInt field(Field<?, ?> accessor) {
+    return Shapes.fieldOf(recordClass, accessor);
+  }
+
+  /** The part of a filter that asks for a value, which must have the field's (boxed) type. */
+  public Filter.Equal equal(int field, Object value) {
+    return new Filter.Equal(field, Codec.ofType(fields.get(field).getGenericType()).encode(value));
+  }
+
+  /**
+   * Tests decoded tuples against a filter's fields. The filter's key is the caller's business.
+   *
+   * @throws IllegalArgumentException if the filter names a field that this revision lacks
+   */
+  public Predicate<Object> matcher(Filter filter) {
+    Predicate<Object> all = _ -> true;
+    for (Filter.Equal equal : filter.fields()) {
+      if (equal.field() < 0 || equal.field() >= fields.size()) {
+        throw new IllegalArgumentException(name + " has no field number " + equal.field());
+      }
+      RecordComponent field = fields.get(equal.field());
+      Function<Object, Object> getter = getter(field);
+      var fieldCodec = Codec.ofType(field.getGenericType());
+      Object wanted = fieldCodec.decode(equal.value());
+      // Records compare their arrays by identity, so such values are compared as bytes.
+      all =
+          all.and(
+              Shapes.isImmutable(field.getGenericType())
+                  ? t -> wanted.equals(getter.apply(t))
+                  : t -> Objects.deepEquals(equal.value(), fieldCodec.encode(getter.apply(t))));
+    }
+    return all;
+  }
+
+  private Function<Object, Object> getter(RecordComponent component) {
+    MethodHandle handle;
+    try {
+      var field = recordClass.getDeclaredField(component.getName());
+      field.setAccessible(true);
+      handle =
+          MethodHandles.lookup().unreflectGetter(field).asType(MethodType.genericMethodType(1));
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("cannot reach " + component, e);
+    }
+    return tuple -> {
+      try {
+        return (Object) handle.invokeExact(tuple);
+      } catch (Throwable e) {
+        throw new IllegalStateException("cannot read " + component, e);
+      }
+    };
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+
+  Placement<?> placement() {
+    return placement;
+  }
+
+  boolean belongsTo(Declarations declarations) {
+    return owner.equals(declarations);
+  }
+
+  void markGuarded() {
+    guarded = true;
+  }
+
+  /** How an arriving tuple folds into the waiting one, if it does. */
+  public @Nullable BinaryOperator<Object> merge() {
+    return merge;
+  }
+
+  // The rest is what the program calls.
+
+  @Override
+  public Bag<Object, Object> merge(BinaryOperator<Object> waitingThenNew) {
+    owner.require(bag && merge == null, name + " can have one merge, and only if it is a bag");
+    merge = Objects.requireNonNull(waitingThenNew);
+    return this;
+  }
+
+  @Override
+  public Bag<Object, Object> merge(
+      ToLongFunction<Object> row, BinaryOperator<Object> waitingThenNew) {
+    merge(waitingThenNew);
+    this.row = Objects.requireNonNull(row);
+    return this;
+  }
+
+  @Override
+  public Bag<Object, Object> expireAfter(Duration age) {
+    owner.expire(this, age);
+    return this;
+  }
+
+  @Override
+  public <T> Template<T, Object> take(Function<T, Object> key) {
+    return template(Kind.TAKE, Objects.requireNonNull(key), null);
+  }
+
+  @Override
+  public <T> Template<T, Object> take(Function<T, Object> key, BiPredicate<T, Object> suits) {
+    return template(Kind.TAKE, Objects.requireNonNull(key), Objects.requireNonNull(suits));
+  }
+
+  @Override
+  public <T> Template<T, Object> takeAny(Function<T, List<Object>> keys) {
+    return template(Kind.TAKE_ANY, Objects.requireNonNull(keys), null);
+  }
+
+  @Override
+  public <T> Template<T, Object> read(Function<T, Object> key) {
+    return template(Kind.READ, Objects.requireNonNull(key), null);
+  }
+
+  @Override
+  public <T> Template<T, List<Object>> gather() {
+    return template(Kind.GATHER, null, null);
+  }
+
+  @Override
+  public <T> Template<T, View<Object>> all(Function<T, Object> key) {
+    return template(Kind.ALL, Objects.requireNonNull(key), null);
+  }
+
+  @Override
+  public <T> Template<T, Slot<Object>> existing(Function<T, Object> key) {
+    return template(Kind.EXISTING, Objects.requireNonNull(key), null);
+  }
+
+  @Override
+  public <T> Template<T, Slot<Object>> slot(Function<T, Object> key) {
+    return template(Kind.SLOT, Objects.requireNonNull(key), null);
+  }
+
+  @Override
+  public <T> Template<T, Slot<Object>> slot() {
+    return template(Kind.SLOT, null, null);
+  }
+
+  @Override
+  public <T> Template<T, Rows<Object>> rows(Function<T, Object> key) {
+    return template(Kind.ROWS, Objects.requireNonNull(key), null);
+  }
+
+  @Override
+  public <T> Template<T, Rows<Object>> rows() {
+    return template(Kind.ROWS, null, null);
+  }
+
+  @SuppressWarnings("unchecked") // The compiler checked these types against the public API.
+  private <T, A> Template<T, A> template(
+      Kind kind, @Nullable Function<T, ?> key, @Nullable BiPredicate<T, Object> suits) {
+    return (Template<T, A>)
+        new InputDef(
+            kind, this, (Function<Object, Object>) key, (BiPredicate<Object, Object>) suits);
+  }
+}
