@@ -151,18 +151,20 @@ final class Declarations implements Rules {
 
   @Override
   public <K, T extends Record> Bag<K, T> bag(Class<T> type, Keys<K> keys, Field<T, K> key) {
-    return (Bag<K, T>) declare(type, true, keys, key, null);
+    return (Bag<K, T>) (Bag<?, ?>) declare(type, true, keys, key, null);
   }
 
   @Override
   public <K, T extends Record> Table<K, T> table(Class<T> type, Keys<K> keys, Field<T, K> key) {
-    return (Table<K, T>) declare(type, false, keys, key, null);
+    return (Table<K, T>) (Table<?, ?>) declare(type, false, keys, key, null);
   }
 
   @Override
   public <K, T extends Record> Table<K, T> table(
       Class<T> type, Keys<K> keys, Field<T, K> key, ToLongFunction<T> row) {
-    return (Table<K, T>) declare(type, false, keys, key, (ToLongFunction<Object>) row);
+    return (Table<K, T>)
+        (Table<?, ?>)
+            declare(type, false, keys, key, (ToLongFunction<Object>) (ToLongFunction<?>) row);
   }
 
   private TupleType declare(
@@ -218,7 +220,8 @@ final class Declarations implements Rules {
 
   @Override
   public <Q extends Record, R> void query(Class<Q> question, BiFunction<Q, Snapshot, R> body) {
-    var query = new QueryDef(question, (BiFunction<Object, Snapshot, Object>) body);
+    var query =
+        new QueryDef(question, (BiFunction<Object, Snapshot, Object>) (BiFunction<?, ?, ?>) body);
     require(
         queries.stream().noneMatch(other -> other.name().equals(query.name())),
         "the query " + query.name() + " is declared twice");
