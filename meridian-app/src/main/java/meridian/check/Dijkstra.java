@@ -1,0 +1,119 @@
+package meridian.check;
+
+import com.carrotsearch.hppc.IntArrayList;
+import java.util.Arrays;
+import java.util.PriorityQueue;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import meridian.graph.Graph;
+
+/** The textbook search, which shares no code with the index that it is used to check. */
+public final class Dijkstra {
+  public static final long UNREACHED = Long.MAX_VALUE;
+
+  private record Entry(long time, int vertex) implements Comparable<Entry> {
+    @Override
+    public int compareTo(Entry other) {
+      return Long.compare(time, other.time);
+    }
+  }
+
+  private final int[] firstArc;
+  private final int[] ends;
+
+  /** Each arc's edge in the graph. */
+  private final int[] edges;
+
+  private final long[] times;
+  private final int[] parents;
+  private final IntArrayList reached = new IntArrayList();
+
+  private Dijkstra(int[] firstArc, int[] ends, int[] edges) {
+    this.firstArc = firstArc;
+    this.ends = ends;
+    this.edges = edges;
+    times = new long[firstArc.length - 1];
+    parents = new int[times.length];
+    Arrays.fill(times, UNREACHED);
+  }
+
+  public static Dijkstra forward(Graph graph) {
+    return new Dijkstra(
+        graph.firstEdge(), graph.heads(), IntStream.range(0, graph.edgeCount()).toArray());
+  }
+
+  /** Searches against the edges, and so finds times to its start. */
+  public static Dijkstra backward(Graph graph) {
+    int[] first = new int[graph.vertexCount() + 1];
+    for (int head : graph.heads()) {
+      first[head]++;
+    }
+    Arrays.parallelPrefix(first, Integer::sum);
+    int[] ends = new int[graph.edgeCount()];
+    int[] edges = new int[graph.edgeCount()];
+    for (int v = 0; v < graph.vertexCount(); v++) {
+      for (int e = graph.firstEdge()[v]; e < graph.firstEdge()[v + 1]; e++) {
+        int arc = --first[graph.heads()[e]];
+        ends[arc] = v;
+        edges[arc] = e;
+      }
+    }
+    return new Dijkstra(first, ends, edges);
+  }
+
+  /** The same search for another thread. */
+  public Dijkstra fork() {
+    return new Dijkstra(firstArc, ends, edges);
+  }
+
+  /**
+   * Visits vertices in order of time until one is a goal, and returns it, or -1.
+   *
+   * @param weights each edge's weight, negative if it is closed
+   */
+  public int search(int start, int[] weights, IntPredicate goal) {
+    for (int i = 0; i < reached.size(); i++) {
+      times[reached.get(i)] = UNREACHED;
+    }
+    reached.elementsCount = 0;
+    var queue = new PriorityQueue<Entry>();
+    reach(start, 0, -1, queue);
+    while (!queue.isEmpty()) {
+      Entry next = queue.remove();
+      int vertex = next.vertex();
+      if (next.time() > times[vertex]) {
+        continue;
+      }
+      if (goal.test(vertex)) {
+        return vertex;
+      }
+      for (int arc = firstArc[vertex]; arc < firstArc[vertex + 1]; arc++) {
+        int weight = weights[edges[arc]];
+        if (weight >= 0 && next.time() + weight < times[ends[arc]]) {
+          reach(ends[arc], next.time() + weight, vertex, queue);
+        }
+      }
+    }
+    return -1;
+  }
+
+  private void reach(int vertex, long time, int parent, PriorityQueue<Entry> queue) {
+    if (times[vertex] == UNREACHED) {
+      reached.add(vertex);
+    }
+    times[vertex] = time;
+    parents[vertex] = parent;
+    queue.add(new Entry(time, vertex));
+  }
+
+  /** The last search's time for a vertex, which is final if it was visited. */
+  public long time(int vertex) {
+    return times[vertex];
+  }
+
+  /** The vertices from the last search's start to a visited one. */
+  public int[] pathTo(int vertex) {
+    int[] back = IntStream.iterate(vertex, v -> v >= 0, v -> parents[v]).toArray();
+    return IntStream.range(0, back.length).map(i -> back[back.length - 1 - i]).toArray();
+  }
+}

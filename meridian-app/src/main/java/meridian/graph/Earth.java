@@ -1,0 +1,28 @@
+package meridian.graph;
+
+/** Distances between positions given in millionths of a degree. */
+public final class Earth {
+  public static final double METRES_PER_DEGREE = 111_195;
+
+  private Earth() {}
+
+  /** Treats the ground between the two as flat, which is exact enough for a road segment. */
+  public static double metres(int longitude1, int latitude1, int longitude2, int latitude2) {
+    double eastDegrees = Math.abs((double) longitude2 - longitude1) / 1e6;
+    double east =
+        Math.min(eastDegrees, 360 - eastDegrees)
+            * Math.cos(Math.toRadians((latitude1 + latitude2) / 2e6));
+    double north = (latitude2 - latitude1) / 1e6;
+    return Math.sqrt(east * east + north * north) * METRES_PER_DEGREE;
+  }
+
+  public static double metres(Graph.Coordinates at, int one, int other) {
+    return metres(
+        at.longitudes()[one], at.latitudes()[one], at.longitudes()[other], at.latitudes()[other]);
+  }
+
+  /** The weight of a segment of this length at this speed. */
+  public static int millis(double metres, double kilometresPerHour) {
+    return (int) Math.min(Integer.MAX_VALUE, Math.round(metres * 3600 / kilometresPerHour));
+  }
+}
