@@ -25,6 +25,8 @@ public final class Country {
   private static final int ALIGHTING_MILLIS = 2 * 60_000;
 
   /**
+   * What to make.
+   *
    * @param edges how many edges to aim for; the result is within a few percent
    * @param hubEdges the edges of each hub, in and out together
    * @param farHubs whether a hub's edges lead all over the country, and not just around its city
