@@ -164,7 +164,7 @@ public final class Statistics {
             .mapToObj(direction -> cut(part, order(vertices, direction, at)))
             .min(Comparator.comparingInt(Cut::roads))
             .orElseThrow();
-    int size = 1 << 2 * Math.round(Math.log(vertices.length) / Math.log(4));
+    int size = 1 << (2 * Math.round(Math.log(vertices.length) / Math.log(4)));
     cutsBySize.computeIfAbsent(size, _ -> new ConcurrentLinkedQueue<>()).add(best.roads());
     IntStream.range(0, 2)
         .parallel()
