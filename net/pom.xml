@@ -6,5 +6,6 @@
 
   <dependencies>
     <dependency><groupId>dev.blackboard</groupId><artifactId>blackboard-wire</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>com.github.marianobarrios</groupId><artifactId>tls-channel</artifactId><version>0.10.1</version></dependency>
   </dependencies>
 </project>

@@ -1,0 +1,149 @@
+package blackboard.net;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Makes a cluster's {@link Credentials}, with the JDK's keytool. */
+public final class Authority {
+  /** The authority's key. It is needed only to add hosts, so it can be kept off the servers. */
+  public static final String KEY_FILE = "authority.p12";
+
+  private static final String VALID_DAYS = "3650";
+  private static final char[] PASSWORD = Credentials.STORE_PASSWORD.toCharArray();
+
+  private Authority() {}
+
+  /**
+   * Fills a new folder with credentials. In a folder that has them, it replaces only the member's
+   * certificate, so that old and new copies go on working together.
+   *
+   * @param hosts the names and addresses, beside loopback, under which HTTPS will be reached
+   */
+  public static void issue(Path folder, List<String> hosts) throws IOException {
+    String names = subjectNames(hosts);
+    boolean renewal = Files.exists(folder.resolve(KEY_FILE));
+    if (!renewal && Files.exists(folder) && !isEmpty(folder)) {
+      throw new IOException(
+          "%s is not empty and has no %s; name a new folder, or put that file back"
+              .formatted(folder, KEY_FILE));
+    }
+    Files.createDirectories(folder);
+    Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+    if (!renewal) {
+      createAuthority(folder);
+    }
+    issueMember(folder, names);
+  }
+
+  private static void createAuthority(Path folder) throws IOException {
+    byte[] token = new byte[32];
+    new SecureRandom().nextBytes(token);
+    Files.writeString(
+        folder.resolve(Credentials.TOKEN_FILE), HexFormat.of().formatHex(token) + "\n");
+    keepPrivate(folder.resolve(Credentials.TOKEN_FILE));
+    Path store = folder.resolve(KEY_FILE);
+    generate(store, "ca", "-ext", "bc:c", "-ext", "ku:c=keyCertSign");
+    keepPrivate(store);
+    String pem = folder.resolve(Credentials.AUTHORITY_FILE).toString();
+    keytool(store, List.of("-exportcert", "-rfc", "-alias", "ca", "-file", pem));
+  }
+
+  private static void issueMember(Path folder, String names) throws IOException {
+    Path draft = folder.resolve(Credentials.MEMBER_FILE + ".new");
+    try {
+      Files.write(draft, Files.readAllBytes(folder.resolve(KEY_FILE)));
+      generate(
+          draft,
+          "member",
+          "-signer",
+          "ca",
+          "-ext",
+          "san=" + names,
+          "-ext",
+          "eku=serverAuth,clientAuth");
+      removeAuthority(draft);
+      keepPrivate(draft);
+      Files.move(draft, folder.resolve(Credentials.MEMBER_FILE), ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(draft);
+    }
+  }
+
+  private static void removeAuthority(Path file) throws IOException {
+    try {
+      KeyStore store = KeyStore.getInstance("PKCS12");
+      try (InputStream in = Files.newInputStream(file)) {
+        store.load(in, PASSWORD);
+      }
+      store.deleteEntry("ca");
+      try (OutputStream out = Files.newOutputStream(file)) {
+        store.store(out, PASSWORD);
+      }
+    } catch (GeneralSecurityException e) {
+      throw new IOException("cannot rewrite " + file + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static String subjectNames(List<String> hosts) {
+    List<String> names = new ArrayList<>(List.of("dns:localhost", "ip:127.0.0.1", "ip:::1"));
+    for (String host : hosts) {
+      if (host.matches("[0-9.]+|.*:.*")) {
+        names.add("ip:" + InetAddress.ofLiteral(host).getHostAddress());
+      } else if (host.matches("(\\*\\.)?[A-Za-z0-9][A-Za-z0-9.-]*")) {
+        names.add("dns:" + host);
+      } else {
+        throw new IllegalArgumentException("'" + host + "' is not a host name or an IP address");
+      }
+    }
+    return String.join(",", names);
+  }
+
+  private static void generate(Path store, String alias, String... more) throws IOException {
+    List<String> arguments = new ArrayList<>(List.of("-genkeypair", "-alias", alias));
+    arguments.addAll(List.of("-dname", "CN=Blackboard " + alias));
+    arguments.addAll(List.of("-keyalg", "EC", "-groupname", "secp256r1"));
+    // Starting a day early lets in a machine whose clock is behind.
+    arguments.addAll(List.of("-startdate", "-1d", "-validity", VALID_DAYS));
+    arguments.addAll(List.of(more));
+    keytool(store, arguments);
+  }
+
+  private static void keytool(Path store, List<String> arguments) throws IOException {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
+    command.addAll(arguments);
+    command.addAll(
+        List.of("-keystore", store.toString(), "-storepass", Credentials.STORE_PASSWORD));
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    process.getOutputStream().close();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    if (process.onExit().join().exitValue() != 0) {
+      throw new IOException(output.strip());
+    }
+  }
+
+  private static void keepPrivate(Path file) throws IOException {
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+  }
+
+  private static boolean isEmpty(Path folder) throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.findAny().isEmpty();
+    }
+  }
+}

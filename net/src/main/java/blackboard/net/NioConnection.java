@@ -1,0 +1,295 @@
+package blackboard.net;
+
+import blackboard.wire.Network;
+import blackboard.wire.codec.MalformedException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.SocketChannel;
+import java.util.Objects;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One end of a socket. It has no buffers of its own: it reads and writes through the loop's two, so
+ * an idle connection costs a few hundred bytes.
+ */
+final class NioConnection implements Network.Connection {
+  /** One busy connection may fill the loop's buffer this often before the others have a turn. */
+  private static final int READS_PER_TURN = 4;
+
+  private static final long GREETING_MILLIS = 10_000;
+
+  private final NioNetwork network;
+  private final Network.Receiver receiver;
+  private final String peer;
+  private final FrameDecoder decoder = new FrameDecoder();
+  private final SendQueue queue = new SendQueue();
+  private @Nullable SelectionKey key;
+  private @Nullable Transport transport;
+  private boolean reading = true;
+  private boolean writeUnfinished;
+  private boolean readDue;
+  private boolean flushDue;
+  private boolean closed;
+
+  NioConnection(NioNetwork network, Network.Receiver receiver, String peer) {
+    this.network = network;
+    this.receiver = receiver;
+    this.peer = peer;
+    queue.add(FrameDecoder.greeting());
+    network.schedule(GREETING_MILLIS, this::checkGreeted);
+  }
+
+  @Override
+  public void send(byte[]... parts) {
+    long length = 0;
+    for (byte[] part : parts) {
+      length += part.length;
+    }
+    if (length > NioNetwork.MAX_FRAME_BYTES) {
+      // The other end would refuse it, and throwing here would stop the whole loop.
+      String reason = "a frame of " + length + " bytes is over the limit of ";
+      if (!closed) {
+        close();
+        network.execute(() -> receiver.closed(this, reason + NioNetwork.MAX_FRAME_BYTES));
+      }
+    } else if (!closed) {
+      queue.add(ByteBuffer.allocate(Integer.BYTES).putInt((int) length).array());
+      for (byte[] part : parts) {
+        queue.add(part);
+      }
+      // While a write is unfinished, the selector says when to go on.
+      if (!writeUnfinished) {
+        flushSoon();
+      }
+    }
+  }
+
+  @Override
+  public long queuedBytes() {
+    return queue.sizeBytes();
+  }
+
+  @Override
+  public void setReading(boolean on) {
+    if (reading != on) {
+      reading = on;
+      updateInterest();
+      if (on) {
+        readSoon();
+      }
+    }
+  }
+
+  /** Frames that the socket will take at once are still sent. The receiver is not told. */
+  @Override
+  public void close() {
+    try {
+      write();
+    } catch (IOException _) {
+      // They were not promised.
+    }
+    release();
+  }
+
+  @Override
+  public String toString() {
+    return peer;
+  }
+
+  void dial(InetSocketAddress address) {
+    if (closed) {
+      return;
+    }
+    try {
+      SocketChannel socket = SocketChannel.open();
+      register(socket, SelectionKey.OP_CONNECT);
+      if (socket.connect(address)) {
+        connected(socket);
+      }
+    } catch (IOException e) {
+      fail(e);
+    }
+  }
+
+  void accept(SocketChannel socket) {
+    try {
+      register(socket, 0);
+      begin(socket, true);
+    } catch (IOException e) {
+      fail(e);
+    }
+  }
+
+  void ready(SelectionKey selected) {
+    try {
+      if (transport == null) {
+        SocketChannel socket = (SocketChannel) selected.channel();
+        if (socket.finishConnect()) {
+          connected(socket);
+        }
+        return;
+      }
+    } catch (IOException e) {
+      fail(e);
+      return;
+    }
+    if (writeUnfinished && (selected.isWritable() || !transport.wantsRoom())) {
+      flushSoon();
+    }
+    if (selected.isReadable()) {
+      read();
+    }
+  }
+
+  void flush() {
+    flushDue = false;
+    try {
+      write();
+      updateInterest();
+    } catch (IOException e) {
+      fail(e);
+    }
+  }
+
+  void fail(String reason) {
+    if (!closed) {
+      release();
+      receiver.closed(this, reason);
+    }
+  }
+
+  private void fail(IOException e) {
+    String cause = Objects.requireNonNullElse(e.getMessage(), e.getClass().getSimpleName());
+    if (e instanceof SSLException) {
+      fail("TLS failed (" + cause + "); both ends need the same cluster's credentials");
+    } else {
+      fail(transport == null ? cause : ended(cause));
+    }
+  }
+
+  private String ended(String how) {
+    return decoder.greeted()
+        ? how
+        : how
+            + " before its greeting; if it has credentials, set "
+            + Credentials.VARIABLE
+            + " to them";
+  }
+
+  private void register(SocketChannel socket, int interest) throws IOException {
+    try {
+      socket.configureBlocking(false);
+      socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
+      socket.setOption(StandardSocketOptions.SO_KEEPALIVE, true);
+      key = socket.register(network.selector(), interest, this);
+    } catch (IOException e) {
+      socket.close();
+      throw e;
+    }
+  }
+
+  private void connected(SocketChannel socket) throws IOException {
+    // With nobody listening on a local port, TCP may pick that very port to dial from.
+    if (socket.getLocalAddress().equals(socket.getRemoteAddress())) {
+      socket.setOption(StandardSocketOptions.SO_LINGER, 0);
+      throw new IOException("Connection refused");
+    }
+    begin(socket, false);
+  }
+
+  private void begin(SocketChannel socket, boolean accepted) {
+    transport = network.transport(socket, accepted);
+    updateInterest();
+    flushSoon();
+  }
+
+  private void checkGreeted() {
+    if (!decoder.greeted()) {
+      fail("no answer within " + GREETING_MILLIS / 1000 + " s");
+    }
+  }
+
+  /** TLS may hold bytes that the selector knows nothing of. */
+  private void readSoon() {
+    if (!readDue) {
+      readDue = true;
+      network.execute(() -> {
+        readDue = false;
+        read();
+      });
+    }
+  }
+
+  private void read() {
+    try {
+      for (int reads = 0; transport != null && reading; reads++) {
+        if (reads == READS_PER_TURN) {
+          readSoon();
+          return;
+        }
+        ByteBuffer input = network.readBuffer();
+        if (transport.read(input) < 0) {
+          fail(ended("the other end closed the connection"));
+          return;
+        }
+        boolean more = !input.hasRemaining();
+        deliver(input.flip());
+        if (!more) {
+          return;
+        }
+      }
+    } catch (IOException e) {
+      fail(e);
+    } catch (MalformedException e) {
+      fail(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void deliver(ByteBuffer input) {
+    ByteBuffer frame;
+    while (!closed && (frame = decoder.next(input)) != null) {
+      receiver.frame(this, frame);
+    }
+  }
+
+  private void write() throws IOException {
+    while (transport != null && (writeUnfinished || queue.sizeBytes() > 0)) {
+      ByteBuffer output = network.writeBuffer();
+      queue.copyTo(output);
+      writeUnfinished = !transport.write(output.flip());
+      queue.drop(output.position());
+      if (writeUnfinished) {
+        return;
+      }
+    }
+  }
+
+  private void flushSoon() {
+    if (!flushDue && transport != null) {
+      flushDue = true;
+      network.flushSoon(this);
+    }
+  }
+
+  private void updateInterest() {
+    if (key != null && transport != null) {
+      boolean wantsRoom = writeUnfinished && transport.wantsRoom();
+      key.interestOps(
+          (reading ? SelectionKey.OP_READ : 0) | (wantsRoom ? SelectionKey.OP_WRITE : 0));
+    }
+  }
+
+  private void release() {
+    closed = true;
+    transport = null;
+    queue.clear();
+    if (key != null) {
+      NioNetwork.closeQuietly(key.channel());
+      key = null;
+    }
+  }
+}

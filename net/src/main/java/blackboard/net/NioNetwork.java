@@ -1,0 +1,262 @@
+package blackboard.net;
+
+import blackboard.wire.Network;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
+import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+
+/**
+ * A {@link Network} on one selector thread. A turn handles the sockets that are ready, the jobs
+ * from other threads, the timers that are due and the end-of-turn jobs; then it writes to each
+ * connection once. So the busier the loop, the more frames share a system call.
+ */
+public final class NioNetwork implements Network, AutoCloseable {
+  public static final int MAX_FRAME_BYTES = 128 << 20;
+
+  private static final int BUFFER_BYTES = 256 << 10;
+  private static final int JOBS_PER_TURN = 4096;
+  private static final long NANOS_PER_MILLI = 1_000_000;
+  private static final long LONGEST_DELAY_MILLIS = 365L * 24 * 3600 * 1000;
+
+  private record Timer(long dueNanos, long order, Runnable job) implements Comparable<Timer> {
+    @Override
+    public int compareTo(Timer other) {
+      long gap = dueNanos - other.dueNanos;
+      return gap != 0 ? Long.signum(gap) : Long.compare(order, other.order);
+    }
+  }
+
+  private final Selector selector;
+  private final Optional<Credentials> credentials;
+  private final Consumer<Throwable> failed;
+  private final Thread thread;
+  private final Queue<Runnable> jobs = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean asleep = new AtomicBoolean();
+  private final Queue<Timer> timers = new PriorityQueue<>();
+  private final Queue<Runnable> endOfTurn = new ArrayDeque<>();
+  private final Queue<NioConnection> unflushed = new ArrayDeque<>();
+  private final ByteBuffer readBuffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
+  private final ByteBuffer writeBuffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
+  private long timerCount;
+  private boolean running = true;
+
+  private NioNetwork(
+      String threadName, Optional<Credentials> credentials, Consumer<Throwable> failed) {
+    try {
+      this.selector = Selector.open();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    this.credentials = credentials;
+    this.failed = failed;
+    this.thread = Thread.ofPlatform().name(threadName).daemon().unstarted(this::run);
+  }
+
+  /**
+   * Starts the loop on a daemon thread.
+   *
+   * @param credentials if present, every connection in and out uses mutual TLS
+   * @param failed hears of anything that a job or receiver throws, after which the loop has ended
+   */
+  public static NioNetwork start(
+      String threadName, Optional<Credentials> credentials, Consumer<Throwable> failed) {
+    NioNetwork network = new NioNetwork(threadName, credentials, failed);
+    network.thread.start();
+    return network;
+  }
+
+  /**
+   * Takes a port, from any thread. Without credentials, only one that other machines can't reach.
+   */
+  public Listener bind(Address address) throws IOException {
+    InetSocketAddress resolved = address.resolve();
+    if (credentials.isEmpty() && !resolved.getAddress().isLoopbackAddress()) {
+      throw new IOException(
+          "listening on %s would let other machines deploy code here; make credentials with"
+                  .formatted(address)
+              + " 'blackboard credentials' and pass --credentials");
+    }
+    return new Listener(this, address, resolved);
+  }
+
+  @Override
+  public Connection connect(String address, Receiver receiver) {
+    NioConnection connection = new NioConnection(this, receiver, address);
+    // The receiver must not hear of a failure before its caller has the connection.
+    execute(() -> dial(connection, address));
+    return connection;
+  }
+
+  @Override
+  public void execute(Runnable job) {
+    jobs.add(job);
+    if (asleep.get() && asleep.compareAndSet(true, false)) {
+      selector.wakeup();
+    }
+  }
+
+  @Override
+  public void schedule(long delayMillis, Runnable job) {
+    long delayNanos = Math.min(delayMillis, LONGEST_DELAY_MILLIS) * NANOS_PER_MILLI;
+    timers.add(new Timer(nanos() + delayNanos, timerCount++, job));
+  }
+
+  @Override
+  public void atEndOfTurn(Runnable job) {
+    endOfTurn.add(job);
+  }
+
+  @Override
+  public long nanos() {
+    return System.nanoTime();
+  }
+
+  /** Whether the caller is the loop, which must not block. */
+  public boolean onLoopThread() {
+    return Thread.currentThread().equals(thread);
+  }
+
+  /** Runs the jobs already queued, closes every socket and, on another thread, waits for that. */
+  @Override
+  public void close() {
+    execute(() -> running = false);
+    if (!onLoopThread()) {
+      try {
+        thread.join();
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
+  Selector selector() {
+    return selector;
+  }
+
+  Transport transport(SocketChannel socket, boolean accepted) {
+    return credentials.isPresent()
+        ? new TlsTransport(socket, credentials.get(), accepted)
+        : new Transport.Plain(socket);
+  }
+
+  ByteBuffer readBuffer() {
+    return readBuffer.clear();
+  }
+
+  ByteBuffer writeBuffer() {
+    return writeBuffer.clear();
+  }
+
+  void flushSoon(NioConnection connection) {
+    unflushed.add(connection);
+  }
+
+  static void closeQuietly(Closeable resource) {
+    try {
+      resource.close();
+    } catch (IOException _) {
+      // The descriptor is gone all the same, and nothing written to it was promised.
+    }
+  }
+
+  private void dial(NioConnection connection, String text) {
+    Address address;
+    try {
+      address = Address.parse(text);
+    } catch (IllegalArgumentException e) {
+      connection.fail(String.valueOf(e.getMessage()));
+      return;
+    }
+    InetAddress literal;
+    try {
+      literal = InetAddress.ofLiteral(address.host());
+    } catch (IllegalArgumentException _) {
+      Thread.startVirtualThread(() -> lookUp(connection, address));
+      return;
+    }
+    connection.dial(new InetSocketAddress(literal, address.port()));
+  }
+
+  private void lookUp(NioConnection connection, Address address) {
+    try {
+      InetSocketAddress resolved = address.resolve();
+      execute(() -> connection.dial(resolved));
+    } catch (UnknownHostException _) {
+      execute(() -> connection.fail("unknown host " + address.host()));
+    }
+  }
+
+  private void run() {
+    try {
+      try {
+        while (running) {
+          turn();
+        }
+      } finally {
+        selector.keys().forEach(key -> closeQuietly(key.channel()));
+        closeQuietly(selector);
+      }
+    } catch (Throwable failure) {
+      failed.accept(failure);
+    }
+  }
+
+  private void turn() throws IOException {
+    select();
+    Runnable job;
+    for (int count = 0; count < JOBS_PER_TURN && (job = jobs.poll()) != null; count++) {
+      job.run();
+    }
+    long now = nanos();
+    while (!timers.isEmpty() && timers.element().dueNanos() - now < 0) {
+      timers.remove().job().run();
+    }
+    while (!endOfTurn.isEmpty() || !unflushed.isEmpty()) {
+      if (!endOfTurn.isEmpty()) {
+        endOfTurn.remove().run();
+      } else {
+        unflushed.remove().flush();
+      }
+    }
+  }
+
+  private void select() throws IOException {
+    // A job added after this is seen to need a wake-up; one added before it is seen below.
+    asleep.set(true);
+    Timer next = timers.peek();
+    long waitNanos = next == null ? Long.MAX_VALUE : next.dueNanos() - nanos();
+    if (waitNanos <= 0 || !jobs.isEmpty()) {
+      asleep.set(false);
+      selector.selectNow(this::ready);
+    } else {
+      selector.select(this::ready, Math.ceilDiv(waitNanos, NANOS_PER_MILLI));
+      asleep.set(false);
+    }
+  }
+
+  private void ready(SelectionKey key) {
+    asleep.setRelease(false);
+    if (!key.isValid()) {
+      return;
+    }
+    if (key.attachment() instanceof NioConnection connection) {
+      connection.ready(key);
+    } else {
+      ((Runnable) key.attachment()).run();
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package blackboard.net;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+
+/** A socket's bytes, as they are or under TLS. No method blocks. */
+interface Transport {
+  /** Reads what is there, and gives the count, or -1 at the end of the stream. */
+  int read(ByteBuffer into) throws IOException;
+
+  /** Writes what the socket will take, and says whether nothing is left over, here or inside. */
+  boolean write(ByteBuffer from) throws IOException;
+
+  /** Whether an unfinished write waits for room in the socket, and not for the peer to speak. */
+  boolean wantsRoom();
+
+  /** No encryption, for loopback. */
+  record Plain(SocketChannel socket) implements Transport {
+    @Override
+    public int read(ByteBuffer into) throws IOException {
+      return socket.read(into);
+    }
+
+    @Override
+    public boolean write(ByteBuffer from) throws IOException {
+      socket.write(from);
+      return !from.hasRemaining();
+    }
+
+    @Override
+    public boolean wantsRoom() {
+      return true;
+    }
+  }
+}

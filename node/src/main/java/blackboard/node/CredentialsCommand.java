@@ -1,0 +1,42 @@
+package blackboard.node;
+
+import blackboard.net.Authority;
+import blackboard.net.Credentials;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "credentials",
+    description = {
+      "Makes the credentials that a cluster needs beyond loopback.",
+      "Run it again on the same folder to change the hosts."
+    })
+@SuppressWarnings("NullAway.Init")
+final class CredentialsCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "DIR", description = "The folder to put them in.")
+  private Path folder;
+
+  @Option(
+      names = "--host",
+      split = ",",
+      paramLabel = "HOST",
+      description = "A name, *.domain or IP address under which HTTPS will be reached.")
+  private List<String> hosts = new ArrayList<>();
+
+  @Override
+  public Integer call() throws IOException {
+    Authority.issue(folder, hosts);
+    System.out.println(folder.toAbsolutePath());
+    System.err.printf(
+        "Copy this folder, without %s, to each node and client.%n"
+            + "Name it with --credentials or %s.%n",
+        Authority.KEY_FILE, Credentials.VARIABLE);
+    return 0;
+  }
+}

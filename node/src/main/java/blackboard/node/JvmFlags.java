@@ -1,0 +1,75 @@
+package blackboard.node;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+
+/** How to start a node's JVM, given its share of a machine. */
+public final class JvmFlags {
+  /** Below this, the optimizing compiler's own memory is too much. */
+  private static final long OPTIMIZING_BYTES = 512L << 20;
+
+  /** Below this, pauses are short with any collector, and ZGC lacks the room that it needs. */
+  private static final long CONCURRENT_BYTES = 2L << 30;
+
+  /** What a small JVM takes beside its heap: classes, code, stacks and buffers. */
+  private static final long SMALL_OVERHEAD_BYTES = 46L << 20;
+
+  private static final long LEAST_HEAP_BYTES = 48L << 20;
+
+  private JvmFlags() {}
+
+  /** Prints the flags for a node that has this machine to itself, for the launcher. */
+  public static void main(String[] args) {
+    long machineBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    // The rest is for the page cache, through which the log is written and read back.
+    List<String> flags = forNode(machineBytes * 3 / 4, Runtime.getRuntime().availableProcessors());
+    System.out.println(String.join(" ", flags));
+  }
+
+  /** Flags for a node whose whole process should fit in this memory and use this many cores. */
+  public static List<String> forNode(long memoryBytes, int cores) {
+    List<String> flags = new ArrayList<>();
+    flags.add("--enable-native-access=ALL-UNNAMED");
+    flags.add("--sun-misc-unsafe-memory-access=allow");
+    flags.add("-XX:+UseCompactObjectHeaders");
+    flags.add("-XX:+ExitOnOutOfMemoryError");
+    // Its counters are a mapped file, and a write to one can wait for a busy disk.
+    flags.add("-XX:+PerfDisableSharedMem");
+    flags.add("-XX:ActiveProcessorCount=" + Math.max(cores, 1));
+    if (memoryBytes < OPTIMIZING_BYTES) {
+      flags.addAll(small(Math.max(memoryBytes - SMALL_OVERHEAD_BYTES, LEAST_HEAP_BYTES)));
+    } else if (memoryBytes < CONCURRENT_BYTES) {
+      flags.addAll(List.of("-XX:+UseSerialGC", "-Xmx" + megabytes(memoryBytes * 3 / 4)));
+    } else {
+      flags.addAll(large(memoryBytes * 7 / 8));
+    }
+    return flags;
+  }
+
+  private static List<String> small(long heapBytes) {
+    return List.of(
+        "-XX:+UseSerialGC",
+        "-Xms16m",
+        "-Xmx" + megabytes(heapBytes),
+        "-Xmn" + megabytes(heapBytes / 6),
+        "-Xss512k",
+        "-XX:TieredStopAtLevel=1",
+        "-XX:CICompilerCount=1",
+        "-XX:ReservedCodeCacheSize=24m",
+        "-XX:TrimNativeHeapInterval=20000");
+  }
+
+  private static List<String> large(long heapBytes) {
+    return List.of(
+        "-XX:+UseZGC",
+        "-Xms" + megabytes(Math.min(heapBytes / 4, 1L << 30)),
+        "-Xmx" + megabytes(heapBytes));
+  }
+
+  private static String megabytes(long bytes) {
+    return (bytes >> 20) + "m";
+  }
+}
