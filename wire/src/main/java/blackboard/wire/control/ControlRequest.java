@@ -35,7 +35,8 @@ public sealed interface ControlRequest {
       boolean traced,
       long firstVersion,
       byte[] jar,
-      byte[] layout)
+      byte[] layout,
+      List<String> pausedRules)
       implements Change {}
 
   /**

@@ -21,6 +21,7 @@ public record NodeStatus(
    * @param leader the node that it takes for the leader, or 0
    * @param sure false until it has caught up after starting on a disk that it cannot vouch for
    * @param current from a leader: the voters that are in touch, sure and caught up
+   * @param reason what the group waits for, in words for a user; empty if it has a leader
    * @param ready whether its space's present program is loaded
    */
   public record Replica(
@@ -32,6 +33,7 @@ public record NodeStatus(
       List<Integer> voters,
       List<Integer> learners,
       List<Integer> current,
+      String reason,
       boolean ready,
       long sizeBytes) {}
 }

@@ -1,0 +1,106 @@
+package blackboard.core;
+
+import blackboard.core.control.Tuning;
+import blackboard.core.host.Limits;
+import blackboard.core.log.Storage;
+import blackboard.core.machine.Machine;
+import blackboard.wire.Group;
+import blackboard.wire.Network;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.NodeStatus;
+import blackboard.wire.program.Layout;
+import blackboard.wire.program.Schema;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * One node, put together from the parts that a real process or the simulator hands in. It first
+ * finds out who it is: from its data folder, by creating a cluster, or by joining one. Only the
+ * loop thread may use it.
+ */
+public final class Node implements Network.Receiver, AutoCloseable {
+  /**
+   * What an operator chooses.
+   *
+   * @param id 0 to take the data folder's, or else to be given one
+   * @param create whether an empty data folder starts a new cluster
+   * @param join addresses of other nodes, for an empty data folder or when all known ones fail
+   * @param address where others reach this node, as {@code host:port}
+   * @param http the URL of its HTTP service, or empty
+   * @param queueBytes what one partition may keep queued, for each purpose
+   */
+  public record Config(
+      int id,
+      boolean create,
+      List<String> join,
+      String address,
+      String http,
+      String host,
+      String zone,
+      int cores,
+      long queueBytes,
+      Limits limits,
+      Tuning tuning) {}
+
+  /**
+   * What the node runs on.
+   *
+   * @param background loads programs and reads checkpoints
+   * @param loader turns a jar and its space's layout into a program, as {@code Programs::load} does
+   * @param wrap gives the machine that really runs in place of each one that the node makes
+   * @param heapFull why the heap has no room for more tuples, if so; any thread may call it
+   */
+  public record Parts(
+      Network network,
+      Storage storage,
+      Executor workers,
+      Executor readers,
+      Executor background,
+      RandomGenerator random,
+      BiFunction<byte[], Layout, Schema> loader,
+      BiFunction<Group, Machine, Machine> wrap,
+      Supplier<Optional<String>> heapFull,
+      Events events) {}
+
+  /** What the process around a node hears, on the loop thread. */
+  public interface Events {
+    /** The node knows its id and answers calls. */
+    void serving(int id);
+
+    /** The node has been drained and is no longer a member. It should stop. */
+    void left();
+
+    /** The node cannot go on, for a reason in words for a user. It should stop. */
+    void failed(String message);
+
+    /** Something that an operator may want in the node's log. */
+    void log(String message);
+  }
+
+  public Node(Config config, Parts parts) {}
+
+  /** The node's copy of the map, once it has one. */
+  public Optional<ClusterMap> map() {
+    return Optional.empty();
+  }
+
+  /** What the node sees, once it serves. */
+  public Optional<NodeStatus> status() {
+    return Optional.empty();
+  }
+
+  @Override
+  public void frame(Network.Connection from, ByteBuffer frame) {}
+
+  @Override
+  public void closed(Network.Connection connection, String reason) {}
+
+  /** Stops the node's own work. The storage and the network are their owner's to close. */
+  @Override
+  public void close() {}
+}

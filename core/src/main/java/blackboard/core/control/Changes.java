@@ -1,0 +1,169 @@
+package blackboard.core.control;
+
+import blackboard.core.control.ControlState.Jar;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.ControlReply;
+import blackboard.wire.control.ControlReply.Why;
+import blackboard.wire.control.ControlRequest;
+import blackboard.wire.control.MapDelta;
+import blackboard.wire.control.Member;
+import blackboard.wire.space.SpaceSpec;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+
+/** Checks an operator's change, and turns it into edits of the map. */
+final class Changes {
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
+
+  /** The reply to a change, and the jar that must be stored with it. */
+  record Outcome(ControlReply reply, Optional<Jar> jar) {}
+
+  private Changes() {}
+
+  static Outcome decide(ControlRequest.Change change, Draft draft) throws Refusal {
+    return switch (change) {
+      case ControlRequest.CreateSpace create -> create(create, draft);
+      case ControlRequest.UpgradeSpace upgrade -> upgrade(upgrade, draft);
+      case ControlRequest.PauseRule pause -> pause(pause, draft);
+      case ControlRequest.DropSpace drop -> {
+        draft.edit(new MapDelta.DropSpace(spec(draft.map(), drop.space()).id()));
+        yield done(draft);
+      }
+      case ControlRequest.Drain drain -> drain(drain, draft);
+    };
+  }
+
+  private static Outcome create(ControlRequest.CreateSpace create, Draft draft) throws Refusal {
+    ClusterMap map = draft.map();
+    if (!NAME.matcher(create.name()).matches()) {
+      throw new Refusal(
+          Why.INVALID,
+          "a space's name has 1 to 64 letters, digits, '_', '.' or '-', and starts with a letter or"
+              + " a digit");
+    }
+    if (create.partitions() < 0 || create.partitions() > ControlRequest.MAX_PARTITIONS) {
+      throw new Refusal(
+          Why.INVALID,
+          "a space has 1 to %d partitions, not %d"
+              .formatted(ControlRequest.MAX_PARTITIONS, create.partitions()));
+    }
+    if (map.space(create.name()).isPresent()) {
+      throw new Refusal(Why.CONFLICT, "space " + create.name() + " already exists");
+    }
+    Jar jar = jar(create.jar());
+    Ring ring = new Ring(map);
+    if (ring.size() < Math.min(2, Spread.replicasWanted(map))) {
+      throw new Refusal(Why.NOT_YET, "too few nodes are up to place a space; see cluster status");
+    }
+    int partitions = create.partitions() > 0 ? create.partitions() : ring.defaultPartitions();
+    var spec =
+        new SpaceSpec(
+            map.lastSpace() + 1,
+            create.name(),
+            partitions,
+            create.traced(),
+            create.firstVersion(),
+            1,
+            jar.program(),
+            create.layout(),
+            create.pausedRules());
+    draft.edit(new MapDelta.AddSpace(new ClusterMap.Space(spec, ring.place(partitions))));
+    return new Outcome(new ControlReply.Deployed(spec, draft.version()), Optional.of(jar));
+  }
+
+  private static Outcome upgrade(ControlRequest.UpgradeSpace upgrade, Draft draft) throws Refusal {
+    SpaceSpec old = spec(draft.map(), upgrade.space());
+    if (old.revision() != upgrade.revision()) {
+      throw new Refusal(
+          Why.CONFLICT,
+          "space %s is at revision %d, not %d: someone else has changed it; deploy again"
+              .formatted(old.name(), old.revision(), upgrade.revision()));
+    }
+    Jar jar = jar(upgrade.jar());
+    return new Outcome(
+        revise(draft, old, jar.program(), upgrade.layout(), old.pausedRules()), Optional.of(jar));
+  }
+
+  private static Outcome pause(ControlRequest.PauseRule pause, Draft draft) throws Refusal {
+    SpaceSpec old = spec(draft.map(), pause.space());
+    TreeSet<String> paused = new TreeSet<>(old.pausedRules());
+    boolean changed = pause.paused() ? paused.add(pause.rule()) : paused.remove(pause.rule());
+    ControlReply reply =
+        changed
+            ? revise(draft, old, old.program(), old.layout(), List.copyOf(paused))
+            : new ControlReply.Deployed(old, draft.version());
+    return new Outcome(reply, Optional.empty());
+  }
+
+  private static ControlReply revise(
+      Draft draft, SpaceSpec old, String program, byte[] layout, List<String> pausedRules) {
+    var spec =
+        new SpaceSpec(
+            old.id(),
+            old.name(),
+            old.partitions(),
+            old.traced(),
+            old.firstVersion(),
+            old.revision() + 1,
+            program,
+            layout,
+            pausedRules);
+    draft.edit(new MapDelta.ReviseSpace(spec));
+    return new ControlReply.Deployed(spec, draft.version());
+  }
+
+  private static Outcome drain(ControlRequest.Drain drain, Draft draft) throws Refusal {
+    ClusterMap map = draft.map();
+    TreeSet<Integer> nodes = new TreeSet<>(drain.nodes());
+    for (int node : nodes) {
+      if (map.member(node).isEmpty()) {
+        throw new Refusal(Why.NOT_FOUND, "node " + node + " is not a member of the cluster");
+      }
+    }
+    if (drain.draining()
+        && map.members().stream()
+            .noneMatch(each -> Spread.canTake(each) && !nodes.contains(each.id()))) {
+      throw new Refusal(Why.INVALID, "no node would be left to hold the data; add one first");
+    }
+    for (Member member : map.members()) {
+      if (nodes.contains(member.id())) {
+        draft.edit(new MapDelta.PutMember(member.withDraining(drain.draining())));
+      }
+    }
+    return done(draft);
+  }
+
+  private static Outcome done(Draft draft) {
+    return new Outcome(new ControlReply.Done(draft.version()), Optional.empty());
+  }
+
+  static SpaceSpec spec(ClusterMap map, int space) throws Refusal {
+    return map.space(space)
+        .orElseThrow(() -> new Refusal(Why.NOT_FOUND, "the space has been dropped"))
+        .spec();
+  }
+
+  private static Jar jar(byte[] bytes) throws Refusal {
+    if (bytes.length > ControlRequest.MAX_PROGRAM_BYTES) {
+      throw new Refusal(
+          Why.INVALID,
+          "the program's jar has %,d bytes; the most is %,d"
+              .formatted(bytes.length, ControlRequest.MAX_PROGRAM_BYTES));
+    }
+    return new Jar(nameOf(bytes), bytes);
+  }
+
+  /** A program's name is the hash of its jar. */
+  static String nameOf(byte[] jar) {
+    try {
+      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(jar));
+    } catch (NoSuchAlgorithmException impossible) {
+      throw new IllegalStateException(impossible);
+    }
+  }
+}

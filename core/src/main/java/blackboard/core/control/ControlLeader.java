@@ -1,0 +1,264 @@
+package blackboard.core.control;
+
+import blackboard.core.control.ControlState.Changed;
+import blackboard.core.control.ControlState.Entry;
+import blackboard.core.control.ControlState.Founded;
+import blackboard.core.control.ControlState.Jar;
+import blackboard.core.control.ControlState.Receipt;
+import blackboard.core.machine.Caller;
+import blackboard.core.machine.Leadership;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.MalformedException;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.ControlReply;
+import blackboard.wire.control.ControlReply.Why;
+import blackboard.wire.control.ControlRequest;
+import blackboard.wire.control.MapDelta;
+import blackboard.wire.control.NodeRequest;
+import blackboard.wire.control.Placement;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+
+/**
+ * The control group's leader for one term. An operator's change gets an entry of its own at once.
+ * What nodes report is gathered into one entry, the less often the larger the cluster, because
+ * every node must hear of every version of the map.
+ */
+final class ControlLeader {
+  private static final Codec<Entry> ENTRIES = Codec.of(Entry.class);
+  private static final Codec<ControlRequest> REQUESTS = Codec.of(ControlRequest.class);
+  private static final Codec<ControlReply> REPLIES = Codec.of(ControlReply.class);
+
+  private record Proposal(Entry entry, ControlState result) {}
+
+  private record Follower(Caller caller, long have) {}
+
+  private record Joiner(Caller caller, ControlRequest.Join join) {}
+
+  private final Leadership leadership;
+  private final Tuning tuning;
+  private final LongSupplier nanos;
+  private final Membership membership;
+  private final Loads loads;
+  private final MapHistory published;
+  private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
+  private final List<Follower> followers = new ArrayList<>();
+  private final List<Joiner> joiners = new ArrayList<>();
+  private final List<ControlRequest.GroupEpoch> settled = new ArrayList<>();
+
+  /** The state after every proposal so far. */
+  private ControlState latest;
+
+  private boolean mustPlan = true;
+  private long nextBeatMillis;
+  private long nextRoundMillis;
+
+  private ControlLeader(
+      ControlState state, Leadership leadership, Tuning tuning, LongSupplier nanos) {
+    this.leadership = leadership;
+    this.tuning = tuning;
+    this.nanos = nanos;
+    latest = state;
+    published = new MapHistory(state.map());
+    membership = new Membership(tuning, state.map());
+    loads = new Loads(tuning);
+    nextRoundMillis = millis();
+    nextBeatMillis = nextRoundMillis + tuning.beatMillis();
+  }
+
+  static ControlLeader resume(
+      ControlState state, Leadership leadership, Tuning tuning, LongSupplier nanos) {
+    var leader = new ControlLeader(state, leadership, tuning, nanos);
+    leader.announceTerm();
+    return leader;
+  }
+
+  static ControlLeader found(
+      ClusterMap genesis, Leadership leadership, Tuning tuning, LongSupplier nanos) {
+    var leader = new ControlLeader(ControlState.founded(genesis), leadership, tuning, nanos);
+    leader.propose(new Founded(genesis), leader.latest);
+    leader.announceTerm();
+    return leader;
+  }
+
+  private void announceTerm() {
+    Draft draft = new Draft(latest.map());
+    draft.edit(new MapDelta.NewTerm(leadership.term()));
+    propose(draft, Optional.empty(), Optional.empty());
+  }
+
+  /** The oldest proposal has committed; returns the state after it. */
+  ControlState committed() {
+    Proposal proposal = proposals.removeFirst();
+    if (proposal.entry() instanceof Changed change) {
+      published.add(change.delta(), proposal.result().map());
+      answerFollowers();
+    }
+    return proposal.result();
+  }
+
+  void call(Caller caller, byte[] body) {
+    try {
+      handle(caller, REQUESTS.decode(body));
+    } catch (MalformedException malformed) {
+      answer(
+          caller,
+          new ControlReply.Refused(Why.INVALID, "unreadable request: " + malformed.getMessage()));
+    } catch (Refusal refusal) {
+      confirm(caller, refusal.reply());
+    }
+  }
+
+  private void handle(Caller caller, ControlRequest request) throws Refusal {
+    switch (request) {
+      case ControlRequest.Change change -> change(caller, change);
+      case ControlRequest.GetMap _ -> confirm(caller, new ControlReply.Current(latest.map()));
+      case ControlRequest.GetHistory(int space) -> {
+        Changes.spec(latest.map(), space);
+        confirm(caller, new ControlReply.History(latest.historyOf(space)));
+      }
+      case ControlRequest.GetJar(String program) -> {
+        Jar jar =
+            latest
+                .jar(program)
+                .orElseThrow(() -> new Refusal(Why.NOT_FOUND, "no space has program " + program));
+        answer(caller, new ControlReply.Jar(jar.bytes()));
+      }
+      case ControlRequest.GetLoads _ ->
+          answer(caller, new ControlReply.Loads(loads.ofNodesUp(latest.map())));
+      case ControlRequest.Join join -> joiners.add(new Joiner(caller, join));
+      case ControlRequest.Follow(NodeRequest.Follow follow) -> follow(caller, follow);
+      case ControlRequest.Suspect(List<Integer> nodes) -> {
+        mustPlan |= membership.suspect(nodes, latest.map());
+        acknowledge(caller);
+      }
+      case ControlRequest.Settled(var groups) -> {
+        settled.addAll(groups);
+        acknowledge(caller);
+      }
+      case ControlRequest.ReportLoad(var load) -> {
+        loads.report(load);
+        acknowledge(caller);
+      }
+    }
+  }
+
+  private void change(Caller caller, ControlRequest.Change change) throws Refusal {
+    ControlReply reply = latest.replyTo(change.token()).orElse(null);
+    if (reply == null) {
+      Draft draft = new Draft(latest.map());
+      Changes.Outcome outcome = Changes.decide(change, draft);
+      reply = outcome.reply();
+      Optional<Jar> newJar = outcome.jar().filter(jar -> latest.jar(jar.program()).isEmpty());
+      propose(draft, newJar, Optional.of(new Receipt(change.token(), reply)));
+      mustPlan = true;
+    }
+    leadership.answerAfterCommit(caller, REPLIES.encode(reply));
+  }
+
+  private void follow(Caller caller, NodeRequest.Follow follow) throws Refusal {
+    if (follow.cluster() != latest.map().cluster()) {
+      throw new Refusal(Why.INVALID, "node " + follow.node() + " belongs to another cluster");
+    }
+    membership.heard(follow, latest.map());
+    if (follow.have() < published.map().version()) {
+      answer(caller, new ControlReply.Followed(published.since(follow.have())));
+    } else {
+      followers.add(new Follower(caller, follow.have()));
+    }
+  }
+
+  private void answerFollowers() {
+    for (Follower follower : followers) {
+      answer(follower.caller(), new ControlReply.Followed(published.since(follower.have())));
+    }
+    followers.clear();
+  }
+
+  long step() {
+    long now = millis();
+    if (now >= nextBeatMillis) {
+      nextBeatMillis = now + tuning.beatMillis();
+      answerFollowers();
+      mustPlan |= membership.beat(latest.map());
+      mustPlan |= loads.beat(latest.map());
+    }
+    boolean due = mustPlan || !joiners.isEmpty() || !settled.isEmpty();
+    if (due && now >= nextRoundMillis) {
+      round();
+      nextRoundMillis = now + Math.min(tuning.beatMillis(), 2L * latest.map().members().size());
+      due = mustPlan;
+    }
+    return Math.max(1, (due ? Math.min(nextRoundMillis, nextBeatMillis) : nextBeatMillis) - now);
+  }
+
+  /** Turns what nodes have reported, and the moves that follow from it, into one entry. */
+  private void round() {
+    Draft draft = new Draft(latest.map());
+    record Admitted(Caller caller, int node) {}
+    List<Admitted> admitted = new ArrayList<>();
+    membership.markSuspectsDown(draft);
+    for (Joiner joiner : joiners) {
+      try {
+        admitted.add(new Admitted(joiner.caller(), membership.admit(joiner.join(), draft)));
+      } catch (Refusal refusal) {
+        confirm(joiner.caller(), refusal.reply());
+      }
+    }
+    joiners.clear();
+    finishMoves(draft);
+    new Planner(draft, tuning, membership::isDead, loads).plan(membership.isSteady());
+    membership.release(draft);
+    // One round's edits can make the next round's possible.
+    mustPlan = !draft.isEmpty();
+    if (!draft.isEmpty()) {
+      propose(draft, Optional.empty(), Optional.empty());
+      membership.watch(latest.map());
+    }
+    for (Admitted each : admitted) {
+      confirm(each.caller(), new ControlReply.Joined(each.node(), latest.map()));
+    }
+  }
+
+  private void finishMoves(Draft draft) {
+    ClusterMap map = draft.map();
+    for (ControlRequest.GroupEpoch report : settled.stream().distinct().toList()) {
+      Placement was = map.placement(report.group()).orElse(null);
+      if (was != null && !was.settled() && was.epoch() == report.epoch()) {
+        var done = new Placement(was.epoch(), was.replicas(), List.of(), true, List.of());
+        draft.edit(new MapDelta.Place(report.group(), done));
+      }
+    }
+    settled.clear();
+  }
+
+  private void propose(Draft draft, Optional<Jar> jar, Optional<Receipt> receipt) {
+    var change = new Changed(draft.delta(), jar, receipt);
+    propose(change, latest.apply(change));
+  }
+
+  private void propose(Entry entry, ControlState result) {
+    latest = result;
+    proposals.addLast(new Proposal(entry, result));
+    leadership.propose(ENTRIES.encode(entry));
+  }
+
+  private void acknowledge(Caller caller) {
+    answer(caller, new ControlReply.Done(published.map().version()));
+  }
+
+  private void confirm(Caller caller, ControlReply reply) {
+    leadership.answerConfirmed(caller, REPLIES.encode(reply));
+  }
+
+  private static void answer(Caller caller, ControlReply reply) {
+    caller.answer(REPLIES.encode(reply));
+  }
+
+  private long millis() {
+    return Math.floorDiv(nanos.getAsLong(), 1_000_000);
+  }
+}

@@ -1,0 +1,154 @@
+package blackboard.core.control;
+
+import blackboard.core.control.ControlState.Changed;
+import blackboard.core.control.ControlState.Entry;
+import blackboard.core.control.ControlState.Founded;
+import blackboard.core.control.ControlState.Jar;
+import blackboard.core.machine.Caller;
+import blackboard.core.machine.Image;
+import blackboard.core.machine.Leadership;
+import blackboard.core.machine.Machine;
+import blackboard.wire.Group;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.ControlReply;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of the control group: members, spaces, programs and placement. It is on no task's
+ * path and runs no user code. Followers only apply edits; {@link ControlLeader} decides them.
+ */
+public final class ControlMachine implements Machine {
+  private static final Codec<Entry> ENTRIES = Codec.of(Entry.class);
+
+  private final Tuning tuning;
+  private final LongSupplier nanos;
+  private final Optional<ClusterMap> genesis;
+
+  /** The committed state, which there is from the group's first entry on. */
+  private @Nullable ControlState state;
+
+  private @Nullable ControlLeader leader;
+
+  /**
+   * Makes a replica with no state.
+   *
+   * @param genesis the cluster's first map, on the node that creates the cluster
+   */
+  public ControlMachine(Tuning tuning, LongSupplier nanos, Optional<ClusterMap> genesis) {
+    this.tuning = tuning;
+    this.nanos = nanos;
+    this.genesis = genesis;
+  }
+
+  @Override
+  public void apply(byte[] entry) {
+    state =
+        switch (ENTRIES.decode(entry)) {
+          case Founded(ClusterMap map) -> ControlState.founded(map);
+          case Changed change -> Objects.requireNonNull(state, "the first entry").apply(change);
+        };
+  }
+
+  @Override
+  public void lead(Leadership leadership) {
+    leader =
+        state != null
+            ? ControlLeader.resume(state, leadership, tuning, nanos)
+            : ControlLeader.found(
+                genesis.orElseThrow(
+                    () -> new IllegalStateException("the control group leads without a map")),
+                leadership,
+                tuning,
+                nanos);
+  }
+
+  @Override
+  public void committed() {
+    state = Objects.requireNonNull(leader).committed();
+  }
+
+  @Override
+  public void follow() {
+    leader = null;
+  }
+
+  @Override
+  public void call(Caller caller, byte[] body) {
+    Objects.requireNonNull(leader).call(caller, body);
+  }
+
+  @Override
+  public void receive(Group from, byte[] body) {
+    // Partitions have nothing to say to the control group.
+  }
+
+  @Override
+  public long step() {
+    return leader == null ? Long.MAX_VALUE : leader.step();
+  }
+
+  @Override
+  public void read(Caller caller, byte[] body) {
+    var refusal =
+        new ControlReply.Refused(
+            ControlReply.Why.INVALID, "only the control group's leader answers");
+    caller.answer(Codec.of(ControlReply.class).encode(refusal));
+  }
+
+  /** One piece for everything but the jars, then one for each jar. */
+  @Override
+  public Image image() {
+    ControlState frozen = state;
+    if (frozen == null) {
+      return new Pieces(new byte[0], List.of());
+    }
+    var rest = new ControlState(frozen.map(), frozen.history(), List.of(), frozen.receipts());
+    return new Pieces(Codec.of(ControlState.class).encode(rest), frozen.jars());
+  }
+
+  private record Pieces(byte[] first, List<Jar> jars) implements Image {
+    @Override
+    public Iterator<byte[]> pieces() {
+      Stream<byte[]> head = first.length == 0 ? Stream.empty() : Stream.of(first);
+      return Stream.concat(head, jars.stream().map(Codec.of(Jar.class)::encode)).iterator();
+    }
+
+    @Override
+    public long sizeBytes() {
+      return first.length + jars.stream().mapToLong(jar -> jar.bytes().length).sum();
+    }
+  }
+
+  @Override
+  public Restore restore() {
+    return new Restore() {
+      private final List<Jar> jars = new ArrayList<>();
+      private @Nullable ControlState rest;
+
+      @Override
+      public void add(byte[] piece) {
+        if (rest == null) {
+          rest = Codec.of(ControlState.class).decode(piece);
+        } else {
+          jars.add(Codec.of(Jar.class).decode(piece));
+        }
+      }
+
+      @Override
+      public void finish() {
+        state =
+            rest == null
+                ? null
+                : new ControlState(rest.map(), rest.history(), jars, rest.receipts());
+      }
+    };
+  }
+}

@@ -1,0 +1,57 @@
+package blackboard.core.control;
+
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.MapDelta;
+import blackboard.wire.control.NodeReply;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/** A map with the last deltas that led to it, for bringing others up to date cheaply. */
+final class MapHistory {
+  private static final int MOST_DELTAS = 64;
+
+  private final ArrayDeque<MapDelta> deltas = new ArrayDeque<>();
+  private ClusterMap map;
+
+  MapHistory(ClusterMap map) {
+    this.map = map;
+  }
+
+  ClusterMap map() {
+    return map;
+  }
+
+  /** Moves on to a map that is the result of this delta. */
+  void add(MapDelta delta, ClusterMap result) {
+    map = result;
+    deltas.addLast(delta);
+    if (deltas.size() > MOST_DELTAS) {
+      deltas.removeFirst();
+    }
+  }
+
+  /** Takes whatever is new in a reply, and says whether anything was. */
+  boolean learn(NodeReply reply) {
+    long before = map.version();
+    if (reply instanceof NodeReply.Whole(ClusterMap whole)) {
+      if (whole.cluster() == map.cluster() && whole.version() > before) {
+        map = whole;
+        deltas.clear();
+      }
+    } else if (reply instanceof NodeReply.Deltas(List<MapDelta> news)) {
+      for (MapDelta delta : news) {
+        if (delta.version() == map.version() + 1) {
+          add(delta, map.apply(delta));
+        }
+      }
+    }
+    return map.version() > before;
+  }
+
+  NodeReply since(long version) {
+    if (version <= 0 || version < map.version() - deltas.size()) {
+      return new NodeReply.Whole(map);
+    }
+    return new NodeReply.Deltas(deltas.stream().filter(each -> each.version() > version).toList());
+  }
+}

@@ -1,0 +1,230 @@
+package blackboard.core.control;
+
+import blackboard.core.control.Tally.Share;
+import blackboard.wire.Group;
+import blackboard.wire.control.Member;
+import blackboard.wire.control.Placement;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntPredicate;
+
+/**
+ * One round of deciding which replicas should move. Safety comes first: replicas on dead or
+ * draining nodes, missing ones, and ones that share a zone or a host needlessly. Then it evens out
+ * the number of replicas on each node, and last the leaders. A group makes one move at a time and a
+ * node takes part in only a few, so a large change takes many rounds.
+ *
+ * <p>It only edits the map. Each group's own leader carries a move out, so a move outlives any
+ * node.
+ */
+final class Planner {
+  private static final int NOBODY = 0;
+
+  private final Tally tally;
+  private final Loads loads;
+  private final IntPredicate isDead;
+  private final int movesPerNode;
+  private final int replicasWanted;
+  private final int controlReplicasWanted;
+  private final boolean oneFailureDomain;
+
+  Planner(Draft draft, Tuning tuning, IntPredicate isDead, Loads loads) {
+    this.loads = loads;
+    this.isDead = isDead;
+    tally = new Tally(draft, loads);
+    movesPerNode = tuning.movesPerNode();
+    replicasWanted = Spread.replicasWanted(draft.map());
+    controlReplicasWanted = Spread.controlReplicasWanted(draft.map());
+    oneFailureDomain =
+        tally.takers().stream()
+                .map(share -> List.of(share.member.profile().zone(), share.member.profile().host()))
+                .distinct()
+                .count()
+            <= 1;
+  }
+
+  /** Plans repairs, and with {@code balance} also the moves that only even things out. */
+  void plan(boolean balance) {
+    for (Group group : tally.groups()) {
+      repair(group);
+    }
+    if (balance) {
+      for (Group group : tally.groups()) {
+        separate(group);
+      }
+      evenOutReplicas();
+      var leaders = new LeaderBalance(tally, loads);
+      leaders.handOver();
+      leaders.moveHottest(this::mayReplace);
+    }
+  }
+
+  private void repair(Group group) {
+    Placement placement = tally.placement(group);
+    if (!tally.canChange(placement) || placement.forming()) {
+      return;
+    }
+    int wanted = group.equals(Group.CONTROL) ? controlReplicasWanted : replicasWanted;
+    int size = placement.replicas().size();
+    // A move under way is turned only if it waits for a node that is not coming back.
+    int unwanted = first(placement, this::isLost);
+    if (unwanted == NOBODY && placement.settled()) {
+      unwanted = first(placement, node -> tally.share(node).member.draining());
+    }
+    boolean mayStart = !placement.settled() || hasTurns(placement);
+    if (!mayStart || (unwanted == NOBODY && (size == wanted || !placement.settled()))) {
+      return;
+    }
+    List<Integer> replicas = new ArrayList<>(placement.replicas());
+    if (size > wanted) {
+      int down = first(placement, node -> !tally.share(node).member.up());
+      int dropped = unwanted != NOBODY ? unwanted : down != NOBODY ? down : replicas.getLast();
+      replicas.remove(Integer.valueOf(dropped));
+      tally.move(group, replicas);
+      return;
+    }
+    Optional<Share> newcomer = bestNewcomer(group, unwanted);
+    if (newcomer.isPresent() && unwanted != NOBODY) {
+      tally.replace(group, unwanted, newcomer.get().id());
+    } else if (newcomer.isPresent()) {
+      replicas.add(newcomer.get().id());
+      tally.move(group, replicas);
+    }
+  }
+
+  private boolean isLost(int node) {
+    Member member = tally.share(node).member;
+    return !member.up() && (member.draining() || isDead.test(node));
+  }
+
+  private static int first(Placement placement, IntPredicate test) {
+    return placement.replicas().stream().filter(test::test).findFirst().orElse(NOBODY);
+  }
+
+  private boolean hasTurns(Placement placement) {
+    return placement.replicas().stream()
+        .map(tally::share)
+        .allMatch(share -> !share.member.up() || share.moves < movesPerNode);
+  }
+
+  /**
+   * The node that should join a group in place of another: the furthest from the rest, then the
+   * emptiest, then one that already shares groups with them. Empty if it must wait its turn.
+   */
+  private Optional<Share> bestNewcomer(Group group, int replaced) {
+    Placement placement = tally.placement(group);
+    List<Member> others = tally.others(placement, replaced);
+    Set<Integer> partners = partners(others);
+    return tally.takers().stream()
+        .filter(share -> !placement.replicas().contains(share.id()))
+        .min(
+            Comparator.<Share>comparingInt(share -> Spread.overlap(others, share.member))
+                .thenComparingInt(share -> share.partitions.size())
+                .thenComparing(share -> share.moves >= movesPerNode)
+                .thenComparing(share -> !partners.contains(share.id()))
+                .thenComparingInt(share -> share.countIn(group.space())))
+        .filter(share -> !placement.settled() || share.moves < movesPerNode);
+  }
+
+  /** The nodes that share some group with all of these: adding one makes no new set of replicas. */
+  private Set<Integer> partners(List<Member> nodes) {
+    Set<Integer> partners = new HashSet<>();
+    if (!nodes.isEmpty()) {
+      for (Group group : tally.share(nodes.getFirst().id()).partitions) {
+        List<Integer> replicas = tally.placement(group).replicas();
+        if (nodes.stream().allMatch(node -> replicas.contains(node.id()))) {
+          partners.addAll(replicas);
+        }
+      }
+    }
+    return partners;
+  }
+
+  /** Moves a replica that shares a zone or a host with another, if some node shares less. */
+  private void separate(Group group) {
+    Placement placement = tally.placement(group);
+    if (oneFailureDomain || !isFree(placement)) {
+      return;
+    }
+    for (int node : placement.replicas().reversed()) {
+      List<Member> others = tally.others(placement, node);
+      int overlap = Spread.overlap(others, tally.share(node).member);
+      if (tally.takers().stream()
+          .anyMatch(share ->
+              share.id() != node
+                  && Spread.overlap(others, share.member) < overlap
+                  && !placement.replicas().contains(share.id()))) {
+        bestNewcomer(group, node).ifPresent(to -> tally.replace(group, node, to.id()));
+        return;
+      }
+    }
+  }
+
+  /** Whether a group is at full strength and may start a move that nothing forces on it. */
+  private boolean isFree(Placement placement) {
+    return placement.settled()
+        && hasTurns(placement)
+        && placement.replicas().stream().allMatch(n -> Spread.canTake(tally.share(n).member));
+  }
+
+  private boolean mayReplace(Group group, Share from, Share to) {
+    Placement placement = tally.placement(group);
+    if (to.moves >= movesPerNode || placement.replicas().contains(to.id()) || !isFree(placement)) {
+      return false;
+    }
+    List<Member> others = tally.others(placement, from.id());
+    return Spread.overlap(others, to.member) <= Spread.overlap(others, from.member);
+  }
+
+  private void evenOutReplicas() {
+    List<Share> bySize = new ArrayList<>(tally.takers());
+    boolean moved = true;
+    while (moved) {
+      moved = false;
+      bySize.sort(Comparator.comparingInt(share -> share.partitions.size()));
+      for (Share to : bySize) {
+        moved |= to.moves < movesPerNode && takeOne(to, bySize.reversed());
+      }
+    }
+  }
+
+  private boolean takeOne(Share to, List<Share> fullestFirst) {
+    for (Share from : fullestFirst) {
+      if (from.partitions.size() - to.partitions.size() < 2) {
+        return false;
+      }
+      Optional<Group> best =
+          from.partitions.stream()
+              .filter(group -> mayReplace(group, from, to))
+              .min(
+                  Comparator.<Group>comparingInt(group -> leaderCost(group, from, to))
+                      .thenComparingInt(g -> to.countIn(g.space()) - from.countIn(g.space()))
+                      .thenComparing(group -> makesNewSet(group, from, to)));
+      if (best.isPresent()) {
+        tally.replace(best.get(), from.id(), to.id());
+        return true;
+      }
+      // Taking from the next node while this one is busy would move replicas twice.
+      if (from.moves > 0) {
+        return false;
+      }
+    }
+    return false;
+  }
+
+  /** Below 0 if moving this replica also evens out the leaders, above 0 if it upsets them. */
+  private int leaderCost(Group group, Share from, Share to) {
+    if (tally.placement(group).leader() != from.id()) {
+      return 0;
+    }
+    return to.weight() + Tally.IDLE_WEIGHT + loads.work(group) < from.weight() ? -1 : 1;
+  }
+
+  private boolean makesNewSet(Group group, Share from, Share to) {
+    return !partners(tally.others(tally.placement(group), from.id())).contains(to.id());
+  }
+}

@@ -1,0 +1,39 @@
+package blackboard.core.control;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+
+/**
+ * Notices which of a few nodes have gone quiet. It counts its owner's beats and not time, so that
+ * an owner that was itself paused blames nobody on waking.
+ */
+final class Silence {
+  /** Longer than a child needs to give up on its parent and call the control group instead. */
+  static final int BEATS = 5;
+
+  private final TreeMap<Integer, Integer> quietBeats = new TreeMap<>();
+
+  void watch(List<Integer> nodes) {
+    quietBeats.keySet().retainAll(nodes);
+    for (int node : nodes) {
+      quietBeats.putIfAbsent(node, 0);
+    }
+  }
+
+  void heard(int node) {
+    quietBeats.replace(node, 0);
+  }
+
+  /** Counts one beat, and returns the nodes that have been quiet for too many. */
+  List<Integer> beat() {
+    quietBeats.replaceAll((_, beats) -> beats + 1);
+    List<Integer> silent = new ArrayList<>();
+    quietBeats.forEach((node, beats) -> {
+      if (beats >= BEATS) {
+        silent.add(node);
+      }
+    });
+    return silent;
+  }
+}

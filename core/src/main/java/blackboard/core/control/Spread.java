@@ -1,0 +1,48 @@
+package blackboard.core.control;
+
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.Member;
+import java.util.List;
+import java.util.function.Function;
+
+/** How many replicas a group should have, and how well a set of nodes keeps them apart. */
+final class Spread {
+  private static final int REPLICAS = 3;
+  private static final int LARGE_CONTROL_GROUP = 5;
+  private static final int LARGE_CLUSTER = 7;
+
+  private Spread() {}
+
+  static boolean canTake(Member member) {
+    return member.up() && !member.draining();
+  }
+
+  /** A node that is down counts, so that a failure never lowers the number. */
+  static int replicasWanted(ClusterMap map) {
+    return Math.min(REPLICAS, staying(map));
+  }
+
+  static int controlReplicasWanted(ClusterMap map) {
+    return staying(map) >= LARGE_CLUSTER ? LARGE_CONTROL_GROUP : replicasWanted(map);
+  }
+
+  private static int staying(ClusterMap map) {
+    return (int) map.members().stream().filter(member -> !member.draining()).count();
+  }
+
+  /** How much of a candidate's fate some nodes already share: 0 is none, and zones weigh most. */
+  static int overlap(List<Member> others, Member candidate) {
+    return (LARGE_CONTROL_GROUP + 1) * sharing(others, candidate, Member.Profile::zone)
+        + sharing(others, candidate, Member.Profile::host);
+  }
+
+  private static int sharing(
+      List<Member> others, Member candidate, Function<Member.Profile, String> label) {
+    String own = label.apply(candidate.profile());
+    int count = 0;
+    for (Member other : others) {
+      count += label.apply(other.profile()).equals(own) ? 1 : 0;
+    }
+    return count;
+  }
+}

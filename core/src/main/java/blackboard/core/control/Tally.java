@@ -1,0 +1,151 @@
+package blackboard.core.control;
+
+import blackboard.wire.Group;
+import blackboard.wire.control.MapDelta;
+import blackboard.wire.control.Member;
+import blackboard.wire.control.Placement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** The placement seen from each node, kept in step with the edits of one round of planning. */
+final class Tally {
+  /** What leading an idle partition weighs, in the unit of measured work. */
+  static final int IDLE_WEIGHT = 20;
+
+  /** What one node has, or will have once the moves under way are done. */
+  static final class Share {
+    final Member member;
+    final TreeSet<Group> partitions = new TreeSet<>();
+
+    /** The moves that it takes part in, in any role. */
+    int moves;
+
+    /** The measured work of the partitions that it leads. */
+    long work;
+
+    int leads;
+
+    Share(Member member) {
+      this.member = member;
+    }
+
+    int id() {
+      return member.id();
+    }
+
+    long weight() {
+      return work + (long) IDLE_WEIGHT * leads;
+    }
+
+    int countIn(int space) {
+      return partitions.subSet(new Group(space, 0), new Group(space + 1, 0)).size();
+    }
+  }
+
+  private final Draft draft;
+  private final Loads loads;
+  private final Map<Integer, Share> shares = new HashMap<>();
+  private final List<Share> takers = new ArrayList<>();
+  private final TreeMap<Group, Placement> placements = new TreeMap<>();
+
+  Tally(Draft draft, Loads loads) {
+    this.draft = draft;
+    this.loads = loads;
+    for (Member member : draft.map().members()) {
+      Share share = new Share(member);
+      shares.put(member.id(), share);
+      if (Spread.canTake(member)) {
+        takers.add(share);
+      }
+    }
+    draft.map().forEachGroup(placements::put);
+    placements.forEach((group, placement) -> count(group, placement, 1));
+  }
+
+  private void count(Group group, Placement placement, int sign) {
+    // A move that cannot go on must not use up its nodes' turns.
+    if (!placement.settled() && !placement.forming() && canChange(placement)) {
+      placement.holders().forEach(node -> share(node).moves += sign);
+    }
+    if (group.equals(Group.CONTROL)) {
+      return;
+    }
+    for (int node : placement.replicas()) {
+      if (sign > 0) {
+        share(node).partitions.add(group);
+      } else {
+        share(node).partitions.remove(group);
+      }
+    }
+    share(placement.leader()).leads += sign;
+    share(placement.leader()).work += (long) sign * loads.work(group);
+  }
+
+  /** Whether a group seems to have the majority that it needs to change its members. */
+  boolean canChange(Placement placement) {
+    long up = placement.holders().stream().filter(node -> share(node).member.up()).count();
+    long counted =
+        placement.replicas().stream()
+            .map(node -> share(node).member)
+            .filter(member -> member.up() || !member.draining())
+            .count();
+    return 2 * up > counted;
+  }
+
+  Share share(int node) {
+    return Objects.requireNonNull(shares.get(node), "a holder that is not a member");
+  }
+
+  /** The nodes that can be given replicas, in the order of their ids. */
+  List<Share> takers() {
+    return takers;
+  }
+
+  List<Group> groups() {
+    return List.copyOf(placements.keySet());
+  }
+
+  Placement placement(Group group) {
+    return Objects.requireNonNull(placements.get(group));
+  }
+
+  /** A group's replicas but one. */
+  List<Member> others(Placement placement, int without) {
+    return placement.replicas().stream()
+        .filter(node -> node != without)
+        .map(node -> share(node).member)
+        .toList();
+  }
+
+  /** Starts a move to these replicas, or turns the one under way towards them. */
+  void move(Group group, List<Integer> replicas) {
+    Placement old = placement(group);
+    List<Integer> leaving = old.holders().stream().filter(n -> !replicas.contains(n)).toList();
+    put(group, new Placement(old.epoch() + 1, List.copyOf(replicas), leaving, false, List.of()));
+  }
+
+  /** Starts a move in which one node takes over another's replica, and with it any lead. */
+  void replace(Group group, int from, int to) {
+    move(group, placement(group).replicas().stream().map(n -> n == from ? to : n).toList());
+  }
+
+  void lead(Group group, int node) {
+    Placement old = placement(group);
+    List<Integer> replicas = new ArrayList<>(old.replicas());
+    replicas.remove(Integer.valueOf(node));
+    replicas.addFirst(node);
+    put(group, new Placement(old.epoch(), replicas, old.leaving(), old.settled(), old.founders()));
+  }
+
+  private void put(Group group, Placement placement) {
+    count(group, placement(group), -1);
+    placements.put(group, placement);
+    count(group, placement, 1);
+    draft.edit(new MapDelta.Place(group, placement));
+  }
+}

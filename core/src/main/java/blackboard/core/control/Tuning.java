@@ -1,0 +1,28 @@
+package blackboard.core.control;
+
+/**
+ * How quickly the cluster reacts.
+ *
+ * @param beatMillis how often a node shows its parent in the tree that it is alive
+ * @param rebuildAfterMillis how long a node may be down before its replicas are rebuilt elsewhere
+ * @param forgetAfterMillis how long a node that holds nothing may be down and stay a member
+ * @param loadWindowMillis the time over which a node measures its load
+ * @param movesPerNode the most moves that one node takes part in at once
+ */
+public record Tuning(
+    long beatMillis,
+    long rebuildAfterMillis,
+    long forgetAfterMillis,
+    long loadWindowMillis,
+    int movesPerNode) {
+  public static final Tuning DEFAULT = new Tuning(1_000, 30_000, 3_600_000, 5_000, 3);
+
+  public Tuning withRebuildAfter(long millis) {
+    return new Tuning(beatMillis, millis, forgetAfterMillis, loadWindowMillis, movesPerNode);
+  }
+
+  /** Long enough for an answer that is held back for a whole beat. */
+  long callMillis() {
+    return 3 * beatMillis;
+  }
+}
