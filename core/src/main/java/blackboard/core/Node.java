@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -54,6 +55,7 @@ public final class Node implements Network.Receiver, AutoCloseable {
    * @param loader turns a jar and its space's layout into a program, as {@code Programs::load} does
    * @param wrap gives the machine that really runs in place of each one that the node makes
    * @param heapFull why the heap has no room for more tuples, if so; any thread may call it
+   * @param cpuNanos the processor time that the whole process has used
    */
   public record Parts(
       Network network,
@@ -65,6 +67,7 @@ public final class Node implements Network.Receiver, AutoCloseable {
       BiFunction<byte[], Layout, Schema> loader,
       BiFunction<Group, Machine, Machine> wrap,
       Supplier<Optional<String>> heapFull,
+      LongSupplier cpuNanos,
       Events events) {}
 
   /** What the process around a node hears, on the loop thread. */

@@ -63,7 +63,7 @@ final class LeaderBalance {
   }
 
   private long weight(Group group) {
-    return Tally.IDLE_WEIGHT + loads.work(group);
+    return (long) Tally.IDLE_WEIGHT + loads.work(group);
   }
 
   /**

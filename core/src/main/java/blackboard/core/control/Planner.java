@@ -65,7 +65,9 @@ final class Planner {
 
   private void repair(Group group) {
     Placement placement = tally.placement(group);
-    if (!tally.canChange(placement) || placement.forming()) {
+    // A group that has yet to form keeps its founders, unless an operator has given one up.
+    boolean held = placement.forming() && first(placement, this::isGivenUp) == NOBODY;
+    if (held || !tally.canChange(placement)) {
       return;
     }
     int wanted = group.equals(Group.CONTROL) ? controlReplicasWanted : replicasWanted;
@@ -97,8 +99,12 @@ final class Planner {
   }
 
   private boolean isLost(int node) {
+    return isGivenUp(node) || isDead.test(node);
+  }
+
+  private boolean isGivenUp(int node) {
     Member member = tally.share(node).member;
-    return !member.up() && (member.draining() || isDead.test(node));
+    return !member.up() && member.draining();
   }
 
   private static int first(Placement placement, IntPredicate test) {

@@ -6,6 +6,7 @@ import java.util.List;
 /**
  * How busy a node has lately been. Work is in thousandths of a core.
  *
+ * @param work what its whole process uses
  * @param backlog tasks waiting in the partitions that it leads
  * @param leading the partitions that it has led for long enough to measure
  */

@@ -1,5 +1,6 @@
 package blackboard.wire.control;
 
+import blackboard.wire.Group;
 import java.util.List;
 
 /**
@@ -29,10 +30,8 @@ public sealed interface NodeRequest {
   record Follow(long cluster, int node, String address, long have) implements NodeRequest {}
 
   /**
-   * The operator's word that some nodes are gone for good: the groups here that wait for them stop
-   * counting them. Gets {@link NodeReply.Status}.
-   *
-   * @param acceptLoss whether to do so even in groups that may have saved data only on those nodes
+   * The operator's word that some nodes are gone for good: this node's replicas of these groups
+   * stop waiting for them. Gets {@link NodeReply.Status}.
    */
-  record Abandon(List<Integer> nodes, boolean acceptLoss) implements NodeRequest {}
+  record Abandon(List<Integer> nodes, List<Group> groups) implements NodeRequest {}
 }

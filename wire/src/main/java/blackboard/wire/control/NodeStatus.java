@@ -6,12 +6,14 @@ import java.util.List;
 /**
  * What one node sees.
  *
+ * @param cpuNanos the processor time that its process has used
  * @param problems what is wrong at this node, in words for a user
  */
 public record NodeStatus(
     long cluster,
     int node,
     long mapVersion,
+    long cpuNanos,
     NodeLoad load,
     List<String> problems,
     List<Replica> replicas) {
