@@ -11,6 +11,7 @@ import java.util.Queue;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -28,10 +29,14 @@ final class Watchdog {
       Collections.synchronizedMap(new WeakHashMap<>());
   private static final AtomicBoolean STARTED = new AtomicBoolean();
 
+  private static final AtomicInteger BUDGETS = new AtomicInteger();
+
   private Watchdog() {}
 
   static Budget newBudget() {
-    THREADS.removeIf(watched -> !watched.thread.isAlive());
+    if (BUDGETS.incrementAndGet() % 256 == 0) {
+      THREADS.removeIf(watched -> !watched.thread.isAlive());
+    }
     var watched = new Watched();
     THREADS.add(watched);
     return watched.budget;

@@ -1,0 +1,74 @@
+package blackboard.wire.program;
+
+import blackboard.api.Program;
+import java.lang.reflect.InvocationTargetException;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a jar into a running program: checked for purity, and able to be stopped. */
+public final class Programs {
+  private Programs() {}
+
+  /**
+   * Loads a program in a class loader of its own, which goes when its schema does.
+   *
+   * @param previous the space's layout so far, or null for a new space
+   * @throws ProgramException if it cannot be deployed, with the file, line and cause
+   */
+  public static Schema load(byte[] jar, @Nullable Layout previous) {
+    return load(jar, previous, false);
+  }
+
+  /**
+   * Loads a program whose every loop and call counts against {@link Budget#limitSteps}. It is slow,
+   * but a task that loops stops at the same point each time, as a simulation needs.
+   */
+  public static Schema loadCounted(byte[] jar, @Nullable Layout previous) {
+    return load(jar, previous, true);
+  }
+
+  private static Schema load(byte[] jar, @Nullable Layout previous, boolean counted) {
+    ProgramCode code;
+    Map<String, byte[]> classes;
+    try {
+      code = ProgramJar.open(jar);
+      Purity.check(code);
+      classes = Checks.insert(code);
+    } catch (ProgramException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      throw new ProgramException("the jar holds a damaged class: " + e.getMessage(), e);
+    }
+    var loader = new ProgramLoader(classes);
+    if (counted) {
+      loader.setChecking(true);
+    } else {
+      Watchdog.watch(loader);
+    }
+    Budget budget = Budget.current();
+    budget.begin();
+    try {
+      // An initializer that failed inside a task would break its class until the next restart.
+      for (String name : classes.keySet()) {
+        Class.forName(name.replace('/', '.'), true, loader);
+      }
+      var constructor = loader.loadClass(code.main().replace('/', '.')).getDeclaredConstructor();
+      constructor.setAccessible(true);
+      return Schema.of((Program) constructor.newInstance(), previous);
+    } catch (NoSuchMethodException | InstantiationException e) {
+      throw new ProgramException(
+          ProgramCode.shortName(code.main()) + " needs a constructor without arguments", e);
+    } catch (InvocationTargetException | ExceptionInInitializerError e) {
+      throw failed(e.getCause() == null ? e : e.getCause());
+    } catch (ReflectiveOperationException | Error e) {
+      throw failed(e);
+    } finally {
+      budget.end();
+    }
+  }
+
+  private static ProgramException failed(Throwable cause) {
+    String what = cause instanceof Budget.Exceeded ? cause.getMessage() : cause.toString();
+    return new ProgramException(Lines.of(cause) + ": the program failed to start: " + what, cause);
+  }
+}
