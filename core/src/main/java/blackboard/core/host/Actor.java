@@ -1,0 +1,201 @@
+package blackboard.core.host;
+
+import blackboard.core.machine.Machine;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one machine on the shared workers, one turn at a time. A turn hands over all that is in the
+ * mailbox and takes one step. A machine with more to do then goes to the back of the workers'
+ * queue, so a busy partition cannot starve a quiet one.
+ */
+final class Actor {
+  /** Something to do to the machine. */
+  interface Job {
+    /** Returns false to be run again in the next turn, before anything else. */
+    boolean run();
+
+    /** The replica has closed, so this will not be run again. */
+    default void discard() {}
+  }
+
+  private static final long NEVER = Long.MAX_VALUE;
+  private static final long MOST_SLEEP_MILLIS = 3_600_000;
+  private static final long NANOS_PER_MILLI = 1_000_000;
+
+  private final Host host;
+  private final Machine machine;
+  private final Runnable turn;
+
+  // Only the loop thread uses these.
+  private final List<Job> gathered = new ArrayList<>();
+  private long gatheredBytes;
+
+  // The lock guards these.
+  private final List<Job> mailbox = new ArrayList<>();
+  private long mailboxBytes;
+  private boolean scheduled;
+  private boolean woken;
+  private boolean closed;
+  private long alarmNanos = NEVER;
+
+  // Only the thread that is taking a turn uses these.
+  private final ArrayDeque<Job> jobs = new ArrayDeque<>();
+  private @Nullable Tenure tenure;
+
+  Actor(Host host, Machine machine) {
+    this.host = host;
+    this.machine = machine;
+    turn = host.stopOnFailure(this::takeTurn);
+  }
+
+  /** Adds a job, which the machine sees after the next {@link #flush}. */
+  void add(Job job) {
+    gathered.add(job);
+  }
+
+  void tell(Runnable event) {
+    add(() -> {
+      event.run();
+      return true;
+    });
+  }
+
+  /** Adds an event whose bytes count against the node's limit until the machine takes it. */
+  void tell(Runnable event, long bytes) {
+    gatheredBytes += bytes;
+    host.waitingBytes.addAndGet(bytes);
+    tell(event);
+  }
+
+  /** Runs a job on the loop thread once the machine has taken every event so far. */
+  void then(Runnable onLoop) {
+    tell(() -> host.execute(onLoop));
+  }
+
+  void lead(Tenure started) {
+    tell(() -> {
+      tenure = started;
+      machine.lead(started);
+    });
+  }
+
+  void committed(int count) {
+    tell(() -> {
+      for (int i = 0; i < count && tenure != null; i++) {
+        tenure.oldestCommitted();
+        machine.committed();
+      }
+    });
+  }
+
+  void follow() {
+    tell(() -> {
+      tenure = null;
+      machine.follow();
+    });
+  }
+
+  /** Hands over the jobs gathered in this turn of the loop, with one wake-up for them all. */
+  void flush() {
+    if (gathered.isEmpty()) {
+      return;
+    }
+    synchronized (this) {
+      mailbox.addAll(gathered);
+      mailboxBytes += gatheredBytes;
+    }
+    gathered.clear();
+    gatheredBytes = 0;
+    wake();
+  }
+
+  synchronized long mailboxBytes() {
+    return mailboxBytes;
+  }
+
+  /** Any thread may call this. */
+  void wake() {
+    synchronized (this) {
+      woken = true;
+      if (scheduled) {
+        return;
+      }
+      scheduled = true;
+    }
+    host.threads.workers().execute(turn);
+  }
+
+  void close() {
+    synchronized (this) {
+      closed = true;
+    }
+    flush();
+  }
+
+  private void takeTurn() {
+    boolean open;
+    synchronized (this) {
+      jobs.addAll(mailbox);
+      mailbox.clear();
+      if (mailboxBytes != 0) {
+        host.waitingBytes.addAndGet(-mailboxBytes);
+        mailboxBytes = 0;
+      }
+      woken = false;
+      open = !closed;
+    }
+    while (!open && !jobs.isEmpty()) {
+      jobs.removeFirst().discard();
+    }
+    long sleepMillis = open ? work() : NEVER;
+    synchronized (this) {
+      if (sleepMillis > 0 && !woken) {
+        scheduled = false;
+        setAlarm(sleepMillis);
+        return;
+      }
+    }
+    host.threads.workers().execute(turn);
+  }
+
+  private long work() {
+    while (!jobs.isEmpty()) {
+      if (!jobs.getFirst().run()) {
+        return 0;
+      }
+      jobs.removeFirst();
+    }
+    // A machine that is too far ahead of the commit rests until the next one wakes it.
+    long sleepMillis = tenure != null && tenure.isFarAhead() ? NEVER : machine.step();
+    if (tenure != null) {
+      tenure.handOff();
+    }
+    return sleepMillis;
+  }
+
+  /** An alarm that is already set for about then, or sooner, will do: an early step is harmless. */
+  private void setAlarm(long sleepMillis) {
+    if (sleepMillis == NEVER) {
+      return;
+    }
+    long delayMillis = Math.min(sleepMillis, MOST_SLEEP_MILLIS);
+    long dueNanos = host.network.nanos() + delayMillis * NANOS_PER_MILLI;
+    if (alarmNanos == NEVER || alarmNanos - dueNanos > NANOS_PER_MILLI) {
+      alarmNanos = dueNanos;
+      host.execute(() -> host.schedule(delayMillis, () -> ring(dueNanos)));
+    }
+  }
+
+  private void ring(long dueNanos) {
+    synchronized (this) {
+      if (alarmNanos != dueNanos) {
+        return;
+      }
+      alarmNanos = NEVER;
+    }
+    wake();
+  }
+}

@@ -1,0 +1,82 @@
+package blackboard.core.host;
+
+import blackboard.core.machine.Caller;
+import blackboard.wire.Envelope;
+import blackboard.wire.Envelope.Answer;
+import blackboard.wire.Envelope.Redirect;
+import blackboard.wire.codec.MalformedException;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** A call that this node has received. It gets at most one reply. */
+final class Call implements Caller {
+  /** Where calls come from: a client's connection, or a node. */
+  interface Origin {
+    void reply(Envelope envelope);
+
+    /** The body of a call made no sense. */
+    void malformed(long call, String reason);
+  }
+
+  private final Executor loop;
+  private final Origin origin;
+  private final long id;
+  private @Nullable Set<Call> unanswered;
+  private boolean replied;
+
+  Call(Executor loop, Origin origin, long id) {
+    this.loop = loop;
+    this.origin = origin;
+    this.id = id;
+  }
+
+  /** Keeps this call in a set until it has had its reply. */
+  void joinUntilAnswered(Set<Call> calls) {
+    unanswered = calls;
+    calls.add(this);
+  }
+
+  @Override
+  public void answer(byte[] body) {
+    loop.execute(() -> answerOnLoop(body));
+  }
+
+  void answerOnLoop(byte[] body) {
+    if (claim()) {
+      origin.reply(new Answer(id, body));
+    }
+  }
+
+  void redirect(int leader, String reason) {
+    if (claim()) {
+      origin.reply(new Redirect(id, leader, reason));
+    }
+  }
+
+  /**
+   * Runs a handler, on any thread. Bad bytes are the caller's fault, and must not stop the node.
+   */
+  void handle(Runnable handler) {
+    try {
+      handler.run();
+    } catch (MalformedException e) {
+      loop.execute(() -> {
+        if (claim()) {
+          origin.malformed(id, String.valueOf(e.getMessage()));
+        }
+      });
+    }
+  }
+
+  private boolean claim() {
+    if (replied) {
+      return false;
+    }
+    replied = true;
+    if (unanswered != null) {
+      unanswered.remove(this);
+    }
+    return true;
+  }
+}

@@ -1,0 +1,112 @@
+package blackboard.core.host;
+
+import blackboard.wire.Envelope;
+import blackboard.wire.Envelope.Answer;
+import blackboard.wire.Envelope.Redirect;
+import blackboard.wire.Network.Connection;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.MalformedException;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Clients' connections. One is not read while the node's mailboxes are full or while the client
+ * leaves its answers unread, so overload makes clients wait.
+ */
+final class Clients {
+  private static final Codec<Envelope> CODEC = Codec.of(Envelope.class);
+  private static final int RECHECK_MILLIS = 2;
+
+  private final Host host;
+  private final Map<Connection, Client> clients = new LinkedHashMap<>();
+
+  Clients(Host host) {
+    this.host = host;
+  }
+
+  void frame(Connection from, ByteBuffer frame) {
+    Client client = clients.get(from);
+    if (client == null) {
+      client = new Client(from);
+      clients.put(from, client);
+    }
+    Envelope envelope;
+    try {
+      envelope = CODEC.decode(frame);
+    } catch (MalformedException e) {
+      client.malformed(0, String.valueOf(e.getMessage()));
+      return;
+    }
+    if (envelope instanceof Answer || envelope instanceof Redirect) {
+      client.malformed(0, "it sent an answer, not a call");
+    } else {
+      host.serve(client, envelope);
+      client.pauseIfFull();
+    }
+  }
+
+  void closed(Connection connection) {
+    Client client = clients.remove(connection);
+    if (client != null) {
+      client.open = false;
+    }
+  }
+
+  void close() {
+    List.copyOf(clients.values()).forEach(Client::close);
+  }
+
+  private final class Client implements Call.Origin {
+    private final Connection connection;
+    private boolean open = true;
+    private boolean paused;
+
+    Client(Connection connection) {
+      this.connection = connection;
+    }
+
+    @Override
+    public void reply(Envelope envelope) {
+      if (open) {
+        connection.send(CODEC.encode(envelope));
+      }
+    }
+
+    @Override
+    public void malformed(long call, String reason) {
+      if (open) {
+        host.owner.note("closed a client's connection: " + reason);
+        close();
+      }
+    }
+
+    void close() {
+      connection.close();
+      closed(connection);
+    }
+
+    void pauseIfFull() {
+      if (open && !paused && isFull()) {
+        paused = true;
+        connection.setReading(false);
+        host.schedule(RECHECK_MILLIS, this::recheck);
+      }
+    }
+
+    private void recheck() {
+      if (open && isFull()) {
+        host.schedule(RECHECK_MILLIS, this::recheck);
+      } else if (open) {
+        paused = false;
+        connection.setReading(true);
+      }
+    }
+
+    private boolean isFull() {
+      long limit = host.limits.queueBytes();
+      return host.waitingBytes.get() > limit || connection.queuedBytes() > limit / 4;
+    }
+  }
+}

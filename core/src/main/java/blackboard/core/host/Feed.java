@@ -1,0 +1,132 @@
+package blackboard.core.host;
+
+import blackboard.core.log.CheckpointReader;
+import blackboard.core.log.Entry;
+import blackboard.core.machine.Image;
+import blackboard.core.machine.Machine;
+import blackboard.core.raft.Members;
+import blackboard.core.raft.Raft;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings a machine up to the commit index, from the checkpoint and then from the log, and takes
+ * images of it. Only two portions of entries are in the mailbox at once; the rest wait in the log.
+ */
+final class Feed {
+  private static final int MOST_PORTION_BYTES = 1 << 20;
+  private static final int ENTRY_OVERHEAD_BYTES = 256;
+
+  /** The machine's committed state as of an entry. */
+  record Frozen(long index, long term, Members members, Image image) {}
+
+  private final Host host;
+  private final Replica replica;
+  private final StoredLog log;
+  private final Machine machine;
+  private final Actor actor;
+  private long index;
+  private long portionBytes;
+  private int portionsInMailbox;
+  private int restoresUnderWay;
+
+  Feed(Host host, Replica replica, StoredLog log, Machine machine, Actor actor) {
+    this.host = host;
+    this.replica = replica;
+    this.log = log;
+    this.machine = machine;
+    this.actor = actor;
+  }
+
+  /** The machine's committed state will be as of this entry, once it has emptied its mailbox. */
+  long index() {
+    return index;
+  }
+
+  boolean isRestoring() {
+    return restoresUnderWay > 0;
+  }
+
+  /** A leading machine already has the effect of its own entries. */
+  void skipTo(long commitIndex) {
+    index = commitIndex;
+  }
+
+  void advanceTo(long commitIndex) {
+    if (index < log.checkpointIndex()) {
+      restore();
+    }
+    while (index < commitIndex && portionsInMailbox < 2) {
+      if (log.kind(++index) == Raft.DATA) {
+        apply(log.entry(index));
+      }
+    }
+  }
+
+  /** Calls back on the loop thread with the state as of {@link #index}. */
+  void freeze(Consumer<Frozen> then) {
+    advanceTo(index);
+    long frozenIndex = index;
+    long term = log.term(index);
+    Members members = replica.raft.membersAt(index);
+    actor.tell(() -> {
+      Frozen frozen = new Frozen(frozenIndex, term, members, machine.image());
+      host.execute(() -> then.accept(frozen));
+    });
+    replica.flushSoon();
+  }
+
+  private void apply(Entry entry) {
+    actor.tell(() -> machine.apply(entry.body()));
+    portionBytes += entry.body().length + ENTRY_OVERHEAD_BYTES;
+    if (portionBytes >= Math.min(MOST_PORTION_BYTES, host.limits.windowBytes() / 2)) {
+      portionBytes = 0;
+      portionsInMailbox++;
+      actor.then(() -> {
+        portionsInMailbox--;
+        replica.flushSoon();
+      });
+    }
+  }
+
+  private void restore() {
+    index = log.checkpointIndex();
+    restoresUnderWay++;
+    actor.add(new Restoring(machine, log.log().readCheckpoint()));
+    actor.then(() -> {
+      restoresUnderWay--;
+      replica.flushSoon();
+    });
+  }
+
+  /** Takes one piece a turn, so that a large state does not keep a worker from other machines. */
+  private static final class Restoring implements Actor.Job {
+    private final Machine machine;
+    private final CheckpointReader pieces;
+    private Machine.@Nullable Restore restore;
+
+    Restoring(Machine machine, CheckpointReader pieces) {
+      this.machine = machine;
+      this.pieces = pieces;
+    }
+
+    @Override
+    public boolean run() {
+      if (restore == null) {
+        restore = machine.restore();
+      }
+      if (pieces.hasNext()) {
+        restore.add(pieces.next());
+        return false;
+      }
+      pieces.close();
+      restore.finish();
+      return true;
+    }
+
+    @Override
+    public void discard() {
+      pieces.close();
+    }
+  }
+}

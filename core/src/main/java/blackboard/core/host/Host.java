@@ -1,0 +1,360 @@
+package blackboard.core.host;
+
+import blackboard.core.host.PeerMessage.Enveloped;
+import blackboard.core.host.PeerMessage.ForReplica;
+import blackboard.core.host.PeerMessage.Hint;
+import blackboard.core.host.PeerMessage.Post;
+import blackboard.core.log.GroupLog;
+import blackboard.core.log.Storage;
+import blackboard.core.machine.Machine;
+import blackboard.core.raft.Members;
+import blackboard.core.raft.Message;
+import blackboard.wire.Envelope;
+import blackboard.wire.Envelope.Answer;
+import blackboard.wire.Envelope.Redirect;
+import blackboard.wire.Envelope.ToLeader;
+import blackboard.wire.Envelope.ToNode;
+import blackboard.wire.Envelope.ToReplica;
+import blackboard.wire.Group;
+import blackboard.wire.Network;
+import blackboard.wire.Network.Connection;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All of one node's replicas. It receives every frame from peers and clients, and runs consensus on
+ * the loop thread; machines run on the workers. Only the loop thread may use it, unless a method
+ * says otherwise.
+ *
+ * <p>Events mark what they touch, and at the end of the loop's turn each marked replica acts once
+ * and each peer gets one frame. So batches close at once when idle and grow under load.
+ */
+public final class Host implements Network.Receiver {
+  /**
+   * Where work that is too slow for the loop thread runs.
+   *
+   * @param workers run the machines, and must take jobs in order
+   * @param readers run {@link Machine#read}
+   * @param background cuts images into pieces
+   */
+  public record Threads(Executor workers, Executor readers, Executor background) {}
+
+  final int node;
+  final Network network;
+  final Storage storage;
+  final Threads threads;
+  final RandomGenerator random;
+  final Limits limits;
+  final Owner owner;
+  final Links links;
+  final Router router;
+
+  /** The bytes of calls and posts that no machine has taken yet. */
+  final AtomicLong waitingBytes = new AtomicLong();
+
+  /** The bytes of committed entries that stay in memory for a slow reader. */
+  long retainedBytes;
+
+  private final Clients clients;
+  private final NodeCalls calls;
+  private final Founding founding;
+  private final Map<Group, Replica> byGroup = new ConcurrentHashMap<>();
+  private final List<Replica> replicas = new ArrayList<>();
+  private final ArrayDeque<Replica> unflushed = new ArrayDeque<>();
+  private final Runnable endTurn = this::endTurn;
+  private boolean turnEndScheduled;
+  private long tickCount;
+  private boolean closed;
+
+  public Host(
+      long cluster,
+      int node,
+      String address,
+      Network network,
+      Storage storage,
+      Threads threads,
+      RandomGenerator random,
+      Limits limits,
+      Owner owner) {
+    this.node = node;
+    this.network = network;
+    this.storage = storage;
+    this.threads = threads;
+    this.random = random;
+    this.limits = limits;
+    this.owner = owner;
+    links = new Links(this, cluster, address);
+    router = new Router(this);
+    clients = new Clients(this);
+    calls = new NodeCalls(this);
+    founding = new Founding(node, storage);
+    schedule(limits.beatMillis(), this::tick);
+  }
+
+  /** The groups with a replica on disk. Each must be opened or dropped, or it pins the log. */
+  public List<Group> stored() {
+    return storage.groups().stream().map(GroupLog::group).filter(Founding::isReal).toList();
+  }
+
+  public boolean isOpen(Group group) {
+    return byGroup.containsKey(group);
+  }
+
+  /**
+   * Starts a replica, from what the disk holds of it if anything.
+   *
+   * @param founders a new group's voters, the preferred leader first. Give none once its placement
+   *     has changed: the replica then starts empty and waits for a leader.
+   */
+  public void open(Group group, Machine machine, List<Founder> founders) {
+    if (isOpen(group)) {
+      throw new IllegalStateException(group + " is already open on node " + node);
+    }
+    GroupLog log = storage.group(group);
+    Members first = founding.begin(log, founders);
+    Replica replica = new Replica(this, log, machine, first);
+    byGroup.put(group, replica);
+    replicas.add(replica);
+    replica.start();
+  }
+
+  /** Closes a replica, if it is open, and deletes all that the disk holds of it. */
+  public void drop(Group group) {
+    Replica replica = byGroup.remove(group);
+    if (replica != null) {
+      replicas.remove(replica);
+      replica.close();
+    }
+    founding.end(group);
+    storage.remove(group);
+  }
+
+  /** Has a machine take a step. Any thread may call this. */
+  public void wake(Group group) {
+    withReplica(group, replica -> replica.actor.wake());
+  }
+
+  /**
+   * Names the voters that a group should have. Whichever replica leads adds the newcomers as
+   * learners, promotes them, hands over if it must leave, and removes the rest. It is done when
+   * {@link GroupStatus#placementRevision} says so.
+   */
+  public void place(Group group, long revision, List<Integer> voters) {
+    withReplica(group, replica -> replica.raft.place(revision, voters));
+  }
+
+  /** Starts to hand a group's leadership over. False unless this node leads and that one can. */
+  public boolean transfer(Group group, int to) {
+    Replica replica = replica(group);
+    return replica != null && replica.raft.handOver(to);
+  }
+
+  /**
+   * Goes on without a voter that an operator has declared gone for good. Every survivor must be
+   * told. See {@link GroupStatus#removalCouldLoseData}.
+   */
+  public void forceRemove(Group group, int goneNode) {
+    withReplica(group, replica -> replica.raft.declareGone(goneNode));
+  }
+
+  public Optional<GroupStatus> status(Group group) {
+    return Optional.ofNullable(replica(group)).map(Replica::status);
+  }
+
+  public List<GroupStatus> statuses() {
+    return replicas.stream().map(Replica::status).toList();
+  }
+
+  /** True unless this node has lately tried to reach that one and failed. */
+  public boolean reachable(int peer) {
+    return links.reachable(peer);
+  }
+
+  /** Calls a group's leader, wherever it is. The call may arrive more than once. */
+  public void callLeader(Group group, byte[] body, long timeoutMillis, Consumer<Outcome> done) {
+    calls.toLeader(group, body, timeoutMillis, done);
+  }
+
+  /** Calls any replica of a group that may answer. */
+  public void callReplica(Group group, byte[] body, long timeoutMillis, Consumer<Outcome> done) {
+    calls.toReplica(group, body, timeoutMillis, done);
+  }
+
+  /** Calls a node's {@link Owner}, once. */
+  public void callNode(int peer, byte[] body, long timeoutMillis, Consumer<Outcome> done) {
+    calls.toNode(peer, body, timeoutMillis, done);
+  }
+
+  /** Stops all replicas and closes all connections. The disk stays as it is. */
+  public void close() {
+    replicas.forEach(Replica::close);
+    replicas.clear();
+    byGroup.clear();
+    closed = true;
+    links.close();
+    clients.close();
+  }
+
+  @Override
+  public void frame(Connection from, ByteBuffer frame) {
+    if (closed) {
+      from.close();
+    } else if (!links.frame(from, frame)) {
+      clients.frame(from, frame);
+    }
+  }
+
+  @Override
+  public void closed(Connection connection, String reason) {
+    links.closed(connection);
+    clients.closed(connection);
+  }
+
+  @Nullable Replica replica(Group group) {
+    return byGroup.get(group);
+  }
+
+  void receive(int from, PeerMessage message) {
+    switch (message) {
+      case ForReplica(Group group, Message said) -> {
+        Replica replica = replica(group);
+        if (replica != null) {
+          replica.receive(from, said);
+        } else if (said instanceof Message.Seek) {
+          links.send(from, new ForReplica(group, new Message.NotLeading(Long.MAX_VALUE)));
+        }
+      }
+      case Post post -> router.receive(post);
+      case Hint(Group group, int leader) -> router.learn(group, leader);
+      case Enveloped(Envelope envelope) -> calls.receive(from, envelope);
+    }
+  }
+
+  void serve(Call.Origin origin, Envelope envelope) {
+    switch (envelope) {
+      case ToLeader(long id, Group group, byte[] body) ->
+          serve(group, new Call(this::execute, origin, id), Gate::call, body);
+      case ToReplica(long id, Group group, byte[] body) ->
+          serve(group, new Call(this::execute, origin, id), Gate::read, body);
+      case ToNode(long id, byte[] body) -> {
+        Call call = new Call(this::execute, origin, id);
+        call.handle(() -> owner.call(call, body));
+      }
+      case Answer _, Redirect _ -> throw new IllegalArgumentException("not a call: " + envelope);
+    }
+  }
+
+  private interface Entrance {
+    void admit(Gate gate, Call call, byte[] body);
+  }
+
+  private void serve(Group group, Call call, Entrance entrance, byte[] body) {
+    Replica replica = replica(group);
+    if (replica == null) {
+      call.redirect(0, Reasons.NO_REPLICA);
+    } else {
+      entrance.admit(replica.gate, call, body);
+    }
+  }
+
+  boolean needs(int peer) {
+    return calls.needs(peer) || replicas.stream().anyMatch(replica -> replica.watches(peer));
+  }
+
+  void peerLost(int peer) {
+    for (Replica replica : replicas) {
+      replica.peerLost(peer);
+    }
+    calls.peerLost(peer);
+  }
+
+  void peerFound(int peer) {
+    for (Replica replica : replicas) {
+      replica.raft.peerFound(peer);
+    }
+  }
+
+  /** Runs a job on the loop thread unless the host has closed. Any thread may call this. */
+  void execute(Runnable job) {
+    network.execute(() -> runIfOpen(job));
+  }
+
+  void schedule(long delayMillis, Runnable job) {
+    network.schedule(delayMillis, () -> runIfOpen(job));
+  }
+
+  /** Wraps a job for another thread. Its failure is a broken invariant, so it stops the loop. */
+  Runnable stopOnFailure(Runnable job) {
+    return () -> {
+      try {
+        job.run();
+      } catch (RuntimeException | Error failure) {
+        execute(() -> {
+          throw failure;
+        });
+      }
+    };
+  }
+
+  void flushAtEndOfTurn(Replica replica) {
+    unflushed.add(replica);
+    endTurnSoon();
+  }
+
+  void endTurnSoon() {
+    if (!turnEndScheduled) {
+      turnEndScheduled = true;
+      network.atEndOfTurn(endTurn);
+    }
+  }
+
+  private void endTurn() {
+    while (!closed) {
+      Replica replica;
+      while ((replica = unflushed.poll()) != null) {
+        replica.flush();
+      }
+      links.flush();
+      if (unflushed.isEmpty()) {
+        break;
+      }
+    }
+    turnEndScheduled = false;
+  }
+
+  private void tick() {
+    schedule(limits.beatMillis(), this::tick);
+    links.tick();
+    replicas.forEach(Replica::keepLogForFollowers);
+    for (GroupLog due : storage.dueForCheckpoint()) {
+      withReplica(due.group(), Replica::checkpoint);
+    }
+    // One group at a time, so that the cost of this safety net is the same on every node.
+    if (++tickCount % limits.silentBeats() == 0 && !replicas.isEmpty()) {
+      replicas.get((int) (tickCount / limits.silentBeats() % replicas.size())).raft.audit();
+    }
+  }
+
+  private void withReplica(Group group, Consumer<Replica> action) {
+    Replica replica = replica(group);
+    if (replica != null) {
+      action.accept(replica);
+    }
+  }
+
+  private void runIfOpen(Runnable job) {
+    if (!closed) {
+      job.run();
+    }
+  }
+}

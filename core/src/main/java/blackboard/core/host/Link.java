@@ -1,0 +1,266 @@
+package blackboard.core.host;
+
+import blackboard.core.host.Handshake.Beat;
+import blackboard.core.host.Handshake.Hello;
+import blackboard.core.host.Handshake.Refusal;
+import blackboard.core.host.PeerMessage.Post;
+import blackboard.wire.Network;
+import blackboard.wire.Network.Connection;
+import blackboard.wire.codec.MalformedException;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's dealings with one other. Each sends its messages on a connection that it opened
+ * itself, and the other sends beats back along it, so a beat never waits behind entries.
+ *
+ * <p>Silence is counted in this node's own ticks, not on the clock, so a node that was paused does
+ * not blame its peers when it wakes.
+ */
+final class Link implements Network.Receiver {
+  private static final int FRAME_BYTES = 1 << 20;
+  private static final long ROOM_BYTES = 4 << 20;
+  private static final long LARGEST_MESSAGE_BYTES = 128 << 20;
+  private static final int FIRST_RETRY_MILLIS = 10;
+  private static final int MOST_RETRY_MILLIS = 1000;
+
+  /** A connection has this many times the usual patience to open, since TLS starts slowly. */
+  private static final int OPENING_FACTOR = 4;
+
+  private static final int MOST_PATIENCE_FACTOR = 4;
+  private static final int FORGIVING_TICKS = 25;
+
+  final int node;
+  private final Links links;
+  private final Limits limits;
+  private final Batch batch = new Batch();
+  private @Nullable Connection outbound;
+  private @Nullable Connection inbound;
+  private @Nullable String announcedAddress;
+  private long session;
+  private boolean welcomed;
+  private boolean down;
+  private boolean retired;
+  private String lastFailure = "";
+  private int retryMillis;
+  private int silentTicks;
+  private int patienceTicks;
+  private int ticksSinceSilence = Integer.MAX_VALUE / 2;
+  private int idleTicks;
+
+  Link(int node, Links links, Limits limits) {
+    this.node = node;
+    this.links = links;
+    this.limits = limits;
+    patienceTicks = limits.silentBeats();
+  }
+
+  boolean isDown() {
+    return down;
+  }
+
+  int idleTicks() {
+    return idleTicks;
+  }
+
+  void markUsed() {
+    idleTicks = 0;
+  }
+
+  boolean hasRoom() {
+    return queuedBytes() < Math.min(ROOM_BYTES, limits.queueBytes() / 2);
+  }
+
+  void send(PeerMessage message) {
+    idleTicks = 0;
+    if (down || (message instanceof Post && queuedBytes() > 2 * limits.queueBytes())) {
+      return;
+    }
+    if (batch.sizeBytes() == 0) {
+      links.flushAtEndOfTurn(this);
+    }
+    batch.add(message);
+    if (batch.sizeBytes() >= FRAME_BYTES && outbound != null) {
+      outbound.send(batch.take());
+    }
+  }
+
+  void flush() {
+    if (batch.sizeBytes() > 0 && outbound == null) {
+      connect();
+    }
+    if (batch.sizeBytes() > 0 && outbound != null) {
+      outbound.send(batch.take());
+    }
+  }
+
+  /** The peer has connected to this node. */
+  void accept(Connection connection, Hello hello) {
+    boolean restarted = session != 0 && session != hello.session();
+    boolean lost = restarted || inbound != null;
+    closeInbound();
+    inbound = connection;
+    announcedAddress = hello.address();
+    session = hello.session();
+    idleTicks = 0;
+    if (restarted || (down && silentTicks > patienceTicks)) {
+      closeOutbound();
+    }
+    if (outbound == null) {
+      connect();
+    }
+    if (lost) {
+      links.lost(node);
+    }
+    comeUp();
+  }
+
+  void inboundClosed(Connection connection) {
+    if (connection.equals(inbound)) {
+      inbound = null;
+      links.lost(node);
+    }
+  }
+
+  void tick(byte[] beat) {
+    idleTicks++;
+    if (++ticksSinceSilence % FORGIVING_TICKS == 0 && patienceTicks > limits.silentBeats()) {
+      patienceTicks--;
+    }
+    if (inbound != null) {
+      inbound.send(beat);
+    }
+    if (outbound == null) {
+      return;
+    }
+    silentTicks++;
+    if (silentTicks > (welcomed ? patienceTicks : OPENING_FACTOR * patienceTicks)) {
+      ticksSinceSilence = welcomed ? 0 : ticksSinceSilence;
+      closeInbound();
+      fail("it has stopped answering");
+    } else if (silentTicks > patienceTicks) {
+      goDown("it does not answer");
+    } else if (queuedBytes() > 2 * limits.queueBytes() + LARGEST_MESSAGE_BYTES) {
+      fail("it has stopped reading");
+    }
+  }
+
+  void retire() {
+    retired = true;
+    closeInbound();
+    closeOutbound();
+  }
+
+  @Override
+  public void frame(Connection from, ByteBuffer frame) {
+    if (!from.equals(outbound)) {
+      return;
+    }
+    Handshake answer;
+    try {
+      answer = Handshake.read(frame);
+    } catch (MalformedException e) {
+      answer = new Refusal(String.valueOf(e.getMessage()));
+    }
+    switch (answer) {
+      case Beat beat -> heard(beat);
+      case Refusal refusal -> fail(refusal.reason());
+      case Hello _ -> fail("it answered a hello with a hello");
+    }
+  }
+
+  @Override
+  public void closed(Connection connection, String reason) {
+    if (connection.equals(outbound)) {
+      outbound = null;
+      if (!links.retireIfUnneeded(this)) {
+        fail(reason);
+      }
+    }
+  }
+
+  private void heard(Beat beat) {
+    silentTicks = 0;
+    if (!welcomed) {
+      if (beat.session() == session && ticksSinceSilence <= limits.silentBeats()) {
+        // It was only starved of time, and may be again. Elections would add to its load.
+        int most = MOST_PATIENCE_FACTOR * limits.silentBeats();
+        patienceTicks = Math.min(most, patienceTicks + limits.silentBeats());
+      }
+      if (!lastFailure.isEmpty()) {
+        links.note("node " + node + " is reachable");
+      }
+      welcomed = true;
+      session = beat.session();
+      lastFailure = "";
+      retryMillis = 0;
+      comeUp();
+    }
+  }
+
+  private void connect() {
+    Optional<String> known = links.address(node);
+    if (announcedAddress != null && (inbound != null || known.isEmpty())) {
+      known = Optional.of(announcedAddress);
+    }
+    if (known.isEmpty()) {
+      fail("its address is not known here");
+      return;
+    }
+    welcomed = false;
+    silentTicks = 0;
+    outbound = links.connect(known.get(), this);
+  }
+
+  private void fail(String reason) {
+    closeOutbound();
+    batch.clear();
+    goDown(reason);
+    links.schedule(
+        retryMillis,
+        () -> {
+          if (outbound == null && !retired) {
+            connect();
+          }
+        });
+    retryMillis = Math.clamp(2L * retryMillis, FIRST_RETRY_MILLIS, MOST_RETRY_MILLIS);
+  }
+
+  private void goDown(String reason) {
+    if (!reason.equals(lastFailure)) {
+      lastFailure = reason;
+      links.note("node " + node + " is unreachable: " + reason);
+    }
+    if (!down) {
+      down = true;
+      links.lost(node);
+    }
+  }
+
+  private void comeUp() {
+    if (down && outbound != null) {
+      down = false;
+      links.found(node);
+    }
+  }
+
+  private long queuedBytes() {
+    return batch.sizeBytes() + (outbound == null ? 0 : outbound.queuedBytes());
+  }
+
+  private void closeOutbound() {
+    if (outbound != null) {
+      outbound.close();
+      outbound = null;
+    }
+  }
+
+  private void closeInbound() {
+    if (inbound != null) {
+      links.forget(inbound);
+      inbound.close();
+      inbound = null;
+    }
+  }
+}

@@ -1,0 +1,196 @@
+package blackboard.core.host;
+
+import blackboard.core.host.Handshake.Beat;
+import blackboard.core.host.Handshake.Hello;
+import blackboard.core.host.Handshake.Refusal;
+import blackboard.wire.Network.Connection;
+import blackboard.wire.codec.MalformedException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The links to other nodes. One opens when it is first used and closes once no group or call needs
+ * it, so a node at rest talks only to the few that share its groups.
+ */
+final class Links {
+  private static final int IDLE_TICKS = 100;
+  private static final int REFUSAL_LINGER_MILLIS = 1000;
+
+  private final Host host;
+  private final long cluster;
+  private final String address;
+  private final long session;
+  private final byte[] beat;
+  private final Map<Integer, Link> byNode = new LinkedHashMap<>();
+  private final Map<Connection, Link> byInbound = new HashMap<>();
+  private final List<Link> unflushed = new ArrayList<>();
+
+  Links(Host host, long cluster, String address) {
+    this.host = host;
+    this.cluster = cluster;
+    this.address = address;
+    session = host.random.nextLong(1, Long.MAX_VALUE);
+    beat = new Beat(session).frame();
+  }
+
+  /** True until an attempt to reach the node has failed. */
+  boolean reachable(int node) {
+    Link link = byNode.get(node);
+    return link == null || !link.isDown();
+  }
+
+  boolean hasRoom(int node) {
+    return link(node).hasRoom();
+  }
+
+  void send(int node, PeerMessage message) {
+    link(node).send(message);
+  }
+
+  void flush() {
+    for (int i = 0; i < unflushed.size(); i++) {
+      unflushed.get(i).flush();
+    }
+    unflushed.clear();
+  }
+
+  void tick() {
+    for (Link link : List.copyOf(byNode.values())) {
+      link.tick(beat);
+      if (link.idleTicks() >= IDLE_TICKS && !retireIfUnneeded(link)) {
+        link.markUsed();
+      }
+    }
+  }
+
+  void close() {
+    byNode.values().forEach(Link::retire);
+    byNode.clear();
+  }
+
+  /** Handles a frame on an accepted connection, and says whether it came from a node. */
+  boolean frame(Connection from, ByteBuffer frame) {
+    Link link = byInbound.get(from);
+    if (link != null) {
+      receive(link, from, frame);
+    } else if (Handshake.isHandshake(frame)) {
+      greet(from, frame);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  void closed(Connection connection) {
+    Link link = byInbound.remove(connection);
+    if (link != null) {
+      link.inboundClosed(connection);
+    }
+  }
+
+  /** Both ends count the same idle time, so a close that comes after half of it is no failure. */
+  boolean retireIfUnneeded(Link link) {
+    if (link.idleTicks() < IDLE_TICKS / 2 || host.needs(link.node)) {
+      return false;
+    }
+    link.retire();
+    byNode.remove(link.node);
+    return true;
+  }
+
+  Connection connect(String to, Link link) {
+    Connection connection = host.network.connect(to, link);
+    connection.send(new Hello(cluster, host.node, link.node, session, address).frame());
+    return connection;
+  }
+
+  void flushAtEndOfTurn(Link link) {
+    unflushed.add(link);
+    host.endTurnSoon();
+  }
+
+  void forget(Connection inbound) {
+    byInbound.remove(inbound);
+  }
+
+  Optional<String> address(int node) {
+    return host.owner.address(node);
+  }
+
+  void schedule(long delayMillis, Runnable job) {
+    host.schedule(delayMillis, job);
+  }
+
+  void note(String event) {
+    host.owner.note(event);
+  }
+
+  void lost(int node) {
+    host.peerLost(node);
+  }
+
+  void found(int node) {
+    host.peerFound(node);
+  }
+
+  private Link link(int node) {
+    Link link = byNode.get(node);
+    if (link == null) {
+      link = new Link(node, this, host.limits);
+      byNode.put(node, link);
+    }
+    return link;
+  }
+
+  private void receive(Link link, Connection from, ByteBuffer frame) {
+    List<PeerMessage> messages;
+    try {
+      messages = Batch.read(frame);
+    } catch (MalformedException e) {
+      note("closed a connection from node " + link.node + ": " + e.getMessage());
+      from.close();
+      closed(from);
+      return;
+    }
+    link.markUsed();
+    for (PeerMessage message : messages) {
+      host.receive(link.node, message);
+    }
+    if (host.storage.unsyncedBytes() > host.limits.queueBytes()) {
+      from.setReading(false);
+      host.storage.sync(() -> from.setReading(true));
+    }
+  }
+
+  private void greet(Connection from, ByteBuffer frame) {
+    try {
+      if (!(Handshake.read(frame) instanceof Hello hello)) {
+        refuse(from, "a connection must open with a hello");
+      } else if (hello.cluster() != cluster) {
+        refuse(from, "the node at " + address + " belongs to another cluster");
+      } else if (hello.to() != host.node) {
+        refuse(from, "the node at " + address + " is node " + host.node);
+      } else if (hello.from() == host.node || hello.from() <= 0) {
+        refuse(from, "no other node can have id " + hello.from());
+      } else {
+        Link link = link(hello.from());
+        byInbound.put(from, link);
+        from.send(beat);
+        link.accept(from, hello);
+      }
+    } catch (MalformedException e) {
+      refuse(from, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void refuse(Connection connection, String reason) {
+    connection.send(new Refusal(reason).frame());
+    connection.setReading(false);
+    schedule(REFUSAL_LINGER_MILLIS, connection::close);
+  }
+}

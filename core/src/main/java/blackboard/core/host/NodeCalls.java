@@ -1,0 +1,181 @@
+package blackboard.core.host;
+
+import blackboard.core.host.Outcome.Answered;
+import blackboard.core.host.Outcome.Failed;
+import blackboard.core.host.PeerMessage.Enveloped;
+import blackboard.wire.Envelope;
+import blackboard.wire.Envelope.Answer;
+import blackboard.wire.Envelope.Redirect;
+import blackboard.wire.Envelope.ToLeader;
+import blackboard.wire.Envelope.ToNode;
+import blackboard.wire.Envelope.ToReplica;
+import blackboard.wire.Group;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Calls between nodes. They travel on the peer links, and those to a group follow redirects. */
+final class NodeCalls {
+  private static final int RETRY_MILLIS = 50;
+  private static final int PROMPT_ATTEMPTS = 3;
+
+  private final Host host;
+  private final Map<Long, Pending> awaitingReply = new LinkedHashMap<>();
+
+  /** Starts anywhere, so that an answer meant for an earlier process matches no call. */
+  private long lastId;
+
+  NodeCalls(Host host) {
+    this.host = host;
+    lastId = host.random.nextLong(1L << 48);
+  }
+
+  void toLeader(Group group, byte[] body, long timeoutMillis, Consumer<Outcome> done) {
+    new Pending(group, id -> new ToLeader(id, group, body), timeoutMillis, done).find();
+  }
+
+  void toReplica(Group group, byte[] body, long timeoutMillis, Consumer<Outcome> done) {
+    new Pending(group, id -> new ToReplica(id, group, body), timeoutMillis, done).find();
+  }
+
+  void toNode(int node, byte[] body, long timeoutMillis, Consumer<Outcome> done) {
+    new Pending(null, id -> new ToNode(id, body), timeoutMillis, done).send(node);
+  }
+
+  void receive(int from, Envelope envelope) {
+    switch (envelope) {
+      case Answer answer -> {
+        Pending pending = awaitingReply.get(answer.call());
+        if (pending != null) {
+          pending.finish(new Answered(answer.body()));
+        }
+      }
+      case Redirect redirect -> {
+        Pending pending = awaitingReply.get(redirect.call());
+        if (pending != null) {
+          pending.retry(redirect.leader(), redirect.reason());
+        }
+      }
+      case ToLeader _, ToReplica _, ToNode _ -> host.serve(new From(this, from), envelope);
+    }
+  }
+
+  boolean needs(int node) {
+    return awaitingReply.values().stream().anyMatch(pending -> pending.node == node);
+  }
+
+  void peerLost(int node) {
+    for (Pending pending : List.copyOf(awaitingReply.values())) {
+      if (pending.node == node) {
+        pending.retry(0, unreachable(node));
+      }
+    }
+  }
+
+  private static String unreachable(int node) {
+    return "node " + node + " is unreachable";
+  }
+
+  private void deliver(int node, Envelope envelope) {
+    if (node == host.node) {
+      host.execute(() -> receive(node, envelope));
+    } else {
+      host.links.send(node, new Enveloped(envelope));
+    }
+  }
+
+  private record From(NodeCalls calls, int node) implements Call.Origin {
+    @Override
+    public void reply(Envelope envelope) {
+      calls.deliver(node, envelope);
+    }
+
+    @Override
+    public void malformed(long call, String reason) {
+      reply(new Redirect(call, 0, "the request was not understood: " + reason));
+    }
+  }
+
+  private final class Pending {
+    private final @Nullable Group group;
+    private @Nullable LongFunction<Envelope> request;
+    private final Consumer<Outcome> done;
+    private long id;
+    private int node;
+    private int attempts;
+    private String trouble = "";
+
+    Pending(
+        @Nullable Group group,
+        LongFunction<Envelope> request,
+        long timeoutMillis,
+        Consumer<Outcome> done) {
+      this.group = group;
+      this.request = request;
+      this.done = done;
+      host.schedule(timeoutMillis, this::timeOut);
+    }
+
+    void find() {
+      if (group == null || request == null) {
+        return;
+      }
+      int target = host.router.knownLeader(group);
+      if (host.isOpen(group) && attempts % PROMPT_ATTEMPTS == 0) {
+        target = host.node;
+      } else if (target == 0) {
+        target = host.router.otherReplica(group, attempts);
+      }
+      if (target == 0) {
+        List<Integer> replicas = host.owner.replicas(group);
+        retry(0, trouble.isEmpty() ? Reasons.unreachable(replicas.size(), replicas) : trouble);
+      } else {
+        send(target);
+      }
+    }
+
+    void send(int target) {
+      if (request == null) {
+        return;
+      }
+      node = target;
+      id = ++lastId;
+      awaitingReply.put(id, this);
+      deliver(target, request.apply(id));
+      if (!host.links.reachable(target)) {
+        retry(0, unreachable(target));
+      }
+    }
+
+    void retry(int leader, String reason) {
+      awaitingReply.remove(id);
+      trouble = reason.isEmpty() ? trouble : reason;
+      if (group == null) {
+        host.execute(() -> finish(new Failed(reason)));
+        return;
+      }
+      host.router.learn(group, leader);
+      attempts++;
+      if (leader == 0) {
+        host.schedule(RETRY_MILLIS, this::find);
+      } else {
+        host.schedule(attempts < PROMPT_ATTEMPTS ? 0 : RETRY_MILLIS, () -> send(leader));
+      }
+    }
+
+    void finish(Outcome outcome) {
+      if (request != null) {
+        request = null;
+        awaitingReply.remove(id);
+        done.accept(outcome);
+      }
+    }
+
+    private void timeOut() {
+      finish(new Failed(trouble.isEmpty() ? "node " + node + " did not answer in time" : trouble));
+    }
+  }
+}

@@ -1,0 +1,25 @@
+package blackboard.core.host;
+
+import blackboard.core.raft.Message;
+import blackboard.wire.Envelope;
+import blackboard.wire.Group;
+
+/** What one node says to another. */
+public sealed interface PeerMessage {
+  /** From one replica of a group to another. */
+  record ForReplica(Group group, Message message) implements PeerMessage {}
+
+  /**
+   * From one group's leader to another's.
+   *
+   * @param origin the node that first sent it
+   * @param hops how many nodes have passed it on
+   */
+  record Post(Group from, Group to, int origin, int hops, byte[] body) implements PeerMessage {}
+
+  /** Where to send the next post for a group; 0 if the sender does not know either. */
+  record Hint(Group group, int leader) implements PeerMessage {}
+
+  /** A call from the node itself, or the answer to one. */
+  record Enveloped(Envelope envelope) implements PeerMessage {}
+}

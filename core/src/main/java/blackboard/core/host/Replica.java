@@ -1,0 +1,352 @@
+package blackboard.core.host;
+
+import blackboard.core.host.PeerMessage.ForReplica;
+import blackboard.core.log.GroupLog;
+import blackboard.core.machine.Machine;
+import blackboard.core.raft.Environment;
+import blackboard.core.raft.Members;
+import blackboard.core.raft.Message;
+import blackboard.core.raft.Message.SnapshotEnded;
+import blackboard.core.raft.Message.SnapshotOffer;
+import blackboard.core.raft.Message.SnapshotPiece;
+import blackboard.core.raft.Message.SnapshotProgress;
+import blackboard.core.raft.Raft;
+import blackboard.wire.Group;
+import blackboard.wire.codec.Codec;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** One group's replica on this node: its consensus, its log and its machine, joined together. */
+final class Replica implements Environment {
+  private static final int ROOM_RECHECK_MILLIS = 1;
+  private static final Codec<Members> MEMBERS = Codec.of(Members.class);
+
+  /** The parts of the status whose change the node wants to hear of. */
+  private record Standing(int leader, boolean serving, boolean sure, Members members) {}
+
+  private final Host host;
+  final Group group;
+  private final StoredLog log;
+  final Raft raft;
+  final Actor actor;
+  final Gate gate;
+  private final Feed feed;
+  private final Retention retention;
+  private final Map<Integer, SnapshotSender> senders = new TreeMap<>();
+  private @Nullable SnapshotReceiver receiver;
+  private @Nullable Tenure tenure;
+  private Standing reported = new Standing(0, false, false, Members.NONE);
+  private boolean flushDue;
+  private boolean awaitingRoom;
+  private boolean checkpointing;
+  private boolean closed;
+
+  Replica(Host host, GroupLog stored, Machine machine, Members founders) {
+    this.host = host;
+    group = stored.group();
+    log = new StoredLog(host.storage, stored);
+    Members base = stored.checkpoint().map(each -> MEMBERS.decode(each.meta())).orElse(founders);
+    raft = new Raft(host.node, log, base, host.limits.windowBytes(), this);
+    actor = new Actor(host, machine);
+    gate = new Gate(host, this, machine, actor);
+    feed = new Feed(host, this, log, machine, actor);
+    retention = new Retention(host, stored);
+  }
+
+  void start() {
+    raft.start();
+    feed.advanceTo(raft.commitIndex());
+    if (raft.members().all().isEmpty()) {
+      for (int node : host.owner.replicas(group)) {
+        send(node, new Message.Seek());
+      }
+    }
+  }
+
+  void close() {
+    raft.resign();
+    if (receiver != null) {
+      receiver.abandon();
+    }
+    closed = true;
+    gate.close();
+    actor.close();
+    retention.close();
+  }
+
+  /** Whether this replica leads and its machine is taking calls. */
+  boolean isServing() {
+    return tenure != null && !raft.isHandingOver();
+  }
+
+  boolean mayAnswer() {
+    return log.sure() && !feed.isRestoring();
+  }
+
+  /** Whether this replica leads, or takes part in an election that can succeed. */
+  boolean expectsToKnowLeader() {
+    if (raft.leader() != 0) {
+      return raft.leader() == host.node;
+    }
+    List<Integer> voters = raft.members().voters();
+    return voters.contains(host.node) && 2 * missingVoters().size() < voters.size();
+  }
+
+  /** Whether this replica must find out if the node dies or comes back. */
+  boolean watches(int node) {
+    int leader = raft.leader();
+    return leader == node
+        || ((leader == 0 || leader == host.node) && raft.members().contains(node));
+  }
+
+  void receive(int from, Message message) {
+    SnapshotSender sender = senders.isEmpty() ? null : senders.get(from);
+    switch (message) {
+      case SnapshotOffer offer -> offered(from, offer);
+      case SnapshotPiece piece -> {
+        if (receiver != null && receiver.expects(piece)) {
+          receiver.add(piece);
+        } else {
+          send(from, new SnapshotEnded(piece.stream(), false));
+        }
+      }
+      case SnapshotProgress progress -> {
+        if (sender != null && sender.stream == progress.stream()) {
+          sender.written(progress.pieceCount());
+        }
+      }
+      case SnapshotEnded ended -> {
+        if (sender != null && sender.stream == ended.stream()) {
+          sender.end(ended.installed());
+        }
+      }
+      default -> raft.receive(from, message);
+    }
+  }
+
+  void peerLost(int node) {
+    SnapshotSender sender = senders.get(node);
+    if (sender != null) {
+      sender.end(false);
+    }
+    raft.peerLost(node);
+  }
+
+  /** Does all that this turn's events have made due. */
+  void flush() {
+    flushDue = false;
+    if (closed) {
+      return;
+    }
+    // While it hands over, the machine's further work waits: to be dropped, or taken up again.
+    if (tenure != null && !raft.isHandingOver()) {
+      tenure.collect(raft);
+    }
+    raft.flush();
+    if (tenure != null) {
+      release(tenure);
+    } else {
+      follow();
+    }
+    retention.update(Math.min(feed.index(), raft.lowestUnsentIndex() - 1), raft.commitIndex());
+    gate.review();
+    actor.flush();
+    report();
+  }
+
+  /** Tells the storage which entries a lagging follower still needs. */
+  void keepLogForFollowers() {
+    long needed = Long.MAX_VALUE;
+    for (Raft.Peer peer : raft.peers()) {
+      SnapshotSender sender = senders.get(peer.node());
+      if (peer.answering()) {
+        needed = Math.min(needed, 1 + (sender != null ? sender.index() : peer.matchIndex()));
+      }
+    }
+    log.log().retainFrom(needed);
+  }
+
+  void checkpoint() {
+    if (checkpointing || feed.index() <= log.checkpointIndex()) {
+      return;
+    }
+    checkpointing = true;
+    feed.freeze(frozen -> {
+      if (!closed) {
+        byte[] meta = MEMBERS.encode(frozen.members());
+        log.log()
+            .writeCheckpoint(
+                frozen.index(), frozen.term(), meta, frozen.image(), _ -> checkpointing = false);
+      }
+    });
+  }
+
+  GroupStatus status() {
+    Members committed = raft.membersAt(raft.commitIndex());
+    List<GroupStatus.Follower> followers =
+        raft.peers().stream()
+            .map(peer ->
+                new GroupStatus.Follower(
+                    peer.node(),
+                    peer.answering(),
+                    peer.sure(),
+                    log.lastIndex() - peer.matchIndex()))
+            .toList();
+    return new GroupStatus(
+        group,
+        raft.leader(),
+        isServing(),
+        log.sure(),
+        raft.term(),
+        log.lastIndex(),
+        raft.commitIndex(),
+        feed.index(),
+        raft.members().voters(),
+        raft.members().learners(),
+        committed.settled() && raft.members().settled() ? committed.revision() : -1,
+        followers,
+        raft.leader() == 0 ? missingVoters() : List.of(),
+        reason());
+  }
+
+  String reason() {
+    return raft.leader() == 0 ? Reasons.leaderless(raft, missingVoters()) : "";
+  }
+
+  @Override
+  public void send(int node, Message message) {
+    if (!closed && node != host.node) {
+      host.links.send(node, new ForReplica(group, message));
+    }
+  }
+
+  @Override
+  public boolean reachable(int node) {
+    return host.links.reachable(node);
+  }
+
+  @Override
+  public boolean hasRoom(int node) {
+    if (host.links.hasRoom(node)) {
+      return true;
+    }
+    if (!awaitingRoom) {
+      awaitingRoom = true;
+      schedule(
+          ROOM_RECHECK_MILLIS,
+          () -> {
+            awaitingRoom = false;
+            flushSoon();
+          });
+    }
+    return false;
+  }
+
+  @Override
+  public void schedule(long delayMillis, Runnable job) {
+    host.schedule(
+        delayMillis,
+        () -> {
+          if (!closed) {
+            job.run();
+            flushSoon();
+          }
+        });
+  }
+
+  @Override
+  public int random(int bound) {
+    return host.random.nextInt(bound);
+  }
+
+  @Override
+  public void flushSoon() {
+    if (!flushDue) {
+      flushDue = true;
+      host.flushAtEndOfTurn(this);
+    }
+  }
+
+  @Override
+  public void deposed() {
+    if (tenure != null) {
+      release(tenure);
+      tenure = null;
+      actor.follow();
+      gate.deposed();
+    }
+    flushSoon();
+  }
+
+  @Override
+  public void startSnapshot(int node) {
+    SnapshotSender sender = new SnapshotSender(host, this, node);
+    senders.put(node, sender);
+    sender.start(feed);
+  }
+
+  @Override
+  public void stopSnapshot(int node) {
+    SnapshotSender sender = senders.remove(node);
+    if (sender != null) {
+      sender.stop();
+    }
+  }
+
+  private void release(Tenure leading) {
+    int count = leading.release(raft.commitIndex(), raft.confirmedRound());
+    feed.skipTo(raft.commitIndex());
+    if (count > 0) {
+      actor.committed(count);
+    }
+  }
+
+  private void follow() {
+    feed.advanceTo(raft.commitIndex());
+    if (raft.isEstablished() && feed.index() == raft.commitIndex()) {
+      tenure = new Tenure(host, this, raft.term());
+      actor.lead(tenure);
+    }
+    if (receiver != null && receiver.leader != raft.leader()) {
+      receiver.abandon();
+      receiver = null;
+    }
+  }
+
+  private void offered(int from, SnapshotOffer offer) {
+    flushSoon();
+    if (!raft.acceptLeader(from, offer.term())) {
+      return;
+    }
+    if (receiver != null) {
+      receiver.abandon();
+      receiver = null;
+    }
+    if (offer.index() < log.firstIndex() || raft.holds(offer.index(), offer.indexTerm())) {
+      send(from, new SnapshotEnded(offer.stream(), true));
+    } else {
+      receiver = new SnapshotReceiver(this, log, from, offer);
+    }
+  }
+
+  private List<Integer> missingVoters() {
+    return raft.members().voters().stream()
+        .filter(node -> node != host.node && !raft.gone().contains(node))
+        .filter(node -> !reachable(node) || raft.silentVoters().contains(node))
+        .toList();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Members are immutable, and this runs at every commit.
+  private void report() {
+    Members members = raft.membersAt(raft.commitIndex());
+    if (reported.leader() != raft.leader()
+        || reported.serving() != isServing()
+        || reported.sure() != log.sure()
+        || reported.members() != members) {
+      reported = new Standing(raft.leader(), isServing(), log.sure(), members);
+      host.execute(() -> host.owner.changed(group));
+    }
+  }
+}

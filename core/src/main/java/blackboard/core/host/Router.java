@@ -1,0 +1,82 @@
+package blackboard.core.host;
+
+import blackboard.core.host.PeerMessage.Hint;
+import blackboard.core.host.PeerMessage.Post;
+import blackboard.wire.Group;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Finds groups' leaders. A post that reaches the wrong node is passed on, and its origin is told
+ * where to send the next; a replica in an election holds posts until it knows the winner.
+ */
+final class Router {
+  private static final int MOST_HOPS = 3;
+  private static final int MOST_HINTS = 1 << 16;
+
+  private final Host host;
+  private final Map<Group, Integer> hints = new HashMap<>();
+
+  Router(Host host) {
+    this.host = host;
+  }
+
+  void send(Group from, Group to, byte[] body) {
+    route(new Post(from, to, host.node, 0, body));
+  }
+
+  void receive(Post post) {
+    learn(post.from(), post.origin());
+    route(post);
+  }
+
+  void route(Post post) {
+    Replica local = host.replica(post.to());
+    if (local != null && local.expectsToKnowLeader()) {
+      local.gate.post(post);
+      return;
+    }
+    int leader = knownLeader(post.to());
+    if (post.origin() != host.node) {
+      host.links.send(post.origin(), new Hint(post.to(), leader));
+    }
+    int next = leader != 0 ? leader : otherReplica(post.to(), post.hops());
+    if (next != 0 && post.hops() < MOST_HOPS) {
+      host.links.send(
+          next, new Post(post.from(), post.to(), post.origin(), post.hops() + 1, post.body()));
+    }
+  }
+
+  void learn(Group group, int leader) {
+    if (leader == 0 || leader == host.node) {
+      hints.remove(group);
+    } else if (hints.put(group, leader) == null && hints.size() > MOST_HINTS) {
+      hints.clear();
+    }
+  }
+
+  /** Another node, reachable, that is thought to lead the group; or 0. */
+  int knownLeader(Group group) {
+    Replica local = host.replica(group);
+    int leader = local == null ? 0 : local.raft.leader();
+    if (leader == 0) {
+      leader = hints.getOrDefault(group, 0);
+    }
+    return leader != host.node && host.links.reachable(leader) ? leader : 0;
+  }
+
+  /**
+   * Another node, reachable, that holds a replica; or 0. Each turn starts further down the list.
+   */
+  int otherReplica(Group group, int turn) {
+    List<Integer> replicas = host.owner.replicas(group);
+    for (int i = 0; i < replicas.size(); i++) {
+      int node = replicas.get((turn + i) % replicas.size());
+      if (node != host.node && host.links.reachable(node)) {
+        return node;
+      }
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,106 @@
+package blackboard.core.host;
+
+import blackboard.core.raft.Message.SnapshotOffer;
+import blackboard.core.raft.Message.SnapshotPiece;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Streams a frozen image of the leader's state to one follower. Pieces are cut in the background,
+ * and only a few ahead of what the follower has written.
+ */
+final class SnapshotSender {
+  private static final int PIECE_BYTES = 1 << 20;
+  private static final int MOST_PIECES_AHEAD = 4;
+  private static final int PATIENCE_MILLIS = 30_000;
+
+  private final Host host;
+  private final Replica replica;
+  private final int node;
+  final long stream;
+  private long index;
+  private @Nullable Iterator<byte[]> pieces;
+  private int sentCount;
+  private int writtenCount;
+  private boolean cutting;
+  private boolean stopped;
+
+  SnapshotSender(Host host, Replica replica, int node) {
+    this.host = host;
+    this.replica = replica;
+    this.node = node;
+    stream = host.random.nextLong();
+  }
+
+  /** The entry that the image ends at. */
+  long index() {
+    return index;
+  }
+
+  void start(Feed feed) {
+    feed.freeze(frozen -> {
+      if (!stopped) {
+        long term = replica.raft.term();
+        replica.send(node, new SnapshotOffer(term, stream, index, frozen.term(), frozen.members()));
+        pieces = frozen.image().pieces();
+        cutNext();
+        watch();
+      }
+    });
+    index = feed.index();
+  }
+
+  void written(int count) {
+    writtenCount = Math.max(writtenCount, count);
+    cutNext();
+  }
+
+  void end(boolean installed) {
+    if (!stopped) {
+      replica.raft.snapshotEnded(node, index, installed);
+    }
+  }
+
+  void stop() {
+    stopped = true;
+    pieces = null;
+  }
+
+  private void cutNext() {
+    Iterator<byte[]> source = pieces;
+    int ahead = Math.clamp(host.limits.windowBytes() / PIECE_BYTES, 1, MOST_PIECES_AHEAD);
+    if (source == null || cutting || sentCount - writtenCount >= ahead) {
+      return;
+    }
+    cutting = true;
+    Runnable cut =
+        () -> {
+          boolean last = !source.hasNext();
+          byte[] bytes = last ? new byte[0] : source.next();
+          host.execute(() -> send(last, bytes));
+        };
+    host.threads.background().execute(host.stopOnFailure(cut));
+  }
+
+  private void send(boolean last, byte[] bytes) {
+    cutting = false;
+    if (!stopped) {
+      replica.send(node, new SnapshotPiece(stream, sentCount++, last, bytes));
+      pieces = last ? null : pieces;
+      cutNext();
+    }
+  }
+
+  private void watch() {
+    int before = writtenCount;
+    host.schedule(
+        PATIENCE_MILLIS,
+        () -> {
+          if (writtenCount == before) {
+            end(false);
+          } else if (!stopped) {
+            watch();
+          }
+        });
+  }
+}

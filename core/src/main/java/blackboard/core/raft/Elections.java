@@ -1,0 +1,220 @@
+package blackboard.core.raft;
+
+import blackboard.core.raft.Message.AskVote;
+import blackboard.core.raft.Message.Seek;
+import blackboard.core.raft.Message.Vote;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's part in choosing leaders, as voter and as candidate (sections 3.4 and 9.6 of Ongaro's
+ * thesis).
+ *
+ * <p>It departs from the thesis in having no timer while a leader is known: the node says when the
+ * leader is lost. Voters then stand in the order of the member list, a little apart, so the first
+ * usually wins at once.
+ */
+final class Elections {
+  private static final int TURN_MILLIS = 40;
+  private static final int RETRY_MILLIS = 100;
+  private static final int MOST_DOUBLINGS = 3;
+  private static final int GRACE_MILLIS = 300;
+
+  private final Raft raft;
+  private final Environment environment;
+
+  /** The votes of the present term. They still count during a trial for the next. */
+  private @Nullable Poll poll;
+
+  private @Nullable Poll trial;
+  private List<Integer> silent = List.of();
+  private int attempts;
+  private long timer;
+
+  Elections(Raft raft, Environment environment) {
+    this.raft = raft;
+    this.environment = environment;
+  }
+
+  /** The voters that did not answer this replica's last complete attempt. */
+  List<Integer> silentVoters() {
+    return silent;
+  }
+
+  /** A new group's first voter stands at once. Any other replica first listens for a leader. */
+  void start(boolean founding) {
+    int rank = rank(raft.self, 0);
+    boolean first = rank == 0 && (founding || raft.members().voters().size() == 1);
+    standAfter(first ? 0 : GRACE_MILLIS * (founding ? 3 : 1) + rank * RETRY_MILLIS);
+  }
+
+  void leaderLost(int leader) {
+    standAfter((long) rank(raft.self, leader) * TURN_MILLIS + environment.random(5));
+  }
+
+  void leaderFound() {
+    timer++;
+    attempts = 0;
+    poll = null;
+    trial = null;
+    silent = List.of();
+  }
+
+  void termChanged() {
+    poll = null;
+    trial = null;
+    standAfter(GRACE_MILLIS + environment.random(GRACE_MILLIS));
+  }
+
+  /** A voter has appeared, so an attempt that is waiting for it may now succeed. */
+  void voterAppeared(int node) {
+    if (trial != null && !trial.answered(node) && raft.members().voters().contains(node)) {
+      raft.send(node, request(trial.term, true));
+    }
+  }
+
+  void receive(int from, AskVote ask) {
+    int order = compareLog(ask);
+    boolean granted;
+    if (ask.trial()) {
+      granted = ask.term() > raft.term() && order >= 0 && yieldsTo(from, order);
+    } else {
+      raft.observe(ask.term());
+      granted = ask.term() == raft.term() && order >= 0 && raft.voteFor(from, ask.bootId());
+    }
+    raft.send(from, vote(granted ? ask.term() : raft.term(), ask.trial(), granted, ask.bootId()));
+    if (ask.trial() && !granted && raft.leader() != 0) {
+      raft.checkLeader(from);
+    } else if (order < 0 && raft.leader() == 0 && trial == null && poll == null) {
+      standAfter(environment.random(TURN_MILLIS / 4));
+    }
+  }
+
+  void receive(int from, Vote vote) {
+    if (!(vote.trial() && vote.granted())) {
+      raft.observe(vote.term());
+    }
+    Poll counted = vote.trial() ? trial : poll;
+    if (counted != null && vote.candidateBootId() == raft.log.bootId()) {
+      counted.record(from, vote);
+      conclude();
+    }
+  }
+
+  /** Starts a real election, if this replica may lead. */
+  void stand() {
+    if (!mayStand()) {
+      return;
+    }
+    long term = raft.term() + 1;
+    raft.observe(term);
+    raft.voteFor(raft.self, raft.log.bootId());
+    Poll opened = open(term, false);
+    poll = opened;
+    retryLater();
+    // Its own vote counts only once it is durable, like any other.
+    raft.log.sync(() -> {
+      if (opened.equals(poll)) {
+        opened.record(raft.self, vote(term, false, true, raft.log.bootId()));
+        conclude();
+      }
+    });
+  }
+
+  void standAfter(long delayMillis) {
+    long expected = ++timer;
+    environment.schedule(
+        delayMillis,
+        () -> {
+          if (timer == expected) {
+            timeOut();
+          }
+        });
+  }
+
+  private void timeOut() {
+    Poll last = trial;
+    if (last != null) {
+      silent = raft.members().voters().stream().filter(node -> !last.answered(node)).toList();
+    }
+    trial = null;
+    if (raft.isSaving()) {
+      standAfter(RETRY_MILLIS + environment.random(RETRY_MILLIS));
+    } else if (mayStand()) {
+      retryLater();
+      Poll opened = open(raft.term() + 1, true);
+      opened.record(raft.self, vote(opened.term, true, true, raft.log.bootId()));
+      trial = opened;
+      conclude();
+    } else {
+      raft.sendToMembers(new Seek());
+    }
+  }
+
+  private void retryLater() {
+    int delayMillis = RETRY_MILLIS << Math.min(attempts++, MOST_DOUBLINGS);
+    standAfter(delayMillis + environment.random(delayMillis));
+  }
+
+  private void conclude() {
+    if (poll != null && poll.answered(raft.self) && poll.won()) {
+      raft.lead(poll.ballots);
+    } else if (trial != null && trial.won()) {
+      stand();
+    }
+  }
+
+  /** Decides a trial vote for a candidate whose log is good enough. */
+  private boolean yieldsTo(int candidate, int logOrder) {
+    if (raft.leader() != 0 && raft.leader() != candidate) {
+      return false;
+    }
+    if (raft.leader() == candidate) {
+      raft.loseLeader();
+    }
+    if (trial != null && !trial.answered(candidate)) {
+      // Two trials have crossed. If both went on, the real votes would split.
+      if (logOrder == 0 && rank(raft.self, 0) < rank(candidate, 0)) {
+        voterAppeared(candidate);
+        return false;
+      }
+      trial = null;
+    }
+    return true;
+  }
+
+  private Poll open(long term, boolean isTrial) {
+    List<Integer> voters = raft.members().voters();
+    for (int node : voters) {
+      if (node != raft.self) {
+        raft.send(node, request(term, isTrial));
+      }
+    }
+    return new Poll(term, voters, raft.gone());
+  }
+
+  private AskVote request(long term, boolean isTrial) {
+    long lastIndex = raft.log.lastIndex();
+    return new AskVote(term, isTrial, raft.log.bootId(), lastIndex, raft.log.term(lastIndex));
+  }
+
+  private Vote vote(long term, boolean isTrial, boolean granted, long candidateBootId) {
+    return new Vote(term, isTrial, granted, candidateBootId, raft.log.bootId(), raft.log.sure());
+  }
+
+  /** Positive if the candidate's log is ahead of this replica's. */
+  private int compareLog(AskVote ask) {
+    long lastIndex = raft.log.lastIndex();
+    int byTerm = Long.compare(ask.lastTerm(), raft.log.term(lastIndex));
+    return byTerm != 0 ? byTerm : Long.compare(ask.lastIndex(), lastIndex);
+  }
+
+  private boolean mayStand() {
+    return !raft.lacksCommitted() && raft.members().voters().contains(raft.self);
+  }
+
+  private int rank(int node, int skipped) {
+    List<Integer> voters = raft.members().voters().stream().filter(n -> n != skipped).toList();
+    return voters.contains(node) ? voters.indexOf(node) : voters.size();
+  }
+}

@@ -1,0 +1,30 @@
+package blackboard.core.raft;
+
+/**
+ * What a replica's consensus needs from its node. Messages may be lost, late or repeated, but a
+ * group at rest sends none, so the node must report a lost connection: see {@link Raft#peerLost}.
+ */
+public interface Environment {
+  void send(int node, Message message);
+
+  /** False once the node has stopped answering, whatever the group. */
+  boolean reachable(int node);
+
+  /** Whether more entries may be queued for a node. After a no, a flush must follow. */
+  boolean hasRoom(int node);
+
+  void schedule(long delayMillis, Runnable job);
+
+  int random(int bound);
+
+  /** Asks for {@link Raft#flush} once the events that are ready now have been handled. */
+  void flushSoon();
+
+  /** This replica has stopped leading. Its log and commit index are still as it left them. */
+  void deposed();
+
+  /** Starts to stream the state to a node; {@link Raft#snapshotEnded} reports the outcome. */
+  void startSnapshot(int node);
+
+  void stopSnapshot(int node);
+}

@@ -1,0 +1,374 @@
+package blackboard.core.raft;
+
+import blackboard.core.log.Entry;
+import blackboard.core.raft.Members.Member;
+import blackboard.core.raft.Message.Accepted;
+import blackboard.core.raft.Message.Append;
+import blackboard.core.raft.Message.Rejected;
+import blackboard.core.raft.Message.TakeOver;
+import blackboard.core.raft.Progress.Mode;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One term of leading: replication, commitment, confirmed reads and handing over (sections 3.5,
+ * 3.6, 3.10, 6.4 and 10.2 of Ongaro's thesis).
+ *
+ * <p>It sends entries while its own disk is still writing them. It ticks only while some reachable
+ * member owes it an answer, so a group at rest costs nothing.
+ */
+final class Leader {
+  private static final int TICK_MILLIS = 200;
+  private static final int COMMIT_NOTICE_MILLIS = 1;
+  private static final int PATIENCE_TICKS = 20;
+  private static final int NO_QUORUM_TICKS = 2;
+  private static final int HANDOVER_TICKS = 5;
+  private static final int MOST_BATCH_BYTES = 512 << 10;
+  private static final int ENTRY_OVERHEAD_BYTES = 32;
+
+  private final Raft raft;
+  private final Log log;
+  private final Environment environment;
+  private final int windowBytes;
+  private final Progress own;
+  private final List<Progress> members = new ArrayList<>();
+  private final List<Progress> followers = new ArrayList<>();
+
+  /** The index of this term's first entry. */
+  final long startIndex;
+
+  private long round;
+  private boolean roundWanted;
+  private long confirmedRound;
+  private boolean ticking;
+  private boolean noticeScheduled;
+  private boolean noticeDue;
+  private int noQuorumTicks;
+  private @Nullable Progress successor;
+  private int handoverTicks;
+  private boolean successorTold;
+  private boolean ended;
+
+  Leader(Raft raft, Environment environment, int windowBytes, List<? extends Seat> electors) {
+    this.raft = raft;
+    this.log = raft.log;
+    this.environment = environment;
+    this.windowBytes = windowBytes;
+    startIndex = log.lastIndex() + 1;
+    own = new Progress(raft.self, startIndex);
+    members.add(own);
+    adopt(raft.members());
+    for (Seat elector : electors) {
+      Progress member = find(elector.node);
+      if (member != null) {
+        member.bootId = elector.bootId;
+        member.sure = elector.sure;
+      }
+    }
+  }
+
+  List<Progress> members() {
+    return members;
+  }
+
+  List<Progress> followers() {
+    return followers;
+  }
+
+  /** Brings the records in line with a new list of members. */
+  void adopt(Members next) {
+    for (Progress follower : followers) {
+      if (!next.contains(follower.node)) {
+        environment.stopSnapshot(follower.node);
+        members.remove(follower);
+      }
+    }
+    for (Member member : next.all()) {
+      Progress progress = find(member.node());
+      if (progress == null) {
+        progress = new Progress(member.node(), log.lastIndex() + 1);
+        members.add(progress);
+      }
+      progress.voter = member.voter();
+      progress.gone = raft.gone().contains(member.node());
+    }
+    followers.clear();
+    followers.addAll(members.subList(1, members.size()));
+  }
+
+  void end() {
+    ended = true;
+    followers.forEach(follower -> environment.stopSnapshot(follower.node));
+  }
+
+  long requestRound() {
+    roundWanted = true;
+    return round + 1;
+  }
+
+  long confirmedRound() {
+    return confirmedRound;
+  }
+
+  boolean isHandingOver() {
+    return successor != null;
+  }
+
+  /** Starts to hand over, unless the member would keep the group waiting. */
+  boolean handOver(int node) {
+    Progress member = find(node);
+    if (successor != null || member == null || node == raft.self) {
+      return false;
+    }
+    if (!member.voter || !isCurrent(member)) {
+      return false;
+    }
+    successor = member;
+    successorTold = false;
+    handoverTicks = 0;
+    return true;
+  }
+
+  /** Whether a member is sure, answering, and at most a window behind. */
+  boolean isCurrent(Progress member) {
+    return member.node == raft.self
+        || (isAnswering(member)
+            && member.sure
+            && member.mode == Mode.STREAMING
+            && member.matchIndex >= startIndex
+            && member.nextIndex > raft.commitIndex());
+  }
+
+  boolean isAnswering(Progress member) {
+    return member.node == raft.self
+        || (member.silentTicks < PATIENCE_TICKS && environment.reachable(member.node));
+  }
+
+  void receive(int from, Accepted accepted) {
+    Progress follower = heard(from, accepted.bootId(), accepted.sure());
+    if (follower == null) {
+      return;
+    }
+    follower.confirmedRound = Math.max(follower.confirmedRound, accepted.round());
+    follower.matched(accepted.durableIndex());
+    if (follower.mode == Mode.STREAMING) {
+      follower.nextIndex = Math.max(follower.nextIndex, accepted.heldIndex() + 1);
+    } else if (accepted.heldIndex() + 1 >= Math.max(follower.nextIndex, log.firstIndex())) {
+      restart(follower, Mode.STREAMING, accepted.heldIndex() + 1);
+    }
+  }
+
+  void receive(int from, Rejected rejected) {
+    Progress follower = heard(from, rejected.bootId(), rejected.sure());
+    if (follower == null || follower.mode == Mode.SNAPSHOT) {
+      return;
+    }
+    boolean stale =
+        follower.mode == Mode.PROBING
+            ? rejected.previousIndex() != follower.nextIndex - 1
+            : rejected.previousIndex() <= follower.matchIndex;
+    if (stale) {
+      return;
+    }
+    long index = Math.min(rejected.hintIndex(), log.lastIndex());
+    while (index >= log.firstIndex() && log.term(index) > rejected.hintTerm()) {
+      index--;
+    }
+    restart(follower, Mode.PROBING, index + 1);
+  }
+
+  /** Asks a member where it stands, because messages to or from it may have been lost. */
+  void probe(int node) {
+    Progress follower = find(node);
+    if (follower != null && node != raft.self) {
+      follower.probeDue = true;
+    }
+  }
+
+  void snapshotEnded(int node, long index, boolean installed) {
+    Progress follower = find(node);
+    if (follower != null && follower.mode == Mode.SNAPSHOT) {
+      restart(follower, Mode.PROBING, (installed ? index : log.lastIndex()) + 1);
+      // After a failure the next tick asks, which keeps a full disk from causing a busy loop.
+      follower.probeDue = installed;
+    }
+  }
+
+  /** The index that a quorum holds, if that is enough to commit it, or 0. */
+  long committableIndex() {
+    own.matchIndex = raft.durableIndex();
+    own.bootId = log.bootId();
+    own.sure = log.sure();
+    long index = Seat.quorumValue(members, member -> member.matchIndex);
+    return index >= startIndex ? index : 0;
+  }
+
+  /** Sends all that is due. */
+  void flush() {
+    if (roundWanted) {
+      roundWanted = false;
+      own.confirmedRound = ++round;
+    }
+    if (confirmedRound < round) {
+      long reached = Seat.quorumValue(members, member -> member.confirmedRound);
+      confirmedRound = Math.max(confirmedRound, reached);
+    }
+    boolean restless = successor != null;
+    for (Progress follower : followers) {
+      if (environment.reachable(follower.node)) {
+        feed(follower);
+        restless |= owesAnswer(follower);
+      }
+    }
+    noticeDue = false;
+    tellSuccessor();
+    if (!ticking && (restless || !hasQuorum())) {
+      ticking = true;
+      environment.schedule(TICK_MILLIS, this::tick);
+    }
+  }
+
+  private void feed(Progress follower) {
+    if (follower.mode != Mode.SNAPSHOT && follower.nextIndex < log.firstIndex()) {
+      restart(follower, Mode.SNAPSHOT, follower.nextIndex);
+      environment.startSnapshot(follower.node);
+    }
+    while (follower.mode == Mode.STREAMING
+        && follower.nextIndex <= log.lastIndex()
+        && follower.inFlightBytes() < windowBytes
+        && environment.hasRoom(follower.node)) {
+      sendEntries(follower);
+    }
+    boolean owedNotice =
+        follower.mode == Mode.STREAMING && follower.toldCommitIndex < raft.commitIndex();
+    if (follower.probeDue
+        || (follower.voter && follower.toldRound < round)
+        || (owedNotice && noticeDue)) {
+      send(follower, List.of());
+    } else if (owedNotice) {
+      scheduleNotice();
+    }
+  }
+
+  private void sendEntries(Progress follower) {
+    List<Entry> entries = new ArrayList<>();
+    long index = follower.nextIndex;
+    long bytes = 0;
+    while (index <= log.lastIndex() && bytes < Math.min(MOST_BATCH_BYTES, windowBytes)) {
+      Entry entry = log.entry(index++);
+      entries.add(entry);
+      bytes += entry.body().length + ENTRY_OVERHEAD_BYTES;
+    }
+    send(follower, entries);
+    follower.sent(index - 1, bytes);
+  }
+
+  private void send(Progress follower, List<Entry> entries) {
+    // Every log matches at index 0, so a member that is being sent the state can still answer.
+    long previous = follower.mode == Mode.SNAPSHOT ? 0 : follower.nextIndex - 1;
+    long previousTerm = previous == 0 ? 0 : log.term(previous);
+    long commit = raft.commitIndex();
+    environment.send(
+        follower.node,
+        new Append(raft.term(), previous, previousTerm, commit, round, follower.probeDue, entries));
+    follower.probeDue = false;
+    follower.toldCommitIndex = commit;
+    follower.toldRound = round;
+  }
+
+  /**
+   * A commit waits a moment for entries to travel with, which under load it nearly always finds.
+   */
+  private void scheduleNotice() {
+    if (!noticeScheduled) {
+      noticeScheduled = true;
+      environment.schedule(
+          COMMIT_NOTICE_MILLIS,
+          () -> {
+            noticeScheduled = false;
+            noticeDue = true;
+            environment.flushSoon();
+          });
+    }
+  }
+
+  private void tellSuccessor() {
+    long last = log.lastIndex();
+    if (successor != null
+        && !successorTold
+        && successor.matchIndex == last
+        && raft.commitIndex() == last) {
+      successorTold = true;
+      environment.send(successor.node, new TakeOver(raft.term()));
+    }
+  }
+
+  private void tick() {
+    ticking = false;
+    if (ended) {
+      return;
+    }
+    for (Progress follower : followers) {
+      if (owesAnswer(follower) && environment.reachable(follower.node)) {
+        follower.probeDue |= follower.silentTicks++ > 0 || follower.mode == Mode.PROBING;
+      }
+    }
+    if (successor != null && ++handoverTicks > HANDOVER_TICKS) {
+      successor = null;
+    }
+    noQuorumTicks = hasQuorum() ? 0 : noQuorumTicks + 1;
+    if (noQuorumTicks >= NO_QUORUM_TICKS) {
+      raft.resign();
+    }
+    environment.flushSoon();
+  }
+
+  private boolean owesAnswer(Progress follower) {
+    return follower.mode != Mode.STREAMING
+        || follower.matchIndex < log.lastIndex()
+        || follower.silentTicks > 0
+        || !follower.sure
+        || (follower.voter && follower.confirmedRound < round);
+  }
+
+  private boolean hasQuorum() {
+    return Seat.quorumValue(members, member -> isAnswering(member) ? 1 : 0) == 1;
+  }
+
+  private @Nullable Progress heard(int node, long bootId, boolean sure) {
+    Progress follower = find(node);
+    if (follower == null) {
+      return null;
+    }
+    if (follower.bootId != bootId && follower.bootId != 0) {
+      // What it acknowledged under another boot id says nothing about the disk it has now.
+      follower.matchIndex = 0;
+      follower.confirmedRound = 0;
+      restart(follower, Mode.PROBING, log.lastIndex() + 1);
+    }
+    if (follower.bootId != bootId || follower.sure != sure) {
+      raft.reviewMembers();
+    }
+    follower.bootId = bootId;
+    follower.sure = sure;
+    follower.silentTicks = 0;
+    return follower;
+  }
+
+  private void restart(Progress follower, Mode mode, long nextIndex) {
+    if (follower.mode == Mode.SNAPSHOT) {
+      environment.stopSnapshot(follower.node);
+    }
+    follower.restart(mode, nextIndex);
+  }
+
+  private @Nullable Progress find(int node) {
+    for (Progress member : members) {
+      if (member.node == node) {
+        return member;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,48 @@
+package blackboard.core.raft;
+
+import java.util.List;
+
+/**
+ * Who belongs to a group. It takes effect on a replica as soon as it is in that replica's log.
+ *
+ * @param revision the revision of the placement that {@code target} came from
+ * @param target the voters that the group is moving towards
+ * @param commitIndex the leader's commit index when it wrote this
+ */
+public record Members(List<Member> all, long revision, List<Integer> target, long commitIndex) {
+  /** What a replica knows before it has heard from a leader. */
+  public static final Members NONE = new Members(List.of(), -1, List.of(), 0);
+
+  /**
+   * One replica.
+   *
+   * @param bootId the boot id that this entry makes sure by committing, or 0
+   */
+  public record Member(int node, boolean voter, long bootId) {}
+
+  public static Members founding(List<Integer> voters) {
+    return new Members(
+        voters.stream().map(node -> new Member(node, true, 0)).toList(), 0, voters, 0);
+  }
+
+  public List<Integer> voters() {
+    return all.stream().filter(Member::voter).map(Member::node).toList();
+  }
+
+  public List<Integer> learners() {
+    return all.stream().filter(member -> !member.voter()).map(Member::node).toList();
+  }
+
+  public boolean contains(int node) {
+    return all.stream().anyMatch(member -> member.node() == node);
+  }
+
+  /** Whether the group has reached its target. */
+  public boolean settled() {
+    return all.size() == target.size() && voters().containsAll(target);
+  }
+
+  boolean names(int node, long bootId) {
+    return all.stream().anyMatch(member -> member.node() == node && member.bootId() == bootId);
+  }
+}

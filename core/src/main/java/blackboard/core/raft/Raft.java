@@ -1,0 +1,541 @@
+package blackboard.core.raft;
+
+import blackboard.core.log.Entry;
+import blackboard.core.raft.Message.Accepted;
+import blackboard.core.raft.Message.Append;
+import blackboard.core.raft.Message.AskVote;
+import blackboard.core.raft.Message.NotLeading;
+import blackboard.core.raft.Message.Rejected;
+import blackboard.core.raft.Message.Seek;
+import blackboard.core.raft.Message.SnapshotEnded;
+import blackboard.core.raft.Message.SnapshotOffer;
+import blackboard.core.raft.Message.SnapshotPiece;
+import blackboard.core.raft.Message.SnapshotProgress;
+import blackboard.core.raft.Message.TakeOver;
+import blackboard.core.raft.Message.Vote;
+import blackboard.wire.codec.Codec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's consensus. It owns the term, the vote, the members and the commit index, and is at
+ * any time a {@link Leader}, a {@link Follower} of a known leader, or in {@link Elections}.
+ *
+ * <p>Events only change state; {@link #flush} then sends what they made due, so a burst of events
+ * costs one message to each peer. Nothing is sent while a change of term or vote is not durable.
+ *
+ * <p>It departs from Raft in not trusting every disk. A replica that may have forgotten something
+ * has a new boot id and is <i>unsure</i>: it counts only in a quorum of every voter, until it holds
+ * a committed entry that names that boot id. Such an entry was written after the forgetting, and
+ * committed without relying on it, so whatever the replica promised before is settled.
+ */
+public final class Raft {
+  /** The kind of entry that belongs to the replicated machine. */
+  public static final int DATA = 0;
+
+  private static final int MEMBERS = 1;
+  private static final Codec<Members> MEMBERS_CODEC = Codec.of(Members.class);
+  private static final Codec<Saved> SAVED_CODEC = Codec.of(Saved.class);
+
+  /** A leader's view of another member. */
+  public record Peer(int node, boolean answering, boolean sure, long matchIndex) {}
+
+  final int self;
+  final Log log;
+  private final Environment environment;
+  private final int windowBytes;
+  private final Elections elections;
+  private final MembersHistory history;
+  private Saved saved;
+  private @Nullable Leader leader;
+  private @Nullable Follower follower;
+
+  private long commitIndex;
+  private long durableIndex;
+  private long syncRequestedIndex;
+
+  /** Counts the times that entries were discarded; a sync from before says nothing of new ones. */
+  private long truncations;
+
+  private int savesPending;
+  private long wantedRevision = -1;
+  private List<Integer> wantedVoters = List.of();
+  private boolean reviewDue = true;
+  private boolean steering;
+
+  /**
+   * Recovers a replica from its log.
+   *
+   * @param base the members as of the log's checkpoint, or the founders if it has none
+   */
+  public Raft(int self, Log log, Members base, int windowBytes, Environment environment) {
+    this.self = self;
+    this.log = log;
+    this.environment = environment;
+    this.windowBytes = windowBytes;
+    elections = new Elections(this, environment);
+    long baseIndex = log.checkpointIndex();
+    if (log.state().length == 0) {
+      saved = new Saved(0, 0, 0, 0, baseIndex == 0 ? base : Members.NONE, List.of());
+      log.saveState(SAVED_CODEC.encode(saved));
+    } else {
+      saved = SAVED_CODEC.decode(log.state());
+    }
+    history = new MembersHistory(baseIndex, baseIndex == 0 ? saved.founders() : base);
+    for (long index = baseIndex + 1; index <= log.lastIndex(); index++) {
+      if (log.kind(index) == MEMBERS) {
+        history.add(index, MEMBERS_CODEC.decode(log.entry(index).body()));
+      }
+    }
+    commitIndex = Math.max(baseIndex, history.latest().commitIndex());
+  }
+
+  public void start() {
+    // Damage can take the saved term and leave later entries.
+    observe(log.term(log.lastIndex()));
+    sendToMembers(new Seek());
+    elections.start(term() == 0);
+    environment.flushSoon();
+  }
+
+  public long term() {
+    return saved.term();
+  }
+
+  /** The node that leads, or 0 if none is known. */
+  public int leader() {
+    return leader != null ? self : follower != null ? follower.leader : 0;
+  }
+
+  public long commitIndex() {
+    return commitIndex;
+  }
+
+  public long durableIndex() {
+    return durableIndex;
+  }
+
+  /** The newest members, committed or not. */
+  public Members members() {
+    return history.latest();
+  }
+
+  public Members membersAt(long index) {
+    return history.at(index);
+  }
+
+  /** Whether this replica leads, is sure, and has committed an entry of its own term. */
+  public boolean isEstablished() {
+    return leader != null && commitIndex >= leader.startIndex && log.sure();
+  }
+
+  /** While this holds, nothing may be proposed. */
+  public boolean isHandingOver() {
+    return leader != null && leader.isHandingOver();
+  }
+
+  /** Whether this replica knows of committed entries that it does not hold. */
+  public boolean lacksCommitted() {
+    return log.lastIndex() < saved.floorIndex();
+  }
+
+  /** The voters that an operator has declared gone, and that are not yet removed. */
+  public List<Integer> gone() {
+    return saved.gone();
+  }
+
+  public List<Integer> silentVoters() {
+    return elections.silentVoters();
+  }
+
+  public List<Peer> peers() {
+    Leader leading = leader;
+    return leading == null
+        ? List.of()
+        : leading.followers().stream()
+            .map(each -> new Peer(each.node, leading.isAnswering(each), each.sure, each.matchIndex))
+            .toList();
+  }
+
+  /** The lowest index that has yet to be sent to a member that is keeping up. */
+  public long lowestUnsentIndex() {
+    long lowest = Long.MAX_VALUE;
+    if (leader != null) {
+      for (Progress peer : leader.followers()) {
+        if (peer.mode == Progress.Mode.STREAMING && leader.isAnswering(peer)) {
+          lowest = Math.min(lowest, peer.nextIndex);
+        }
+      }
+    }
+    return lowest;
+  }
+
+  /** Appends an entry for the machine, and returns its index. */
+  public long propose(byte[] body) {
+    check(isEstablished() && !isHandingOver(), "proposed without leading");
+    append(new Entry(term(), DATA, body));
+    return log.lastIndex();
+  }
+
+  /** Returns a round that starts after this call. See {@link #confirmedRound}. */
+  public long requestRound() {
+    environment.flushSoon();
+    return leader == null ? Long.MAX_VALUE : leader.requestRound();
+  }
+
+  /** The newest round of this term in which a quorum said that this replica still leads. */
+  public long confirmedRound() {
+    return leader == null ? 0 : leader.confirmedRound();
+  }
+
+  /** Sets the voters to move towards, whenever this replica leads. */
+  public void place(long revision, List<Integer> voters) {
+    if (revision > wantedRevision) {
+      wantedRevision = revision;
+      wantedVoters = List.copyOf(voters);
+      reviewMembers();
+    }
+  }
+
+  public boolean handOver(int node) {
+    environment.flushSoon();
+    return leader != null && isEstablished() && leader.handOver(node);
+  }
+
+  /** Stops listening to a voter and waiting for it, on an operator's word that it is gone. */
+  public void declareGone(int node) {
+    if (node == self || gone().contains(node) || !members().contains(node)) {
+      return;
+    }
+    List<Integer> gone = Stream.concat(gone().stream(), Stream.of(node)).toList();
+    // The entries below the floor may have gone with it.
+    save(saved.withGone(gone).withFloor(0));
+    if (leader != null) {
+      leader.adopt(members());
+    } else if (leader() == node) {
+      loseLeader();
+    } else if (follower == null) {
+      elections.leaderLost(node);
+    }
+    reviewMembers();
+  }
+
+  public void receive(int from, Message message) {
+    if (gone().contains(from)) {
+      return;
+    }
+    environment.flushSoon();
+    switch (message) {
+      case Append append -> {
+        if (acceptLeader(from, append.term()) && follower != null) {
+          follower.receive(append);
+        }
+      }
+      case Accepted accepted -> {
+        if (observe(accepted.term()) && leader != null) {
+          leader.receive(from, accepted);
+        }
+      }
+      case Rejected rejected -> {
+        if (observe(rejected.term()) && leader != null) {
+          leader.receive(from, rejected);
+        }
+      }
+      case AskVote ask -> elections.receive(from, ask);
+      case Vote vote -> elections.receive(from, vote);
+      case TakeOver takeOver -> {
+        if (takeOver.term() == term() && leader() == from) {
+          elections.stand();
+        }
+      }
+      case Seek _ -> {
+        if (leader == null) {
+          send(from, new NotLeading(term()));
+        }
+        peerFound(from);
+      }
+      case NotLeading notLeading -> {
+        if (notLeading.term() >= term() && leader() == from) {
+          loseLeader();
+        }
+      }
+      case SnapshotOffer _, SnapshotPiece _, SnapshotProgress _, SnapshotEnded _ ->
+          throw new IllegalArgumentException("snapshots are streamed by the host");
+    }
+  }
+
+  /** Takes a node for the leader of a term, unless that term is over. */
+  public boolean acceptLeader(int node, long leaderTerm) {
+    if (gone().contains(node)) {
+      return false;
+    }
+    if (!observe(leaderTerm)) {
+      send(node, new Rejected(term(), log.bootId(), log.sure(), 0, 0, 0));
+      return false;
+    }
+    if (leader() != node) {
+      check(leader() == 0, "node " + node + " leads too");
+      follower = new Follower(this, node);
+      elections.leaderFound();
+    }
+    return true;
+  }
+
+  /** Messages to or from a node may have been lost, and it may be dead. */
+  public void peerLost(int node) {
+    if (leader != null) {
+      leader.probe(node);
+    } else if (leader() == node) {
+      loseLeader();
+    }
+    environment.flushSoon();
+  }
+
+  /** A node is reachable again. */
+  public void peerFound(int node) {
+    if (leader != null) {
+      leader.probe(node);
+    } else {
+      elections.voterAppeared(node);
+    }
+    environment.flushSoon();
+  }
+
+  /** Exchanges a word with the group, in case both ends have missed a change while at rest. */
+  public void audit() {
+    if (leader != null) {
+      leader.followers().forEach(each -> each.probeDue = true);
+      environment.flushSoon();
+    } else if (follower != null) {
+      send(follower.leader, new Seek());
+    }
+  }
+
+  public void snapshotEnded(int node, long index, boolean installed) {
+    if (leader != null) {
+      leader.snapshotEnded(node, index, installed);
+      environment.flushSoon();
+    }
+  }
+
+  /** The log has adopted a leader's snapshot, and dropped any entries that contradict it. */
+  public void snapshotInstalled(long index, Members members) {
+    if (index > commitIndex) {
+      truncations++;
+      durableIndex = Math.min(durableIndex, commitIndex);
+      syncRequestedIndex = durableIndex;
+      history.truncateAfter(log.lastIndex());
+      history.add(index, members);
+      commitIndex = index;
+      reviewMembers();
+    }
+  }
+
+  /** Whether the log has this very entry. */
+  public boolean holds(long index, long entryTerm) {
+    return index <= log.lastIndex() && log.term(index) == entryTerm;
+  }
+
+  /** Stops leading, and tells the others so that they need not wait to find out. */
+  public void resign() {
+    if (leader != null) {
+      stepDown();
+      sendToMembers(new NotLeading(term()));
+      elections.termChanged();
+    }
+  }
+
+  /** Advances the commit index and sends all that is due. */
+  public void flush() {
+    if (leader != null) {
+      commit(leader.committableIndex());
+    }
+    if (reviewDue) {
+      review();
+    }
+    if (leader != null) {
+      steer(leader);
+      leader.flush();
+    } else if (follower != null) {
+      follower.flush();
+    }
+    requestSync();
+  }
+
+  /** Moves on to a later term, and says whether the given term is the present one. */
+  boolean observe(long term) {
+    if (term > term()) {
+      stepDown();
+      follower = null;
+      saveVote(term, 0, 0);
+      elections.termChanged();
+    }
+    return term == term();
+  }
+
+  /** Gives this term's vote, unless it has gone to another. */
+  boolean voteFor(int node, long bootId) {
+    if (saved.votedFor() == 0 && leader() == 0) {
+      saveVote(term(), node, bootId);
+    }
+    return saved.votedFor() == node && saved.votedForBootId() == bootId;
+  }
+
+  boolean isSaving() {
+    return savesPending > 0;
+  }
+
+  void lead(List<? extends Seat> electors) {
+    elections.leaderFound();
+    leader = new Leader(this, environment, windowBytes, electors);
+    // A term's first entry repeats the members, so a replica that joins empty learns them.
+    propose(new Steering(this, leader).named());
+  }
+
+  void loseLeader() {
+    int lost = leader();
+    follower = null;
+    elections.leaderLost(lost);
+    environment.flushSoon();
+  }
+
+  /** Another replica doubts the leader that this one believes in. */
+  void checkLeader(int doubter) {
+    if (leader != null) {
+      leader.probe(doubter);
+    } else {
+      audit();
+    }
+  }
+
+  void append(Entry entry) {
+    log.append(entry);
+    if (entry.kind() == MEMBERS) {
+      history.add(log.lastIndex(), MEMBERS_CODEC.decode(entry.body()));
+      reviewDue = true;
+    }
+    environment.flushSoon();
+  }
+
+  void truncateAfter(long index) {
+    if (index < log.lastIndex()) {
+      check(index >= commitIndex, "a leader contradicts committed entry " + (index + 1));
+      log.truncateAfter(index);
+      history.truncateAfter(index);
+      truncations++;
+      durableIndex = Math.min(durableIndex, index);
+      syncRequestedIndex = durableIndex;
+    }
+  }
+
+  void commit(long index) {
+    commitIndex = Math.max(commitIndex, index);
+  }
+
+  /** Remembers that an index is committed somewhere, before taking any entries below it. */
+  void noteCommitted(long index) {
+    if (index > Math.max(saved.floorIndex(), log.lastIndex())) {
+      save(saved.withFloor(index));
+    }
+  }
+
+  void reviewMembers() {
+    reviewDue = true;
+    environment.flushSoon();
+  }
+
+  void send(int node, Message message) {
+    if (isSaving()) {
+      log.sync(() -> environment.send(node, message));
+    } else {
+      environment.send(node, message);
+    }
+  }
+
+  void sendToMembers(Message message) {
+    for (Members.Member member : members().all()) {
+      if (member.node() != self) {
+        send(member.node(), message);
+      }
+    }
+  }
+
+  /** Acts on the members entries that are now both committed and durable. */
+  private void review() {
+    steering = true;
+    long settledIndex = Math.min(commitIndex, durableIndex);
+    Members settled = history.at(settledIndex);
+    if (!log.sure() && settled.names(self, log.bootId())) {
+      log.markSure();
+      environment.flushSoon();
+    }
+    if (history.writtenAt(settledIndex) > saved.floorIndex()) {
+      save(saved.withFloor(history.writtenAt(settledIndex)));
+    }
+    reviewDue = history.latestIndex() > settledIndex;
+    if (!reviewDue && log.sure()) {
+      List<Integer> remaining = new ArrayList<>(gone());
+      if (remaining.removeIf(node -> !settled.contains(node))) {
+        save(saved.withGone(remaining));
+      }
+    }
+    history.trim(log.checkpointIndex());
+  }
+
+  private void steer(Leader leading) {
+    if (steering && commitIndex >= history.latestIndex() && !leading.isHandingOver()) {
+      new Steering(this, leading).next(wantedRevision, wantedVoters).ifPresent(this::propose);
+      steering = !members().settled();
+    }
+  }
+
+  private void propose(Members members) {
+    append(new Entry(term(), MEMBERS, MEMBERS_CODEC.encode(members)));
+    if (leader != null) {
+      leader.adopt(members);
+    }
+  }
+
+  private void stepDown() {
+    if (leader != null) {
+      leader.end();
+      environment.deposed();
+      leader = null;
+    }
+  }
+
+  private void requestSync() {
+    long index = log.lastIndex();
+    if (index > syncRequestedIndex) {
+      syncRequestedIndex = index;
+      long expected = truncations;
+      log.sync(() -> {
+        if (truncations == expected) {
+          durableIndex = index;
+          environment.flushSoon();
+        }
+      });
+    }
+  }
+
+  private void saveVote(long term, int node, long bootId) {
+    save(saved.withVote(term, node, bootId));
+    savesPending++;
+    log.sync(() -> savesPending--);
+  }
+
+  private void save(Saved state) {
+    saved = state;
+    log.saveState(SAVED_CODEC.encode(state));
+  }
+
+  private void check(boolean holds, String broken) {
+    if (!holds) {
+      throw new IllegalStateException(
+          "%s: node %d in term %d, leader %d, commit index %d, last index %d"
+              .formatted(broken, self, term(), leader(), commitIndex, log.lastIndex()));
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package blackboard.core.raft;
+
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/** A member's weight in a count, whether of votes, of copies of an entry or of confirmations. */
+class Seat {
+  final int node;
+  boolean voter;
+  boolean gone;
+
+  /** Until the member has answered it counts for nothing, so nothing is lost by assuming this. */
+  boolean sure = true;
+
+  /** 0 until the member has answered. */
+  long bootId;
+
+  Seat(int node) {
+    this.node = node;
+  }
+
+  /**
+   * The highest value that a quorum has reached. A quorum is a majority of all voters counting only
+   * sure ones, or else every voter that has not been declared gone.
+   */
+  static <S extends Seat> long quorumValue(List<S> seats, ToLongFunction<S> value) {
+    int voterCount = 0;
+    long byEveryVoter = Long.MAX_VALUE;
+    for (S seat : seats) {
+      if (seat.voter) {
+        voterCount++;
+        if (!seat.gone) {
+          byEveryVoter = Math.min(byEveryVoter, value.applyAsLong(seat));
+        }
+      }
+    }
+    long best = byEveryVoter == Long.MAX_VALUE ? 0 : byEveryVoter;
+    for (S seat : seats) {
+      long candidate = value.applyAsLong(seat);
+      if (candidate > best && 2 * sureVotersAt(seats, value, candidate) > voterCount) {
+        best = candidate;
+      }
+    }
+    return best;
+  }
+
+  private static <S extends Seat> int sureVotersAt(
+      List<S> seats, ToLongFunction<S> value, long least) {
+    int count = 0;
+    for (S seat : seats) {
+      if (seat.voter && seat.sure && !seat.gone && value.applyAsLong(seat) >= least) {
+        count++;
+      }
+    }
+    return count;
+  }
+}

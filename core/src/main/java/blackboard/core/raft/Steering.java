@@ -1,0 +1,106 @@
+package blackboard.core.raft;
+
+import blackboard.core.raft.Members.Member;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Chooses a leader's next change of members. A change adds or removes at most one voter, and is
+ * made only when the last has committed (chapter 4 of Ongaro's thesis). The target is in the log,
+ * so the next leader carries on where this one stops.
+ */
+final class Steering {
+  private final Raft raft;
+  private final Leader leader;
+  private final Members current;
+  private final List<Member> all = new ArrayList<>();
+  private long revision;
+  private List<Integer> target;
+
+  Steering(Raft raft, Leader leader) {
+    this.raft = raft;
+    this.leader = leader;
+    current = raft.members();
+    revision = current.revision();
+    target = current.target();
+    for (Member member : current.all()) {
+      Progress progress = progress(member.node());
+      long bootId = progress.sure ? member.bootId() : progress.bootId;
+      all.add(new Member(member.node(), member.voter(), bootId));
+    }
+  }
+
+  /** The same members, naming the boot id of each that is unsure. */
+  Members named() {
+    return new Members(List.copyOf(all), revision, target, raft.commitIndex());
+  }
+
+  /** The next members, if any change is due. It may start a handover instead. */
+  Optional<Members> next(long wantedRevision, List<Integer> wanted) {
+    if (wantedRevision > revision) {
+      revision = wantedRevision;
+      target = wanted;
+    }
+    target = target.stream().filter(node -> !raft.gone().contains(node)).toList();
+    if (target.isEmpty()) {
+      target = List.of(raft.self);
+    }
+    all.removeIf(member -> !member.voter() && !target.contains(member.node()));
+    for (int node : target) {
+      if (!current.contains(node)) {
+        all.add(new Member(node, false, 0));
+      }
+    }
+    changeOneVoter();
+    boolean same =
+        all.equals(current.all())
+            && revision == current.revision()
+            && target.equals(current.target());
+    if (same && !target.contains(raft.self) && current.learners().isEmpty()) {
+      handOver();
+    }
+    return same ? Optional.empty() : Optional.of(named());
+  }
+
+  private void changeOneVoter() {
+    for (int node : raft.gone()) {
+      if (all.removeIf(member -> member.node() == node)) {
+        return;
+      }
+    }
+    for (int i = 0; i < all.size(); i++) {
+      Member member = all.get(i);
+      if (!member.voter()
+          && current.contains(member.node())
+          && leader.isCurrent(progress(member.node()))) {
+        all.set(i, new Member(member.node(), true, member.bootId()));
+        return;
+      }
+    }
+    if (all.stream().allMatch(Member::voter)) {
+      all.stream().filter(this::mayLeave).findFirst().ifPresent(all::remove);
+    }
+  }
+
+  private boolean mayLeave(Member leaver) {
+    int node = leaver.node();
+    if (node == raft.self || target.contains(node)) {
+      return false;
+    }
+    List<Progress> rest = leader.members().stream().filter(other -> other.node != node).toList();
+    return Seat.quorumValue(rest, other -> leader.isCurrent(other) ? 1 : 0) == 1;
+  }
+
+  private void handOver() {
+    for (int node : target) {
+      if (leader.handOver(node)) {
+        return;
+      }
+    }
+  }
+
+  private Progress progress(int node) {
+    return leader.members().stream().filter(each -> each.node == node).findFirst().orElseThrow();
+  }
+}
