@@ -2,11 +2,29 @@ package meridian.index;
 
 /** A rectangle of the map, in millionths of a degree, edges included. */
 public record Box(int west, int south, int east, int north) {
+  /** The box of no points, which meets nothing. */
+  static final Box EMPTY =
+      new Box(Integer.MAX_VALUE, Integer.MAX_VALUE, Integer.MIN_VALUE, Integer.MIN_VALUE);
+
+  static Box at(int[] boxes, int index) {
+    return new Box(
+        boxes[4 * index], boxes[4 * index + 1], boxes[4 * index + 2], boxes[4 * index + 3]);
+  }
+
+  static Box of(int longitude, int latitude) {
+    return new Box(longitude, latitude, longitude, latitude);
+  }
+
+  Box union(Box other) {
+    return new Box(
+        Math.min(west, other.west),
+        Math.min(south, other.south),
+        Math.max(east, other.east),
+        Math.max(north, other.north));
+  }
+
   boolean contains(Spot spot) {
-    return spot.longitude() >= west
-        && spot.longitude() <= east
-        && spot.latitude() >= south
-        && spot.latitude() <= north;
+    return meets(of(spot.longitude(), spot.latitude()));
   }
 
   boolean meets(Box other) {

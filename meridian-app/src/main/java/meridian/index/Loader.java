@@ -1,19 +1,119 @@
 package meridian.index;
 
 import blackboard.client.Blackboard;
+import blackboard.client.BlackboardException;
 import blackboard.client.Deployment;
+import blackboard.client.Match;
+import blackboard.client.Space;
+import blackboard.wire.program.ProgramJar;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import meridian.cut.Dissection;
+import meridian.graph.BadInputException;
 import meridian.graph.Graph;
 import meridian.graph.Origin;
+import meridian.rules.Catalog;
+import meridian.rules.Meridian;
 
-/** Signatures only, so far. */
-@SuppressWarnings("DoNotCallSuggester")
+/**
+ * Deploys Meridian's rules and loads a graph. The catalog is written only once all else is in a
+ * finished run, so a load that is cut short leaves a space that answers nothing, and the next load
+ * starts that space afresh.
+ */
 public final class Loader {
-  public Loader(
-      Blackboard cluster, String space, Deployment deployment, Consumer<String> progress) {}
+  /** A loading cluster is busy, and a load is long enough to be worth riding out a failover. */
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
 
+  /** Smaller graphs load too quickly to need percentages. */
+  private static final int LARGE_GRAPH = 1_000_000;
+
+  private enum State {
+    ABSENT,
+    UNFINISHED,
+    LOADED
+  }
+
+  private final Blackboard cluster;
+  private final String name;
+  private final Deployment deployment;
+  private final Consumer<String> progress;
+
+  public Loader(Blackboard cluster, String space, Deployment deployment, Consumer<String> progress) {
+    this.cluster = cluster;
+    this.name = space;
+    this.deployment = deployment;
+    this.progress = progress;
+  }
+
+  /**
+   * Returns when lookups can be answered.
+   *
+   * @param replace whether a graph that is already loaded may be dropped, with its traffic
+   */
   public void load(Graph graph, List<Origin> origins, boolean replace) {
-    throw new UnsupportedOperationException();
+    load(graph, origins, replace, CellTree.Sizes.USUAL);
+  }
+
+  void load(Graph graph, List<Origin> origins, boolean replace, CellTree.Sizes sizes) {
+    refuseIfLoaded(state(), replace);
+    var dissection = new Dissection(sizes.leaf(), percentages("cutting the graph into cells", graph));
+    var builder =
+        new Builder(graph, origins, CellTree.of(dissection.of(graph), sizes), sizes.widestBoundary());
+
+    Space space = freshSpace(replace);
+    Upload upload = new Upload(space.async());
+    Catalog catalog = builder.build(upload::add, percentages("building and saving cells", graph));
+    upload.finish();
+    space.freshVersion();
+    space.write(catalog);
+    space.freshVersion();
+  }
+
+  private Space freshSpace(boolean replace) {
+    State state = state();
+    refuseIfLoaded(state, replace);
+    if (state != State.ABSENT) {
+      progress.accept(
+          state == State.LOADED ? "dropping the loaded graph" : "dropping an unfinished load");
+      cluster.drop(name);
+    }
+    cluster.deploy(name, ProgramJar.of(Meridian.class), deployment);
+    return cluster.space(name, new Meridian()).within(PATIENCE);
+  }
+
+  private void refuseIfLoaded(State state, boolean replace) {
+    if (state == State.LOADED && !replace) {
+      throw new BadInputException(
+          "the space " + name + " already holds a graph; add --replace to drop it and its traffic");
+    }
+  }
+
+  private State state() {
+    Space space;
+    try {
+      space = cluster.space(name);
+    } catch (BlackboardException.Refused e) {
+      if (e.reason() == BlackboardException.Reason.NOT_FOUND) {
+        return State.ABSENT;
+      }
+      throw e;
+    }
+    // The space of some other program has no such type, and is refused here rather than dropped.
+    return space.count(Match.of(Catalog.class.getSimpleName())) > 0 ? State.LOADED : State.UNFINISHED;
+  }
+
+  private IntConsumer percentages(String step, Graph graph) {
+    progress.accept(step);
+    long total = graph.vertexCount();
+    AtomicLong done = new AtomicLong();
+    return count -> {
+      long after = done.addAndGet(count);
+      if (total >= LARGE_GRAPH && after * 5 / total > (after - count) * 5 / total) {
+        progress.accept(step + ": " + after * 5 / total * 20 + "%");
+      }
+    };
   }
 }

@@ -1,85 +1,247 @@
 package meridian.index;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import blackboard.client.Match;
+import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
 import blackboard.client.Space;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
+import meridian.graph.BadInputException;
 import meridian.graph.Origin;
 import meridian.graph.TrafficRow;
+import meridian.rules.Catalog;
+import meridian.rules.Clique;
+import meridian.rules.Define;
+import meridian.rules.IdPage;
+import meridian.rules.Names;
+import meridian.rules.Places;
+import meridian.rules.Shape;
+import meridian.rules.Standing;
+import meridian.rules.Times;
+import meridian.rules.Weights;
 
-/** Signatures only, so far. */
-@SuppressWarnings("DoNotCallSuggester")
+/**
+ * The loaded graph as one finished run has it. Vertices are the ids of the input file. A vertex or
+ * an origin that does not exist gets a {@link NotFoundException}.
+ */
 public final class RoadIndex {
-  public static final List<Class<? extends Record>> TABLES = List.of();
+  /** The tables that a mirror must follow. */
+  public static final List<Class<? extends Record>> TABLES =
+      List.of(
+          Catalog.class,
+          IdPage.class,
+          Standing.class,
+          Shape.class,
+          Weights.class,
+          Clique.class,
+          Places.class);
 
-  private RoadIndex() {}
+  public static final int MOST_MEMBERS = 1_000_000;
 
-  public static RoadIndex of(MirrorView view) {
-    throw new UnsupportedOperationException();
+  private static final long UNKNOWN = -1;
+
+  private final Tables tables;
+  private final Catalog catalog;
+
+  RoadIndex(Tables tables) {
+    Catalog loaded = tables.get(Catalog.class, Catalog.KEY);
+    if (loaded == null) {
+      throw new NotLoadedException();
+    }
+    this.tables = tables;
+    this.catalog = loaded;
   }
 
-  public static void warm(MirrorView view, long maxBytes) {
-    throw new UnsupportedOperationException();
+  /**
+   * Costs one read.
+   *
+   * @throws NotLoadedException unless a load had finished by this run
+   */
+  public static RoadIndex of(MirrorView view) {
+    return new RoadIndex(new Tables.Mirrored(view));
+  }
+
+  /**
+   * Fetches about {@code maxBytes} of the index into a mirror, upper cells first, and waits for it.
+   *
+   * @throws NotLoadedException unless a load has finished
+   */
+  public static void warm(Mirror mirror, long maxBytes) {
+    new Warming(mirror, of(mirror.latest()).catalog, maxBytes).run();
   }
 
   public long vertexCount() {
-    throw new UnsupportedOperationException();
+    return catalog.vertexCount();
   }
 
+  /** How many edges were loaded. */
   public long edgeCount() {
-    throw new UnsupportedOperationException();
+    return catalog.edgeCount();
   }
 
   public Route route(long from, long to, boolean path) {
-    throw new UnsupportedOperationException();
+    return new Search(tables, Times.NEVER).between(vertex(from), vertex(to), path);
   }
 
   public Route route(String origin, long to, boolean path) {
-    throw new UnsupportedOperationException();
+    Standing standing = standing(origin);
+    Search search = new Search(tables, bound(standing));
+    return standing.isSet()
+        ? search.fromSet(standing.source(), catalog.root(), vertex(to), path)
+        : search.between(standing.members()[0], vertex(to), path);
   }
 
+  /** The time from each vertex to each, or {@link Route#UNREACHABLE}. */
   public long[][] table(long[] from, long[] to) {
-    throw new UnsupportedOperationException();
+    return ManyToMany.times(tables, vertices(from), vertices(to));
   }
 
+  /**
+   * Up to {@code most} of the vertices within an origin's limit.
+   *
+   * @param start empty at first, then the last page's {@code next}
+   */
   public ReachPage reach(String origin, OptionalLong start, int most) {
-    throw new UnsupportedOperationException();
+    Standing standing = standing(origin);
+    return new Reach(tables, standing, catalog.root(), bound(standing), most)
+        .page(catalog.root(), start.stream().map(this::vertex).findFirst());
   }
 
   public TrafficBatch traffic(List<TrafficRow> rows) {
-    throw new UnsupportedOperationException();
+    return TrafficBatch.of(rows, this::find);
   }
 
+  /**
+   * About {@code most} of the edges that traffic has changed.
+   *
+   * @param start empty at first, then the last page's {@code next}
+   */
+  public ChangePage changes(OptionalLong start, int most) {
+    return ChangePage.read(tables, catalog.root(), start.orElse(0), most);
+  }
+
+  /** The tuple that adds an origin, or replaces the one of that name. */
   public Record define(Origin origin) {
-    throw new UnsupportedOperationException();
+    return new Define(standing(origin, this::vertex));
   }
 
+  /** The tuple that removes an origin, if there is one of this name when it is applied. */
   public Record remove(String origin) {
-    throw new UnsupportedOperationException();
+    return new Define(new Standing(source(origin), origin, new long[0], new long[0], -1));
   }
 
   public Optional<Origin> origin(String name) {
-    throw new UnsupportedOperationException();
+    return findStanding(name).map(RoadIndex::origin);
   }
 
+  /** Every origin, by name, from a fresh run. */
   public static List<Origin> origins(Space space) {
-    throw new UnsupportedOperationException();
+    return space
+        .scan(Match.of(Standing.class))
+        .map(RoadIndex::origin)
+        .sorted(Comparator.comparing(Origin::name))
+        .toList();
   }
 
+  /** The box around all vertices. This and the next four are empty without coordinates. */
   public Optional<Box> bounds() {
-    throw new UnsupportedOperationException();
+    return atlas().map(Atlas::bounds);
   }
 
   public Optional<Spot> spot(long vertex) {
-    throw new UnsupportedOperationException();
+    long name = vertex(vertex);
+    return atlas().map(atlas -> atlas.spot(name));
   }
 
   public Optional<Spot> nearest(int longitude, int latitude) {
-    throw new UnsupportedOperationException();
+    return atlas().map(atlas -> atlas.nearest(longitude, latitude));
   }
 
-  public List<Road> roads(Box box, int most) {
-    throw new UnsupportedOperationException();
+  /** The edge between two vertices, if it was loaded or is open now. */
+  public Optional<Road> road(long from, long to) {
+    long tail = vertex(from);
+    long head = vertex(to);
+    return atlas().flatMap(atlas -> atlas.road(tail, head));
   }
+
+  /** Up to {@code most} edges with an end in a box, fastest first. */
+  public List<Road> roads(Box box, int most) {
+    return atlas().map(atlas -> atlas.roads(box, most)).orElse(List.of());
+  }
+
+  private Optional<Atlas> atlas() {
+    return Optional.of(new Atlas(tables, catalog.root())).filter(Atlas::hasCoordinates);
+  }
+
+  static Standing standing(Origin origin, LongUnaryOperator names) {
+    if (origin.vertices().length == 0 || origin.vertices().length > MOST_MEMBERS) {
+      throw new BadInputException(
+          "origin %s has %d vertices; it needs from 1 to %d"
+              .formatted(origin.name(), origin.vertices().length, MOST_MEMBERS));
+    }
+    long[] members = Arrays.stream(origin.vertices()).map(names).distinct().sorted().toArray();
+    return new Standing(
+        source(origin.name()), origin.name(), origin.vertices(), members, origin.limit().orElse(-1));
+  }
+
+  private static Origin origin(Standing standing) {
+    OptionalLong limit =
+        standing.limit() < 0 ? OptionalLong.empty() : OptionalLong.of(standing.limit());
+    return new Origin(standing.name(), standing.ids().clone(), limit);
+  }
+
+  private static long source(String name) {
+    UUID digest = UUID.nameUUIDFromBytes(name.getBytes(UTF_8));
+    return Names.source(digest.getMostSignificantBits() ^ digest.getLeastSignificantBits());
+  }
+
+  private static long bound(Standing origin) {
+    return origin.limit() < 0 || origin.limit() >= Times.NEVER ? Times.NEVER : origin.limit() + 1;
+  }
+
+  private Standing standing(String name) {
+    return findStanding(name).orElseThrow(() -> NotFoundException.origin(name));
+  }
+
+  private Optional<Standing> findStanding(String name) {
+    return Optional.ofNullable(tables.get(Standing.class, source(name)))
+        .filter(standing -> standing.name().equals(name));
+  }
+
+  private long[] vertices(long[] ids) {
+    return Arrays.stream(ids).map(this::vertex).toArray();
+  }
+
+  private long vertex(long id) {
+    long vertex = find(id);
+    if (vertex == UNKNOWN) {
+      throw NotFoundException.vertex(id);
+    }
+    return vertex;
+  }
+
+  /** The name of the vertex with an id, or a negative number. */
+  private long find(long id) {
+    int found = Arrays.binarySearch(catalog.firstIds(), id);
+    int number = found >= 0 ? found : -found - 2;
+    if (number < 0) {
+      return UNKNOWN;
+    }
+    IdPage page = tables.require(IdPage.class, number);
+    long index =
+        page.ids().length == 0
+            ? id - catalog.firstIds()[number]
+            : Arrays.binarySearch(page.ids(), id);
+    return index >= 0 && index < page.vertices().length ? page.vertices()[(int) index] : UNKNOWN;
+  }
+
 }

@@ -1,12 +1,74 @@
 package meridian.rules;
 
+import blackboard.api.Bag;
+import blackboard.api.Keys;
+import blackboard.api.Out;
 import blackboard.api.Program;
 import blackboard.api.Rules;
+import blackboard.api.Slot;
+import java.util.Map;
+import java.util.TreeMap;
 
-/** Signatures only, so far. */
+/**
+ * Keeps a customizable contraction hierarchy fresh under traffic.
+ *
+ * <p>The graph is a tree of cells. Each cell eliminates its own vertices and offers its parent only
+ * a {@link Clique}: the times between the vertices of its boundary. A change enters at one cell and
+ * climbs for as long as it alters a clique. Stages and priorities only save work, by letting a cell
+ * run once, after its children: any order of tasks ends in the same times.
+ */
 public final class Meridian implements Program {
   @Override
   public void define(Rules rules) {
     rules.inRuns();
+
+    Keys<Long> cells = rules.ranged(Names.KEY_END);
+    var shapes = rules.table(Shape.class, cells, shape -> Names.key(shape.cell()));
+    var weights = rules.table(Weights.class, cells, row -> Names.key(row.cell()));
+    var cliques = rules.table(Clique.class, cells, row -> Names.key(row.cell()), Clique::of);
+    var changes = rules.bag(Change.class, cells, change -> Names.key(change.cell()));
+    rules.table(Places.class, cells, places -> Names.key(places.cell()));
+
+    Keys<Long> numbers = rules.hashed(Long.class);
+    var origins = rules.table(Standing.class, numbers, Standing::source);
+    var definitions = rules.bag(Define.class, numbers, define -> define.origin().source());
+    rules.table(Catalog.class, numbers, Catalog::key);
+    rules.table(IdPage.class, numbers, IdPage::page);
+
+    rules
+        .rule("repair cell", changes)
+        .stage(change -> Names.stage(change.cell()))
+        .priority(Change::cell)
+        .with(changes.gather())
+        .with(shapes.slot())
+        .with(weights.slot())
+        .with(cliques.rows())
+        .fire(
+            (_, waiting, shape, weight, clique, out) ->
+                new Repair(shape, weight, clique, change -> out.emit(changes, change))
+                    .run(waiting));
+
+    rules
+        .rule("define origin", definitions)
+        .with(definitions.gather())
+        .with(origins.slot())
+        .fire((_, waiting, slot, out) -> redefine(waiting.getLast().origin(), slot, changes, out));
+  }
+
+  /** Replaces an origin, and its edges in every cell that has an old member or a new one. */
+  private static void redefine(
+      Standing origin, Slot<Standing> slot, Bag<Long, Change> changes, Out out) {
+    Map<Long, long[]> members = new TreeMap<>();
+    if (slot.exists()) {
+      slot.get().membersByCell().keySet().forEach(cell -> members.put(cell, new long[0]));
+    }
+    members.putAll(origin.membersByCell());
+    members.forEach(
+        (cell, here) -> out.emit(changes, new Change(cell, new Edit.Members(origin.source(), here))));
+    if (origin.members().length == 0) {
+      slot.remove();
+    } else {
+      slot.set(origin);
+    }
   }
 }

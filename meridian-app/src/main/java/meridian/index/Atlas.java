@@ -1,0 +1,145 @@
+package meridian.index;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import meridian.graph.Earth;
+import meridian.rules.Names;
+import meridian.rules.Places;
+import meridian.rules.Shape;
+
+/** Searches by position. The tree of cells, with a box around each subtree, serves as an R-tree. */
+final class Atlas {
+  /** The most cells that one search for roads reads, however many its box holds. */
+  private static final int MOST_CELLS = 4000;
+
+  private record Subtree(long cell, double rank) {}
+
+  private record Ranked(Road road, double speed) {}
+
+  private final Tables tables;
+  private final long root;
+
+  Atlas(Tables tables, long root) {
+    this.tables = tables;
+    this.root = root;
+  }
+
+  static float speed(double metres, int weight) {
+    return (float) (metres / Math.max(1, weight));
+  }
+
+  boolean hasCoordinates() {
+    return tables.places(root).boxes().length > 0;
+  }
+
+  Box bounds() {
+    int[] boxes = tables.places(root).boxes();
+    return Box.at(boxes, boxes.length / 4 - 1);
+  }
+
+  Spot spot(long vertex) {
+    return spot(tables.places(Names.home(vertex)), Names.index(vertex));
+  }
+
+  private static Spot spot(Places places, int index) {
+    return new Spot(places.ids()[index], places.longitudes()[index], places.latitudes()[index]);
+  }
+
+  Optional<Road> road(long from, long to) {
+    Shape shape = tables.shape(Names.entry(from, to));
+    int tail = shape.local(from);
+    int head = shape.local(to);
+    int slot = tail < 0 || head < 0 ? -1 : shape.edges().slot(tail, head);
+    if (slot < 0) {
+      return Optional.empty();
+    }
+    int weight = tables.weights(shape.cell()).edges()[slot];
+    return Optional.of(new Road(spot(from), spot(to), weight, shape.edges().loaded()[slot]))
+        .filter(road -> road.weight() >= 0 || road.loaded() >= 0);
+  }
+
+  Spot nearest(int longitude, int latitude) {
+    var queue = new PriorityQueue<>(Comparator.comparingDouble(Subtree::rank));
+    queue.add(new Subtree(root, 0));
+    Spot nearest = new Spot(0, 0, 0);
+    double least = Double.POSITIVE_INFINITY;
+    while (!queue.isEmpty() && queue.element().rank() < least) {
+      Places places = tables.places(queue.remove().cell());
+      for (int i = 0; i < places.ids().length; i++) {
+        double metres = spot(places, i).metresTo(longitude, latitude);
+        if (metres < least) {
+          least = metres;
+          nearest = spot(places, i);
+        }
+      }
+      long[] children = tables.shape(places.cell()).children().cells();
+      for (int c = 0; c < children.length; c++) {
+        queue.add(new Subtree(children[c], leastMetres(Box.at(places.boxes(), c), longitude, latitude)));
+      }
+    }
+    return nearest;
+  }
+
+  /** No point of the box is nearer. Degrees of longitude are shortest at its end nearest a pole. */
+  private static double leastMetres(Box box, int longitude, int latitude) {
+    int towardPole = Math.abs(box.north() + latitude) > Math.abs(box.south() + latitude) ? box.north() : box.south();
+    int middle = (towardPole + latitude) / 2;
+    middle += Integer.signum(middle);
+    double east =
+        longitude >= box.west() && longitude <= box.east()
+            ? 0
+            : Math.min(
+                Earth.metres(longitude, middle, box.west(), middle),
+                Earth.metres(longitude, middle, box.east(), middle));
+    double north = Earth.metres(0, latitude, 0, Math.clamp(latitude, box.south(), box.north()));
+    return Math.hypot(east, north);
+  }
+
+  /** The fastest roads first, so that a wide view shows motorways and a close one every street. */
+  List<Road> roads(Box box, int most) {
+    var queue = new PriorityQueue<>(Comparator.comparingDouble(Subtree::rank).reversed());
+    var kept = new PriorityQueue<>(Comparator.comparingDouble(Ranked::speed));
+    queue.add(new Subtree(root, Double.POSITIVE_INFINITY));
+    for (int read = 0; read < MOST_CELLS && !queue.isEmpty(); read++) {
+      Subtree next = queue.remove();
+      if (kept.size() == most && (most == 0 || kept.element().speed() >= next.rank())) {
+        break;
+      }
+      Shape shape = tables.shape(next.cell());
+      collect(shape, box, kept);
+      while (kept.size() > most) {
+        kept.remove();
+      }
+      Places places = tables.places(next.cell());
+      long[] children = shape.children().cells();
+      for (int c = 0; c < children.length; c++) {
+        if (box.meets(Box.at(places.boxes(), c))) {
+          queue.add(new Subtree(children[c], places.speeds()[c]));
+        }
+      }
+    }
+    List<Road> roads = new ArrayList<>();
+    while (!kept.isEmpty()) {
+      roads.add(kept.remove().road());
+    }
+    return roads.reversed();
+  }
+
+  private void collect(Shape shape, Box box, PriorityQueue<Ranked> kept) {
+    EdgeVisitor.visit(
+        shape,
+        tables.weights(shape.cell()),
+        (tail, head, weight, loaded) -> {
+          Spot from = spot(tail);
+          Spot to = spot(head);
+          if (box.contains(from) || box.contains(to)) {
+            double metres = from.metresTo(to.longitude(), to.latitude());
+            Road road = new Road(from, to, weight, loaded);
+            kept.add(new Ranked(road, speed(metres, loaded < 0 ? weight : loaded)));
+          }
+        });
+  }
+}

@@ -1,0 +1,173 @@
+package meridian.index;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import meridian.rules.Names;
+import meridian.rules.Shape;
+import meridian.rules.Times;
+import meridian.rules.Weights;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One end of a lookup, on its way up through the cells above its vertex. It needs no queue: arcs
+ * lead to later vertices, so one pass over a cell in order settles it.
+ */
+final class Climb {
+  /**
+   * The times between the climb's vertex and the vertices of one cell, over lower vertices only.
+   *
+   * @param child which of the cell's children {@code below} is
+   */
+  record Step(Shape shape, long[] labels, @Nullable Step below, int child) {}
+
+  private final Tables tables;
+  private final boolean forward;
+  private final int start;
+  private Step top;
+  private long least;
+
+  /** Starts at a vertex; {@code forward} finds times from it, and otherwise times to it. */
+  Climb(Tables tables, long vertex, boolean forward) {
+    this.tables = tables;
+    this.forward = forward;
+    Shape home = tables.shape(Names.home(vertex));
+    top = new Step(home, unreached(home), null, -1);
+    start = home.local(vertex);
+    top.labels[start] = 0;
+  }
+
+  static long[] unreached(Shape shape) {
+    long[] labels = new long[shape.vertices().length];
+    Arrays.fill(labels, Times.NEVER);
+    return labels;
+  }
+
+  Step top() {
+    return top;
+  }
+
+  long cell() {
+    return top.shape.cell();
+  }
+
+  boolean isAtOpenCell() {
+    return top.shape.open();
+  }
+
+  /** No label that it has yet to find is less than this. */
+  long least() {
+    return least;
+  }
+
+  /** The times on the top cell's arcs, in this climb's direction. */
+  Times times() {
+    return times(top.shape);
+  }
+
+  private Times times(Shape shape) {
+    Weights weights = tables.weights(shape.cell());
+    return forward ? weights.up() : weights.down();
+  }
+
+  /** Follows the arcs of one of the top cell's own vertices. */
+  void relax(int vertex, Times times) {
+    Shape.Arcs arcs = top.shape.arcs();
+    times.relax(
+        arcs.start()[vertex],
+        arcs.count(vertex),
+        top.labels[vertex],
+        arcs.heads(),
+        arcs.headAt()[vertex],
+        top.labels);
+  }
+
+  /** Settles the top cell, as far as labels below a bound go. */
+  void sweep(long bound) {
+    Times times = times();
+    long[] labels = top.labels;
+    for (int vertex = 0, own = top.shape.own(); vertex < own; vertex++) {
+      if (labels[vertex] < bound) {
+        relax(vertex, times);
+      }
+    }
+  }
+
+  /** Moves on from a settled cell, unless none of its boundary has a label below the bound. */
+  boolean ascend(long bound) {
+    Shape shape = top.shape;
+    long lowest = Times.NEVER;
+    for (int vertex = shape.own(); vertex < shape.real(); vertex++) {
+      lowest = Math.min(lowest, top.labels[vertex]);
+    }
+    if (lowest >= bound) {
+      return false;
+    }
+    least = lowest;
+    Shape parent = tables.shape(shape.site().parent());
+    Shape.Children children = parent.children();
+    int child = children.indexOf(shape.cell());
+    long[] labels = unreached(parent);
+    for (int i = 0, first = children.start()[child], size = children.size(child); i < size; i++) {
+      labels[children.vertices()[first + i]] = top.labels[shape.own() + i];
+    }
+    top = new Step(parent, labels, top, child);
+    return true;
+  }
+
+  /** Climbs as far as labels below a bound go, or to the first open cell. */
+  Climb finish(long bound) {
+    while (!isAtOpenCell()) {
+      sweep(bound);
+      if (!ascend(bound)) {
+        break;
+      }
+    }
+    return this;
+  }
+
+  /** The arcs between the climb's vertex and one of a step's, in the order of travel. */
+  List<Hop> hops(Step from, int local) {
+    List<Hop> hops = new ArrayList<>();
+    Step step = from;
+    int vertex = local;
+    while (step.below != null || vertex != start) {
+      Step below = step.below;
+      int position = below == null ? -1 : step.shape.positionIn(step.child, vertex);
+      if (below != null
+          && position >= 0
+          && below.labels[below.shape.own() + position] == step.labels[vertex]) {
+        vertex = below.shape.own() + position;
+        step = below;
+      } else {
+        int lower = labelledBy(step, vertex);
+        long time = step.labels[vertex] - step.labels[lower];
+        hops.add(
+            forward
+                ? new Hop(step.shape, lower, vertex, time)
+                : new Hop(step.shape, vertex, lower, time));
+        vertex = lower;
+      }
+    }
+    return forward ? hops.reversed() : hops;
+  }
+
+  /** Finding this afterwards spares the nine lookups in ten that want no path from noting it. */
+  private int labelledBy(Step step, int vertex) {
+    Shape.Arcs arcs = step.shape.arcs();
+    Times times = times(step.shape);
+    long label = step.labels[vertex];
+    for (int i = arcs.belowStart()[vertex]; i < arcs.belowStart()[vertex + 1]; i++) {
+      int group = arcs.below()[i];
+      int fromEnd = arcs.fromEnd(group, vertex);
+      for (int lower = group, end = arcs.groupEnd(group, vertex); lower < end; lower++) {
+        if (step.labels[lower] <= label
+            && step.labels[lower] + times.get(arcs.start()[lower + 1] - fromEnd) == label) {
+          return lower;
+        }
+      }
+    }
+    throw new IllegalStateException(
+        "no arc gives vertex " + vertex + " of cell " + step.shape.cell() + " its time " + label);
+  }
+}

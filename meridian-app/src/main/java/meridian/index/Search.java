@@ -1,0 +1,139 @@
+package meridian.index;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import meridian.rules.Shape;
+import meridian.rules.Times;
+
+/**
+ * One lookup. Every shortest route goes up the hierarchy and then down, so the two ends climb until
+ * they have passed every vertex where they might meet for less. Where they reach open cells, a
+ * search with a queue takes over.
+ */
+final class Search {
+  private final Tables tables;
+  private final long bound;
+  private long best;
+  private Supplier<List<Hop>> hops = List::of;
+
+  /** Prepares to find a route whose time is less than {@code bound}. */
+  Search(Tables tables, long bound) {
+    this.tables = tables;
+    this.bound = bound;
+    this.best = bound;
+  }
+
+  Route between(long from, long to, boolean path) {
+    Climb out = new Climb(tables, from, true);
+    Climb back = new Climb(tables, to, false);
+    boolean promising = true;
+    while (promising && !(out.isAtOpenCell() && back.isAtOpenCell())) {
+      if (out.cell() == back.cell()) {
+        sweepTogether(out, back);
+        promising = out.ascend(best - back.least()) && back.ascend(best - out.least());
+      } else {
+        // Of two cells, the one with the lesser name cannot be above the other.
+        boolean outFirst = back.isAtOpenCell() || (!out.isAtOpenCell() && out.cell() < back.cell());
+        Climb next = outFirst ? out : back;
+        long room = best - (outFirst ? back : out).least();
+        next.sweep(room);
+        promising = next.ascend(room);
+      }
+    }
+    if (promising) {
+      searchOpenCells(out.top(), local -> out.hops(out.top(), local), back);
+    }
+    return answer(from, path);
+  }
+
+  /** The route from the nearest member of a set, which is the route from the set's source. */
+  Route fromSet(long source, long root, long to, boolean path) {
+    Climb back = new Climb(tables, to, false);
+    while (!back.isAtOpenCell()) {
+      Climb.Step step = back.top();
+      int local = step.shape().local(source);
+      back.sweep(best);
+      if (local >= 0 && step.labels()[local] < best) {
+        best = step.labels()[local];
+        hops = () -> back.hops(step, local);
+      }
+      if (!back.ascend(best)) {
+        return answer(source, path);
+      }
+    }
+    searchOpenCells(atSource(tables.shape(root), source), _ -> List.of(), back);
+    return answer(source, path);
+  }
+
+  /** The root's labels for a search that starts from a source. */
+  static Climb.Step atSource(Shape root, long source) {
+    long[] labels = Climb.unreached(root);
+    labels[root.local(source)] = 0;
+    return new Climb.Step(root, labels, null, -1);
+  }
+
+  private void sweepTogether(Climb out, Climb back) {
+    Climb.Step ahead = out.top();
+    Climb.Step behind = back.top();
+    long[] from = ahead.labels();
+    long[] to = behind.labels();
+    Times up = out.times();
+    Times down = back.times();
+    int own = ahead.shape().own();
+    int meeting = -1;
+    for (int vertex = 0; vertex < from.length; vertex++) {
+      if (from[vertex] + to[vertex] < best) {
+        best = from[vertex] + to[vertex];
+        meeting = vertex;
+      }
+      if (vertex < own && from[vertex] + back.least() < best) {
+        out.relax(vertex, up);
+      }
+      if (vertex < own && to[vertex] + out.least() < best) {
+        back.relax(vertex, down);
+      }
+    }
+    if (meeting >= 0) {
+      int top = meeting;
+      hops = () -> joined(List.of(out.hops(ahead, top), back.hops(behind, top)));
+    }
+  }
+
+  private interface Approach {
+    List<Hop> hopsTo(int local);
+  }
+
+  private void searchOpenCells(Climb.Step start, Approach approach, Climb back) {
+    Frontier.Meeting meeting = new Frontier.Meeting(best);
+    Frontier forward = new Frontier(tables, true, meeting).seed(start);
+    Frontier backward = new Frontier(tables, false, meeting).seed(back.top());
+    forward.meet(backward);
+    Frontier.Label first = meeting.forward;
+    Frontier.Label second = meeting.backward;
+    if (first != null && second != null) {
+      best = meeting.time;
+      hops =
+          () ->
+              joined(
+                  List.of(
+                      approach.hopsTo(Frontier.seedOf(first)),
+                      forward.hops(first),
+                      backward.hops(second),
+                      back.hops(back.top(), Frontier.seedOf(second))));
+    }
+  }
+
+  private static List<Hop> joined(List<List<Hop>> parts) {
+    List<Hop> all = new ArrayList<>();
+    parts.forEach(all::addAll);
+    return all;
+  }
+
+  private Route answer(long from, boolean path) {
+    if (best == bound) {
+      return Route.NONE;
+    }
+    return new Route(best, path ? new Unpacking(tables).path(from, hops.get()) : new long[0]);
+  }
+}

@@ -1,0 +1,35 @@
+package meridian.index;
+
+import com.carrotsearch.hppc.LongObjectHashMap;
+import meridian.rules.Names;
+import meridian.rules.Shape;
+import org.jspecify.annotations.Nullable;
+
+/** The upward half of every route from one place: its whole climb, and all the open cells. */
+final class Spread {
+  private final LongObjectHashMap<long[]> climbed = new LongObjectHashMap<>();
+  private final Frontier frontier;
+
+  private Spread(Tables tables, Climb.Step top, long bound) {
+    frontier = new Frontier(tables, true, new Frontier.Meeting(bound));
+    if (top.shape().open()) {
+      frontier.seed(top).exhaust();
+    }
+    for (Climb.Step step = top; step != null; step = step.below()) {
+      climbed.put(step.shape().cell(), step.labels());
+    }
+  }
+
+  static Spread from(Tables tables, long vertex, long bound) {
+    return new Spread(tables, new Climb(tables, vertex, true).finish(bound).top(), bound);
+  }
+
+  static Spread fromSet(Tables tables, long source, long root, long bound) {
+    return new Spread(tables, Search.atSource(tables.shape(root), source), bound);
+  }
+
+  /** A cell's labels, which are final in an open cell; null for a closed one off the climb. */
+  long @Nullable [] labels(Shape shape) {
+    return shape.open() ? frontier.times(shape) : climbed.get(shape.cell());
+  }
+}

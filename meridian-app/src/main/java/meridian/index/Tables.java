@@ -1,0 +1,74 @@
+package meridian.index;
+
+import blackboard.client.MirrorView;
+import java.util.Arrays;
+import meridian.rules.Clique;
+import meridian.rules.Names;
+import meridian.rules.Places;
+import meridian.rules.Shape;
+import meridian.rules.Times;
+import meridian.rules.Weights;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of one finished run. They are shared, so nobody may change them. */
+interface Tables {
+  <R extends Record> @Nullable R get(Class<R> table, long key);
+
+  /** A cell's copy of the clique of one of its children. */
+  Times clique(long cell, long child);
+
+  /** Hints that these keys will be read soon. */
+  void prefetch(Class<? extends Record> table, long[] keys);
+
+  /** Hints at all that lookups read of some closed cells. */
+  default void prefetchCells(long... cells) {
+    long[] keys = Arrays.stream(cells).map(Names::key).toArray();
+    prefetch(Shape.class, keys);
+    prefetch(Weights.class, keys);
+    prefetch(Places.class, keys);
+  }
+
+  default <R extends Record> R require(Class<R> table, long key) {
+    R row = get(table, key);
+    if (row == null) {
+      throw new IllegalStateException(
+          "the space lacks its " + table.getSimpleName() + " at key " + key + "; load it again");
+    }
+    return row;
+  }
+
+  default Shape shape(long cell) {
+    return require(Shape.class, Names.key(cell));
+  }
+
+  default Weights weights(long cell) {
+    return require(Weights.class, Names.key(cell));
+  }
+
+  default Places places(long cell) {
+    return require(Places.class, Names.key(cell));
+  }
+
+  /** A vertex's id in the input file. */
+  default long id(long vertex) {
+    return places(Names.home(vertex)).ids()[Names.index(vertex)];
+  }
+
+  /** The tables of a cluster, as a mirror has them. */
+  record Mirrored(MirrorView view) implements Tables {
+    @Override
+    public <R extends Record> @Nullable R get(Class<R> table, long key) {
+      return view.get(table, key);
+    }
+
+    @Override
+    public Times clique(long cell, long child) {
+      return view.at(Clique.class, Names.key(cell)).find(child).orElseThrow().times();
+    }
+
+    @Override
+    public void prefetch(Class<? extends Record> table, long[] keys) {
+      view.prefetch(table, keys);
+    }
+  }
+}

@@ -1,0 +1,25 @@
+package meridian.rules;
+
+/** What can happen to a cell. */
+public sealed interface Edit {
+  /** Traffic rows in order, each for an edge whose {@link Names#entry} is this cell. */
+  record Traffic(long[] from, long[] to, int[] weights) implements Edit {
+    public static final int CLOSED = -1;
+    public static final int RESET = -2;
+  }
+
+  /** Some entries of a child's clique have new times: those whose bits are set, in order. */
+  record Retimed(long child, long[] entries, Times times) implements Edit {}
+
+  /** A child has another boundary, or has opened or closed. An open one has an empty clique. */
+  record Reshaped(long child, long[] boundary, boolean open, Times clique) implements Edit {}
+
+  /**
+   * A vertex has gained an edge that is kept in cell {@code toward}, so no cell may eliminate it
+   * unless it spans that one too.
+   */
+  record Lift(long vertex, long toward) implements Edit {}
+
+  /** The natives of this cell that now belong to an origin. */
+  record Members(long source, long[] vertices) implements Edit {}
+}

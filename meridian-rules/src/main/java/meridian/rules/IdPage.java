@@ -1,0 +1,8 @@
+package meridian.rules;
+
+/**
+ * The names of some vertices, in the order of their ids in the input file.
+ *
+ * @param ids empty if they follow one another without a gap
+ */
+public record IdPage(long page, long[] ids, long[] vertices) {}

@@ -1,0 +1,71 @@
+package meridian.rules;
+
+import java.util.Arrays;
+
+/**
+ * An array of travel times: ints for as long as they all fit, which halves what is stored, logged
+ * and read, and longs from then on. One of the two arrays is empty.
+ */
+public record Times(int[] narrow, long[] wide) {
+  /**
+   * The time where there is no route. Two of them add up without overflow, and masking with it turns
+   * the -1 that stands for it among ints back into it.
+   */
+  public static final long NEVER = (1L << 62) - 1;
+
+  static Times never(int size) {
+    int[] narrow = new int[size];
+    Arrays.fill(narrow, -1);
+    return new Times(narrow, new long[0]);
+  }
+
+  public int size() {
+    return narrow.length + wide.length;
+  }
+
+  public long get(int index) {
+    return wide.length == 0 ? narrow[index] & NEVER : wide[index];
+  }
+
+  /** Stores a time in place, or in the wider copy that it returns. */
+  Times with(int index, long time) {
+    if (wide.length > 0) {
+      wide[index] = time;
+    } else if (time <= Integer.MAX_VALUE || time == NEVER) {
+      narrow[index] = (int) time;
+    } else {
+      long[] widened = new long[narrow.length];
+      Arrays.setAll(widened, this::get);
+      widened[index] = time;
+      return new Times(new int[0], widened);
+    }
+    return this;
+  }
+
+  /** Lowers {@code labels[heads[firstHead + j]]} to {@code base + get(first + j)}, for each j. */
+  public void relax(int first, int count, long base, int[] heads, int firstHead, long[] labels) {
+    for (int j = 0; j < count; j++) {
+      int head = heads[firstHead + j];
+      labels[head] = Math.min(labels[head], base + get(first + j));
+    }
+  }
+
+  /**
+   * Lowers {@code least[j]} to {@code base + get(first + j)}, for two rows at once. Reading ints and
+   * writing longs tells the compiler that the arrays differ, so it uses vector instructions.
+   */
+  void fold(int first, long base, int otherFirst, long otherBase, long[] least, int count) {
+    if (wide.length > 0) {
+      for (int j = 0; j < count; j++) {
+        least[j] = Math.min(least[j], Math.min(base + wide[first + j], otherBase + wide[otherFirst + j]));
+      }
+      return;
+    }
+    int[] times = narrow;
+    for (int j = 0; j < count; j++) {
+      long one = base + (times[first + j] & NEVER);
+      long other = otherBase + (times[otherFirst + j] & NEVER);
+      least[j] = Math.min(least[j], Math.min(one, other));
+    }
+  }
+}
