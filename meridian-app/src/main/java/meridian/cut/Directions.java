@@ -19,8 +19,7 @@ final class Directions {
     if (region.hasCoordinates()) {
       int[] x = region.x();
       int[] y = region.y();
-      return List.of(
-          () -> x, () -> y, line(size, v -> x[v] + y[v]), line(size, v -> x[v] - y[v]));
+      return List.of(() -> x, () -> y, line(size, v -> x[v] + y[v]), line(size, v -> x[v] - y[v]));
     }
     int[] start = hops(region, inside);
     int[] a = hops(region, greatest(size, v -> start[v]));

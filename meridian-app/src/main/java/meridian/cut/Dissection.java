@@ -54,7 +54,8 @@ public final class Dissection {
     if (hubs.length == 0) {
       return dissect(whole);
     }
-    int[] rest = IntStream.range(0, whole.size()).filter(v -> Arrays.binarySearch(hubs, v) < 0).toArray();
+    int[] rest =
+        IntStream.range(0, whole.size()).filter(v -> Arrays.binarySearch(hubs, v) < 0).toArray();
     return divide(whole, new Cut(rest, hubs, new int[0]));
   }
 
@@ -105,7 +106,8 @@ public final class Dissection {
   /** Deals whole components to the smaller side, largest first. */
   private static Cut betweenComponents(int[] order, IntArrayList ends) {
     long[] components = new long[ends.size()];
-    Arrays.setAll(components, c -> (long) (ends.get(c) - (c == 0 ? 0 : ends.get(c - 1))) << 32 | ends.get(c));
+    Arrays.setAll(
+        components, c -> (long) (ends.get(c) - (c == 0 ? 0 : ends.get(c - 1))) << 32 | ends.get(c));
     Arrays.sort(components);
     IntArrayList left = new IntArrayList();
     IntArrayList right = new IntArrayList();

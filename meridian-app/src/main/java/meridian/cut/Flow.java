@@ -6,8 +6,8 @@ import java.util.Optional;
 
 /**
  * Finds the fewest vertices that part the two ends of a region along one direction: inertial flow
- * (Schild and Sommer), with a capacity of one on each vertex. The ends' own vertices may be cut too,
- * so a rail link or a hub that joins the ends directly costs one vertex and no more.
+ * (Schild and Sommer), with a capacity of one on each vertex. The ends' own vertices may be cut
+ * too, so a rail link or a hub that joins the ends directly costs one vertex and no more.
  *
  * <p>Each round searches depth first, steered along the direction, and visits a vertex at most once
  * however many paths it finds. A few rounds reach the maximum flow.

@@ -77,7 +77,8 @@ final class Atlas {
       }
       long[] children = tables.shape(places.cell()).children().cells();
       for (int c = 0; c < children.length; c++) {
-        queue.add(new Subtree(children[c], leastMetres(Box.at(places.boxes(), c), longitude, latitude)));
+        queue.add(
+            new Subtree(children[c], leastMetres(Box.at(places.boxes(), c), longitude, latitude)));
       }
     }
     return nearest;
@@ -85,7 +86,10 @@ final class Atlas {
 
   /** No point of the box is nearer. Degrees of longitude are shortest at its end nearest a pole. */
   private static double leastMetres(Box box, int longitude, int latitude) {
-    int towardPole = Math.abs(box.north() + latitude) > Math.abs(box.south() + latitude) ? box.north() : box.south();
+    int towardPole =
+        Math.abs(box.north() + latitude) > Math.abs(box.south() + latitude)
+            ? box.north()
+            : box.south();
     int middle = (towardPole + latitude) / 2;
     middle += Integer.signum(middle);
     double east =

@@ -1,7 +1,6 @@
 package meridian.index;
 
 import com.carrotsearch.hppc.LongArrayList;
-import com.carrotsearch.hppc.LongIntHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -47,21 +46,23 @@ final class Builder {
     this.widestBoundary = widestBoundary;
     this.names = new long[graph.vertexCount()];
     name(root);
-    this.origins = origins.stream().map(origin -> RoadIndex.standing(origin, this::nameOfId)).toList();
+    this.origins =
+        origins.stream().map(origin -> RoadIndex.standing(origin, this::nameOfId)).toList();
     for (Standing origin : this.origins) {
       origin
           .membersByCell()
-          .forEach(
-              (cell, members) ->
-                  membersByCell
-                      .computeIfAbsent(cell, _ -> new ArrayList<>())
-                      .add(new Edit.Members(origin.source(), members)));
+          .forEach((cell, members) ->
+              membersByCell
+                  .computeIfAbsent(cell, _ -> new ArrayList<>())
+                  .add(new Edit.Members(origin.source(), members)));
     }
     for (int tail = 0; tail < names.length; tail++) {
       for (int edge = graph.firstEdge()[tail]; edge < graph.firstEdge()[tail + 1]; edge++) {
         long entry = Names.entry(names[tail], names[graph.heads()[edge]]);
         if (entry != Names.home(names[tail])) {
-          incomingByCell.computeIfAbsent(entry, _ -> new LongArrayList()).add((long) tail << 32 | edge);
+          incomingByCell
+              .computeIfAbsent(entry, _ -> new LongArrayList())
+              .add((long) tail << 32 | edge);
         }
       }
     }
@@ -110,10 +111,13 @@ final class Builder {
 
   private Finished build(CellTree tree, long parent, Consumer<Record> out, IntConsumer built) {
     List<Finished> children =
-        tree.children().parallelStream().map(child -> build(child, tree.cell(), out, built)).toList();
+        tree.children().parallelStream()
+            .map(child -> build(child, tree.cell(), out, built))
+            .toList();
     int[] natives = tree.natives();
     Draft draft =
-        new Draft(new Shape.Site(tree.cell(), parent, tree.firstCell(), natives.length, widestBoundary));
+        new Draft(
+            new Shape.Site(tree.cell(), parent, tree.firstCell(), natives.length, widestBoundary));
     float speed = loadEdges(tree, draft);
     for (Edit.Members members : membersByCell.getOrDefault(tree.cell(), List.of())) {
       draft.setMembers(members.source(), members.vertices());
@@ -149,7 +153,8 @@ final class Builder {
     return at == null ? 0 : Atlas.speed(Earth.metres(at, tail, head), graph.weights()[edge]);
   }
 
-  private Finished summary(Edit.Reshaped outline, int[] natives, float ownSpeed, List<Finished> children) {
+  private Finished summary(
+      Edit.Reshaped outline, int[] natives, float ownSpeed, List<Finished> children) {
     Box box = Box.EMPTY;
     float speed = ownSpeed;
     Graph.Coordinates at = graph.coordinates();
@@ -175,7 +180,8 @@ final class Builder {
     for (int i = 0; i < speeds.length; i++) {
       Finished part = i < children.size() ? children.get(i) : whole;
       Box box = part.box();
-      System.arraycopy(new int[] {box.west(), box.south(), box.east(), box.north()}, 0, boxes, 4 * i, 4);
+      System.arraycopy(
+          new int[] {box.west(), box.south(), box.east(), box.north()}, 0, boxes, 4 * i, 4);
       speeds[i] = part.speed();
     }
     return new Places(

@@ -8,8 +8,8 @@ import meridian.graph.BadInputException;
 import meridian.rules.Names;
 
 /**
- * A cell and its subtree, as planned before anything is built. A cell takes in a few rounds of cuts,
- * so that a change passes through few tasks on its way to the root.
+ * A cell and its subtree, as planned before anything is built. A cell takes in a few rounds of
+ * cuts, so that a change passes through few tasks on its way to the root.
  *
  * @param natives the graph's numbers of the vertices whose home it is
  */
@@ -60,7 +60,9 @@ record CellTree(long cell, long firstCell, int[] natives, List<CellTree> childre
       }
       if (natives.size() > Names.MAX_NATIVES || cellCount == Names.MAX_CELLS) {
         throw new BadInputException(
-            "the graph is too large for its cuts, one of which has " + natives.size() + " vertices");
+            "the graph is too large for its cuts, one of which has "
+                + natives.size()
+                + " vertices");
       }
       long cell = Names.cell(cellCount++, place, level);
       long firstCell = children.isEmpty() ? cell : children.getFirst().firstCell();

@@ -3,7 +3,9 @@ package meridian.index;
 import meridian.rules.Shape;
 import meridian.rules.Weights;
 
-/** Sees the graph's own edges, by the names of their ends. A weight of -1 means closed or absent. */
+/**
+ * Sees the graph's own edges, by the names of their ends. A weight of -1 means closed or absent.
+ */
 interface EdgeVisitor {
   void edge(long from, long to, int weight, int loaded);
 

@@ -20,8 +20,7 @@ final class Frontier {
    *
    * @param previous null where the search began
    */
-  record Label(
-      long time, Shape shape, int local, @Nullable Label previous, int previousLocal)
+  record Label(long time, Shape shape, int local, @Nullable Label previous, int previousLocal)
       implements Comparable<Label> {
     @Override
     public int compareTo(Label other) {

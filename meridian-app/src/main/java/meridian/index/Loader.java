@@ -41,7 +41,8 @@ public final class Loader {
   private final Deployment deployment;
   private final Consumer<String> progress;
 
-  public Loader(Blackboard cluster, String space, Deployment deployment, Consumer<String> progress) {
+  public Loader(
+      Blackboard cluster, String space, Deployment deployment, Consumer<String> progress) {
     this.cluster = cluster;
     this.name = space;
     this.deployment = deployment;
@@ -59,9 +60,11 @@ public final class Loader {
 
   void load(Graph graph, List<Origin> origins, boolean replace, CellTree.Sizes sizes) {
     refuseIfLoaded(state(), replace);
-    var dissection = new Dissection(sizes.leaf(), percentages("cutting the graph into cells", graph));
+    var dissection =
+        new Dissection(sizes.leaf(), percentages("cutting the graph into cells", graph));
     var builder =
-        new Builder(graph, origins, CellTree.of(dissection.of(graph), sizes), sizes.widestBoundary());
+        new Builder(
+            graph, origins, CellTree.of(dissection.of(graph), sizes), sizes.widestBoundary());
 
     Space space = freshSpace(replace);
     Upload upload = new Upload(space.async());
@@ -102,7 +105,9 @@ public final class Loader {
       throw e;
     }
     // The space of some other program has no such type, and is refused here rather than dropped.
-    return space.count(Match.of(Catalog.class.getSimpleName())) > 0 ? State.LOADED : State.UNFINISHED;
+    return space.count(Match.of(Catalog.class.getSimpleName())) > 0
+        ? State.LOADED
+        : State.UNFINISHED;
   }
 
   private IntConsumer percentages(String step, Graph graph) {

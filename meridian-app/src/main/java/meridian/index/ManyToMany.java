@@ -1,6 +1,5 @@
 package meridian.index;
 
-import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.Arrays;
 import java.util.List;
 import meridian.rules.Times;

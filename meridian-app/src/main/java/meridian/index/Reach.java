@@ -9,7 +9,8 @@ import meridian.rules.Times;
 
 /**
  * One page of the vertices that an origin reaches. It goes down the tree, settling each cell in one
- * pass from its boundary, and leaves out the subtrees that are beyond the limit or on earlier pages.
+ * pass from its boundary, and leaves out the subtrees that are beyond the limit or on earlier
+ * pages.
  */
 final class Reach {
   private static final long FROM_THE_START = -1;
@@ -19,7 +20,9 @@ final class Reach {
   private final int most;
   private final Spread spread;
 
-  /** The cell of a single origin, which is within reach even if its ancestors' boundaries are not. */
+  /**
+   * The cell of a single origin, which is within reach even if its ancestors' boundaries are not.
+   */
   private final long originCell;
 
   private final LongArrayList ids = new LongArrayList();

@@ -6,7 +6,6 @@ import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
 import blackboard.client.Space;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -14,7 +13,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.LongUnaryOperator;
-import java.util.stream.LongStream;
 import meridian.graph.BadInputException;
 import meridian.graph.Origin;
 import meridian.graph.TrafficRow;
@@ -190,7 +188,11 @@ public final class RoadIndex {
     }
     long[] members = Arrays.stream(origin.vertices()).map(names).distinct().sorted().toArray();
     return new Standing(
-        source(origin.name()), origin.name(), origin.vertices(), members, origin.limit().orElse(-1));
+        source(origin.name()),
+        origin.name(),
+        origin.vertices(),
+        members,
+        origin.limit().orElse(-1));
   }
 
   private static Origin origin(Standing standing) {
@@ -243,5 +245,4 @@ public final class RoadIndex {
             : Arrays.binarySearch(page.ids(), id);
     return index >= 0 && index < page.vertices().length ? page.vertices()[(int) index] : UNKNOWN;
   }
-
 }

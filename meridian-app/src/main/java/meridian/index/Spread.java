@@ -1,7 +1,6 @@
 package meridian.index;
 
 import com.carrotsearch.hppc.LongObjectHashMap;
-import meridian.rules.Names;
 import meridian.rules.Shape;
 import org.jspecify.annotations.Nullable;
 

@@ -49,7 +49,8 @@ final class Unpacking {
   private void expand(Shape shape, Weights weights, int from, int to, long time) {
     if (!tryExpand(shape, weights, from, to, time)) {
       throw new IllegalStateException(
-          "cell %d has no route of %d from its vertex %d to %d".formatted(shape.cell(), time, from, to));
+          "cell %d has no route of %d from its vertex %d to %d"
+              .formatted(shape.cell(), time, from, to));
     }
   }
 
@@ -93,7 +94,9 @@ final class Unpacking {
     int second = arcs.fromEnd(group, to);
     Times down = weights.down();
     Times up = weights.up();
-    for (int middle = group, end = arcs.groupEnd(group, Math.min(from, to)); middle < end; middle++) {
+    for (int middle = group, end = arcs.groupEnd(group, Math.min(from, to));
+        middle < end;
+        middle++) {
       int rowEnd = arcs.start()[middle + 1];
       long before = down.get(rowEnd - first);
       if (before <= time && before + up.get(rowEnd - second) == time) {

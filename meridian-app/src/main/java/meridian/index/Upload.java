@@ -59,13 +59,12 @@ final class Upload {
       saved = CompletableFuture.failedFuture(e);
     }
     var _ =
-        saved.whenComplete(
-            (_, error) -> {
-              if (error != null) {
-                failure.completeExceptionally(error);
-              }
-              room.release();
-            });
+        saved.whenComplete((_, error) -> {
+          if (error != null) {
+            failure.completeExceptionally(error);
+          }
+          room.release();
+        });
   }
 
   private void throwIfFailed() {

@@ -35,7 +35,8 @@ final class Warming {
     while (!waiting.isEmpty() && bytesLeft > 0) {
       long[] cells = new long[Math.min(CELLS_AT_ONCE, waiting.size())];
       Arrays.setAll(cells, _ -> waiting.removeFirst());
-      for (Shape shape : mirror.latest().compute(view -> read(new Tables.Mirrored(view), cells)).join()) {
+      for (Shape shape :
+          mirror.latest().compute(view -> read(new Tables.Mirrored(view), cells)).join()) {
         waiting.addLast(shape.children().cells());
         bytesLeft -= roughBytes(shape);
       }

@@ -97,7 +97,7 @@ class Interpreter implements Tables {
   void fired(Object trigger, long nanos) {}
 
   /** Called for each row that is stored; {@code before} is null for a new one. */
-  void stored(Object row, byte[] before, byte[] after) {}
+  void stored(long key, byte[] before, byte[] after) {}
 
   /** Called for each tuple that is written or emitted to a bag. */
   void sent(Object tuple, int bytes) {}
@@ -107,7 +107,10 @@ class Interpreter implements Tables {
   }
 
   private static RuleDef ruleOf(TupleType bag) {
-    return SCHEMA.rules().stream().filter(rule -> rule.trigger().equals(bag)).findAny().orElseThrow();
+    return SCHEMA.rules().stream()
+        .filter(rule -> rule.trigger().equals(bag))
+        .findAny()
+        .orElseThrow();
   }
 
   private void send(long fromKey, TupleType bag, Object tuple) {
@@ -133,7 +136,10 @@ class Interpreter implements Tables {
     RuleDef rule = ruleOf(at.type());
     Object[] arguments =
         rule.inputs().stream()
-            .map(input -> input.kind() == InputDef.Kind.GATHER ? gathered : new Key(new At(input.type(), at.key())))
+            .map(input ->
+                input.kind() == InputDef.Kind.GATHER
+                    ? gathered
+                    : new Key(new At(input.type(), at.key())))
             .toArray();
     long began = System.nanoTime();
     rule.body()
@@ -156,7 +162,7 @@ class Interpreter implements Tables {
 
   private void store(Row row, Object tuple) {
     byte[] bytes = row.at().type().codec().encode(tuple);
-    stored(tuple, rows.put(row, bytes), bytes);
+    stored(row.at().key(), rows.put(row, bytes), bytes);
     decoded.remove(row);
   }
 

@@ -10,13 +10,15 @@ class RandomGraphsTest {
 
   @Test
   void everyAnswerMatchesDijkstraAfterEveryRunInAnyOrderOfTasks() {
-    LongStream.range(FIRST_SEED, FIRST_SEED + GRAPHS).parallel().forEach(seed -> {
-      try {
-        run(new Trial(seed));
-      } catch (RuntimeException | AssertionError e) {
-        throw new AssertionError("replay with -Dmeridian.graphs=1 -Dmeridian.seed=" + seed, e);
-      }
-    });
+    LongStream.range(FIRST_SEED, FIRST_SEED + GRAPHS)
+        .parallel()
+        .forEach(seed -> {
+          try {
+            run(new Trial(seed));
+          } catch (RuntimeException | AssertionError e) {
+            throw new AssertionError("replay with -Dmeridian.graphs=1 -Dmeridian.seed=" + seed, e);
+          }
+        });
   }
 
   private static void run(Trial trial) {

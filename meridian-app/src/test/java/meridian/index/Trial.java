@@ -65,7 +65,9 @@ final class Trial {
             : random.longs(0, Long.MAX_VALUE).distinct().limit(size).sorted().toArray();
     int[] x = IntStream.range(0, size).map(v -> v % width * 1000).toArray();
     int[] y = IntStream.range(0, size).map(v -> v / width * 1000).toArray();
-    return edges.toGraph(ids).withCoordinates(random.nextBoolean() ? new Graph.Coordinates(x, y) : null);
+    return edges
+        .toGraph(ids)
+        .withCoordinates(random.nextBoolean() ? new Graph.Coordinates(x, y) : null);
   }
 
   private int drawWeight() {
@@ -83,7 +85,8 @@ final class Trial {
   }
 
   private Origin drawOrigin(String name) {
-    long[] members = LongStream.generate(this::drawId).limit(1 + random.nextInt(4)).distinct().toArray();
+    long[] members =
+        LongStream.generate(this::drawId).limit(1 + random.nextInt(4)).distinct().toArray();
     OptionalLong limit =
         random.nextBoolean()
             ? OptionalLong.empty()
@@ -95,7 +98,8 @@ final class Trial {
   List<Record> change(RoadIndex index) {
     List<Record> tuples = new ArrayList<>();
     for (int request = random.nextInt(3); request >= 0; request--) {
-      List<TrafficRow> rows = IntStream.range(0, random.nextInt(8)).mapToObj(_ -> drawRow()).toList();
+      List<TrafficRow> rows =
+          IntStream.range(0, random.nextInt(8)).mapToObj(_ -> drawRow()).toList();
       rows.forEach(reference::apply);
       tuples.addAll(index.traffic(rows).tuples());
     }
@@ -122,7 +126,8 @@ final class Trial {
     TrafficRow row;
     if (!earlier.isEmpty() && random.nextInt(3) == 0) {
       TrafficRow old = earlier.get(random.nextInt(earlier.size()));
-      row = random.nextInt(4) == 0 && newEdgeShare > 0
+      row =
+          random.nextInt(4) == 0 && newEdgeShare > 0
               ? new TrafficRow(old.to(), old.from(), weight)
               : new TrafficRow(old.from(), old.to(), weight);
     } else if (graph.edgeCount() == 0 || random.nextDouble() < newEdgeShare) {
@@ -153,7 +158,8 @@ final class Trial {
   }
 
   private void checkOrigin(RoadIndex index, Origin origin, long[] targets) {
-    Map<Long, Long> times = reference.times(origin.limit().orElse(Long.MAX_VALUE), origin.vertices());
+    Map<Long, Long> times =
+        reference.times(origin.limit().orElse(Long.MAX_VALUE), origin.vertices());
     for (long to : targets) {
       reference.check(index.route(origin.name(), to, true), origin.vertices(), to, times);
     }

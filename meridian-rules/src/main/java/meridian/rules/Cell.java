@@ -28,7 +28,8 @@ public record Cell(List<Record> tuples, Edit.Reshaped outline) {
     List<Record> tuples = new ArrayList<>(List.of(shape, weights));
     children.forEach(child -> tuples.add(new Clique(shape.cell(), child.child(), child.clique())));
     tuples.add(new Clique(shape.cell(), shape.cell(), clique));
-    return new Cell(tuples, new Edit.Reshaped(shape.cell(), shape.boundary(), shape.open(), clique));
+    return new Cell(
+        tuples, new Edit.Reshaped(shape.cell(), shape.boundary(), shape.open(), clique));
   }
 
   static Times blankClique(Shape shape) {

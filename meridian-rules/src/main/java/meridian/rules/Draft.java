@@ -134,7 +134,8 @@ public final class Draft {
             edges,
             arcs);
     int count = open ? 0 : arcs.start()[numbering.own];
-    return new Built(shape, new Weights(site.cell(), weights, Times.never(count), Times.never(count)));
+    return new Built(
+        shape, new Weights(site.cell(), weights, Times.never(count), Times.never(count)));
   }
 
   /** Every vertex that the cell touches, ascending. */

@@ -29,7 +29,11 @@ final class Elimination {
   private final long[] folded;
 
   Elimination(
-      Shape shape, Weights weights, Times clique, IntFunction<Times> childCliques, boolean[] stale) {
+      Shape shape,
+      Weights weights,
+      Times clique,
+      IntFunction<Times> childCliques,
+      boolean[] stale) {
     this.shape = shape;
     this.arcs = shape.arcs();
     this.edges = weights.edges();

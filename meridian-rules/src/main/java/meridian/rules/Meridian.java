@@ -43,10 +43,8 @@ public final class Meridian implements Program {
         .with(shapes.slot())
         .with(weights.slot())
         .with(cliques.rows())
-        .fire(
-            (_, waiting, shape, weight, clique, out) ->
-                new Repair(shape, weight, clique, change -> out.emit(changes, change))
-                    .run(waiting));
+        .fire((_, waiting, shape, weight, clique, out) ->
+            new Repair(shape, weight, clique, change -> out.emit(changes, change)).run(waiting));
 
     rules
         .rule("define origin", definitions)
@@ -63,8 +61,8 @@ public final class Meridian implements Program {
       slot.get().membersByCell().keySet().forEach(cell -> members.put(cell, new long[0]));
     }
     members.putAll(origin.membersByCell());
-    members.forEach(
-        (cell, here) -> out.emit(changes, new Change(cell, new Edit.Members(origin.source(), here))));
+    members.forEach((cell, here) ->
+        out.emit(changes, new Change(cell, new Edit.Members(origin.source(), here))));
     if (origin.members().length == 0) {
       slot.remove();
     } else {

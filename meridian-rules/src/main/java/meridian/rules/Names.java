@@ -9,8 +9,8 @@ package meridian.rules;
  * source  | 1 | hash of an origin's name: 62 bits |
  * </pre>
  *
- * <p>So a cell's subtree is a range of names that ends with its own, and sources sort last. A source
- * is a pretend vertex with a free edge to each member of an origin.
+ * <p>So a cell's subtree is a range of names that ends with its own, and sources sort last. A
+ * source is a pretend vertex with a free edge to each member of an origin.
  */
 public final class Names {
   /** The parent of the root. */

@@ -55,7 +55,8 @@ final class Order {
     }
     for (int c = 0; c < children.cells().length; c++) {
       BitSet clique = new BitSet(size);
-      Arrays.stream(children.vertices(), children.start()[c], children.start()[c + 1]).forEach(clique::set);
+      Arrays.stream(children.vertices(), children.start()[c], children.start()[c + 1])
+          .forEach(clique::set);
       connect(clique);
     }
     return eliminate();
@@ -156,7 +157,8 @@ final class Order {
       System.arraycopy(rows[v], 0, heads, headAt[v], rows[v].length);
     }
     int[] belowStart = new int[size + 1];
-    return new Shape.Arcs(start, headAt, heads, joined, belowStart, transpose(groupStart, heads, belowStart));
+    return new Shape.Arcs(
+        start, headAt, heads, joined, belowStart, transpose(groupStart, heads, belowStart));
   }
 
   /** What an open cell has in place of arcs. */

@@ -104,7 +104,9 @@ final class Repair {
     int first = children.start()[child];
     int columns = children.real()[child];
     BitSet entries = BitSet.valueOf(change.entries());
-    for (int i = 0, entry = entries.nextSetBit(0); entry >= 0; entry = entries.nextSetBit(entry + 1)) {
+    for (int i = 0, entry = entries.nextSetBit(0);
+        entry >= 0;
+        entry = entries.nextSetBit(entry + 1)) {
       clique = clique.with(entry, change.times().get(i++));
       if (draft == null) {
         int from = children.vertices()[first + entry / columns];
@@ -130,7 +132,8 @@ final class Repair {
     Draft.Built built = changed.build();
     Shape next = built.shape();
     shapeSlot.set(next);
-    boolean sameOutside = next.open() == shape.open() && Arrays.equals(next.boundary(), shape.boundary());
+    boolean sameOutside =
+        next.open() == shape.open() && Arrays.equals(next.boundary(), shape.boundary());
     Times clique = sameOutside ? clique(shape.cell()) : Cell.blankClique(next);
     if (next.open()) {
       weightsSlot.set(built.weights());
@@ -176,7 +179,9 @@ final class Repair {
     }
     Times clique = elimination.clique();
     Times times = Times.never(entries.cardinality());
-    for (int i = 0, entry = entries.nextSetBit(0); entry >= 0; entry = entries.nextSetBit(entry + 1)) {
+    for (int i = 0, entry = entries.nextSetBit(0);
+        entry >= 0;
+        entry = entries.nextSetBit(entry + 1)) {
       times = times.with(i++, clique.get(entry));
     }
     changedCliques.put(shape.cell(), clique);

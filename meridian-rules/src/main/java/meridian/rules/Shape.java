@@ -69,13 +69,14 @@ public record Shape(
 
   /**
    * The hierarchy's arcs from each own vertex v to later ones. Their times are at {@code
-   * start[v]..start[v + 1]} in {@link Weights}, and their heads ascend from {@code heads[headAt[v]]}.
+   * start[v]..start[v + 1]} in {@link Weights}, and their heads ascend from {@code
+   * heads[headAt[v]]}.
    *
    * <p>Where v's heads are those of v - 1 without v itself, v is {@code joined} to it. The rows of
    * such a group share one list of heads and line up at their ends, as a dense block.
    *
-   * @param below for each local vertex, the first vertex of each group with an arc to it; in an open
-   *     cell, which has no arcs, each lower vertex that it shares an edge with
+   * @param below for each local vertex, the first vertex of each group with an arc to it; in an
+   *     open cell, which has no arcs, each lower vertex that it shares an edge with
    */
   public record Arcs(
       int[] start, int[] headAt, int[] heads, boolean[] joined, int[] belowStart, int[] below) {

@@ -5,8 +5,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * A standing origin. It needs no tree of its own: a single vertex is looked up like any other, and a
- * set through its source.
+ * A standing origin. It needs no tree of its own: a single vertex is looked up like any other, and
+ * a set through its source.
  *
  * @param ids the members' ids in the input file
  * @param members the members' names, ascending

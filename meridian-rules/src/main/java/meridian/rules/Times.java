@@ -8,8 +8,8 @@ import java.util.Arrays;
  */
 public record Times(int[] narrow, long[] wide) {
   /**
-   * The time where there is no route. Two of them add up without overflow, and masking with it turns
-   * the -1 that stands for it among ints back into it.
+   * The time where there is no route. Two of them add up without overflow, and masking with it
+   * turns the -1 that stands for it among ints back into it.
    */
   public static final long NEVER = (1L << 62) - 1;
 
@@ -51,13 +51,14 @@ public record Times(int[] narrow, long[] wide) {
   }
 
   /**
-   * Lowers {@code least[j]} to {@code base + get(first + j)}, for two rows at once. Reading ints and
-   * writing longs tells the compiler that the arrays differ, so it uses vector instructions.
+   * Lowers {@code least[j]} to {@code base + get(first + j)}, for two rows at once. Reading ints
+   * and writing longs tells the compiler that the arrays differ, so it uses vector instructions.
    */
   void fold(int first, long base, int otherFirst, long otherBase, long[] least, int count) {
     if (wide.length > 0) {
       for (int j = 0; j < count; j++) {
-        least[j] = Math.min(least[j], Math.min(base + wide[first + j], otherBase + wide[otherFirst + j]));
+        least[j] =
+            Math.min(least[j], Math.min(base + wide[first + j], otherBase + wide[otherFirst + j]));
       }
       return;
     }
