@@ -72,7 +72,7 @@ final class Order {
     long boundary = real - own;
     return size <= MOST_VERTICES
         && boundary <= widestBoundary
-        && boundary * (size - own) <= MOST_ARCS
+        && boundary * ((long) size - own) <= MOST_ARCS
         && (boundary <= SMALL_BOUNDARY || boundary * boundary <= MOST_GROWTH * inputs);
   }
 
