@@ -69,10 +69,10 @@ final class Order {
       }
       inputs += (long) children.size(c) * children.real()[c];
     }
-    long boundary = real - own;
+    long boundary = (long) real - own;
     return size <= MOST_VERTICES
         && boundary <= widestBoundary
-        && boundary * ((long) size - own) <= MOST_ARCS
+        && boundary * (size - own) <= MOST_ARCS
         && (boundary <= SMALL_BOUNDARY || boundary * boundary <= MOST_GROWTH * inputs);
   }
 
