@@ -148,9 +148,9 @@ final class Survey extends Interpreter {
             tasks[level] / count,
             nanos[level] / 1e6 / count,
             longestNanos[level] / 1e6,
-            rewrittenBytes[level] / count >> 10,
-            changedBytes[level] / count >> 10,
-            sentBytes[level] / count >> 10);
+            rewrittenBytes[level] / count / 1024,
+            changedBytes[level] / count / 1024,
+            sentBytes[level] / count / 1024);
       }
     }
     System.out.printf(
