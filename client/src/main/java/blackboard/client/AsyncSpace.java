@@ -1,104 +1,489 @@
 package blackboard.client;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.wire.codec.Output;
+import blackboard.wire.program.Schema;
+import blackboard.wire.program.TupleType;
+import blackboard.wire.space.Filter;
+import blackboard.wire.space.Found;
+import blackboard.wire.space.Key;
+import blackboard.wire.space.Lease;
+import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.RequestId;
 import blackboard.wire.space.SpaceSpec;
 import blackboard.wire.space.TraceEvent;
+import blackboard.wire.space.Tuple;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
-/** Signatures only, so far. */
-@SuppressWarnings("DoNotCallSuggester")
+/**
+ * The verbs of a space, without blocking. {@link Space} documents each of them, and {@link Client}
+ * says on which threads the futures complete. Cancelling a take's future makes it stop waiting.
+ */
 public final class AsyncSpace {
-  private AsyncSpace() {}
+  /** The most tuples on one page, or in one take. */
+  public static final int MAX_PAGE = 100_000;
+
+  private static final int SCAN_PAGE = 10_000;
+  private static final long MAX_MILLIS = Duration.ofDays(3650).toMillis();
+
+  /** More tuples than these are decoded off the network's thread. */
+  private static final int FEW_TUPLES = 64;
+
+  final OpenSpace open;
+  final long timeoutMillis;
+  private final ProgramCopy program;
+  private final Optional<String> idempotencyKey;
+  private final Client client;
+  private final Partitions partitions;
+
+  AsyncSpace(OpenSpace open, ProgramCopy program) {
+    this(open, program, open.client.settings.timeoutMillis(), Optional.empty());
+  }
+
+  private AsyncSpace(
+      OpenSpace open, ProgramCopy program, long timeoutMillis, Optional<String> idempotencyKey) {
+    this.open = open;
+    this.program = program;
+    this.timeoutMillis = timeoutMillis;
+    this.idempotencyKey = idempotencyKey;
+    this.client = open.client;
+    this.partitions = open.partitions;
+  }
 
   public SpaceSpec spec() {
-    throw new UnsupportedOperationException();
+    return types().spec;
+  }
+
+  /** The program as this client has it. */
+  public Schema schema() {
+    return types().schema;
+  }
+
+  /** The type with this name; throws {@link Refused} if there is none. */
+  public TupleType type(String name) {
+    return types().named(name);
+  }
+
+  public AsyncSpace once(String idempotencyKey) {
+    return new AsyncSpace(open, program, timeoutMillis, Optional.of(idempotencyKey));
+  }
+
+  public AsyncSpace within(Duration timeout) {
+    return new AsyncSpace(open, program, Math.max(1, millis(timeout)), idempotencyKey);
+  }
+
+  /** The newest program that is loaded. If the map shows a newer one, that starts to load. */
+  Types types() {
+    Types last = program.last();
+    Optional<SpaceSpec> spec = client.knownSpec(partitions.space);
+    if (spec.isPresent() && spec.get().revision() > last.spec.revision()) {
+      var _ = program.at(spec.get());
+    }
+    return last;
   }
 
   /**
-   * The same space, whose next change applies once however often any client repeats it under this
-   * key.
+   * Starts a call. If it throws for a type or field that is not known, an upgrade may have added
+   * it.
    */
-  public AsyncSpace once(String idempotencyKey) {
-    throw new UnsupportedOperationException();
+  private <T> CompletableFuture<T> typed(Function<Types, CompletableFuture<T>> call) {
+    Types types = types();
+    try {
+      return call.apply(types);
+    } catch (Refused refused) {
+      if (refused.reason() != Reason.NOT_FOUND && refused.reason() != Reason.INVALID) {
+        return failedFuture(refused);
+      }
+      return newestTypes()
+          .exceptionally(_ -> types)
+          .thenCompose(newer ->
+              newer.spec.revision() > types.spec.revision()
+                  ? call.apply(newer)
+                  : failedFuture(refused));
+    }
   }
 
-  /** The same space with another limit on how long a call is retried. */
-  public AsyncSpace within(Duration timeout) {
-    throw new UnsupportedOperationException();
+  private CompletableFuture<Types> newestTypes() {
+    return client
+        .map()
+        .thenCompose(_ -> program.at(client.knownSpec(partitions.space).orElse(spec())));
+  }
+
+  /** Runs a call on the network's thread, under the idempotency key if there is one. */
+  private <T> CompletableFuture<T> changing(
+      Supplier<Replay.Content> content, Function<Optional<Replay>, CompletableFuture<T>> call) {
+    if (idempotencyKey.isEmpty()) return client.onLoop(() -> call.apply(Optional.empty()));
+    String key = idempotencyKey.get();
+    var replay = new Replay(partitions, key, content.get().add(key).finish());
+    return client.onLoop(
+        () -> replay.check(timeoutMillis).thenCompose(_ -> call.apply(Optional.of(replay))));
+  }
+
+  private <R extends Reply> CompletableFuture<R> changeOne(
+      int partition,
+      Supplier<Replay.Content> content,
+      Function<RequestId, Request.Change> change,
+      Class<R> reply) {
+    return changing(
+        content,
+        replay ->
+            replay.isPresent()
+                ? replay.get().change(1, partition, change, reply, timeoutMillis)
+                : partitions.change(partition, change, reply, timeoutMillis));
   }
 
   public CompletableFuture<Saved> write(Record... tuples) {
-    throw new UnsupportedOperationException();
+    return write(Arrays.asList(tuples));
   }
 
+  /** Refused as {@code BUSY} while the client has too many bytes of unfinished writes. */
   public CompletableFuture<Saved> write(List<? extends Record> tuples) {
-    throw new UnsupportedOperationException();
+    return typed(types -> write(types.batch(tuples)));
+  }
+
+  private CompletableFuture<Saved> write(Batch batch) {
+    long bytes = batch.bytes();
+    long before = client.pendingBytes.getAndAdd(bytes);
+    if (before > 0 && before + bytes > client.settings.pendingBytes()) {
+      client.pendingBytes.addAndGet(-bytes);
+      return failedFuture(
+          new Refused(
+              Reason.BUSY,
+              "this client has " + before + " bytes of unfinished writes; wait for some"));
+    }
+    return changing(
+            batch::content,
+            replay ->
+                replay.isPresent()
+                    ? open.writes.write(batch, replay.get(), timeoutMillis)
+                    : open.writes.write(batch, timeoutMillis))
+        .whenComplete((_, _) -> client.pendingBytes.addAndGet(-bytes))
+        .copy();
+  }
+
+  public CompletableFuture<Long> remove(Match<?> key, long row) {
+    return typed(types -> {
+      Search search = types.search(key);
+      Filter filter = search.filter();
+      if (types.bind(key).type().isBag()
+          || filter.key().isEmpty()
+          || key.fields.size() + (key.key == null ? 0 : 1) > 1) {
+        throw new Refused(
+            Reason.INVALID,
+            "name a table and its key alone; to remove by other fields, or from a bag, take");
+      }
+      Function<RequestId, Request.Change> remove =
+          id -> new Request.Remove(id, filter.type(), new Position(filter.key().get(), row));
+      if (idempotencyKey.isEmpty()) {
+        return client.onLoop(() -> open.writes.inTurn(search.first(), remove, timeoutMillis));
+      }
+      return changeOne(
+              search.first(),
+              () -> new Replay.Content("remove").add(search.identity()).add(row),
+              remove,
+              Reply.Saved.class)
+          .thenApply(Reply.Saved::version);
+    });
   }
 
   public <T extends Record> CompletableFuture<Optional<T>> read(Match<T> match) {
-    throw new UnsupportedOperationException();
+    return read(match, Duration.ZERO);
   }
 
   public <T extends Record> CompletableFuture<Optional<T>> read(Match<T> match, Duration wait) {
-    throw new UnsupportedOperationException();
-  }
-
-  public <T extends Record> CompletableFuture<List<T>> readAll(Match<T> match) {
-    throw new UnsupportedOperationException();
+    var result = new CompletableFuture<Optional<T>>();
+    Futures.pipe(
+        typed(types -> {
+          Search search = types.search(match);
+          long waitMillis = millis(wait);
+          return client
+              .onLoop(() ->
+                  open.hints.read(
+                      search, types.schema.inRuns(), waitMillis, timeoutMillis, result::isDone))
+              .thenCompose(found -> decode(types, match, bytesOf(found)))
+              .thenApply(tuples -> tuples.stream().findFirst());
+        }),
+        result);
+    return result;
   }
 
   public <T extends Record> CompletableFuture<Page<T>> page(
       Match<T> match, int most, Optional<String> cursor) {
-    throw new UnsupportedOperationException();
+    return typed(types -> {
+      Search search = types.search(match);
+      requireCount(most);
+      Optional<Tokens.ScanCursor> from =
+          cursor.map(text -> Tokens.read(text, Tokens.ScanCursor.class, "a cursor", partitions));
+      return client
+          .onLoop(() ->
+              from.isPresent()
+                  ? open.reads.nextPage(search, from.get(), most, timeoutMillis)
+                  : open.reads.firstPage(search, most, timeoutMillis))
+          .thenCompose(slice ->
+              decode(types, match, bytesOf(slice.found()))
+                  .thenApply(tuples ->
+                      new Page<>(slice.version(), tuples, slice.next().map(Tokens::write))));
+    });
+  }
+
+  public <T extends Record> CompletableFuture<List<T>> readAll(Match<T> match) {
+    var result = new CompletableFuture<List<T>>();
+    gather(match, Optional.empty(), new ArrayList<>(), result);
+    return result;
+  }
+
+  private <T extends Record> void gather(
+      Match<T> match, Optional<String> cursor, List<T> tuples, CompletableFuture<List<T>> result) {
+    Futures.then(
+        page(match, SCAN_PAGE, cursor),
+        result,
+        page -> {
+          tuples.addAll(page.tuples());
+          if (page.next().isPresent()) {
+            gather(match, page.next(), tuples, result);
+          } else {
+            result.complete(tuples);
+          }
+        });
+  }
+
+  public CompletableFuture<Long> count(Match<?> match) {
+    return typed(types -> {
+      Search search = types.search(match);
+      return client.onLoop(() -> open.reads.count(search, timeoutMillis));
+    });
   }
 
   public <T extends Record> CompletableFuture<Optional<T>> take(Match<T> match) {
-    throw new UnsupportedOperationException();
+    return take(match, Duration.ZERO);
   }
 
   public <T extends Record> CompletableFuture<Optional<T>> take(Match<T> match, Duration wait) {
-    throw new UnsupportedOperationException();
+    return taking(match, 1, 0, wait, (tuples, _) -> tuples.stream().findFirst());
+  }
+
+  public <T extends Record> CompletableFuture<List<T>> take(
+      Match<T> match, int most, Duration wait) {
+    return taking(match, most, 0, wait, (tuples, _) -> tuples);
   }
 
   public <T extends Record> CompletableFuture<Optional<Leased<T>>> lease(
       Match<T> match, Duration lease, Duration wait) {
-    throw new UnsupportedOperationException();
+    if (lease.toMillis() < 1)
+      return failedFuture(new Refused(Reason.INVALID, "a lease lasts at least a millisecond"));
+    return taking(
+        match,
+        1,
+        millis(lease),
+        wait,
+        (tuples, leases) ->
+            tuples.stream()
+                .findFirst()
+                .map(tuple ->
+                    new Leased<>(
+                        tuple,
+                        Tokens.write(new Tokens.Leasehold(partitions.space, leases.getFirst())))));
+  }
+
+  private <T extends Record, R> CompletableFuture<R> taking(
+      Match<T> match,
+      int most,
+      long leaseMillis,
+      Duration wait,
+      BiFunction<List<T>, List<Lease>, R> shape) {
+    var result = new CompletableFuture<R>();
+    Futures.pipe(
+        typed(types -> {
+          requireCount(most);
+          var order =
+              new Taking.Order(types.search(match), most, leaseMillis, millis(wait), timeoutMillis);
+          return changing(
+                  () ->
+                      new Replay.Content("take")
+                          .add(order.search().identity())
+                          .add(most)
+                          .add(leaseMillis),
+                  replay -> new Taking(open, order, replay, result::isDone).run())
+              .thenCompose(taken ->
+                  decode(types, match, taken.tuples())
+                      .thenApply(tuples -> shape.apply(tuples, taken.leases())));
+        }),
+        result);
+    return result;
   }
 
   public CompletableFuture<Void> complete(String lease, List<? extends Record> outputs) {
-    throw new UnsupportedOperationException();
+    return typed(types -> {
+      Lease held = leaseOf(lease);
+      var scratch = new Output();
+      List<Tuple> tuples = outputs.stream().map(output -> types.encode(output, scratch)).toList();
+      // A lease is completed at most once, so its name makes a repeat safe with no key given.
+      var content = new Replay.Content("complete").add(lease);
+      tuples.forEach(content::add);
+      Key session = content.finish();
+      return client
+          .onLoop(() ->
+              partitions.changeAs(
+                  session,
+                  1,
+                  held.partition(),
+                  id -> new Request.Complete(id, held, tuples),
+                  Reply.Saved.class,
+                  timeoutMillis))
+          .thenRun(() -> {});
+    });
   }
 
   public CompletableFuture<Void> renew(String lease, Duration more) {
-    throw new UnsupportedOperationException();
+    return Futures.guarded(() -> {
+      Lease held = leaseOf(lease);
+      long millis = millis(more);
+      return changeOne(
+              held.partition(),
+              () -> new Replay.Content("renew").add(lease).add(millis),
+              id -> new Request.Renew(id, held, millis),
+              Reply.Saved.class)
+          .thenRun(() -> {});
+    });
   }
 
-  public CompletableFuture<Long> count(Match<?> match) {
-    throw new UnsupportedOperationException();
+  private Lease leaseOf(String lease) {
+    return Tokens.read(lease, Tokens.Leasehold.class, "a lease", partitions).lease();
+  }
+
+  public CompletableFuture<String> watch(Match<?> match) {
+    return typed(types -> {
+      Search search = types.search(match);
+      return client
+          .onLoop(() -> open.watches.start(search, timeoutMillis))
+          .thenApply(Tokens::write);
+    });
+  }
+
+  /** With {@code Record.class}, the events are the program's own records. */
+  public <T extends Record> CompletableFuture<Events<T>> poll(
+      String cursor, Class<T> type, Duration wait) {
+    return typed(types -> {
+      Tokens.WatchCursor from = watchOf(cursor);
+      TupleType watched = types.bind(from.type()).type();
+      Match<T> match = Match.of(watched.name(), type);
+      if (types.bind(match).type().id() != watched.id()) {
+        throw new Refused(
+            Reason.INVALID, "this watch is of " + watched + ", not " + type.getSimpleName());
+      }
+      long waitMillis = millis(wait);
+      return client
+          .onLoop(() -> open.watches.poll(from, waitMillis, timeoutMillis))
+          .thenCompose(events ->
+              decode(types, match, events.tuples())
+                  .thenApply(tuples -> new Events<>(tuples, Tokens.write(events.next()))));
+    });
+  }
+
+  public CompletableFuture<Void> unwatch(String cursor) {
+    return client.onLoop(() -> open.watches.stop(watchOf(cursor), timeoutMillis)).thenRun(() -> {});
+  }
+
+  private Tokens.WatchCursor watchOf(String cursor) {
+    return Tokens.read(cursor, Tokens.WatchCursor.class, "a watch's cursor", partitions);
   }
 
   public CompletableFuture<Reply.Progress> await(Duration wait) {
-    throw new UnsupportedOperationException();
+    return client.onLoop(() -> open.reads.await(millis(wait), timeoutMillis));
   }
 
   public CompletableFuture<Reply.Version> freshVersion() {
-    throw new UnsupportedOperationException();
+    return client.onLoop(() -> open.reads.fresh(timeoutMillis));
   }
 
   public CompletableFuture<Reply.Version> latestVersion(long least, Duration wait) {
-    throw new UnsupportedOperationException();
+    long waitMillis = millis(wait);
+    var request = new Request.LatestVersion(least, waitMillis);
+    return client.onLoop(
+        () -> partitions.ask(0, request, Reply.Version.class, waitMillis, timeoutMillis));
+  }
+
+  /** The query's code waits for the cluster, so it runs on the given threads. */
+  public <R> CompletableFuture<R> query(Record question, Class<R> answer, Executor mayBlock) {
+    return typed(types -> Query.of(this, types, question).run(answer, mayBlock));
+  }
+
+  public <T extends Record> CompletableFuture<List<Explanation<T>>> explain(
+      Match<T> match, int most) {
+    return typed(types -> {
+      requireCount(most);
+      return new Inspection(this).explain(types, match, most);
+    });
+  }
+
+  public CompletableFuture<Parked> parked(int most) {
+    return newestTypes()
+        .thenCompose(types -> {
+          requireCount(most);
+          return new Inspection(this).parked(types, most);
+        });
+  }
+
+  /** Retries or discards one parked task, or all. Gives how many there were. */
+  public CompletableFuture<Long> unpark(Optional<String> task, boolean discard) {
+    return newestTypes().thenCompose(types -> new Inspection(this).unpark(types, task, discard));
   }
 
   /** By partition. */
   public CompletableFuture<List<Reply.Stats>> stats() {
-    throw new UnsupportedOperationException();
+    return client.onLoop(() -> partitions.onAll(this::stats));
+  }
+
+  public CompletableFuture<Reply.Stats> stats(int partition) {
+    return client.onLoop(() ->
+        partitions.ask(partition, new Request.GetStats(), Reply.Stats.class, 0, timeoutMillis));
   }
 
   /** By partition, from a fresh snapshot. */
   public CompletableFuture<List<List<TraceEvent>>> trace() {
-    throw new UnsupportedOperationException();
+    return new Inspection(this).trace();
+  }
+
+  private <T extends Record> CompletableFuture<List<T>> decode(
+      Types types, Match<T> match, List<byte[]> encoded) {
+    Types.Binding binding = types.bind(match);
+    Supplier<List<T>> decode =
+        () -> encoded.stream().map(bytes -> binding.decode(bytes, match.resultType)).toList();
+    return encoded.size() <= FEW_TUPLES
+        ? completedFuture(decode.get())
+        : CompletableFuture.supplyAsync(decode, client.background);
+  }
+
+  private static List<byte[]> bytesOf(List<Found> found) {
+    return found.stream().map(Found::bytes).toList();
+  }
+
+  private static void requireCount(int most) {
+    if (most < 1 || most > MAX_PAGE) {
+      throw new Refused(
+          Reason.INVALID, "ask for 1 to " + MAX_PAGE + " tuples at a time, not " + most);
+    }
+  }
+
+  /** Clamped so that sums of times cannot overflow, even in nanoseconds. */
+  static long millis(Duration duration) {
+    return duration.compareTo(Duration.ofMillis(MAX_MILLIS)) > 0
+        ? MAX_MILLIS
+        : Math.max(0, duration.toMillis());
   }
 }

@@ -43,6 +43,10 @@ public final class Match<T extends Record> {
     return new Match<>(type, Record.class, List.of(), null);
   }
 
+  static <T extends Record> Match<T> of(String type, Class<T> resultType) {
+    return new Match<>(type, resultType, List.of(), null);
+  }
+
   /** Narrows by a field, named by its accessor. */
   public <V> Match<T> where(Field<T, V> accessor, V value) {
     return where(FIELD_NAMES.computeIfAbsent(accessor.getClass(), _ -> nameOf(accessor)), value);

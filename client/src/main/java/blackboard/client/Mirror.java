@@ -1,30 +1,288 @@
 package blackboard.client;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Signatures only, so far. */
-@SuppressWarnings("DoNotCallSuggester")
+/**
+ * A cache of some tables in this process that follows a space from version to version.
+ *
+ * <p>Each {@link MirrorView} shows exactly one version. Before a newer view is published, the
+ * cached keys that changed are fetched again, as patches, so readers seldom wait for the cluster.
+ * While the cluster cannot make a new version the last view stays, and any replica serves its
+ * misses.
+ */
 public final class Mirror implements AutoCloseable {
-  private Mirror() {}
+  private static final Duration POLL = Duration.ofSeconds(1);
 
-  /** The newest view, at once. */
+  /** How long a step may wait for one partition before it is given up, or goes on without it. */
+  private static final long STEP_MILLIS = 3000;
+
+  private static final long PIN_MILLIS = 15_000;
+  private static final long RETRY_NANOS = 20_000_000;
+
+  /** A coarse clock for the order of eviction, which costs a hit less than a real one. */
+  volatile int second;
+
+  final AsyncSpace space;
+  final MirrorTable[] tables;
+  private final OpenSpace open;
+  private final long maxBytes;
+  private final long holder = UUID.randomUUID().getLeastSignificantBits();
+  private final long startNanos = System.nanoTime();
+  private final AtomicBoolean evicting = new AtomicBoolean();
+  private final AtomicReference<@Nullable CompletableFuture<Reply.Version>> nextFresh =
+      new AtomicReference<>();
+  private final TreeMap<Long, List<CompletableFuture<MirrorView>>> waiters = new TreeMap<>();
+  private final Thread follower =
+      Thread.ofPlatform().name("mirror").daemon().unstarted(this::follow);
+  private volatile @Nullable MirrorView latest;
+  private volatile @Nullable Refused ended;
+  private volatile String trouble = "";
+  private int steps;
+
+  private Mirror(AsyncSpace space, long maxBytes, List<Class<? extends Record>> classes) {
+    this.space = space;
+    this.open = space.open;
+    this.maxBytes = maxBytes;
+    Types types = space.types();
+    this.tables =
+        classes.stream()
+            .map(type -> new MirrorTable(this, open, types.bind(type)))
+            .toArray(MirrorTable[]::new);
+  }
+
+  static Mirror start(AsyncSpace space, long maxBytes, List<Class<? extends Record>> classes) {
+    var mirror = new Mirror(space, maxBytes, classes);
+    Reply.Version first = Futures.await(space.latestVersion(0, Duration.ZERO));
+    if (first.version() < 0) first = Futures.await(space.freshVersion());
+    mirror.latest = new MirrorView(mirror, first, mirror.epochs(first.version()));
+    mirror.follower.start();
+    return mirror;
+  }
+
+  private MirrorTable.Epoch[] epochs(long version) {
+    return Arrays.stream(tables)
+        .map(_ -> new MirrorTable.Epoch(version))
+        .toArray(MirrorTable.Epoch[]::new);
+  }
+
+  /**
+   * The newest view, at once.
+   *
+   * @throws Refused once the mirror is closed, or with {@code NOT_FOUND} once its space is dropped
+   */
   public MirrorView latest() {
-    throw new UnsupportedOperationException();
+    Refused why = ended;
+    if (why != null) throw new Refused(why.reason(), why.getMessage());
+    return Objects.requireNonNull(latest);
   }
 
   /** A view that covers every write acknowledged before this call. */
   public CompletableFuture<MirrorView> fresh(Duration wait) {
-    throw new UnsupportedOperationException();
+    var result = new CompletableFuture<MirrorView>();
+    Futures.then(freshVersion(), result, fresh -> enlist(fresh.version(), result));
+    return limited(result, wait, () -> "no fresh version was ready");
+  }
+
+  /** Callers share a request for as long as it has not been sent. */
+  private CompletableFuture<Reply.Version> freshVersion() {
+    var mine = new CompletableFuture<Reply.Version>();
+    CompletableFuture<Reply.Version> unsent = nextFresh.compareAndExchange(null, mine);
+    if (unsent != null) return unsent;
+    Futures.pipe(
+        open.client.onLoop(() -> {
+          nextFresh.set(null);
+          return open.reads.fresh(space.timeoutMillis);
+        }),
+        mine);
+    return mine;
   }
 
   /** A view of this version or a later one. */
   public CompletableFuture<MirrorView> atLeast(long version, Duration wait) {
-    throw new UnsupportedOperationException();
+    var result = new CompletableFuture<MirrorView>();
+    enlist(version, result);
+    return result.isDone()
+        ? result
+        : limited(result, wait, () -> "version " + version + " was not ready");
+  }
+
+  private CompletableFuture<MirrorView> limited(
+      CompletableFuture<MirrorView> view, Duration wait, Supplier<String> what) {
+    long millis = AsyncSpace.millis(wait);
+    return view.orTimeout(millis, TimeUnit.MILLISECONDS)
+        .exceptionallyCompose(failure ->
+            failedFuture(
+                failure instanceof TimeoutException
+                    ? new Refused(
+                        Reason.UNAVAILABLE,
+                        "%s within %d ms; the last is %d%s"
+                            .formatted(what.get(), millis, latest().version(), trouble))
+                    : failure));
+  }
+
+  private void enlist(long version, CompletableFuture<MirrorView> waiter) {
+    if (Objects.requireNonNull(latest).version() < version) {
+      synchronized (waiters) {
+        if (ended == null && Objects.requireNonNull(latest).version() < version) {
+          waiters.computeIfAbsent(version, _ -> new ArrayList<>()).add(waiter);
+          return;
+        }
+      }
+    }
+    Futures.pipe(Futures.guarded(() -> completedFuture(latest())), waiter);
+  }
+
+  /** Roughly the heap that the cached rows take. */
+  public long sizeBytes() {
+    long bytes = 0;
+    for (MirrorTable table : tables) bytes += table.weightBytes();
+    return bytes;
+  }
+
+  private void follow() {
+    while (ended == null) {
+      second = (int) ((System.nanoTime() - startNanos) / 1_000_000_000);
+      try {
+        MirrorView view = Objects.requireNonNull(latest);
+        Reply.Version newest =
+            Futures.await(
+                space
+                    .within(Duration.ofMillis(STEP_MILLIS))
+                    .latestVersion(view.version() + 1, POLL));
+        if (newest.version() > view.version()) latest = step(view, newest);
+        trouble = "";
+      } catch (BlackboardException e) {
+        if (e instanceof Refused refused && refused.reason() == Reason.NOT_FOUND) ended = refused;
+        if (open.client.isClosed()) close();
+        trouble = " (" + e.getMessage() + ")";
+        LockSupport.parkNanos(RETRY_NANOS);
+      }
+      release();
+    }
+  }
+
+  private void release() {
+    List<CompletableFuture<MirrorView>> ready = new ArrayList<>();
+    synchronized (waiters) {
+      var due =
+          waiters.headMap(
+              ended == null ? Objects.requireNonNull(latest).version() : Long.MAX_VALUE, true);
+      due.values().forEach(ready::addAll);
+      due.clear();
+      waiters.values().removeIf(some -> some.removeIf(CompletableFuture::isDone) && some.isEmpty());
+    }
+    // What the waiters go on to do must not delay the next view.
+    for (CompletableFuture<MirrorView> waiter : ready) {
+      var _ = waiter.completeAsync(this::latest);
+    }
+  }
+
+  private MirrorView step(MirrorView old, Reply.Version next) {
+    // Two holders take turns, so that both ends of this step stay pinned.
+    var pin = new Request.Pin(next.version(), holder + steps % 2, PIN_MILLIS);
+    var _ =
+        open.client.onLoop(() ->
+            open.partitions.onAll(p -> open.partitions.read(p, pin, Reply.class, STEP_MILLIS)));
+    List<MirrorTable.Changes> changes =
+        Arrays.stream(tables)
+            .map(table -> changes(table, old.version(), next.version()))
+            .toList()
+            .stream()
+            .map(Futures::await)
+            .toList();
+    steps++;
+    MirrorTable.Epoch[] epochs = epochs(next.version());
+    List<CompletableFuture<Boolean>> warming = new ArrayList<>();
+    for (int i = 0; i < tables.length; i++) {
+      warming.add(tables[i].advance(old.epochs[i], epochs[i], changes.get(i), STEP_MILLIS));
+    }
+    // A key that could not be fetched is only a miss in the new view.
+    Futures.ended(warming).join();
+    return new MirrorView(this, next, epochs);
+  }
+
+  private CompletableFuture<MirrorTable.Changes> changes(
+      MirrorTable table, long since, long version) {
+    var request = new Request.Changes(version, since, table.binding.type().id());
+    IntFunction<CompletableFuture<Optional<Reply.Changed>>> ask =
+        partition ->
+            open.partitions
+                .read(partition, request, Reply.Changed.class, STEP_MILLIS)
+                .thenApply(Optional::of)
+                .exceptionallyCompose(failure ->
+                    Futures.isRefusal(failure, Reason.EXPIRED)
+                        ? completedFuture(Optional.empty())
+                        : failedFuture(failure));
+    return open.client
+        .onLoop(() -> open.partitions.onAll(ask))
+        .thenApplyAsync(
+            replies -> {
+              var changes = new MirrorTable.Changes(new HashSet<>(), new BitSet());
+              for (int p = 0; p < replies.size(); p++) {
+                changes.unknown().set(p, replies.get(p).isEmpty());
+                replies.get(p).ifPresent(reply -> changes.keys().addAll(reply.keys()));
+              }
+              return changes;
+            },
+            open.client.background);
+  }
+
+  /**
+   * Past the bound, evicts the rows read longest ago, and a tenth more so as not to do it again at
+   * once.
+   */
+  void keepWithinBound() {
+    while (sizeBytes() > maxBytes && evicting.compareAndSet(false, true)) {
+      try {
+        var bytesBySecond = new TreeMap<Integer, Long>();
+        for (MirrorTable table : tables) table.tally(bytesBySecond);
+        long excess = sizeBytes() - maxBytes / 10 * 9;
+        int cutoff = second;
+        long older = 0;
+        for (var entry : bytesBySecond.entrySet()) {
+          cutoff = entry.getKey();
+          older += entry.getValue();
+          if (older >= excess) break;
+        }
+        for (MirrorTable table : tables) excess -= table.evictThrough(cutoff - 1, excess);
+        for (MirrorTable table : tables) excess -= table.evictThrough(cutoff, excess);
+      } finally {
+        evicting.set(false);
+      }
+    }
   }
 
   @Override
   public void close() {
-    throw new UnsupportedOperationException();
+    if (ended == null) ended = new Refused(Reason.UNAVAILABLE, "the mirror is closed");
+    release();
   }
 }

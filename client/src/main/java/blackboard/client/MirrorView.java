@@ -1,47 +1,173 @@
 package blackboard.client;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import blackboard.api.View;
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.wire.space.Key;
+import blackboard.wire.space.Reply;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Signatures only, so far. */
-@SuppressWarnings("DoNotCallSuggester")
+/**
+ * The mirrored tables at one version. Any thread may read it. The records that it returns are
+ * shared between readers, so their arrays must never be changed.
+ *
+ * <p>A read of a key that is not cached waits for a replica, and is refused as {@code EXPIRED} if
+ * the cluster has dropped the version, which it does some seconds after the mirror has moved on.
+ */
 public final class MirrorView {
-  private MirrorView() {}
+  private static final int MAX_RESTARTS = 3;
 
+  /**
+   * Ends an attempt that may not wait. It is no exception, so that the reader's code cannot catch
+   * it by chance.
+   */
+  private static final class Miss extends Error {
+    Miss() {
+      super("a read that may not wait needs a key that is not cached", null, false, false);
+    }
+  }
+
+  final MirrorTable.Epoch[] epochs;
+  private final Mirror mirror;
+  private final Reply.Version version;
+  private final boolean mayWait;
+  private final MirrorView hasty;
+
+  MirrorView(Mirror mirror, Reply.Version version, MirrorTable.Epoch[] epochs) {
+    this(mirror, version, epochs, true);
+  }
+
+  private MirrorView(
+      Mirror mirror, Reply.Version version, MirrorTable.Epoch[] epochs, boolean mayWait) {
+    this.mirror = mirror;
+    this.version = version;
+    this.epochs = epochs;
+    this.mayWait = mayWait;
+    this.hasty = mayWait ? new MirrorView(mirror, version, epochs, false) : this;
+  }
+
+  /** In a space that works in runs, the run that it ends. */
   public long version() {
-    throw new UnsupportedOperationException();
+    return version.version();
   }
 
   /** The count of parked tasks at this version. */
   public long parked() {
-    throw new UnsupportedOperationException();
+    return version.parked();
   }
 
-  /**
-   * The row at a key of a table with one row at each; blocks on a miss. Never change what it
-   * returns.
-   */
+  /** The row at an integer key of a table with one row at each. */
   public <R extends Record> @Nullable R get(Class<R> table, long key) {
-    throw new UnsupportedOperationException();
+    return get(table, key, 0);
   }
 
-  /** The rows at a key; blocks on a miss. */
+  /** One of the rows at an integer key. */
+  public <R extends Record> @Nullable R get(Class<R> table, long key, long row) {
+    return table.cast(rows(indexOf(table), new Key(key, 0)).row(row));
+  }
+
+  /** The rows at an integer key. */
+  @SuppressWarnings("unchecked") // The table's codec was made for this class.
   public <R extends Record> View<R> at(Class<R> table, long key) {
-    throw new UnsupportedOperationException();
+    return (View<R>) (View<?>) rows(indexOf(table), new Key(key, 0));
   }
 
-  /** Starts to fetch the keys that are missing, in one round trip, without waiting. */
-  public void prefetch(Class<? extends Record> table, long... keys) {
-    throw new UnsupportedOperationException();
+  /** The rows at a key of any type. */
+  @SuppressWarnings("unchecked") // The table's codec was made for this class.
+  public <R extends Record> View<R> at(Class<R> table, Object key) {
+    int index = indexOf(table);
+    return (View<R>)
+        (View<?>) rows(index, mirror.space.types().key(mirror.tables[index].binding.type(), key));
   }
 
   /**
-   * Runs pure code on the calling thread; at its first miss it starts again on a virtual thread,
-   * and if the cluster has dropped this version, on a newer view.
+   * Starts to fetch those of the keys that are missing, all in one round trip. It does not wait.
+   */
+  public void prefetch(Class<? extends Record> table, long... keys) {
+    int index = indexOf(table);
+    MirrorTable cache = mirror.tables[index];
+    List<Key> missing = null;
+    for (long each : keys) {
+      var key = new Key(each, 0);
+      if (cache.cached(key, epochs[index]) == null && canExist(cache, key)) {
+        if (missing == null) missing = new ArrayList<>();
+        missing.add(key);
+      }
+    }
+    if (missing != null) cache.load(missing, epochs[index], mirror.space.timeoutMillis);
+  }
+
+  /**
+   * Runs code that only reads, without blocking the calling thread. It runs right here; at its
+   * first miss it is abandoned and run again on a virtual thread. If the cluster has dropped this
+   * version by then, it is run once more, on the newest view.
    */
   public <T> CompletableFuture<T> compute(Function<MirrorView, T> body) {
-    throw new UnsupportedOperationException();
+    try {
+      return completedFuture(body.apply(hasty));
+    } catch (Miss _) {
+      var patient = mayWait ? this : new MirrorView(mirror, version, epochs);
+      return CompletableFuture.supplyAsync(
+          () -> patient.computeWaiting(body), Thread::startVirtualThread);
+    } catch (RuntimeException e) {
+      return failedFuture(e);
+    }
+  }
+
+  private <T> T computeWaiting(Function<MirrorView, T> body) {
+    MirrorView view = this;
+    for (int restarts = 0; ; restarts++) {
+      try {
+        return body.apply(view);
+      } catch (Refused e) {
+        if (e.reason() != Reason.EXPIRED || restarts == MAX_RESTARTS) throw e;
+        view =
+            Futures.await(
+                mirror.atLeast(view.version() + 1, Duration.ofMillis(mirror.space.timeoutMillis)));
+      }
+    }
+  }
+
+  private int indexOf(Class<?> table) {
+    MirrorTable[] tables = mirror.tables;
+    for (int i = 0; i < tables.length; i++) {
+      if (tables[i].binding.recordClass() == table) return i;
+    }
+    throw new IllegalArgumentException(
+        table.getSimpleName() + " is not one of this mirror's tables");
+  }
+
+  private KeyRows<Object> rows(int index, Key key) {
+    KeyRows<Object> rows = mirror.tables[index].cached(key, epochs[index]);
+    return rows != null ? rows : miss(index, key);
+  }
+
+  private KeyRows<Object> miss(int index, Key key) {
+    MirrorTable table = mirror.tables[index];
+    if (!canExist(table, key))
+      return new KeyRows<>(table.binding.codec(), version(), List.of(), null);
+    var rows = table.load(List.of(key), epochs[index], mirror.space.timeoutMillis).getFirst();
+    if (!mayWait) throw new Miss();
+    // Others wait for the same rows, and an interrupt of this reader must not cancel theirs.
+    return Futures.await(rows.copy());
+  }
+
+  private static boolean canExist(MirrorTable table, Key key) {
+    try {
+      table.partitionOf(key);
+      return true;
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
   }
 }

@@ -1,120 +1,250 @@
 package blackboard.client;
 
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.SpaceSpec;
 import blackboard.wire.space.TraceEvent;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** Signatures only, so far. */
-@SuppressWarnings("DoNotCallSuggester")
+/**
+ * The verbs of one space. Any thread may use it. Each call waits for its result, through elections
+ * and moves, and otherwise throws {@link Refused} (nothing changed) or {@link Unknown} (it may
+ * have).
+ *
+ * <p>Every read sees one consistent state that includes every write acknowledged before it began.
+ */
 public final class Space {
-  private Space() {}
+  private static final int SCAN_PAGE = 10_000;
 
+  private final AsyncSpace async;
+  private final Executor queries;
+
+  Space(AsyncSpace async, Executor queries) {
+    this.async = async;
+    this.queries = queries;
+  }
+
+  /** The same space, with verbs that return futures. */
+  public AsyncSpace async() {
+    return async;
+  }
+
+  /** Its name, partition count and revision. */
   public SpaceSpec spec() {
-    throw new UnsupportedOperationException();
+    return async.spec();
   }
 
   /**
-   * The same space, whose next change applies once however often any client repeats it under this
-   * key.
+   * The same space for one write, take or removal under an idempotency key. Repeated with the same
+   * key within ten minutes, by any client, the call applies once in all and returns its first
+   * result. Calls under keys are not ordered with other calls that are under way at the same time.
    */
   public Space once(String idempotencyKey) {
-    throw new UnsupportedOperationException();
+    return new Space(async.once(idempotencyKey), queries);
   }
 
   /** The same space with another limit on how long a call is retried. */
   public Space within(Duration timeout) {
-    throw new UnsupportedOperationException();
+    return new Space(async.within(timeout), queries);
   }
 
   public Saved write(Record... tuples) {
-    throw new UnsupportedOperationException();
+    return write(Arrays.asList(tuples));
   }
 
+  /**
+   * Adds tuples to bags and stores rows in tables, and returns once all are durable. The tuples at
+   * one key apply in order. The write as a whole is not atomic.
+   */
   public Saved write(List<? extends Record> tuples) {
-    throw new UnsupportedOperationException();
+    Client client = async.open.client;
+    long deadlineNanos = System.nanoTime() + async.timeoutMillis * 1_000_000;
+    while (true) {
+      try {
+        return Futures.await(async.write(tuples));
+      } catch (Refused e) {
+        if (e.reason() != Reason.BUSY || System.nanoTime() - deadlineNanos >= 0) throw e;
+      }
+      while (client.pendingBytes.get() > client.settings.pendingBytes() / 2
+          && System.nanoTime() - deadlineNanos < 0) {
+        LockSupport.parkNanos(1_000_000);
+      }
+    }
   }
 
+  /** Removes the row at a key of a table, if it is there. Returns the first version without it. */
+  public long remove(Match<?> key) {
+    return remove(key, 0);
+  }
+
+  /** Removes one of the rows at a key of a table. */
+  public long remove(Match<?> key, long row) {
+    return Futures.await(async.remove(key, row));
+  }
+
+  /** One match, which stays where it is. */
   public <T extends Record> Optional<T> read(Match<T> match) {
-    throw new UnsupportedOperationException();
+    return Futures.await(async.read(match));
   }
 
+  /** One match, waiting for it if there is none yet. */
   public <T extends Record> Optional<T> read(Match<T> match, Duration wait) {
-    throw new UnsupportedOperationException();
+    return Futures.await(async.read(match, wait));
   }
 
+  /** All matches. */
   public <T extends Record> List<T> readAll(Match<T> match) {
-    throw new UnsupportedOperationException();
+    return Futures.await(async.readAll(match));
   }
 
+  /** All matches, fetched a page ahead of the stream's reader, who may pause for up to a minute. */
+  public <T extends Record> Stream<T> scan(Match<T> match) {
+    record Step<T>(List<T> tuples, Optional<CompletableFuture<Page<T>>> next) {}
+    Function<CompletableFuture<Page<T>>, Step<T>> receive =
+        coming -> {
+          Page<T> page = Futures.await(coming);
+          return new Step<>(
+              page.tuples(), page.next().map(_ -> async.page(match, SCAN_PAGE, page.next())));
+        };
+    return Stream.iterate(
+            Optional.of(receive.apply(async.page(match, SCAN_PAGE, Optional.empty()))),
+            Optional::isPresent,
+            step -> step.flatMap(Step::next).map(receive))
+        .flatMap(step -> step.orElseThrow().tuples().stream());
+  }
+
+  /**
+   * Up to {@code most} matches: the first, or those after a cursor that any client got within the
+   * last minute.
+   */
   public <T extends Record> Page<T> page(Match<T> match, int most, Optional<String> cursor) {
-    throw new UnsupportedOperationException();
-  }
-
-  public <T extends Record> Optional<T> take(Match<T> match) {
-    throw new UnsupportedOperationException();
-  }
-
-  public <T extends Record> Optional<T> take(Match<T> match, Duration wait) {
-    throw new UnsupportedOperationException();
-  }
-
-  public <T extends Record> Optional<Leased<T>> lease(
-      Match<T> match, Duration lease, Duration wait) {
-    throw new UnsupportedOperationException();
-  }
-
-  public void complete(String lease, List<? extends Record> outputs) {
-    throw new UnsupportedOperationException();
-  }
-
-  public void renew(String lease, Duration more) {
-    throw new UnsupportedOperationException();
+    return Futures.await(async.page(match, most, cursor));
   }
 
   public long count(Match<?> match) {
-    throw new UnsupportedOperationException();
+    return Futures.await(async.count(match));
   }
 
+  /** Consumes one match. */
+  public <T extends Record> Optional<T> take(Match<T> match) {
+    return Futures.await(async.take(match));
+  }
+
+  /** Consumes one match, waiting for it if there is none yet. */
+  public <T extends Record> Optional<T> take(Match<T> match, Duration wait) {
+    return Futures.await(async.take(match, wait));
+  }
+
+  /** Consumes up to {@code most} matches, all from one partition, waiting for the first. */
+  public <T extends Record> List<T> take(Match<T> match, int most, Duration wait) {
+    return Futures.await(async.take(match, most, wait));
+  }
+
+  /** Sets one match in a bag aside. It returns to the bag unless the lease is completed in time. */
+  public <T extends Record> Optional<Leased<T>> lease(
+      Match<T> match, Duration lease, Duration wait) {
+    return Futures.await(async.lease(match, lease, wait));
+  }
+
+  /**
+   * Consumes a leased tuple and emits some bag tuples, all or nothing. It is safe to repeat, and is
+   * refused as {@code EXPIRED} if the lease has run out.
+   */
+  public void complete(String lease, List<? extends Record> outputs) {
+    Futures.await(async.complete(lease, outputs));
+  }
+
+  /** Makes a lease run out this long from now. Zero returns the tuple at once. */
+  public void renew(String lease, Duration more) {
+    Futures.await(async.renew(lease, more));
+  }
+
+  /** Starts to record each match that arrives from now on, and returns the first cursor. */
+  public String watch(Match<?> match) {
+    return Futures.await(async.watch(match));
+  }
+
+  /** The events after a cursor, waiting for one if there is none yet. */
+  public <T extends Record> Events<T> poll(String cursor, Class<T> type, Duration wait) {
+    return Futures.await(async.poll(cursor, type, wait));
+  }
+
+  /** Ends a watch, given any of its cursors. */
+  public void unwatch(String cursor) {
+    Futures.await(async.unwatch(cursor));
+  }
+
+  /** Waits until no task can fire, or says what the space still waits for. */
   public Reply.Progress await(Duration wait) {
-    throw new UnsupportedOperationException();
+    return Futures.await(async.await(wait));
   }
 
+  /** A readable version that includes every write acknowledged so far. */
   public Reply.Version freshVersion() {
-    throw new UnsupportedOperationException();
+    return Futures.await(async.freshVersion());
   }
 
+  /** The newest readable version, once it is at least {@code least} or the wait is over. */
   public Reply.Version latestVersion(long least, Duration wait) {
-    throw new UnsupportedOperationException();
+    return Futures.await(async.latestVersion(least, wait));
   }
 
-  /** By partition. */
-  public List<Reply.Stats> stats() {
-    throw new UnsupportedOperationException();
-  }
-
-  /** By partition, from a fresh snapshot. */
-  public List<List<TraceEvent>> trace() {
-    throw new UnsupportedOperationException();
-  }
-
-  public AsyncSpace async() {
-    throw new UnsupportedOperationException();
-  }
-
-  public <T extends Record> Stream<T> scan(Match<T> match) {
-    throw new UnsupportedOperationException();
-  }
-
+  /** Runs one of the program's queries in this process, on a fresh snapshot. */
   public <R> R query(Record question, Class<R> answer) {
-    throw new UnsupportedOperationException();
+    return Futures.await(async.query(question, answer, queries));
   }
 
-  /** Starts a mirror of some tables, and returns once it has a view. */
+  /** Why some matches have not fired. */
+  public <T extends Record> List<Explanation<T>> explain(Match<T> match, int most) {
+    return Futures.await(async.explain(match, most));
+  }
+
+  public Parked parked(int most) {
+    return Futures.await(async.parked(most));
+  }
+
+  /** Tries a parked task again, and returns whether it was still parked. */
+  public boolean retry(String task) {
+    return Futures.await(async.unpark(Optional.of(task), false)) > 0;
+  }
+
+  /** Tries every parked task again, and returns how many there were. */
+  public long retryAll() {
+    return Futures.await(async.unpark(Optional.empty(), false));
+  }
+
+  /** Removes a parked task's trigger, and returns whether it was still parked. */
+  public boolean discard(String task) {
+    return Futures.await(async.unpark(Optional.of(task), true)) > 0;
+  }
+
+  public long discardAll() {
+    return Futures.await(async.unpark(Optional.empty(), true));
+  }
+
+  /** Each partition's figures. */
+  public List<Reply.Stats> stats() {
+    return Futures.await(async.stats());
+  }
+
+  /** Each partition's committed steps, if the space is traced. */
+  public List<List<TraceEvent>> trace() {
+    return Futures.await(async.trace());
+  }
+
+  /**
+   * Starts to mirror some tables in at most about so much heap, and returns once there is a view.
+   */
   public Mirror mirror(long maxBytes, List<Class<? extends Record>> tables) {
-    throw new UnsupportedOperationException();
+    return Mirror.start(async, maxBytes, tables);
   }
 }

@@ -96,10 +96,7 @@ final class Declarations implements Rules {
     } else {
       kind = Layout.Kind.BAG;
     }
-    var fields =
-        type.fields().stream()
-            .map(f -> new Layout.Field(f.getName(), Shapes.describe(f.getGenericType())))
-            .toList();
+    var fields = Layout.fieldsOf(type.recordClass());
     return new Layout.Type(
         type.id(),
         type.name(),

@@ -1,6 +1,7 @@
 package blackboard.wire.program;
 
 import blackboard.wire.codec.Codec;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -93,6 +94,13 @@ public record Layout(boolean inRuns, List<Type> types) {
     public boolean isBag() {
       return this != TABLE && this != TABLE_OF_ROWS;
     }
+  }
+
+  /** A record's fields as they are stored. */
+  public static List<Field> fieldsOf(Class<?> record) {
+    return Arrays.stream(record.getRecordComponents())
+        .map(field -> new Field(field.getName(), Shapes.describe(field.getGenericType())))
+        .toList();
   }
 
   public Optional<Type> type(String name) {

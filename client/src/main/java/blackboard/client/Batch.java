@@ -1,0 +1,75 @@
+package blackboard.client;
+
+import blackboard.wire.space.Tuple;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tuples of one write, encoded and cut into pieces for their partitions. The cut depends only
+ * on the tuples, so a repeat under an idempotency key makes the same pieces in any client.
+ */
+final class Batch {
+  static final int PIECE_BYTES = 512 << 10;
+
+  /** Counted for each tuple on top of its bytes, which bounds the count of tiny ones. */
+  private static final int TUPLE_OVERHEAD_BYTES = 24;
+
+  /** Tuples for one partition, which applies them all or none. */
+  static final class Piece {
+    final int partition;
+    final List<Tuple> tuples = new ArrayList<>();
+    int bytes;
+    long version;
+
+    Piece(int partition) {
+      this.partition = partition;
+    }
+  }
+
+  /** Each partition's pieces, in order. */
+  final Map<Integer, List<Piece>> pieces = new TreeMap<>();
+
+  private final @Nullable Piece[] filling;
+  private final List<Piece> pieceOfTuple = new ArrayList<>();
+  private long bytes;
+
+  Batch(int partitions) {
+    filling = new Piece[partitions];
+  }
+
+  void add(int partition, Tuple tuple) {
+    int size = Replay.stableLength(tuple) + TUPLE_OVERHEAD_BYTES;
+    Piece piece = filling[partition];
+    if (piece == null || piece.bytes + size > PIECE_BYTES) {
+      piece = new Piece(partition);
+      filling[partition] = piece;
+      pieces.computeIfAbsent(partition, _ -> new ArrayList<>()).add(piece);
+    }
+    piece.tuples.add(tuple);
+    // A tuple of mostly zeros must count in full. Rounding keeps an upgrade from moving the cut.
+    piece.bytes += Math.max(size, tuple.bytes().length & -4096);
+    pieceOfTuple.add(piece);
+    bytes += tuple.bytes().length + TUPLE_OVERHEAD_BYTES;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  Replay.Content content() {
+    var content = new Replay.Content("write");
+    pieces.values().forEach(all -> all.forEach(piece -> piece.tuples.forEach(content::add)));
+    return content;
+  }
+
+  /** Once every piece has its version. */
+  Saved saved() {
+    long[] versions = new long[pieceOfTuple.size()];
+    Arrays.setAll(versions, i -> pieceOfTuple.get(i).version);
+    return new Saved(versions);
+  }
+}

@@ -1,0 +1,103 @@
+package blackboard.client;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.client.BlackboardException.Unknown;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** The few ways in which the client joins futures. */
+final class Futures {
+  private Futures() {}
+
+  /** Goes on with a step's value. If the step or what follows fails, so does {@code result}. */
+  static <T> void then(CompletableFuture<T> step, CompletableFuture<?> result, Consumer<T> next) {
+    var _ =
+        step.thenAccept(next)
+            .exceptionally(failure -> {
+              result.completeExceptionally(cause(failure));
+              return null;
+            });
+  }
+
+  static <T> void when(CompletableFuture<T> step, Consumer<T> good, Consumer<Throwable> bad) {
+    var _ = step.thenAccept(good);
+    var _ =
+        step.whenComplete((_, failure) -> {
+          if (failure != null) bad.accept(cause(failure));
+        });
+  }
+
+  /** Starts a call, and turns what it throws into a failed future. */
+  static <T> CompletableFuture<T> guarded(Supplier<CompletableFuture<T>> call) {
+    try {
+      return call.get();
+    } catch (RuntimeException e) {
+      return failedFuture(e);
+    }
+  }
+
+  static <T> void pipe(CompletableFuture<T> from, CompletableFuture<T> to) {
+    then(from, to, to::complete);
+  }
+
+  /** All values in order, or the first failure as soon as there is one. */
+  static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> steps) {
+    var result = new CompletableFuture<List<T>>();
+    var left = new AtomicInteger(steps.size());
+    if (steps.isEmpty()) result.complete(List.of());
+    for (CompletableFuture<T> step : steps) {
+      then(
+          step,
+          result,
+          _ -> {
+            if (left.decrementAndGet() == 0) {
+              result.complete(steps.stream().map(CompletableFuture::join).toList());
+            }
+          });
+    }
+    return result;
+  }
+
+  /** Completes once every step has ended, however it did. */
+  static CompletableFuture<Boolean> ended(List<? extends CompletableFuture<?>> steps) {
+    return CompletableFuture.allOf(steps.toArray(CompletableFuture<?>[]::new))
+        .handle((_, failure) -> failure == null);
+  }
+
+  static Throwable cause(Throwable failure) {
+    return failure instanceof CompletionException && failure.getCause() != null
+        ? failure.getCause()
+        : failure;
+  }
+
+  static boolean isRefusal(Throwable failure, Reason reason) {
+    return cause(failure) instanceof Refused refused && refused.reason() == reason;
+  }
+
+  /** Waits, and throws a failure from this thread so that its stack trace shows the caller. */
+  static <T> T await(CompletableFuture<T> future) {
+    try {
+      return future.get();
+    } catch (InterruptedException _) {
+      future.cancel(false);
+      Thread.currentThread().interrupt();
+      throw new Unknown(Reason.UNAVAILABLE, "interrupted while waiting for the cluster");
+    } catch (ExecutionException e) {
+      throw switch (cause(Objects.requireNonNull(e.getCause()))) {
+        case Refused refused -> new Refused(refused.reason(), refused.getMessage());
+        case Unknown unknown -> new Unknown(unknown.reason(), unknown.getMessage());
+        case RuntimeException other -> other;
+        case Throwable other -> new IllegalStateException(other);
+      };
+    }
+  }
+}

@@ -1,0 +1,156 @@
+package blackboard.client;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import java.util.ArrayList;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import blackboard.wire.space.Filter;
+import blackboard.wire.space.Found;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Finds where matches are, or waits for one, by peeking at leaders. A peek consumes nothing, so a
+ * waiter that dies or gives up takes no tuple with it. On the loop thread.
+ */
+final class Hints {
+  private static final long PEEK_MILLIS = 5000;
+
+  /** How many takes one look at a partition may vouch for. */
+  private static final int DEPTH = 8;
+
+  private static final int MAX_TEMPLATES = 256;
+  private static final long RETRY_MILLIS = 100;
+
+  private record Spot(String template, boolean takeable, int partition) {}
+
+  private final Partitions partitions;
+  private final Reads reads;
+
+  /**
+   * The peeks that are waiting. Waiters for one template share them, so that they cannot pile up.
+   */
+  private final Map<Spot, List<CompletableFuture<OptionalInt>>> waiters = new HashMap<>();
+
+  /** For each template, a partition for each match that was lately seen and not yet tried. */
+  private final LinkedHashMap<String, ArrayDeque<Integer>> seen = new LinkedHashMap<>();
+
+  Hints(Partitions partitions, Reads reads) {
+    this.partitions = partitions;
+    this.reads = reads;
+  }
+
+  /** A partition that probably has a takeable match now. */
+  CompletableFuture<OptionalInt> look(Search search, long timeoutMillis) {
+    if (search.inOnePartition()) return completedFuture(OptionalInt.of(search.first()));
+    ArrayDeque<Integer> known = seen.computeIfAbsent(search.identity(), _ -> new ArrayDeque<>());
+    if (seen.size() > MAX_TEMPLATES) seen.pollFirstEntry();
+    if (!known.isEmpty()) return completedFuture(OptionalInt.of(known.removeFirst()));
+    var result = new CompletableFuture<OptionalInt>();
+    List<CompletableFuture<Void>> peeks =
+        search.onEach(partition ->
+            reads
+                .peek(partition, search.filter(), DEPTH, true, 0, timeoutMillis)
+                .thenAccept(found -> {
+                  if (found.isEmpty() || known.contains(partition)) return;
+                  int used = result.isDone() ? 0 : 1;
+                  known.addAll(Collections.nCopies(found.size() - used, partition));
+                  result.complete(OptionalInt.of(partition));
+                }));
+    Futures.then(
+        Futures.ended(peeks),
+        result,
+        _ -> {
+          if (result.isDone()) return;
+          if (!known.isEmpty()) result.complete(OptionalInt.of(known.removeFirst()));
+          Futures.then(Futures.all(peeks), result, _ -> result.complete(OptionalInt.empty()));
+        });
+    return result;
+  }
+
+  /** One match, looking again at each hint until the wait is over. */
+  CompletableFuture<List<Found>> read(
+      Search search,
+      boolean inRuns,
+      long waitMillis,
+      long timeoutMillis,
+      BooleanSupplier abandoned) {
+    long endMillis = partitions.millis() + waitMillis;
+    var result = new CompletableFuture<List<Found>>();
+    new Runnable() {
+      @Override
+      public void run() {
+        Futures.then(reads.one(search, inRuns, timeoutMillis), result, this::settle);
+      }
+
+      private void settle(List<Found> found) {
+        long left = endMillis - partitions.millis();
+        if (!found.isEmpty() || left <= 0 || abandoned.getAsBoolean()) {
+          result.complete(found);
+        } else {
+          Futures.then(await(search, false, left), result, _ -> run());
+        }
+      }
+    }.run();
+    return result;
+  }
+
+  /** A take found nothing at this partition. */
+  void missed(Search search, int partition) {
+    ArrayDeque<Integer> known = seen.get(search.identity());
+    if (known != null) known.removeIf(each -> each == partition);
+  }
+
+  /** Waits until a partition has a match, but never longer than a few seconds. */
+  CompletableFuture<OptionalInt> await(Search search, boolean takeable, long waitMillis) {
+    var result = new CompletableFuture<OptionalInt>();
+    String template = search.identity();
+    for (int partition = search.first(); partition < search.end(); partition++) {
+      var spot = new Spot(template, takeable, partition);
+      List<CompletableFuture<OptionalInt>> others = waiters.get(spot);
+      if (others != null) {
+        others.removeIf(CompletableFuture::isDone);
+        others.add(result);
+      } else {
+        waiters.put(spot, new ArrayList<>(List.of(result)));
+        peek(spot, search.filter());
+      }
+    }
+    partitions.network.schedule(
+        Math.min(waitMillis, PEEK_MILLIS), () -> result.complete(OptionalInt.empty()));
+    return result;
+  }
+
+  private void peek(Spot spot, Filter filter) {
+    Futures.when(
+        reads.peek(spot.partition(), filter, 1, spot.takeable(), PEEK_MILLIS, PEEK_MILLIS),
+        found -> {
+          if (found.isEmpty()) {
+            peekAgain(spot, filter);
+          } else {
+            Objects.requireNonNull(waiters.remove(spot))
+                .forEach(waiter -> waiter.complete(OptionalInt.of(spot.partition())));
+          }
+        },
+        _ -> partitions.network.schedule(RETRY_MILLIS, () -> peekAgain(spot, filter)));
+  }
+
+  private void peekAgain(Spot spot, Filter filter) {
+    if (Objects.requireNonNull(waiters.get(spot)).stream().allMatch(CompletableFuture::isDone)) {
+      waiters.remove(spot);
+    } else {
+      peek(spot, filter);
+    }
+  }
+}

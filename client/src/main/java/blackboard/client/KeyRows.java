@@ -1,0 +1,124 @@
+package blackboard.client;
+
+import blackboard.api.View;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.space.Patch;
+import blackboard.wire.space.Reply;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/** The tuples at one key, over a span of versions. Each is decoded when it is first read. */
+final class KeyRows<R> implements View<R> {
+  private static final int OVERHEAD_BYTES = 200;
+  private static final int ROW_OVERHEAD_BYTES = 64;
+
+  final long fromVersion;
+
+  /** The last version that they are right for; unbounded until the key is known to have changed. */
+  volatile long throughVersion = Long.MAX_VALUE;
+
+  /**
+   * When they were last read, in the mirror's seconds. A lost update only blurs the order of
+   * eviction.
+   */
+  int usedSecond;
+
+  /** Roughly the heap that they take, as bytes and as records. */
+  final long weightBytes;
+
+  private final Codec<Object> codec;
+  private final long[] rows;
+  private final byte[][] encoded;
+  private final AtomicReferenceArray<@Nullable Object> decoded;
+
+  /**
+   * Takes in fetched rows.
+   *
+   * @param before what any patches among them apply to
+   */
+  KeyRows(Codec<Object> codec, long version, List<Reply.Row> fetched, @Nullable KeyRows<R> before) {
+    this.codec = codec;
+    this.fromVersion = version;
+    this.rows = new long[fetched.size()];
+    this.encoded = new byte[fetched.size()][];
+    this.decoded = new AtomicReferenceArray<>(fetched.size());
+    long weight = OVERHEAD_BYTES;
+    for (int i = 0; i < rows.length; i++) {
+      Reply.Row row = fetched.get(i);
+      rows[i] = row.row();
+      encoded[i] = row.bytes();
+      if (row.patch()) {
+        int old = Arrays.binarySearch(Objects.requireNonNull(before).rows, row.row());
+        // A patch of no ranges is its end mark alone, and the old record can stay.
+        boolean unchanged = row.bytes().length <= 1;
+        encoded[i] =
+            unchanged ? before.encoded[old] : Patch.apply(before.encoded[old], row.bytes());
+        if (unchanged) decoded.set(i, before.decoded.get(old));
+      }
+      weight += 2L * encoded[i].length + ROW_OVERHEAD_BYTES;
+    }
+    this.weightBytes = weight;
+  }
+
+  boolean covers(long version) {
+    return fromVersion <= version && version <= throughVersion;
+  }
+
+  @Nullable R row(long row) {
+    int index = Arrays.binarySearch(rows, row);
+    return index < 0 ? null : tuple(index);
+  }
+
+  @SuppressWarnings("unchecked") // The codec was chosen for R.
+  private R tuple(int index) {
+    Object tuple = decoded.get(index);
+    if (tuple == null) {
+      decoded.compareAndSet(index, null, codec.decode(encoded[index]));
+      tuple = Objects.requireNonNull(decoded.get(index));
+    }
+    return (R) tuple;
+  }
+
+  @Override
+  public Optional<R> find(long row) {
+    return Optional.ofNullable(row(row));
+  }
+
+  @Override
+  public Iterable<R> range(long from, long to) {
+    return () -> between(firstAtLeast(from), firstAtLeast(to));
+  }
+
+  private int firstAtLeast(long row) {
+    int index = Arrays.binarySearch(rows, row);
+    return index < 0 ? -index - 1 : index;
+  }
+
+  @Override
+  public Iterator<R> iterator() {
+    return between(0, rows.length);
+  }
+
+  private Iterator<R> between(int first, int end) {
+    return new Iterator<>() {
+      private int next = first;
+
+      @Override
+      public boolean hasNext() {
+        return next < end;
+      }
+
+      @Override
+      public R next() {
+        if (next >= end) throw new NoSuchElementException();
+        return tuple(next++);
+      }
+    };
+  }
+}

@@ -1,0 +1,242 @@
+package blackboard.client;
+
+import blackboard.wire.Envelope;
+import blackboard.wire.Network;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.MalformedException;
+import blackboard.wire.control.NodeRequest;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connections to nodes, and the calls that are open on each. It belongs to the loop thread.
+ *
+ * <p>A paused or cut-off node closes nothing, so a link that is silent while calls are open is
+ * pinged, and given up if that goes unanswered. Silence is counted in ticks rather than read from
+ * the clock, so that a pause of this process is not blamed on the nodes. A new link carries calls
+ * only once its first ping is answered: a change to a node that is down is then known not to have
+ * been sent.
+ */
+final class Links {
+  /** How a call ended. */
+  sealed interface Outcome {}
+
+  record Answered(byte[] body) implements Outcome {}
+
+  record Redirected(int leader, String reason) implements Outcome {}
+
+  record Lost(boolean sent, String reason) implements Outcome {}
+
+  /** How many ticks make up the silence after which a node is given up. */
+  private static final int SILENT_TICKS = 10;
+
+  private static final int PING_TICKS = 2;
+
+  /** After these, a call that any replica could answer goes to another. */
+  private static final int HASTY_TICKS = 4;
+
+  /** A first answer may have to wait for a handshake in a process that has just started. */
+  private static final int OPENING_TICKS = 100;
+
+  private static final int IDLE_TICKS = 3000;
+  private static final long REOPEN_NANOS = 100_000_000;
+  private static final long PING = 0;
+  private static final Codec<Envelope> ENVELOPES = Codec.of(Envelope.class);
+
+  private record Open(Envelope envelope, long deadlineNanos, Consumer<Outcome> then) {}
+
+  private final Network network;
+  private final long silenceMillis;
+  private final byte[] ping;
+  private final Map<String, Link> links = new LinkedHashMap<>();
+  private long lastCall = PING;
+  private boolean ticking;
+  private boolean closed;
+
+  Links(Network network, long silenceMillis) {
+    this.network = network;
+    this.silenceMillis = silenceMillis;
+    byte[] nothingNewer =
+        Codec.of(NodeRequest.class).encode(new NodeRequest.GetMap(Long.MAX_VALUE));
+    this.ping = ENVELOPES.encode(new Envelope.ToNode(PING, nothingNewer));
+  }
+
+  /** Sends one call. {@code then} runs once, and never before this returns. */
+  void call(
+      String address, LongFunction<Envelope> envelope, long deadlineNanos, Consumer<Outcome> then) {
+    Link link = links.computeIfAbsent(address, Link::new);
+    link.reopenIfDue();
+    if (closed || link.failure != null) {
+      var lost = new Lost(false, link.failure == null ? "the client is closed" : link.failure);
+      network.execute(() -> then.accept(lost));
+      return;
+    }
+    long number = ++lastCall;
+    link.add(number, new Open(envelope.apply(number), deadlineNanos, then));
+  }
+
+  /** Whether a node is worth calling. Asking about one that is not starts to probe it. */
+  boolean isLively(String address) {
+    Link link = links.get(address);
+    if (link == null) return true;
+    if (link.failure == null) return link.silentTicks < HASTY_TICKS;
+    link.reopenIfDue();
+    return false;
+  }
+
+  void close() {
+    closed = true;
+    for (Link link : List.copyOf(links.values())) link.fail("the client is closed");
+  }
+
+  private void keepTicking() {
+    if (ticking) return;
+    ticking = true;
+    network.schedule(Math.max(1, silenceMillis / SILENT_TICKS), this::tick);
+  }
+
+  private void tick() {
+    ticking = false;
+    for (Link link : List.copyOf(links.values())) link.tick();
+  }
+
+  private final class Link implements Network.Receiver {
+    private final String address;
+    private final Map<Long, Open> open = new LinkedHashMap<>();
+    private Network.@Nullable Connection connection;
+    private boolean proven;
+    private boolean pinging;
+    private int silentTicks;
+    private int idleTicks;
+    private long queuedBytes;
+    private long openedNanos;
+
+    /** Why the node was last given up, until it is heard again. */
+    private @Nullable String failure;
+
+    Link(String address) {
+      this.address = address;
+    }
+
+    void reopenIfDue() {
+      if (connection != null || closed) return;
+      if (failure != null && network.nanos() - openedNanos < REOPEN_NANOS) return;
+      openedNanos = network.nanos();
+      connection = network.connect(address, this);
+      connection.send(ping);
+      pinging = true;
+      keepTicking();
+    }
+
+    void add(long number, Open call) {
+      open.put(number, call);
+      idleTicks = 0;
+      if (proven && connection != null) connection.send(ENVELOPES.encode(call.envelope()));
+      keepTicking();
+    }
+
+    @Override
+    public void frame(Network.Connection from, ByteBuffer frame) {
+      if (!from.equals(connection)) return;
+      Envelope envelope;
+      try {
+        envelope = ENVELOPES.decode(frame);
+      } catch (MalformedException e) {
+        fail("it does not speak this client's protocol: " + e.getMessage());
+        return;
+      }
+      silentTicks = 0;
+      failure = null;
+      if (!proven) {
+        proven = true;
+        for (Open held : open.values()) from.send(ENVELOPES.encode(held.envelope()));
+      }
+      switch (envelope) {
+        case Envelope.Answer(long call, byte[] body) -> end(call, new Answered(body));
+        case Envelope.Redirect(long call, int leader, String reason) ->
+            end(call, new Redirected(leader, reason));
+        case Envelope.ToLeader _, Envelope.ToReplica _, Envelope.ToNode _ ->
+            fail("it sent a call instead of an answer");
+      }
+    }
+
+    private void end(long number, Outcome outcome) {
+      if (number == PING) pinging = false;
+      Open call = open.remove(number);
+      if (call != null) call.then().accept(outcome);
+    }
+
+    @Override
+    public void closed(Network.Connection broken, String reason) {
+      if (broken.equals(connection)) fail(reason);
+    }
+
+    void tick() {
+      if (connection == null) return;
+      keepTicking();
+      if (open.isEmpty() && !pinging) {
+        silentTicks = 0;
+        if (++idleTicks >= IDLE_TICKS) {
+          disconnect();
+          links.remove(address);
+        }
+        return;
+      }
+      // A long frame holds the ping up behind it, but a node that takes it in is alive.
+      boolean draining = connection.queuedBytes() < queuedBytes;
+      queuedBytes = connection.queuedBytes();
+      silentTicks = draining ? Math.min(silentTicks, PING_TICKS) : silentTicks + 1;
+      if (silentTicks >= PING_TICKS && !pinging) {
+        pinging = true;
+        connection.send(ping);
+      }
+      if (silentTicks >= (proven ? SILENT_TICKS : OPENING_TICKS)) {
+        fail("it does not answer");
+      } else if (silentTicks >= SILENT_TICKS) {
+        failure = "it does not answer";
+        lose(_ -> true, failure);
+      } else {
+        boolean slow = silentTicks >= HASTY_TICKS;
+        long now = network.nanos();
+        lose(
+            call ->
+                now - call.deadlineNanos() >= 0
+                    || (slow && call.envelope() instanceof Envelope.ToReplica),
+            "it did not answer in time");
+      }
+    }
+
+    void fail(String reason) {
+      var lost = new Lost(proven, reason);
+      failure = reason;
+      disconnect();
+      List<Open> calls = List.copyOf(open.values());
+      open.clear();
+      for (Open call : calls) call.then().accept(lost);
+    }
+
+    private void disconnect() {
+      Network.Connection old = connection;
+      connection = null;
+      proven = false;
+      pinging = false;
+      silentTicks = 0;
+      queuedBytes = 0;
+      if (old != null) old.close();
+    }
+
+    private void lose(Predicate<Open> which, String reason) {
+      List<Open> calls = open.values().stream().filter(which).toList();
+      if (calls.isEmpty()) return;
+      open.values().removeIf(which);
+      var lost = new Lost(proven, reason);
+      for (Open call : calls) call.then().accept(lost);
+    }
+  }
+}

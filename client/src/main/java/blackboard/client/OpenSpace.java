@@ -1,0 +1,24 @@
+package blackboard.client;
+
+/** What one client keeps about one space, whichever classes its callers use for the tuples. */
+final class OpenSpace {
+  final Client client;
+  final Partitions partitions;
+  final Writes writes;
+  final Reads reads;
+  final Hints hints;
+  final Watches watches;
+
+  /** The deployed program, once somebody has asked for it. */
+  final ProgramCopy downloaded;
+
+  OpenSpace(Client client, Partitions partitions) {
+    this.client = client;
+    this.partitions = partitions;
+    this.writes = new Writes(partitions);
+    this.reads = new Reads(partitions);
+    this.hints = new Hints(partitions, reads);
+    this.watches = new Watches(partitions);
+    this.downloaded = new ProgramCopy(client::download);
+  }
+}

@@ -1,0 +1,18 @@
+package blackboard.client;
+
+import java.util.List;
+
+/**
+ * The tasks that threw or overran, and changed nothing.
+ *
+ * @param tasks some of them
+ */
+public record Parked(long total, List<Task> tasks) {
+  /**
+   * One parked task.
+   *
+   * @param id names it to {@link Space#retry} and {@link Space#discard}
+   */
+  public record Task(
+      String id, int partition, String rule, String type, Record trigger, String error) {}
+}

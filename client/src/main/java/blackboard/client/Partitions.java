@@ -1,0 +1,163 @@
+package blackboard.client;
+
+import blackboard.client.BlackboardException.Reason;
+import blackboard.wire.Group;
+import blackboard.wire.Network;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.control.Placement;
+import blackboard.wire.space.Key;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.RequestId;
+import blackboard.wire.space.SpaceSpec;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.LongFunction;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** Single calls to the partitions of one space, and this client's session with them. */
+final class Partitions {
+  private static final Codec<Request> REQUESTS = Codec.of(Request.class);
+  private static final Codec<Reply> REPLIES = Codec.of(Reply.class);
+
+  final Network network;
+  final RandomGenerator random;
+  final int space;
+  final int count;
+  private final Router router;
+  private final Directory directory;
+  private final Key session;
+
+  /** The sequence numbers of changes that have not ended, by partition. */
+  private final Map<Integer, TreeSet<Long>> unsettled = new HashMap<>();
+
+  private long lastSequence;
+
+  Partitions(
+      Network network, RandomGenerator random, Router router, Directory directory, SpaceSpec spec) {
+    this.network = network;
+    this.random = random;
+    this.router = router;
+    this.directory = directory;
+    this.space = spec.id();
+    this.count = spec.partitions();
+    this.session = new Key(random.nextLong(), random.nextLong());
+  }
+
+  long millis() {
+    return Math.floorDiv(network.nanos(), 1_000_000);
+  }
+
+  CompletableFuture<Boolean> pause(long millis) {
+    var over = new CompletableFuture<Boolean>();
+    network.schedule(millis, () -> over.complete(true));
+    return over;
+  }
+
+  <T> CompletableFuture<List<T>> onAll(IntFunction<CompletableFuture<T>> call) {
+    return Futures.all(IntStream.range(0, count).mapToObj(call).toList());
+  }
+
+  /** Asks the leader, which may take {@code waitMillis} on top of the timeout. */
+  <R extends Reply> CompletableFuture<R> ask(
+      int partition, Request request, Class<R> reply, long waitMillis, long timeoutMillis) {
+    return send(partition, new Router.Leader(), request, waitMillis, waitMillis + timeoutMillis)
+        .thenApply(reply::cast);
+  }
+
+  <R extends Reply> CompletableFuture<R> read(
+      int partition, Request.Read request, Class<R> reply, long timeoutMillis) {
+    return send(partition, new Router.AnyReplica(), request, 0, timeoutMillis)
+        .thenApply(reply::cast);
+  }
+
+  /** Tells every replica, and succeeds once one has agreed. */
+  CompletableFuture<Reply> tellReplicas(int partition, Request.Read request, long timeoutMillis) {
+    List<Integer> holders =
+        directory
+            .known()
+            .flatMap(map -> map.placement(new Group(space, partition)))
+            .map(Placement::holders)
+            .orElse(List.of());
+    for (int node : holders) {
+      var _ = send(partition, new Router.ReplicaAt(node), request, 0, Math.min(timeoutMillis, 500));
+    }
+    return read(partition, request, Reply.class, timeoutMillis);
+  }
+
+  private CompletableFuture<Reply> send(
+      int partition, Router.Target target, Request request, long waitMillis, long timeoutMillis) {
+    byte[] body = REQUESTS.encode(request);
+    var group = new Group(space, partition);
+    return router.send(
+        new Router.Errand<>(
+            group, target, _ -> body, REPLIES, Partitions::judge, false, waitMillis),
+        timeoutMillis);
+  }
+
+  /** Makes a change under this client's session. */
+  <R extends Reply> CompletableFuture<R> change(
+      int partition,
+      Function<RequestId, Request.Change> change,
+      Class<R> reply,
+      long timeoutMillis) {
+    long sequence = ++lastSequence;
+    TreeSet<Long> open = unsettled.computeIfAbsent(partition, _ -> new TreeSet<>());
+    open.add(sequence);
+    return sendChange(
+            partition,
+            age -> change.apply(new RequestId(session, sequence, open.first(), age)),
+            timeoutMillis)
+        .whenComplete((_, _) -> open.remove(sequence))
+        .thenApply(reply::cast);
+  }
+
+  /** Makes a change under a session that any client may replay, so none of its replies can go. */
+  <R extends Reply> CompletableFuture<R> changeAs(
+      Key shared,
+      long sequence,
+      int partition,
+      Function<RequestId, Request.Change> change,
+      Class<R> reply,
+      long timeoutMillis) {
+    return sendChange(
+            partition, age -> change.apply(new RequestId(shared, sequence, 0, age)), timeoutMillis)
+        .thenApply(reply::cast);
+  }
+
+  private CompletableFuture<Reply> sendChange(
+      int partition, LongFunction<Request> change, long timeoutMillis) {
+    return router.send(
+        new Router.Errand<>(
+            new Group(space, partition),
+            new Router.Leader(),
+            age -> REQUESTS.encode(change.apply(age)),
+            REPLIES,
+            Partitions::judge,
+            true,
+            0),
+        // Staying well inside the limit means that "expired" can only be about a lease or a watch.
+        Math.min(timeoutMillis, RequestId.MAX_AGE_MILLIS / 2));
+  }
+
+  private static Optional<Router.Setback> judge(Reply reply) {
+    if (!(reply instanceof Reply.Refused(Reply.Why why, String message))) return Optional.empty();
+    return Optional.of(
+        switch (why) {
+          case INVALID -> new Router.Setback(Reason.INVALID, message, Router.Remedy.NONE_EVER);
+          case BUSY -> new Router.Setback(Reason.BUSY, message, Router.Remedy.WAIT);
+          case FULL -> new Router.Setback(Reason.FULL, message, Router.Remedy.NONE);
+          case NOT_YET -> new Router.Setback(Reason.UNAVAILABLE, message, Router.Remedy.WAIT);
+          case DROPPED -> new Router.Setback(Reason.EXPIRED, message, Router.Remedy.ELSEWHERE);
+          case UNAVAILABLE -> new Router.Setback(Reason.UNAVAILABLE, message, Router.Remedy.WAIT);
+          case EXPIRED -> new Router.Setback(Reason.EXPIRED, message, Router.Remedy.NONE_EVER);
+        });
+  }
+}

@@ -1,0 +1,119 @@
+package blackboard.client;
+
+import blackboard.api.Bag;
+import blackboard.api.Snapshot;
+import blackboard.api.Table;
+import blackboard.api.View;
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.wire.program.Budget;
+import blackboard.wire.program.QueryDef;
+import blackboard.wire.program.TupleType;
+import blackboard.wire.space.Key;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One question, answered by running the program's query here, over rows fetched from a snapshot.
+ */
+record Query(AsyncSpace space, Types types, QueryDef definition, Object question) {
+  static Query of(AsyncSpace space, Types types, Record question) {
+    String name = question.getClass().getSimpleName();
+    QueryDef definition = types.schema.query(name);
+    if (definition == null)
+      throw new Refused(Reason.NOT_FOUND, types.spec.name() + " has no query " + name);
+    return new Query(
+        space, types, definition, Types.convert(question, definition.question(), "the question"));
+  }
+
+  <R> CompletableFuture<R> run(Class<R> answer, Executor mayBlock) {
+    OpenSpace open = space.open;
+    return open.client
+        .onLoop(() ->
+            open.reads.onSnapshot(
+                0,
+                open.partitions.count,
+                space.timeoutMillis,
+                version -> CompletableFuture.supplyAsync(() -> answerAt(version), mayBlock)))
+        .thenApply(result -> answer.cast(Types.convert(result, answer, "the answer")));
+  }
+
+  private Object answerAt(long version) {
+    var snapshot = new Fetching(this, version);
+    Budget budget = Budget.current();
+    budget.begin();
+    try {
+      Object answer =
+          Objects.requireNonNull(definition.body().apply(question, snapshot), "it returned null");
+      if (snapshot.failure == null) return answer;
+    } catch (RuntimeException | Budget.Exceeded | StackOverflowError e) {
+      if (snapshot.failure == null)
+        throw new Refused(Reason.INVALID, "the query " + definition.name() + " failed: " + e);
+    } finally {
+      budget.end();
+    }
+    // Even if the query's code caught the failure, its answer lacks some rows.
+    throw Objects.requireNonNull(snapshot.failure);
+  }
+
+  private static final class Fetching implements Snapshot {
+    private record Place(int type, Key key) {}
+
+    private final Query query;
+    private final long version;
+    private final Map<Place, KeyRows<?>> fetched = new HashMap<>();
+    private @Nullable BlackboardException failure;
+
+    Fetching(Query query, long version) {
+      this.query = query;
+      this.version = version;
+    }
+
+    @Override
+    public long version() {
+      return version;
+    }
+
+    @Override
+    public <K, R> View<R> at(Table<K, R> table, K key) {
+      return rows((TupleType) table, key);
+    }
+
+    @Override
+    public <K, B> View<B> at(Bag<K, B> bag, K key) {
+      return rows((TupleType) bag, key);
+    }
+
+    @SuppressWarnings(
+        "unchecked") // The type's codec makes the records that its handle is declared with.
+    private <R> View<R> rows(TupleType type, Object key) {
+      return (View<R>)
+          fetched.computeIfAbsent(
+              new Place(type.id(), type.key(key)), place -> fetch(type, place.key()));
+    }
+
+    private KeyRows<?> fetch(TupleType type, Key key) {
+      OpenSpace open = query.space().open;
+      int partition = query.types().partitionOf(type, key);
+      var request = new Request.Fetch(version, -1, type.id(), List.of(key));
+      try {
+        Reply.Fetched reply =
+            Futures.await(
+                open.client.onLoop(() ->
+                    open.partitions.read(
+                        partition, request, Reply.Fetched.class, query.space().timeoutMillis)));
+        return new KeyRows<>(type.codec(), version, reply.keys().getFirst(), null);
+      } catch (BlackboardException e) {
+        failure = e;
+        throw e;
+      }
+    }
+  }
+}

@@ -1,0 +1,309 @@
+package blackboard.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import blackboard.client.BlackboardException.Reason;
+import blackboard.wire.space.Filter;
+import blackboard.wire.space.Found;
+import blackboard.wire.space.Position;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Counts and scans of snapshots, and the reads that one leader can answer. On the loop thread. */
+final class Reads {
+  /** How long a paged scan's snapshot is kept after its last page was read. */
+  private static final long PIN_MILLIS = 70_000;
+
+  private static final long REPIN_MILLIS = 10_000;
+  private static final int PAGE_BYTES = 8 << 20;
+
+  /** A peek whose reply is smaller than this was not cut short for its size. */
+  private static final int WHOLE_PEEK_BYTES = 256 << 10;
+
+  private static final int MAX_WINDOW = 64;
+  private static final long POLL_MILLIS = 2000;
+  private static final int SNAPSHOT_TRIES = 4;
+
+  /** Matches in scan order, with where to go on from. */
+  record Slice(long version, List<Found> found, Optional<Tokens.ScanCursor> next) {}
+
+  private final Partitions partitions;
+
+  /** When each scan's snapshot was last pinned, oldest first. */
+  private final Map<Long, Long> pinnedMillis = new LinkedHashMap<>();
+
+  Reads(Partitions partitions) {
+    this.partitions = partitions;
+  }
+
+  CompletableFuture<Reply.Version> fresh(long timeoutMillis) {
+    // The wait is short so that the leader says what is missing before the time is up.
+    long wait = Math.min(POLL_MILLIS, timeoutMillis / 2);
+    return partitions.ask(
+        0, new Request.FreshVersion(wait), Reply.Version.class, wait, timeoutMillis - wait);
+  }
+
+  /** A partition that cannot answer means "not finished", with the reason. */
+  CompletableFuture<Reply.Progress> await(long waitMillis, long timeoutMillis) {
+    var result = new CompletableFuture<Reply.Progress>();
+    awaitUntil(partitions.millis() + waitMillis, Math.min(timeoutMillis, POLL_MILLIS), result);
+    return result;
+  }
+
+  /** In short waits, so that a change of leader does not start the whole wait again. */
+  private void awaitUntil(
+      long endMillis, long graceMillis, CompletableFuture<Reply.Progress> result) {
+    long wait = Math.clamp(endMillis - partitions.millis(), 0, POLL_MILLIS);
+    Futures.then(
+        partitions
+            .ask(0, new Request.Await(wait), Reply.Progress.class, wait, graceMillis)
+            .exceptionallyCompose(failure ->
+                Futures.isRefusal(failure, Reason.UNAVAILABLE)
+                    ? completedFuture(
+                        new Reply.Progress(
+                            false, 0, String.valueOf(Futures.cause(failure).getMessage())))
+                    : failedFuture(failure)),
+        result,
+        progress -> {
+          if (progress.finished() || partitions.millis() >= endMillis) {
+            result.complete(progress);
+          } else {
+            partitions.network.schedule(1, () -> awaitUntil(endMillis, graceMillis, result));
+          }
+        });
+  }
+
+  /** Keeps a version at every replica of some partitions; for no time at all, lets it go. */
+  CompletableFuture<List<Reply>> pin(
+      long version, long holder, int first, int end, long millis, long timeoutMillis) {
+    var pin = new Request.Pin(version, holder, millis);
+    return Futures.all(
+        IntStream.range(first, end)
+            .mapToObj(partition -> partitions.tellReplicas(partition, pin, timeoutMillis))
+            .toList());
+  }
+
+  /** Reads a fresh snapshot. Most reads end before it is dropped, so only a second try pins it. */
+  <T> CompletableFuture<T> onSnapshot(
+      int first, int end, long timeoutMillis, LongFunction<CompletableFuture<T>> read) {
+    CompletableFuture<T> result =
+        fresh(timeoutMillis).thenCompose(fresh -> read.apply(fresh.version()));
+    for (int i = 1; i < SNAPSHOT_TRIES; i++) {
+      result =
+          result.exceptionallyCompose(failure ->
+              Futures.isRefusal(failure, Reason.EXPIRED)
+                  ? fresh(timeoutMillis)
+                      .thenCompose(
+                          fresh -> pinned(fresh.version(), first, end, timeoutMillis, read))
+                  : failedFuture(failure));
+    }
+    return result;
+  }
+
+  private <T> CompletableFuture<T> pinned(
+      long version,
+      int first,
+      int end,
+      long timeoutMillis,
+      LongFunction<CompletableFuture<T>> read) {
+    long holder = partitions.random.nextLong();
+    return pin(version, holder, first, end, PIN_MILLIS, timeoutMillis)
+        .thenCompose(_ -> read.apply(version))
+        .whenComplete((_, _) -> {
+          var _ = pin(version, holder, first, end, 0, timeoutMillis);
+        });
+  }
+
+  CompletableFuture<Long> count(Search search, long timeoutMillis) {
+    return onSnapshot(
+            search.first(),
+            search.end(),
+            timeoutMillis,
+            version -> {
+              var count = new Request.Count(version, search.filter());
+              return Futures.all(
+                  search.onEach(
+                      p -> partitions.read(p, count, Reply.Counted.class, timeoutMillis)));
+            })
+        .thenApply(counts -> counts.stream().mapToLong(Reply.Counted::count).sum());
+  }
+
+  CompletableFuture<List<Found>> peek(
+      int partition,
+      Filter filter,
+      int most,
+      boolean takeable,
+      long waitMillis,
+      long timeoutMillis) {
+    var peek = new Request.Peek(filter, most, takeable, waitMillis);
+    return partitions
+        .ask(partition, peek, Reply.Page.class, waitMillis, timeoutMillis)
+        .thenApply(Reply.Page::found);
+  }
+
+  /** One match, or none if it is certain that there is none. */
+  CompletableFuture<List<Found>> one(Search search, boolean inRuns, long timeoutMillis) {
+    Supplier<CompletableFuture<List<Found>>> fromSnapshot =
+        () -> sample(search, false, timeoutMillis).thenApply(Slice::found);
+    if (inRuns || !search.inOnePartition()) return fromSnapshot.get();
+    return peek(search.first(), search.filter(), 1, false, 0, timeoutMillis)
+        .thenCompose(found ->
+            found.isEmpty() && !search.atLeader() ? fromSnapshot.get() : completedFuture(found));
+  }
+
+  /** The first match in a fresh snapshot; its cursor names its partition. */
+  CompletableFuture<Slice> sample(Search search, boolean takeable, long timeoutMillis) {
+    return onSnapshot(
+        search.first(),
+        search.end(),
+        timeoutMillis,
+        version -> new Scan(search, takeable, start(search, version), 1, timeoutMillis).run());
+  }
+
+  CompletableFuture<Slice> firstPage(Search search, int most, long timeoutMillis) {
+    Supplier<CompletableFuture<Slice>> fromSnapshot =
+        () ->
+            onSnapshot(
+                search.first(),
+                search.end(),
+                timeoutMillis,
+                version -> nextPage(search, start(search, version), most, timeoutMillis));
+    if (!search.atLeader()) return fromSnapshot.get();
+    return peek(search.first(), search.filter(), most + 1, false, 0, timeoutMillis)
+        .thenCompose(found ->
+            found.size() <= most && bytes(found) < WHOLE_PEEK_BYTES
+                ? completedFuture(new Slice(-1, found, Optional.empty()))
+                : fromSnapshot.get());
+  }
+
+  private Tokens.ScanCursor start(Search search, long version) {
+    return new Tokens.ScanCursor(
+        partitions.space, version, partitions.random.nextLong(), search.first(), Optional.empty());
+  }
+
+  CompletableFuture<Slice> nextPage(
+      Search search, Tokens.ScanCursor from, int most, long timeoutMillis) {
+    // One more than asked for shows whether there is a next page at all.
+    return new Scan(search, false, from, most + 1, timeoutMillis)
+        .keeping(most)
+        .run()
+        .thenCompose(slice ->
+            slice.next().isEmpty()
+                ? completedFuture(slice)
+                : keep(from, search.end(), timeoutMillis).thenApply(_ -> slice));
+  }
+
+  private CompletableFuture<?> keep(Tokens.ScanCursor cursor, int end, long timeoutMillis) {
+    long now = partitions.millis();
+    for (var times = pinnedMillis.values().iterator(); times.hasNext(); times.remove()) {
+      if (now - times.next() < REPIN_MILLIS) break;
+    }
+    if (pinnedMillis.putIfAbsent(cursor.holder(), now) != null) return completedFuture(true);
+    return pin(
+        cursor.version(), cursor.holder(), cursor.partition(), end, PIN_MILLIS, timeoutMillis);
+  }
+
+  private static long bytes(List<Found> found) {
+    return found.stream().mapToLong(each -> each.bytes().length).sum();
+  }
+
+  /**
+   * Fills one page from the partitions in order. It reads ahead in a window that widens while
+   * partitions run out, so a rare match costs a few round trips and a common one wastes little.
+   */
+  private final class Scan {
+    private final Search search;
+    private final boolean takeable;
+    private final Tokens.ScanCursor from;
+    private final int most;
+    private final long timeoutMillis;
+    private final CompletableFuture<Slice> result = new CompletableFuture<>();
+    private final List<Found> found = new ArrayList<>();
+    private final ArrayDeque<CompletableFuture<Reply.Page>> ahead = new ArrayDeque<>();
+    private int kept;
+    private int partition;
+    private int window;
+    private long foundBytes;
+    private int lastPartition;
+
+    Scan(Search search, boolean takeable, Tokens.ScanCursor from, int most, long timeoutMillis) {
+      this.search = search;
+      this.takeable = takeable;
+      this.from = from;
+      this.most = most;
+      this.kept = most;
+      this.timeoutMillis = timeoutMillis;
+      this.partition = from.partition();
+      this.window = from.after().isPresent() ? 1 : Math.clamp(4096 / most, 1, MAX_WINDOW);
+    }
+
+    Scan keeping(int count) {
+      kept = count;
+      return this;
+    }
+
+    CompletableFuture<Slice> run() {
+      ahead.add(request(partition, from.after()));
+      advance();
+      return result;
+    }
+
+    private CompletableFuture<Reply.Page> request(int at, Optional<Position> after) {
+      var scan =
+          new Request.Scan(from.version(), search.filter(), takeable, after, most - found.size());
+      return partitions.read(at, scan, Reply.Page.class, timeoutMillis);
+    }
+
+    private void advance() {
+      while (ahead.size() < window && partition + ahead.size() < search.end()) {
+        ahead.add(request(partition + ahead.size(), Optional.empty()));
+      }
+      if (ahead.isEmpty()) {
+        result.complete(new Slice(from.version(), found, Optional.empty()));
+      } else {
+        Futures.then(ahead.removeFirst(), result, this::absorb);
+      }
+    }
+
+    private void absorb(Reply.Page page) {
+      for (Found each : page.found()) {
+        if (found.size() == kept || foundBytes >= PAGE_BYTES) {
+          stop();
+          return;
+        }
+        found.add(each);
+        foundBytes += each.bytes().length;
+        lastPartition = partition;
+      }
+      if (found.size() == most) {
+        stop();
+        return;
+      }
+      if (page.next().isPresent()) {
+        ahead.addFirst(request(partition, page.next()));
+      } else {
+        partition++;
+        window = Math.min(MAX_WINDOW, window * 2);
+      }
+      advance();
+    }
+
+    private void stop() {
+      Optional<Position> after = Optional.of(found.getLast().position());
+      var next =
+          new Tokens.ScanCursor(from.space(), from.version(), from.holder(), lastPartition, after);
+      result.complete(new Slice(from.version(), found, Optional.of(next)));
+    }
+  }
+}

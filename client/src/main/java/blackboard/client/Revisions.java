@@ -1,0 +1,50 @@
+package blackboard.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.client.BlackboardException.Unknown;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.SpaceSpec;
+import java.util.concurrent.CompletableFuture;
+
+/** Waits for a space's partitions to switch to a revision, which each does by itself. */
+final class Revisions {
+  private static final long POLL_MILLIS = 20;
+
+  private Revisions() {}
+
+  static CompletableFuture<SpaceSpec> await(
+      Partitions partitions, SpaceSpec spec, long timeoutMillis) {
+    long deadlineMillis = partitions.millis() + timeoutMillis;
+    return partitions
+        .onAll(partition -> await(partitions, partition, spec.revision(), deadlineMillis))
+        .handle((_, failure) -> {
+          if (failure == null) return spec;
+          throw new Unknown(
+              Reason.UNAVAILABLE,
+              "revision %d of %s is saved, and takes effect once this is mended: %s"
+                  .formatted(spec.revision(), spec.name(), Futures.cause(failure).getMessage()));
+        });
+  }
+
+  private static CompletableFuture<Reply.Stats> await(
+      Partitions partitions, int partition, int revision, long deadlineMillis) {
+    long left = Math.max(1000, deadlineMillis - partitions.millis());
+    return partitions
+        .ask(partition, new Request.GetStats(), Reply.Stats.class, 0, left)
+        .thenCompose(stats -> {
+          if (stats.revision() >= revision) return completedFuture(stats);
+          if (partitions.millis() >= deadlineMillis) {
+            throw new Refused(
+                Reason.UNAVAILABLE,
+                "partition " + partition + " has not switched: " + stats.waitsFor());
+          }
+          return partitions
+              .pause(POLL_MILLIS)
+              .thenCompose(_ -> await(partitions, partition, revision, deadlineMillis));
+        });
+  }
+}

@@ -1,0 +1,272 @@
+package blackboard.client;
+
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.client.BlackboardException.Unknown;
+import blackboard.wire.Envelope;
+import blackboard.wire.Group;
+import blackboard.wire.Network;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.MalformedException;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.Member;
+import blackboard.wire.control.Placement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets a call to a node that can answer it, through elections, moves and failures, until its time
+ * is up. It sends the same call again and again, so each must be safe to repeat. On the loop
+ * thread.
+ */
+final class Router {
+  /** Who is to answer. */
+  sealed interface Target {}
+
+  record Leader() implements Target {}
+
+  record AnyReplica() implements Target {}
+
+  record ReplicaAt(int node) implements Target {}
+
+  /** What to do about a refusal. */
+  enum Remedy {
+    /** None, and no earlier copy of the call can have had an effect either. */
+    NONE_EVER,
+    NONE,
+    WAIT,
+    /** Ask the other replicas, once each. */
+    ELSEWHERE
+  }
+
+  record Setback(Reason reason, String message, Remedy remedy) {}
+
+  /**
+   * A call.
+   *
+   * @param body encodes it, given how many milliseconds ago it was first sent
+   * @param changes whether it may change something
+   * @param waitMillis how long the node may hold it on purpose
+   */
+  record Errand<R>(
+      Group group,
+      Target target,
+      LongFunction<byte[]> body,
+      Codec<R> replies,
+      Function<R, Optional<Setback>> judge,
+      boolean changes,
+      long waitMillis) {}
+
+  /** A node that answers pings, but not a call for this long past its wait, is asked again. */
+  private static final long ANSWER_MILLIS = 10_000;
+
+  private static final int EAGER_TRIES = 3;
+  private static final long MAX_PAUSE_MILLIS = 100;
+
+  private final Network network;
+  private final Links links;
+  private final Directory directory;
+  private final RandomGenerator random;
+  private final Map<Group, Integer> leaders = new HashMap<>();
+  private boolean closed;
+
+  Router(Network network, Links links, Directory directory, RandomGenerator random) {
+    this.network = network;
+    this.links = links;
+    this.directory = directory;
+    this.random = random;
+  }
+
+  <R> CompletableFuture<R> send(Errand<R> errand, long timeoutMillis) {
+    var trip = new Trip<>(errand, timeoutMillis);
+    if (directory.known().isPresent()) {
+      directory.refreshIfStale();
+      trip.attempt();
+    } else {
+      Futures.then(directory.refresh(timeoutMillis), trip.result, _ -> trip.attempt());
+    }
+    return trip.result;
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  void forgetDroppedSpaces(ClusterMap map) {
+    leaders.keySet().removeIf(group -> map.placement(group).isEmpty());
+  }
+
+  private final class Trip<R> {
+    private final Errand<R> errand;
+    private final CompletableFuture<R> result = new CompletableFuture<>();
+    private final long startNanos = network.nanos();
+    private final long deadlineNanos;
+
+    /** The nodes that failed this call in the present round of the replicas. */
+    private final List<Integer> tried = new ArrayList<>();
+
+    private int tries;
+    private boolean mayHaveApplied;
+    private Reason reason = Reason.UNAVAILABLE;
+    private String advice = "";
+    private String lastLoss = "no node was tried";
+    private @Nullable Setback lacking;
+
+    Trip(Errand<R> errand, long timeoutMillis) {
+      this.errand = errand;
+      this.deadlineNanos = startNanos + timeoutMillis * 1_000_000;
+    }
+
+    void attempt() {
+      if (closed) return;
+      ClusterMap map = directory.known().orElseThrow();
+      Optional<Placement> placement = map.placement(errand.group());
+      if (placement.isEmpty()) {
+        result.completeExceptionally(new Refused(Reason.NOT_FOUND, "the space has been dropped"));
+        return;
+      }
+      long now = network.nanos();
+      if (tries > 0 && now - deadlineNanos >= 0) {
+        String why = advice.isEmpty() ? lastLoss : advice;
+        fail(reason, map.describe(errand.group()) + " is not available: " + why);
+        return;
+      }
+      List<Integer> holders = placement.get().holders();
+      if (tried.containsAll(holders)) {
+        if (lacking != null) {
+          fail(lacking.reason(), lacking.message());
+          return;
+        }
+        tried.clear();
+      }
+      tries++;
+      int node = choose(map, holders);
+      Optional<Member> member = map.member(node);
+      if (member.isEmpty()) {
+        heard(node, new Links.Lost(false, "it is not a member"));
+        return;
+      }
+      byte[] body = errand.body().apply((now - startNanos) / 1_000_000);
+      long answerNanos = (errand.waitMillis() + ANSWER_MILLIS) * 1_000_000;
+      links.call(
+          member.get().address(),
+          call ->
+              errand.target() instanceof Leader
+                  ? new Envelope.ToLeader(call, errand.group(), body)
+                  : new Envelope.ToReplica(call, errand.group(), body),
+          now + Math.min(answerNanos, deadlineNanos - now),
+          outcome -> heard(node, outcome));
+    }
+
+    /** Reads start at the leader too: it has a version first, and leaders are spread evenly. */
+    private int choose(ClusterMap map, List<Integer> holders) {
+      if (errand.target() instanceof ReplicaAt(int node)) return node;
+      Integer leader = leaders.get(errand.group());
+      if (leader != null
+          && (errand.target() instanceof Leader || !tried.contains(leader))
+          && isLively(map, leader)) {
+        return leader;
+      }
+      List<Integer> left = holders.stream().filter(node -> !tried.contains(node)).toList();
+      for (int node : left) {
+        if (isLively(map, node)) return node;
+      }
+      // Rather than wait on a node that is silent, go round those that answer again.
+      for (int i = 0; i < holders.size() && lacking == null; i++) {
+        int node = holders.get((tries + i) % holders.size());
+        if (isLively(map, node)) return node;
+      }
+      return left.getFirst();
+    }
+
+    private boolean isLively(ClusterMap map, int node) {
+      return map.member(node).map(member -> links.isLively(member.address())).orElse(false);
+    }
+
+    private void heard(int node, Links.Outcome outcome) {
+      switch (outcome) {
+        case Links.Answered(byte[] body) -> answered(node, body);
+        case Links.Redirected(int leader, String why) -> {
+          mayHaveApplied = true;
+          lastLoss = "node " + node + " knows of no leader that this client can reach";
+          if (!why.isEmpty()) note(Reason.UNAVAILABLE, why);
+          leaders.remove(errand.group(), node);
+          if (leader != 0 && leader != node) leaders.put(errand.group(), leader);
+          moveOn(node);
+        }
+        case Links.Lost(boolean sent, String why) -> {
+          mayHaveApplied |= sent;
+          lastLoss = "node " + node + ": " + why;
+          leaders.remove(errand.group(), node);
+          moveOn(node);
+        }
+      }
+    }
+
+    private void answered(int node, byte[] body) {
+      if (errand.target() instanceof Leader) leaders.put(errand.group(), node);
+      R reply;
+      try {
+        reply = errand.replies().decode(body);
+      } catch (MalformedException e) {
+        mayHaveApplied = true;
+        fail(Reason.INVALID, "node " + node + " sent a reply that this client cannot read: " + e);
+        return;
+      }
+      Setback setback = errand.judge().apply(reply).orElse(null);
+      if (setback == null) {
+        result.complete(reply);
+        return;
+      }
+      note(setback.reason(), setback.message());
+      switch (setback.remedy()) {
+        case NONE_EVER -> result.completeExceptionally(new Refused(reason, advice));
+        case NONE -> fail(reason, advice);
+        case WAIT -> {
+          tried.add(node);
+          network.schedule(pauseMillis(), this::attempt);
+        }
+        case ELSEWHERE -> {
+          lacking = setback;
+          tried.add(node);
+          if (errand.target() instanceof ReplicaAt) {
+            fail(reason, advice);
+          } else {
+            attempt();
+          }
+        }
+      }
+    }
+
+    private void note(Reason why, String message) {
+      reason = why;
+      advice = message;
+    }
+
+    private void moveOn(int node) {
+      tried.add(node);
+      if (tries > 1) directory.doubt();
+      network.schedule(tries < EAGER_TRIES ? 0 : pauseMillis(), this::attempt);
+    }
+
+    private long pauseMillis() {
+      long most = Math.min(MAX_PAUSE_MILLIS, 1L << Math.min(tries, 10));
+      return random.nextLong(most / 2, most + 1);
+    }
+
+    private void fail(Reason why, String message) {
+      result.completeExceptionally(
+          errand.changes() && mayHaveApplied
+              ? new Unknown(why, message)
+              : new Refused(why, message));
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package blackboard.client;
+
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.MalformedException;
+import blackboard.wire.space.Lease;
+import blackboard.wire.space.Position;
+import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
+
+/** Cursors and leases as text that is safe in a URL, so that any client can go on with them. */
+final class Tokens {
+  /** What a token holds. Each names its space, so that it cannot be used in another. */
+  sealed interface Token {
+    int space();
+  }
+
+  record ScanCursor(int space, long version, long holder, int partition, Optional<Position> after)
+      implements Token {}
+
+  /** {@code from} has the number of the next event for each partition from {@code first} on. */
+  record WatchCursor(int space, long watch, int type, int first, List<Long> from)
+      implements Token {}
+
+  record Leasehold(int space, Lease lease) implements Token {}
+
+  record ParkedTask(int space, int partition, int type, Position position) implements Token {}
+
+  private Tokens() {}
+
+  static String write(Token token) {
+    return Base64.getUrlEncoder()
+        .withoutPadding()
+        .encodeToString(Codec.of(Token.class).encode(token));
+  }
+
+  static <T extends Token> T read(String text, Class<T> kind, String what, Partitions partitions) {
+    try {
+      Token token = Codec.of(Token.class).decode(Base64.getUrlDecoder().decode(text));
+      if (kind.isInstance(token)
+          && token.space() == partitions.space
+          && fits(token, partitions.count)) {
+        return kind.cast(token);
+      }
+    } catch (IllegalArgumentException | MalformedException _) {
+      // Gets the same advice as a token of another kind.
+    }
+    throw new Refused(Reason.INVALID, "'" + text + "' is not " + what + " of this space");
+  }
+
+  private static boolean fits(Token token, int partitions) {
+    int first =
+        switch (token) {
+          case ScanCursor cursor -> cursor.partition();
+          case WatchCursor cursor -> cursor.first();
+          case Leasehold held -> held.lease().partition();
+          case ParkedTask task -> task.partition();
+        };
+    int count = token instanceof WatchCursor cursor ? cursor.from().size() : 1;
+    return first >= 0 && count > 0 && first <= partitions - count;
+  }
+}

@@ -1,0 +1,157 @@
+package blackboard.client;
+
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.RequestId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * Watches. Each partition logs and numbers its own events, and a cursor holds the next number for
+ * each, so whoever has the cursor can go on with no gap or repeat. On the loop thread.
+ */
+final class Watches {
+  private static final long POLL_MILLIS = 5000;
+
+  /** How long a poll that has events waits for other partitions' events to add to them. */
+  private static final long GATHER_MILLIS = 2;
+
+  record Events(List<byte[]> tuples, Tokens.WatchCursor next) {}
+
+  private record Spot(long watch, int partition, long from) {}
+
+  private final Partitions partitions;
+
+  /**
+   * The long polls that are out. Only those that were answered are sent again for the next call.
+   */
+  private final Map<Spot, Set<Poll>> polling = new HashMap<>();
+
+  Watches(Partitions partitions) {
+    this.partitions = partitions;
+  }
+
+  CompletableFuture<Tokens.WatchCursor> start(Search search, long timeoutMillis) {
+    long watch = partitions.random.nextLong();
+    List<Long> zeros = Collections.nCopies(search.end() - search.first(), 0L);
+    var cursor =
+        new Tokens.WatchCursor(
+            partitions.space, watch, search.filter().type(), search.first(), zeros);
+    Function<RequestId, Request.Change> start =
+        id -> new Request.StartWatch(id, watch, search.filter());
+    return Futures.all(
+            search.onEach(p -> partitions.change(p, start, Reply.Saved.class, timeoutMillis)))
+        .thenApply(_ -> cursor)
+        .whenComplete((_, failure) -> {
+          if (failure != null) {
+            var _ = stop(cursor, timeoutMillis);
+          }
+        });
+  }
+
+  CompletableFuture<List<Reply.Saved>> stop(Tokens.WatchCursor cursor, long timeoutMillis) {
+    Function<RequestId, Request.Change> stop = id -> new Request.StopWatch(id, cursor.watch());
+    return Futures.all(
+        spots(cursor).stream()
+            .map(
+                spot -> partitions.change(spot.partition(), stop, Reply.Saved.class, timeoutMillis))
+            .toList());
+  }
+
+  CompletableFuture<Events> poll(Tokens.WatchCursor cursor, long waitMillis, long timeoutMillis) {
+    var poll = new Poll(cursor);
+    if (waitMillis > 0) {
+      for (Spot spot : spots(cursor)) {
+        if (!polling.containsKey(spot)) longPoll(spot, timeoutMillis);
+        Set<Poll> others = polling.computeIfAbsent(spot, _ -> new LinkedHashSet<>());
+        others.removeIf(other -> other.result.isDone());
+        others.add(poll);
+      }
+    }
+    partitions.network.schedule(waitMillis, () -> poll.sweep(timeoutMillis));
+    return poll.result;
+  }
+
+  private static List<Spot> spots(Tokens.WatchCursor cursor) {
+    return IntStream.range(0, cursor.from().size())
+        .mapToObj(i -> new Spot(cursor.watch(), cursor.first() + i, cursor.from().get(i)))
+        .toList();
+  }
+
+  private CompletableFuture<Reply.Events> ask(Spot spot, long waitMillis, long timeoutMillis) {
+    var request = new Request.PollWatch(spot.watch(), spot.from(), waitMillis);
+    return partitions.ask(spot.partition(), request, Reply.Events.class, waitMillis, timeoutMillis);
+  }
+
+  private void longPoll(Spot spot, long timeoutMillis) {
+    var _ =
+        ask(spot, POLL_MILLIS, timeoutMillis)
+            .whenCompleteAsync(
+                (events, failure) -> {
+                  Set<Poll> polls = Objects.requireNonNull(polling.remove(spot));
+                  polls.removeIf(poll -> poll.result.isDone());
+                  if (failure != null) {
+                    polls.forEach(
+                        poll -> poll.result.completeExceptionally(Futures.cause(failure)));
+                  } else if (!events.tuples().isEmpty()) {
+                    polls.forEach(poll -> poll.add(spot, events));
+                  } else if (!polls.isEmpty()) {
+                    polling.put(spot, polls);
+                    longPoll(spot, timeoutMillis);
+                  }
+                },
+                partitions.network);
+  }
+
+  private final class Poll {
+    private final Tokens.WatchCursor cursor;
+    private final CompletableFuture<Events> result = new CompletableFuture<>();
+    private final Map<Integer, List<byte[]>> gathered = new TreeMap<>();
+
+    Poll(Tokens.WatchCursor cursor) {
+      this.cursor = cursor;
+    }
+
+    /** The wait is over: "nothing" takes an answer from every partition. */
+    void sweep(long timeoutMillis) {
+      if (result.isDone()) return;
+      List<CompletableFuture<Void>> answers =
+          spots(cursor).stream()
+              .map(spot -> ask(spot, 0, timeoutMillis).thenAccept(events -> add(spot, events)))
+              .toList();
+      Futures.then(Futures.all(answers), result, _ -> finish());
+    }
+
+    void add(Spot spot, Reply.Events events) {
+      if (events.tuples().isEmpty()) return;
+      if (gathered.isEmpty()) {
+        partitions.network.schedule(cursor.from().size() == 1 ? 0 : GATHER_MILLIS, this::finish);
+      }
+      gathered.putIfAbsent(spot.partition() - cursor.first(), events.tuples());
+    }
+
+    private void finish() {
+      if (result.isDone()) return;
+      List<Long> from = new ArrayList<>(cursor.from());
+      List<byte[]> tuples = new ArrayList<>();
+      gathered.forEach((index, events) -> {
+        from.set(index, from.get(index) + events.size());
+        tuples.addAll(events);
+      });
+      var next =
+          new Tokens.WatchCursor(
+              cursor.space(), cursor.watch(), cursor.type(), cursor.first(), from);
+      result.complete(new Events(tuples, next));
+    }
+  }
+}

@@ -1,0 +1,199 @@
+package blackboard.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.client.BlackboardException.Unknown;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.RequestId;
+import blackboard.wire.space.Tuple;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends writes in order. A retry could overtake a later request, so each partition gets one at a
+ * time; the writes that queue up meanwhile go together in the next. On the loop thread.
+ */
+final class Writes {
+  /** What waits for a partition: a piece of a write, or else a removal. */
+  private record Turn(
+      List<Tuple> tuples,
+      int bytes,
+      @Nullable Function<RequestId, Request.Change> other,
+      long queuedMillis,
+      long timeoutMillis,
+      CompletableFuture<Long> version) {}
+
+  private final Partitions partitions;
+  private final Map<Integer, Lane> lanes = new HashMap<>();
+
+  Writes(Partitions partitions) {
+    this.partitions = partitions;
+  }
+
+  CompletableFuture<Saved> write(Batch batch, long timeoutMillis) {
+    List<CompletableFuture<Long>> sent = new ArrayList<>();
+    for (List<Batch.Piece> pieces : batch.pieces.values()) {
+      CompletableFuture<Long> previous = completedFuture(0L);
+      for (Batch.Piece piece : pieces) {
+        var version = new CompletableFuture<Long>();
+        // Once a piece has failed, the later ones must not leave a gap behind them.
+        Futures.then(previous, version, _ -> {});
+        lane(piece.partition)
+            .add(
+                new Turn(
+                    piece.tuples, piece.bytes, null, partitions.millis(), timeoutMillis, version));
+        sent.add(version.thenApply(saved -> piece.version = saved));
+        previous = version;
+      }
+    }
+    return outcome(batch, sent);
+  }
+
+  /** A write under an idempotency key keeps its own order, and shares no request with another. */
+  CompletableFuture<Saved> write(Batch batch, Replay replay, long timeoutMillis) {
+    List<CompletableFuture<Long>> sent = new ArrayList<>();
+    for (List<Batch.Piece> pieces : batch.pieces.values()) {
+      CompletableFuture<Long> previous = completedFuture(0L);
+      for (int i = 0; i < pieces.size(); i++) {
+        Batch.Piece piece = pieces.get(i);
+        long sequence = i + 1L;
+        previous =
+            previous
+                .thenCompose(_ ->
+                    replay.change(
+                        sequence,
+                        piece.partition,
+                        id -> new Request.Write(id, piece.tuples),
+                        Reply.Saved.class,
+                        timeoutMillis))
+                .thenApply(saved -> piece.version = saved.version());
+        sent.add(previous);
+      }
+    }
+    return outcome(batch, sent);
+  }
+
+  /** Makes some other change after the writes that came before it. */
+  CompletableFuture<Long> inTurn(
+      int partition, Function<RequestId, Request.Change> change, long timeoutMillis) {
+    var version = new CompletableFuture<Long>();
+    lane(partition)
+        .add(new Turn(List.of(), 0, change, partitions.millis(), timeoutMillis, version));
+    return version;
+  }
+
+  private Lane lane(int partition) {
+    return lanes.computeIfAbsent(partition, Lane::new);
+  }
+
+  private static CompletableFuture<Saved> outcome(Batch batch, List<CompletableFuture<Long>> sent) {
+    return Futures.ended(sent)
+        .thenCompose(
+            allSaved -> allSaved ? completedFuture(batch.saved()) : failedFuture(failure(sent)));
+  }
+
+  private static Throwable failure(List<CompletableFuture<Long>> sent) {
+    List<Throwable> failures =
+        sent.stream()
+            .filter(CompletableFuture::isCompletedExceptionally)
+            .map(CompletableFuture::exceptionNow)
+            .toList();
+    for (Throwable failure : failures) {
+      if (!(failure instanceof Refused)) return failure;
+    }
+    var first = (Refused) failures.getFirst();
+    return failures.size() == sent.size()
+        ? first
+        : new Unknown(first.reason(), "only part of the write was saved: " + first.getMessage());
+  }
+
+  private final class Lane {
+    private final int partition;
+    private final ArrayDeque<Turn> waiting = new ArrayDeque<>();
+    private boolean busy;
+
+    /** A turn's time runs from when the lane last moved, so that a long write does not run out. */
+    private long movedMillis = Long.MIN_VALUE;
+
+    private String lastFailure = "";
+
+    Lane(int partition) {
+      this.partition = partition;
+    }
+
+    void add(Turn turn) {
+      waiting.add(turn);
+      if (busy) return;
+      busy = true;
+      partitions.network.atEndOfTurn(this::sendNext);
+    }
+
+    private long millisLeft(Turn turn) {
+      return Math.max(turn.queuedMillis(), movedMillis)
+          + turn.timeoutMillis()
+          - partitions.millis();
+    }
+
+    private void sendNext() {
+      List<Turn> turns = nextTurns();
+      busy = !turns.isEmpty();
+      if (!busy) return;
+      Turn first = turns.getFirst();
+      List<Tuple> tuples =
+          turns.size() == 1
+              ? first.tuples()
+              : turns.stream().flatMap(turn -> turn.tuples().stream()).toList();
+      Function<RequestId, Request.Change> change =
+          first.other() != null ? first.other() : id -> new Request.Write(id, tuples);
+      Futures.when(
+          partitions.change(partition, change, Reply.Saved.class, millisLeft(turns.getLast())),
+          saved -> {
+            movedMillis = partitions.millis();
+            lastFailure = "";
+            turns.forEach(turn -> turn.version().complete(saved.version()));
+            sendNext();
+          },
+          failure -> {
+            lastFailure = String.valueOf(failure.getMessage());
+            turns.forEach(turn -> turn.version().completeExceptionally(failure));
+            partitions.network.execute(this::sendNext);
+          });
+    }
+
+    private List<Turn> nextTurns() {
+      List<Turn> turns = new ArrayList<>();
+      int bytes = 0;
+      while (!waiting.isEmpty()) {
+        Turn turn = waiting.getFirst();
+        if (!lastFailure.isEmpty() && millisLeft(turn) <= 0) {
+          turn.version().completeExceptionally(new Refused(Reason.UNAVAILABLE, lastFailure));
+        }
+        if (!turn.version().isDone()) {
+          bytes += turn.bytes();
+          if (!turns.isEmpty() && (bytes > Batch.PIECE_BYTES || !canJoin(turns.getFirst(), turn))) {
+            break;
+          }
+          turns.add(turn);
+        }
+        waiting.removeFirst();
+      }
+      return turns;
+    }
+
+    private static boolean canJoin(Turn first, Turn next) {
+      return first.other() == null
+          && next.other() == null
+          && first.timeoutMillis() == next.timeoutMillis();
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package blackboard.node;
+
+import blackboard.client.Blackboard;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** A mixin for every command that is a client of a cluster. */
+public final class ClusterOption {
+  @Option(
+      names = "--cluster",
+      required = true,
+      defaultValue = "${env:BLACKBOARD_CLUSTER}",
+      paramLabel = "C",
+      description =
+          "A local cluster's folder, or host:port,... of any nodes. Default: $BLACKBOARD_CLUSTER.")
+  private String cluster = "";
+
+  @Mixin private CredentialsOption credentials = new CredentialsOption();
+
+  public Blackboard connect() {
+    return Blackboard.connect(cluster, credentials.load());
+  }
+}
