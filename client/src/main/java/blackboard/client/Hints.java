@@ -1,22 +1,18 @@
 package blackboard.client;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import java.util.ArrayList;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.wire.space.Filter;
 import blackboard.wire.space.Found;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 

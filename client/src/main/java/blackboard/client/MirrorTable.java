@@ -1,6 +1,4 @@
 package blackboard.client;
-import java.util.concurrent.atomic.AtomicLong;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -15,9 +13,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
