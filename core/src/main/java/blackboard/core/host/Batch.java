@@ -124,6 +124,7 @@ final class Batch {
     head.unsigned(append.previousIndex());
     head.unsigned(append.previousTerm());
     head.unsigned(append.commitIndex());
+    head.varLong(append.reachedRevision());
     head.unsigned(append.round());
     head.bool(append.probe());
   }
@@ -140,6 +141,7 @@ final class Batch {
         head.unsigned(),
         head.unsigned(),
         head.unsigned(),
+        head.varLong(),
         head.unsigned(),
         head.bool(),
         entries);

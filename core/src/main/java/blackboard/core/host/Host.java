@@ -4,6 +4,7 @@ import blackboard.core.host.PeerMessage.Enveloped;
 import blackboard.core.host.PeerMessage.ForReplica;
 import blackboard.core.host.PeerMessage.Hint;
 import blackboard.core.host.PeerMessage.Post;
+import blackboard.core.host.PeerMessage.Reconnected;
 import blackboard.core.log.GroupLog;
 import blackboard.core.log.Storage;
 import blackboard.core.machine.Machine;
@@ -153,6 +154,14 @@ public final class Host implements Network.Receiver {
     withReplica(group, replica -> replica.raft.place(revision, voters));
   }
 
+  /**
+   * Names the last placement that a group is known to have reached, so that this replica ignores
+   * any that missed it. Call it in the turn in which the replica opens, and at every change.
+   */
+  public void fence(Group group, long reachedRevision) {
+    withReplica(group, replica -> replica.raft.fence(reachedRevision));
+  }
+
   /** Starts to hand a group's leadership over. False unless this node leads and that one can. */
   public boolean transfer(Group group, int to) {
     Replica replica = replica(group);
@@ -190,7 +199,7 @@ public final class Host implements Network.Receiver {
     calls.toReplica(group, body, timeoutMillis, done);
   }
 
-  /** Calls a node's {@link Owner}, once. */
+  /** Calls a node's {@link Owner}. The call may arrive more than once. */
   public void callNode(int peer, byte[] body, long timeoutMillis, Consumer<Outcome> done) {
     calls.toNode(peer, body, timeoutMillis, done);
   }
@@ -236,6 +245,7 @@ public final class Host implements Network.Receiver {
       }
       case Post post -> router.receive(post);
       case Hint(Group group, int leader) -> router.learn(group, leader);
+      case Reconnected() -> calls.peerLost(from);
       case Enveloped(Envelope envelope) -> calls.receive(from, envelope);
     }
   }

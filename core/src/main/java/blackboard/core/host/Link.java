@@ -42,7 +42,8 @@ final class Link implements Network.Receiver {
   private boolean welcomed;
   private boolean down;
   private boolean retired;
-  private String lastFailure = "";
+  private boolean noted;
+  private String lastRefusal = "";
   private int retryMillis;
   private int silentTicks;
   private int patienceTicks;
@@ -165,7 +166,11 @@ final class Link implements Network.Receiver {
     }
     switch (answer) {
       case Beat beat -> heard(beat);
-      case Refusal refusal -> fail(refusal.reason());
+      case Refusal(String reason) -> {
+        noted = noted && reason.equals(lastRefusal);
+        lastRefusal = reason;
+        fail(reason);
+      }
       case Hello _ -> fail("it answered a hello with a hello");
     }
   }
@@ -188,12 +193,12 @@ final class Link implements Network.Receiver {
         int most = MOST_PATIENCE_FACTOR * limits.silentBeats();
         patienceTicks = Math.min(most, patienceTicks + limits.silentBeats());
       }
-      if (!lastFailure.isEmpty()) {
+      if (noted) {
         links.note("node " + node + " is reachable");
       }
       welcomed = true;
       session = beat.session();
-      lastFailure = "";
+      noted = false;
       retryMillis = 0;
       comeUp();
     }
@@ -228,8 +233,8 @@ final class Link implements Network.Receiver {
   }
 
   private void goDown(String reason) {
-    if (!reason.equals(lastFailure)) {
-      lastFailure = reason;
+    if (!noted) {
+      noted = true;
       links.note("node " + node + " is unreachable: " + reason);
     }
     if (!down) {
@@ -241,6 +246,7 @@ final class Link implements Network.Receiver {
   private void comeUp() {
     if (down && outbound != null) {
       down = false;
+      send(new PeerMessage.Reconnected());
       links.found(node);
     }
   }

@@ -69,7 +69,10 @@ final class NodeCalls {
 
   void peerLost(int node) {
     for (Pending pending : List.copyOf(awaitingReply.values())) {
-      if (pending.node == node) {
+      if (pending.node == node && host.links.reachable(node)) {
+        awaitingReply.remove(pending.id);
+        pending.send(node);
+      } else if (pending.node == node) {
         pending.retry(0, unreachable(node));
       }
     }

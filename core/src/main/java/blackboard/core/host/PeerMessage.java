@@ -20,6 +20,9 @@ public sealed interface PeerMessage {
   /** Where to send the next post for a group; 0 if the sender does not know either. */
   record Hint(Group group, int leader) implements PeerMessage {}
 
+  /** The sender could not reach this node for a while, and may have dropped answers. */
+  record Reconnected() implements PeerMessage {}
+
   /** A call from the node itself, or the answer to one. */
   record Enveloped(Envelope envelope) implements PeerMessage {}
 }

@@ -316,8 +316,8 @@ final class Replica implements Environment {
   }
 
   private void offered(int from, SnapshotOffer offer) {
-    flushSoon();
-    if (!raft.acceptLeader(from, offer.term())) {
+    if (raft.leader() != from || raft.term() != offer.term()) {
+      send(from, new SnapshotEnded(offer.stream(), false));
       return;
     }
     if (receiver != null) {

@@ -195,7 +195,13 @@ final class Elections {
 
   private AskVote request(long term, boolean isTrial) {
     long lastIndex = raft.log.lastIndex();
-    return new AskVote(term, isTrial, raft.log.bootId(), lastIndex, raft.log.term(lastIndex));
+    return new AskVote(
+        term,
+        isTrial,
+        raft.log.bootId(),
+        lastIndex,
+        raft.log.term(lastIndex),
+        raft.members().reachedRevision());
   }
 
   private Vote vote(long term, boolean isTrial, boolean granted, long candidateBootId) {
@@ -204,6 +210,9 @@ final class Elections {
 
   /** Positive if the candidate's log is ahead of this replica's. */
   private int compareLog(AskVote ask) {
+    if (raft.isOutdated(ask.reachedRevision())) {
+      return -1;
+    }
     long lastIndex = raft.log.lastIndex();
     int byTerm = Long.compare(ask.lastTerm(), raft.log.term(lastIndex));
     return byTerm != 0 ? byTerm : Long.compare(ask.lastIndex(), lastIndex);

@@ -232,6 +232,7 @@ final class Leader {
   private void feed(Progress follower) {
     if (follower.mode != Mode.SNAPSHOT && follower.nextIndex < log.firstIndex()) {
       restart(follower, Mode.SNAPSHOT, follower.nextIndex);
+      follower.probeDue = true;
       environment.startSnapshot(follower.node);
     }
     while (follower.mode == Mode.STREAMING
@@ -271,7 +272,15 @@ final class Leader {
     long commit = raft.commitIndex();
     environment.send(
         follower.node,
-        new Append(raft.term(), previous, previousTerm, commit, round, follower.probeDue, entries));
+        new Append(
+            raft.term(),
+            previous,
+            previousTerm,
+            commit,
+            raft.members().reachedRevision(),
+            round,
+            follower.probeDue,
+            entries));
     follower.probeDue = false;
     follower.toldCommitIndex = commit;
     follower.toldRound = round;

@@ -7,11 +7,13 @@ import java.util.List;
  *
  * @param revision the revision of the placement that {@code target} came from
  * @param target the voters that the group is moving towards
+ * @param reachedRevision the revision of the last target that the group reached
  * @param commitIndex the leader's commit index when it wrote this
  */
-public record Members(List<Member> all, long revision, List<Integer> target, long commitIndex) {
+public record Members(
+    List<Member> all, long revision, List<Integer> target, long reachedRevision, long commitIndex) {
   /** What a replica knows before it has heard from a leader. */
-  public static final Members NONE = new Members(List.of(), -1, List.of(), 0);
+  public static final Members NONE = new Members(List.of(), -1, List.of(), -1, 0);
 
   /**
    * One replica.
@@ -22,7 +24,7 @@ public record Members(List<Member> all, long revision, List<Integer> target, lon
 
   public static Members founding(List<Integer> voters) {
     return new Members(
-        voters.stream().map(node -> new Member(node, true, 0)).toList(), 0, voters, 0);
+        voters.stream().map(node -> new Member(node, true, 0)).toList(), 0, voters, 0, 0);
   }
 
   public List<Integer> voters() {

@@ -8,6 +8,7 @@ public sealed interface Message {
   /**
    * Entries from the leader, or just its commit index.
    *
+   * @param reachedRevision as in the leader's {@link Members}
    * @param round the leader's newest request to be confirmed as leader
    * @param probe whether to answer at once, even with nothing new to say
    */
@@ -16,6 +17,7 @@ public sealed interface Message {
       long previousIndex,
       long previousTerm,
       long commitIndex,
+      long reachedRevision,
       long round,
       boolean probe,
       List<Entry> entries)
@@ -32,7 +34,8 @@ public sealed interface Message {
       implements Message {}
 
   /** A trial asks whether the vote would be given, and changes nobody's term. */
-  record AskVote(long term, boolean trial, long bootId, long lastIndex, long lastTerm)
+  record AskVote(
+      long term, boolean trial, long bootId, long lastIndex, long lastTerm, long reachedRevision)
       implements Message {}
 
   /** A vote names the boot id that it is for. A refusal carries the voter's own term. */

@@ -60,6 +60,7 @@ public final class Raft {
   private long truncations;
 
   private int savesPending;
+  private long fencedRevision = -1;
   private long wantedRevision = -1;
   private List<Integer> wantedVoters = List.of();
   private boolean reviewDue = true;
@@ -138,7 +139,7 @@ public final class Raft {
 
   /** Whether this replica knows of committed entries that it does not hold. */
   public boolean lacksCommitted() {
-    return log.lastIndex() < saved.floorIndex();
+    return log.lastIndex() < saved.floorIndex() || isOutdated(members().reachedRevision());
   }
 
   /** The voters that an operator has declared gone, and that are not yet removed. */
@@ -199,6 +200,15 @@ public final class Raft {
     }
   }
 
+  /**
+   * Takes note that the group has reached a placement. Those who left it then have deleted their
+   * replicas, and may since have started empty ones. Were they to heed a replica that missed the
+   * move, together they could bring the old members back to life.
+   */
+  public void fence(long reachedRevision) {
+    fencedRevision = Math.max(fencedRevision, reachedRevision);
+  }
+
   public boolean handOver(int node) {
     environment.flushSoon();
     return leader != null && isEstablished() && leader.handOver(node);
@@ -206,7 +216,8 @@ public final class Raft {
 
   /** Stops listening to a voter and waiting for it, on an operator's word that it is gone. */
   public void declareGone(int node) {
-    if (node == self || gone().contains(node) || !members().contains(node)) {
+    boolean mayBeMember = members().contains(node) || members().all().isEmpty();
+    if (node == self || gone().contains(node) || !mayBeMember) {
       return;
     }
     List<Integer> gone = Stream.concat(gone().stream(), Stream.of(node)).toList();
@@ -229,7 +240,9 @@ public final class Raft {
     environment.flushSoon();
     switch (message) {
       case Append append -> {
-        if (acceptLeader(from, append.term()) && follower != null) {
+        if (!isOutdated(append.reachedRevision())
+            && acceptLeader(from, append.term())
+            && follower != null) {
           follower.receive(append);
         }
       }
@@ -264,23 +277,6 @@ public final class Raft {
       case SnapshotOffer _, SnapshotPiece _, SnapshotProgress _, SnapshotEnded _ ->
           throw new IllegalArgumentException("snapshots are streamed by the host");
     }
-  }
-
-  /** Takes a node for the leader of a term, unless that term is over. */
-  public boolean acceptLeader(int node, long leaderTerm) {
-    if (gone().contains(node)) {
-      return false;
-    }
-    if (!observe(leaderTerm)) {
-      send(node, new Rejected(term(), log.bootId(), log.sure(), 0, 0, 0));
-      return false;
-    }
-    if (leader() != node) {
-      check(leader() == 0, "node " + node + " leads too");
-      follower = new Follower(this, node);
-      elections.leaderFound();
-    }
-    return true;
   }
 
   /** Messages to or from a node may have been lost, and it may be dead. */
@@ -383,6 +379,11 @@ public final class Raft {
     return saved.votedFor() == node && saved.votedForBootId() == bootId;
   }
 
+  /** An operator who declares a voter gone accepts that the latest move may have gone with it. */
+  boolean isOutdated(long reachedRevision) {
+    return reachedRevision < fencedRevision && gone().isEmpty();
+  }
+
   boolean isSaving() {
     return savesPending > 0;
   }
@@ -460,6 +461,20 @@ public final class Raft {
         send(member.node(), message);
       }
     }
+  }
+
+  /** Takes a node for the leader of a term, unless that term is over. */
+  private boolean acceptLeader(int node, long leaderTerm) {
+    if (!observe(leaderTerm)) {
+      send(node, new Rejected(term(), log.bootId(), log.sure(), 0, 0, 0));
+      return false;
+    }
+    if (leader() != node) {
+      check(leader() == 0, "node " + node + " leads too");
+      follower = new Follower(this, node);
+      elections.leaderFound();
+    }
+    return true;
   }
 
   /** Acts on the members entries that are now both committed and durable. */

@@ -33,7 +33,10 @@ final class Steering {
 
   /** The same members, naming the boot id of each that is unsure. */
   Members named() {
-    return new Members(List.copyOf(all), revision, target, raft.commitIndex());
+    List<Member> members = List.copyOf(all);
+    boolean settled = new Members(members, revision, target, 0, 0).settled();
+    long reachedRevision = settled ? revision : current.reachedRevision();
+    return new Members(members, revision, target, reachedRevision, raft.commitIndex());
   }
 
   /** The next members, if any change is due. It may start a handover instead. */
