@@ -17,6 +17,7 @@
     <module>sim</module>
     <module>meridian-rules</module>
     <module>meridian-app</module>
+    <module>examples</module>
   </modules>
 
   <properties>

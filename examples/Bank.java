@@ -24,15 +24,14 @@ public class Bank implements Program {
         .rule("transfer", transfers)
         .with(accounts.existing(Transfer::from))
         .with(accounts.existing(Transfer::to))
-        .fire(
-            (transfer, from, to, out) -> {
-              long amount = transfer.amount();
-              boolean paid = amount >= 0 && from.get().balance() >= amount;
-              if (paid) {
-                from.set(from.get().plus(-amount));
-                to.set(to.get().plus(amount));
-              }
-              out.emit(receipts, new Receipt(transfer.id(), paid));
-            });
+        .fire((transfer, from, to, out) -> {
+          long amount = transfer.amount();
+          boolean paid = amount >= 0 && from.get().balance() >= amount;
+          if (paid) {
+            from.set(from.get().plus(-amount));
+            to.set(to.get().plus(amount));
+          }
+          out.emit(receipts, new Receipt(transfer.id(), paid));
+        });
   }
 }
