@@ -210,11 +210,12 @@ public class ShortestPaths implements Program {
         times.remove(origin.id());
       } else {
         // A parent can never gain from its child's time, so it hears nothing more.
-        boolean isNew = parent.from() != label(vertex, origin).parent();
-        if (isNew && link(vertex, parent.from()).hasOut()) {
-          out.emit(tells, new Tell(parent.from(), origin, vertex, NEVER));
+        long neighbour = parent.from();
+ boolean isNew = neighbour != label(vertex, origin).parent();
+        if (isNew && link(vertex, neighbour).hasOut()) {
+          out.emit(tells, new Tell(neighbour, origin, vertex, NEVER));
         }
-        times.put(new Label(vertex, origin, time, parent.from()));
+        times.put(new Label(vertex, origin, time, neighbour));
       }
       spread(new Spread(vertex, origin, 0));
     }
