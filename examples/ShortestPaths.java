@@ -211,7 +211,7 @@ public class ShortestPaths implements Program {
       } else {
         // A parent can never gain from its child's time, so it hears nothing more.
         long neighbour = parent.from();
- boolean isNew = neighbour != label(vertex, origin).parent();
+        boolean isNew = neighbour != label(vertex, origin).parent();
         if (isNew && link(vertex, neighbour).hasOut()) {
           out.emit(tells, new Tell(neighbour, origin, vertex, NEVER));
         }

@@ -2,6 +2,12 @@ package blackboard.node;
 
 import blackboard.client.BlackboardException;
 import blackboard.net.Address;
+import blackboard.node.program.DeployCommand;
+import blackboard.node.program.DropCommand;
+import blackboard.node.program.NewCommand;
+import blackboard.node.program.RollbackCommand;
+import blackboard.node.program.RuleCommand;
+import blackboard.node.program.SpacesCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -34,6 +40,13 @@ public final class Main {
   private static final List<Class<?>> COMMANDS =
       List.of(
           // One a line.
+          NewCommand.class,
+          DeployCommand.class,
+          SpacesCommand.class,
+          RollbackCommand.class,
+          RuleCommand.Pause.class,
+          RuleCommand.Resume.class,
+          DropCommand.class,
           CredentialsCommand.class);
 
   private Main() {}

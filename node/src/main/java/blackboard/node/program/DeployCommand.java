@@ -3,40 +3,35 @@ package blackboard.node.program;
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
 import blackboard.node.ClusterOption;
-import blackboard.node.CommandException;
-import blackboard.wire.program.Layout;
 import blackboard.wire.program.ProgramJar;
 import blackboard.wire.space.SpaceSpec;
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.Objects;
 import java.util.OptionalInt;
-import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import tools.jackson.databind.json.JsonMapper;
 
 /** Creates or upgrades a space. */
-@Command(name = "deploy", description = "Create or upgrade a space from a jar or a single .java file.")
+@Command(
+    name = "deploy",
+    description = "Create or upgrade a space from a jar or a single .java file.")
 public final class DeployCommand implements Runnable {
   @Mixin private ClusterOption cluster = new ClusterOption();
 
   @Option(names = "--space", required = true, paramLabel = "NAME", description = "The space.")
   private String space = "";
 
-  @Option(names = "--partitions", paramLabel = "N", description = "For a new space. Default: a count that suits the cluster.")
+  @Option(
+      names = "--partitions",
+      paramLabel = "N",
+      description = "For a new space. Default: a count that suits the cluster.")
   private @Nullable Integer partitions;
 
-  @Option(names = "--trace", description = "For a new space: record each task's inputs and outputs.")
+  @Option(
+      names = "--trace",
+      description = "For a new space: record each task's inputs and outputs.")
   private boolean traced;
 
   @Parameters(paramLabel = "PROGRAM", description = "A .java file or a jar.")
@@ -48,7 +43,8 @@ public final class DeployCommand implements Runnable {
     var count = partitions == null ? OptionalInt.empty() : OptionalInt.of(partitions);
     try (Blackboard connection = cluster.connect()) {
       SpaceSpec spec = connection.deploy(space, jar, new Deployment(count, traced));
-      System.out.printf("%s runs revision %d on %d partitions%n", space, spec.revision(), spec.partitions());
+      System.out.printf(
+          "%s runs revision %d on %d partitions%n", space, spec.revision(), spec.partitions());
     }
   }
 }

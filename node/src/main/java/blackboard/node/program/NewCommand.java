@@ -1,35 +1,23 @@
 package blackboard.node.program;
 
-import blackboard.client.Blackboard;
-import blackboard.client.Deployment;
-import blackboard.node.ClusterOption;
 import blackboard.node.CommandException;
-import blackboard.wire.program.Layout;
-import blackboard.wire.program.ProgramJar;
-import blackboard.wire.space.SpaceSpec;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalInt;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import tools.jackson.databind.json.JsonMapper;
 
 /** Starts a Maven project. It gets its own copy of Blackboard's jars, so it builds anywhere. */
 @Command(name = "new", description = "Start a Maven project with a rule and its test.")
 public final class NewCommand implements Callable<Integer> {
   private static final List<String> FILES =
-      List.of("pom.xml", "README.md", "src/main/java/app/Shop.java", "src/test/java/app/ShopTest.java");
+      List.of(
+          "pom.xml", "README.md", "src/main/java/app/Shop.java", "src/test/java/app/ShopTest.java");
 
   @Parameters(paramLabel = "DIR", description = "The new project's folder.")
   private Path folder = Path.of("");
@@ -37,11 +25,13 @@ public final class NewCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (Files.exists(folder) && !isEmptyFolder(folder)) {
-      throw new CommandException(folder + " exists and is not an empty folder; choose another name");
+      throw new CommandException(
+          folder + " exists and is not an empty folder; choose another name");
     }
     Path jars = repository();
     for (String name : FILES) {
-      try (InputStream in = Objects.requireNonNull(NewCommand.class.getResourceAsStream("/starter/" + name))) {
+      try (InputStream in =
+          Objects.requireNonNull(NewCommand.class.getResourceAsStream("/starter/" + name))) {
         Path file = folder.resolve(name);
         Files.createDirectories(file.toAbsolutePath().getParent());
         Files.copy(in, file);
@@ -53,7 +43,9 @@ public final class NewCommand implements Callable<Integer> {
         Files.copy(file, folder.resolve("repository").resolve(jars.relativize(file)));
       }
     }
-    System.out.printf("Made %s. With JAVA_HOME=%s, 'mvn package' there tests and builds it.%n", folder, System.getProperty("java.home"));
+    System.out.printf(
+        "Made %s. With JAVA_HOME=%s, 'mvn package' there tests and builds it.%n",
+        folder, System.getProperty("java.home"));
     return 0;
   }
 
@@ -72,7 +64,10 @@ public final class NewCommand implements Callable<Integer> {
     if (Files.isDirectory(home.resolve("repository"))) {
       return home.resolve("repository");
     }
-    var build = new ProcessBuilder(home.resolve("package").toString()).redirectOutput(ProcessBuilder.Redirect.DISCARD).redirectError(ProcessBuilder.Redirect.INHERIT);
+    var build =
+        new ProcessBuilder(home.resolve("package").toString())
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .redirectError(ProcessBuilder.Redirect.INHERIT);
     if (build.start().waitFor() != 0) {
       throw new CommandException("./package failed, so there are no jars for a new project");
     }

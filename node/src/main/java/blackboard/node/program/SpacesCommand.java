@@ -1,29 +1,15 @@
 package blackboard.node.program;
 
 import blackboard.client.Blackboard;
-import blackboard.client.Deployment;
 import blackboard.node.ClusterOption;
-import blackboard.node.CommandException;
 import blackboard.wire.program.Layout;
-import blackboard.wire.program.ProgramJar;
 import blackboard.wire.space.SpaceSpec;
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.OptionalInt;
-import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Lists a cluster's spaces. */
@@ -35,13 +21,24 @@ public final class SpacesCommand implements Runnable {
   private boolean json;
 
   /** One space; {@code history} has the revisions that {@code rollback --to} accepts. */
-  public record Listed(String name, int partitions, int revision, boolean runs, boolean traced, List<String> types, List<String> paused, List<Integer> history) {}
+  public record Listed(
+      String name,
+      int partitions,
+      int revision,
+      boolean runs,
+      boolean traced,
+      List<String> types,
+      List<String> paused,
+      List<Integer> history) {}
 
   @Override
   public void run() {
     List<Listed> spaces;
     try (Blackboard connection = cluster.connect()) {
-      spaces = connection.spaces().stream().map(spec -> describe(spec, connection.history(spec.name()))).toList();
+      spaces =
+          connection.spaces().stream()
+              .map(spec -> describe(spec, connection.history(spec.name())))
+              .toList();
     }
     if (json) {
       System.out.println(new JsonMapper().writeValueAsString(Map.of("spaces", spaces)));
@@ -54,17 +51,32 @@ public final class SpacesCommand implements Runnable {
 
   private static Listed describe(SpaceSpec spec, List<SpaceSpec> history) {
     Layout layout = Layout.decode(spec.layout());
-    return new Listed(spec.name(), spec.partitions(), spec.revision(), layout.inRuns(), spec.traced(),
-        layout.types().stream().map(SpacesCommand::describe).toList(), spec.pausedRules(), history.stream().map(SpaceSpec::revision).toList());
+    return new Listed(
+        spec.name(),
+        spec.partitions(),
+        spec.revision(),
+        layout.inRuns(),
+        spec.traced(),
+        layout.types().stream().map(SpacesCommand::describe).toList(),
+        spec.pausedRules(),
+        history.stream().map(SpaceSpec::revision).toList());
   }
 
   private static String describe(Layout.Type type) {
     String start = (type.kind().isBag() ? "bag " : "table ") + type.name() + "(";
-    return type.fields().stream().map(Layout.Field::toString).collect(Collectors.joining(", ", start, ")"));
+    return type.fields().stream()
+        .map(Layout.Field::toString)
+        .collect(Collectors.joining(", ", start, ")"));
   }
 
   private static void print(Listed space) {
-    System.out.printf("%s: revision %d, %d partitions%s%s%n", space.name(), space.revision(), space.partitions(), space.runs() ? ", in runs" : "", space.traced() ? ", traced" : "");
+    System.out.printf(
+        "%s: revision %d, %d partitions%s%s%n",
+        space.name(),
+        space.revision(),
+        space.partitions(),
+        space.runs() ? ", in runs" : "",
+        space.traced() ? ", traced" : "");
     space.types().forEach(type -> System.out.println("  " + type));
     space.paused().forEach(rule -> System.out.println("  paused: " + rule));
     if (space.history().size() > 1) {
