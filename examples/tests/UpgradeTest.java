@@ -64,12 +64,12 @@ class UpgradeTest {
       """
       import blackboard.api.*;
       public class Notes implements Program {
-        record Note(long id%s) {}
+        record Note(long id FIELDS) {}
         record Filed(long id, String text) {}
         public void define(Rules p) {
           var notes = p.bag(Note.class, p.hashed(Long.class), Note::id);
           var filed = p.bag(Filed.class, p.hashed(Long.class), Filed::id);
-          %s
+          RULE
         }
       }
       """;
@@ -111,7 +111,9 @@ class UpgradeTest {
   }
 
   private Command.Result deploy(String fields, String rule) throws IOException {
-    Path file = Files.writeString(folder.resolve("Notes.java"), NOTES.formatted(fields, rule));
+    Path file =
+        Files.writeString(
+            folder.resolve("Notes.java"), NOTES.replace("FIELDS", fields).replace("RULE", rule));
     return cluster.run("deploy", "--space", "notes", file.toString());
   }
 
