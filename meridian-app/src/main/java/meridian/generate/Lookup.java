@@ -1,5 +1,8 @@
 package meridian.generate;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLEncoder;
 import meridian.graph.Origin;
 import org.jspecify.annotations.Nullable;
 
@@ -16,5 +19,12 @@ public record Lookup(Kind kind, @Nullable Origin origin, long from, long to, boo
     public boolean isPair() {
       return this == TOWN || this == REGION || this == COUNTRY;
     }
+  }
+
+  /** The path and query of its request. */
+  public String target() {
+    String start =
+        origin == null ? "from=" + from : "origin=" + URLEncoder.encode(origin.name(), UTF_8);
+    return "/v1/route?" + start + "&to=" + to + (path ? "&path=true" : "") + "&stale=ok";
   }
 }

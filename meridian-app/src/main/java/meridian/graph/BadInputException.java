@@ -9,4 +9,8 @@ public final class BadInputException extends RuntimeException {
   public BadInputException(String source, long line, String cause) {
     super(source + ", line " + line + ": " + cause);
   }
+
+  public String reason() {
+    return String.valueOf(getMessage());
+  }
 }

@@ -104,7 +104,7 @@ final class Words {
     try {
       return Numbers.whole(word(), what, least, most);
     } catch (BadInputException e) {
-      throw error(String.valueOf(e.getMessage()));
+      throw error(e.reason());
     }
   }
 

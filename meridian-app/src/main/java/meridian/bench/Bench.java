@@ -1,0 +1,171 @@
+package meridian.bench;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import meridian.check.Answer;
+import meridian.check.History;
+import meridian.generate.Workload;
+import meridian.graph.Graph;
+import meridian.graph.Origin;
+import meridian.service.ServiceClient;
+
+/** Offers the main job's load to running services, open-loop, and then checks what they said. */
+public final class Bench {
+  private static final int LOOKUPS_PER_THREAD = 25_000;
+  private static final int TICK_MICROS = 1000;
+  private static final int PROBE_MILLIS = 5;
+  private static final int DRAIN_SECONDS = 90;
+  private static final int PROGRESS_SECONDS = 5;
+
+  private final Graph graph;
+  private final Workload workload;
+  private final List<ServiceClient> services;
+  private final Plan plan;
+  private final Meter meter;
+  private final Consumer<String> progress;
+  private final List<LookupLane> lookupLanes = new ArrayList<>();
+  private final List<ScheduledFuture<?>> tickers = new ArrayList<>();
+
+  public Bench(
+      Graph graph,
+      Workload workload,
+      List<ServiceClient> services,
+      Plan plan,
+      Meter meter,
+      Consumer<String> progress) {
+    this.graph = graph;
+    this.workload = workload;
+    this.services = services;
+    this.plan = plan;
+    this.meter = meter;
+    this.progress = progress;
+  }
+
+  /** The cluster is needed for the plan's kills and joins. */
+  public Report run(Optional<LocalCluster> cluster) throws InterruptedException {
+    var start = new StartingState(graph, services, progress);
+    var history = new History(graph, start.weights(plan.reset()));
+    List<Origin> origins = start.origins();
+    int laneCount = (int) Math.ceil(plan.lookupsPerSecond() / LOOKUPS_PER_THREAD);
+    EventLoopGroup threads =
+        new MultiThreadIoEventLoopGroup(
+            laneCount + 1, new DefaultThreadFactory("bench", true), NioIoHandler.newFactory());
+    // A cluster that has had traffic gets other traffic, which would else change nothing.
+    long seed = start.run() * 1000;
+    var updates = workload.traffic(seed);
+    updates.nextAtHub();
+    var shared = new Shared(plan, services.size(), graph.vertexCount());
+    EventLoop trafficLoop = threads.next();
+    var traffic = new TrafficLane(shared, trafficLoop, pools(trafficLoop), updates);
+    try {
+      tick(trafficLoop, traffic::sendDue);
+      probe(trafficLoop, shared);
+      for (int i = 1; i <= laneCount; i++) {
+        EventLoop loop = threads.next();
+        var lane =
+            new LookupLane(
+                shared,
+                pools(loop),
+                workload.lookups(origins, seed + i),
+                plan.lookupsPerSecond() / laneCount);
+        lookupLanes.add(lane);
+        tick(loop, lane::sendDue);
+      }
+      var faults = cluster.map(local -> new Faults(local, plan, shared.clock, progress).start());
+      watch(shared);
+      drain(shared, traffic);
+      faults.ifPresent(CompletableFuture::join);
+    } finally {
+      var _ = threads.shutdownGracefully(0, 5, TimeUnit.SECONDS).await();
+    }
+    long knownRun = traffic.recordInto(history);
+    List<Answer> answers =
+        shared.samples.answers().stream().filter(answer -> answer.run() <= knownRun).toList();
+    progress.accept("Checking %,d answers against Dijkstra".formatted(answers.size()));
+    var check = new Report.Check(answers.size(), history.faults(answers), knownRun == Long.MAX_VALUE);
+    return Report.of(graph.edgeCount(), shared, traffic, lookupLanes, meter, check);
+  }
+
+  private List<HttpPool> pools(EventLoop loop) {
+    return services.stream().map(service -> new HttpPool(loop, service)).toList();
+  }
+
+  private void tick(EventLoop loop, Runnable task) {
+    tickers.add(loop.scheduleWithFixedDelay(task, 0, TICK_MICROS, TimeUnit.MICROSECONDS));
+  }
+
+  /** Keeps a trivial lookup going, so that freshness is seen at any rate and after the end. */
+  private void probe(EventLoop loop, Shared shared) {
+    List<HttpPool> pools = pools(loop);
+    for (int i = 0; i < pools.size(); i++) {
+      HttpPool pool = pools.get(i);
+      Sightings sightings = shared.sightings.get(i);
+      loop.execute(() -> probe(loop, pool, sightings, shared.clock));
+    }
+  }
+
+  private void probe(EventLoop loop, HttpPool pool, Sightings sightings, Clock clock) {
+    long vertex = graph.ids()[0];
+    pool.get(
+        "/v1/route?from=" + vertex + "&to=" + vertex + "&stale=ok",
+        (status, body) -> {
+          if (status == 200) {
+            sightings.saw(LookupLane.runOf(body), clock.now());
+          }
+          if (!loop.isShuttingDown()) {
+            Runnable again = () -> probe(loop, pool, sightings, clock);
+            var _ = loop.schedule(again, PROBE_MILLIS, TimeUnit.MILLISECONDS);
+          }
+        });
+  }
+
+  private void watch(Shared shared) {
+    progress.accept("Warming up for " + plan.warmUpSeconds() + " s");
+    shared.clock.sleepUntil(0);
+    meter.read();
+    long rows = shared.savedRows.sum();
+    long answers = shared.answered.sum();
+    for (int second = 0; second < plan.seconds(); ) {
+      double before = shared.clock.now();
+      second = Math.min(plan.seconds(), second + PROGRESS_SECONDS);
+      shared.clock.sleepUntil(second);
+      double length = shared.clock.now() - before;
+      long nowRows = shared.savedRows.sum();
+      long nowAnswers = shared.answered.sum();
+      progress.accept(
+          "%4d s: %,7.0f updates/s, %,7.0f lookups/s, run %,d, %,d requests open"
+              .formatted(
+                  second,
+                  (double) (nowRows - rows) / length,
+                  (double) (nowAnswers - answers) / length,
+                  shared.shownRun(),
+                  shared.unanswered.sum()));
+      rows = nowRows;
+      answers = nowAnswers;
+      meter.read();
+    }
+  }
+
+  private void drain(Shared shared, TrafficLane traffic) throws InterruptedException {
+    do {
+      Thread.sleep(100);
+    } while ((shared.unanswered.sum() > 0 || shared.shownRun() < traffic.lastRun())
+        && shared.clock.now() < plan.seconds() + DRAIN_SECONDS);
+    for (ScheduledFuture<?> ticker : tickers) {
+      if (ticker.isDone()) {
+        throw new IllegalStateException("a sender stopped early", ticker.exceptionNow());
+      }
+    }
+  }
+}

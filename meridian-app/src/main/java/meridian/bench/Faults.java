@@ -1,0 +1,47 @@
+package meridian.bench;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+
+/** Kills and adds nodes of a local cluster at the plan's moments. */
+record Faults(LocalCluster cluster, Plan plan, Clock clock, Consumer<String> progress) {
+  /** Starting the command that finds the victim takes a moment, so it is done ahead. */
+  private static final int LEAD_SECONDS = 3;
+
+  /** The result fails if a fault could not be caused or undone, which makes the figures void. */
+  CompletableFuture<Void> start() {
+    return CompletableFuture.allOf(
+        plan.events().stream()
+            .map(event -> CompletableFuture.runAsync(() -> cause(event), Thread::startVirtualThread))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private void cause(Plan.Event event) {
+    clock.sleepUntil(event.second() - LEAD_SECONDS);
+    switch (event.kind()) {
+      case KILL -> kill(event.second());
+      case JOIN -> {
+        int count = cluster.nodes().size() + 1;
+        clock.sleepUntil(event.second());
+        progress.accept("Adding a node");
+        cluster.scale(count);
+        progress.accept("The new node has its share");
+      }
+      case BURST, STORM, MARK -> {}
+    }
+  }
+
+  private void kill(int second) {
+    List<LocalCluster.Node> running =
+        cluster.nodes().stream().filter(node -> node.process().isPresent()).toList();
+    LocalCluster.Node victim = running.get(ThreadLocalRandom.current().nextInt(running.size()));
+    clock.sleepUntil(second);
+    victim.process().ifPresent(ProcessHandle::destroyForcibly);
+    progress.accept("Killed node " + victim.id() + " with SIGKILL");
+    clock.sleepUntil(Math.min(plan.seconds(), second + plan.downSeconds()));
+    cluster.restart(victim.id());
+    progress.accept("Restarted node " + victim.id());
+  }
+}

@@ -1,0 +1,197 @@
+package meridian.bench;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import blackboard.net.Credentials;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseDecoder;
+import io.netty.handler.ssl.SslHandler;
+import java.net.URI;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLEngine;
+import meridian.service.ServiceClient;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread's connections to one service. A connection carries one request at a time, as most
+ * clients' do, and another is opened when all are busy, so that a slow reply delays no other send.
+ */
+final class HttpPool {
+  /** The status given for a broken connection or a timeout. */
+  static final int NO_REPLY = 0;
+
+  private static final int MOST_CONNECTIONS = 1000;
+  private static final int MOST_WAITING = 100_000;
+  private static final int MOST_REPLY_BYTES = 64 << 20;
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final byte[] NOTHING = {};
+
+  interface Listener {
+    void replied(int status, byte[] body);
+  }
+
+  private record Request(String text, Listener listener, long deadline) {}
+
+  private final Bootstrap bootstrap;
+  private final String commonHeaders;
+  private final ArrayDeque<Request> waiting = new ArrayDeque<>();
+  private final ArrayDeque<Connection> idle = new ArrayDeque<>();
+  private final List<Connection> connections = new ArrayList<>();
+  private final ServiceClient service;
+  private int connecting;
+
+  HttpPool(EventLoop loop, ServiceClient service) {
+    this.service = service;
+    URI url = service.url();
+    commonHeaders =
+        " HTTP/1.1\r\nhost: "
+            + url.getRawAuthority()
+            + service.credentials().map(c -> "\r\nauthorization: Bearer " + c.token()).orElse("");
+    int port = url.getPort() > 0 ? url.getPort() : service.credentials().isPresent() ? 443 : 80;
+    bootstrap =
+        new Bootstrap()
+            .group(loop)
+            .channel(NioSocketChannel.class)
+            .remoteAddress(url.getHost(), port)
+            .handler(new Setup());
+    var _ = loop.scheduleAtFixedRate(this::expire, 1, 1, TimeUnit.SECONDS);
+  }
+
+  void get(String target, Listener listener) {
+    send("GET " + target + commonHeaders + "\r\n\r\n", listener);
+  }
+
+  void post(String target, String key, String asciiBody, Listener listener) {
+    send(
+        "POST %s%s\r\nidempotency-key: %s\r\ncontent-length: %d\r\n\r\n%s"
+            .formatted(target, commonHeaders, key, asciiBody.length(), asciiBody),
+        listener);
+  }
+
+  private void send(String text, Listener listener) {
+    var request = new Request(text, listener, System.nanoTime() + TIMEOUT_NANOS);
+    if (!idle.isEmpty()) {
+      idle.removeLast().start(request);
+    } else if (waiting.size() == MOST_WAITING) {
+      listener.replied(NO_REPLY, NOTHING);
+    } else {
+      waiting.add(request);
+      if (connecting < waiting.size() && connections.size() + connecting < MOST_CONNECTIONS) {
+        connect();
+      }
+    }
+  }
+
+  private void connect() {
+    connecting++;
+    ChannelFuture attempt = bootstrap.connect();
+    var _ =
+        attempt.addListener(
+            _ -> {
+              connecting--;
+              if (attempt.isSuccess()) {
+                var connection = new Connection(attempt.channel());
+                attempt.channel().pipeline().addLast(connection);
+                connections.add(connection);
+                connection.becomeFree();
+              } else if (!waiting.isEmpty()) {
+                waiting.remove().listener().replied(NO_REPLY, NOTHING);
+              }
+            });
+  }
+
+  private void expire() {
+    long now = System.nanoTime();
+    while (!waiting.isEmpty() && waiting.getFirst().deadline() < now) {
+      waiting.remove().listener().replied(NO_REPLY, NOTHING);
+    }
+    for (Connection connection : List.copyOf(connections)) {
+      if (connection.request != null && connection.request.deadline() < now) {
+        var _ = connection.channel.close();
+      }
+    }
+  }
+
+  private final class Setup extends ChannelInitializer<SocketChannel> {
+    @Override
+    protected void initChannel(SocketChannel channel) {
+      Optional<Credentials> credentials = service.credentials();
+      if (credentials.isPresent()) {
+        SSLEngine engine = credentials.get().sslContext().createSSLEngine();
+        engine.setUseClientMode(true);
+        channel.pipeline().addLast(new SslHandler(engine));
+      }
+      channel
+          .pipeline()
+          .addLast(new HttpResponseDecoder(), new HttpObjectAggregator(MOST_REPLY_BYTES));
+    }
+  }
+
+  private final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
+    private final Channel channel;
+    private @Nullable Request request;
+
+    Connection(Channel channel) {
+      this.channel = channel;
+    }
+
+    void start(Request next) {
+      request = next;
+      ByteBuf bytes = channel.alloc().ioBuffer(next.text().length());
+      bytes.writeCharSequence(next.text(), US_ASCII);
+      var _ = channel.writeAndFlush(bytes, channel.voidPromise());
+    }
+
+    void becomeFree() {
+      request = null;
+      if (waiting.isEmpty()) {
+        idle.add(this);
+      } else {
+        start(waiting.remove());
+      }
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
+      Request answered = request;
+      if (answered != null && response.decoderResult().isSuccess()) {
+        becomeFree();
+        answered
+            .listener()
+            .replied(response.status().code(), ByteBufUtil.getBytes(response.content()));
+      } else {
+        var _ = channel.close();
+      }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      connections.remove(this);
+      idle.remove(this);
+      if (request != null) {
+        request.listener().replied(NO_REPLY, NOTHING);
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      var _ = channel.close();
+    }
+  }
+}

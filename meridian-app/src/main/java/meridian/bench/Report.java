@@ -1,0 +1,155 @@
+package meridian.bench;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import meridian.bench.Latencies.Summary;
+import meridian.generate.Lookup;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A benchmark's result. Delays are milliseconds from when a request was due.
+ *
+ * @param missed the main job's limits that were not kept, in words
+ * @param lookups by "origin" and "pair", and by each kind within those
+ * @param cores of nodes and services together; null if the cluster was not given
+ * @param refusals an example of each status other than 200, with 0 for no reply
+ */
+public record Report(
+    boolean passed,
+    List<String> missed,
+    int edges,
+    int seconds,
+    double updatesPerSecond,
+    double lookupsPerSecond,
+    Summary freshness,
+    Summary acknowledgements,
+    Map<String, Summary> lookups,
+    Check check,
+    @Nullable Double tasksPerUpdate,
+    @Nullable Double cores,
+    double serviceCores,
+    double driverCores,
+    Map<Integer, String> refusals,
+    List<Aftermath> events,
+    List<Second> timeline) {
+  private static final int FRESHNESS_MILLIS = 1000;
+  private static final int WORST_FRESHNESS_MILLIS = 10_000;
+  private static final int ACKNOWLEDGEMENT_MILLIS = 100;
+  private static final int LOOKUP_MILLIS = 20;
+  private static final int AFTERMATH_SECONDS = 10;
+
+  /**
+   * How the sampled answers compared with Dijkstra's.
+   *
+   * @param complete false if some request was never saved, so that later answers cannot be judged
+   */
+  public record Check(int checked, List<String> wrong, boolean complete) {
+    public boolean exact() {
+      return checked > 0 && wrong.isEmpty() && complete;
+    }
+  }
+
+  record Second(int second, Summary freshness, Summary acknowledgements, Summary lookups) {}
+
+  /** The ten seconds from an event, and how long until freshness p99 stayed under a second. */
+  record Aftermath(String event, int second, int recoverySeconds, Summary freshness, Summary lookups) {}
+
+  static Report of(
+      int edges, Shared shared, TrafficLane traffic, List<LookupLane> lanes, Meter meter, Check check) {
+    int seconds = shared.plan.seconds();
+    var acknowledged = new Timeline(seconds);
+    var fresh = new Timeline(seconds);
+    var answered = new Timeline(seconds);
+    traffic.measure(acknowledged, fresh);
+    lanes.forEach(lane -> answered.add(lane.timeline));
+    Summary freshness = fresh.between(0, seconds);
+    Summary acknowledgements = acknowledged.between(0, seconds);
+    Summary origins = sum(lanes, kind -> !kind.isPair());
+    Summary pairs = sum(lanes, Lookup.Kind::isPair);
+    Map<String, Summary> lookups = new LinkedHashMap<>();
+    for (Lookup.Kind kind : Lookup.Kind.values()) {
+      lookups.putIfAbsent(kind.isPair() ? "pair" : "origin", kind.isPair() ? pairs : origins);
+      lookups.put(kind.name().toLowerCase(Locale.ROOT), sum(lanes, kind::equals));
+    }
+    var missed = new ArrayList<String>();
+    require(missed, check.wrong().isEmpty(), check.wrong().size() + " wrong answers");
+    require(missed, check.checked() > 0, "no answer was checked");
+    require(missed, check.complete(), "some traffic was never saved");
+    require(missed, freshness.p99Within(FRESHNESS_MILLIS), "freshness p99 over 1 s");
+    require(missed, freshness.allWithin(WORST_FRESHNESS_MILLIS), "worst freshness over 10 s");
+    require(missed, acknowledgements.p99Within(ACKNOWLEDGEMENT_MILLIS), "ack p99 over 100 ms");
+    require(missed, origins.p99Within(LOOKUP_MILLIS), "origin lookup p99 over 20 ms");
+    require(missed, pairs.p99Within(LOOKUP_MILLIS), "pair lookup p99 over 20 ms");
+    double updates = (double) freshness.count() / seconds;
+    Meter.Usage usage = meter.usage();
+    return new Report(
+        missed.isEmpty(),
+        missed,
+        edges,
+        seconds,
+        updates,
+        (double) (origins.count() + pairs.count()) / seconds,
+        freshness,
+        acknowledgements,
+        lookups,
+        check,
+        meter.seesCluster() && updates > 0 ? Double.valueOf(usage.tasksPerSecond() / updates) : null,
+        meter.seesCluster() ? Double.valueOf(usage.nodeCores() + usage.serviceCores()) : null,
+        usage.serviceCores(),
+        usage.driverCores(),
+        shared.refusals,
+        shared.plan.events().stream().map(e -> aftermath(e, shared.plan, fresh, answered)).toList(),
+        IntStream.range(0, seconds)
+            .mapToObj(
+                s ->
+                    new Second(
+                        s,
+                        fresh.between(s, s + 1),
+                        acknowledged.between(s, s + 1),
+                        answered.between(s, s + 1)))
+            .toList());
+  }
+
+  private static void require(List<String> missed, boolean kept, String otherwise) {
+    if (!kept) {
+      missed.add(otherwise);
+    }
+  }
+
+  private static Summary sum(List<LookupLane> lanes, Predicate<Lookup.Kind> kinds) {
+    var sum = new Latencies();
+    for (LookupLane lane : lanes) {
+      lane.byKind.entrySet().stream()
+          .filter(entry -> kinds.test(entry.getKey()))
+          .forEach(entry -> sum.add(entry.getValue()));
+    }
+    return sum.summary();
+  }
+
+  private static Aftermath aftermath(Plan.Event event, Plan plan, Timeline fresh, Timeline answered) {
+    int from = event.second();
+    int until =
+        plan.events().stream()
+            .mapToInt(Plan.Event::second)
+            .filter(second -> second > from)
+            .min()
+            .orElse(plan.seconds());
+    int recovered =
+        IntStream.range(from, until)
+            .filter(second -> !fresh.between(second, second + 1).p99Within(FRESHNESS_MILLIS))
+            .map(second -> second + 1)
+            .max()
+            .orElse(from);
+    return new Aftermath(
+        event.kind().name().toLowerCase(Locale.ROOT),
+        from,
+        recovered - from,
+        fresh.between(from, from + AFTERMATH_SECONDS),
+        answered.between(from, from + AFTERMATH_SECONDS));
+  }
+}

@@ -1,0 +1,114 @@
+package meridian.bench;
+
+import java.io.PrintStream;
+import meridian.bench.Latencies.Summary;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Prints a report for people or for programs. */
+public record ReportPrinter(Report report, PrintStream out) {
+  private static final int MAIN_JOB_EDGES = 49_000_000;
+  private static final int MAIN_JOB_SECONDS = 600;
+  private static final int MOST_FAULTS_SHOWN = 10;
+
+  public void json(boolean withTimeline) {
+    ObjectNode json =
+        JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .build()
+            .valueToTree(report);
+    if (!withTimeline) {
+      json.remove("timeline");
+    }
+    out.println(json);
+  }
+
+  public void timeline() {
+    out.println("second  updates fresh p99   ack p99  lookups       p99     p99.9     worst");
+    for (Report.Second second : report.timeline()) {
+      out.printf(
+          "%6d %,8d %9s %9s %,8d %9s %9s %9s%n",
+          second.second(),
+          second.freshness().count(),
+          millis(second.freshness().p99()),
+          millis(second.acknowledgements().p99()),
+          second.lookups().count(),
+          millis(second.lookups().p99()),
+          millis(second.lookups().p999()),
+          millis(second.lookups().worst()));
+    }
+    out.println();
+  }
+
+  public void table() {
+    out.println("milliseconds              count    failed       p50       p99     p99.9     worst");
+    row("freshness", report.freshness());
+    row("acknowledgements", report.acknowledgements());
+    report
+        .lookups()
+        .forEach(
+            (kind, summary) ->
+                row(
+                    kind.equals("origin") || kind.equals("pair")
+                        ? kind + " lookups"
+                        : "  " + kind.replace('_', ' '),
+                    summary));
+    for (Report.Aftermath event : report.events()) {
+      out.printf(
+          "%s at %d s: freshness under 1 s %s; in the next 10 s:%n",
+          event.event(),
+          event.second(),
+          event.recoverySeconds() == 0 ? "throughout" : "after " + event.recoverySeconds() + " s");
+      row("  freshness", event.freshness());
+      row("  lookups", event.lookups());
+    }
+    report.refusals().forEach((status, text) -> out.printf("first failure (%d): %s%n", status, text));
+    out.printf(
+        "%,d answers checked against Dijkstra, each at its own run: %d wrong%n",
+        report.check().checked(), report.check().wrong().size());
+    report.check().wrong().stream().limit(MOST_FAULTS_SHOWN).forEach(out::println);
+  }
+
+  public void verdict() {
+    if (report.tasksPerUpdate() != null) {
+      out.printf("tasks per update: %.2f%n", report.tasksPerUpdate());
+    }
+    Double cores = report.cores();
+    out.printf(
+        "cores: %s nodes, %.1f services (and %.1f for this driver)%n",
+        cores == null ? "unknown for" : "%.1f".formatted(cores - report.serviceCores()),
+        report.serviceCores(),
+        report.driverCores());
+    boolean whole = report.edges() >= MAIN_JOB_EDGES && report.seconds() >= MAIN_JOB_SECONDS;
+    out.printf(
+        "%s: %,.0f updates/s with %,.0f lookups/s for %d s on %,d edges%s%s%s%n",
+        report.passed() ? "PASS" : "FAIL",
+        report.updatesPerSecond(),
+        report.lookupsPerSecond(),
+        report.seconds(),
+        report.edges(),
+        cores == null ? "" : ", %.1f cores".formatted(cores),
+        whole ? "" : " (the main job is 600 s on 50 million)",
+        report.passed() ? "" : ": " + String.join(", ", report.missed()));
+  }
+
+  private void row(String name, Summary summary) {
+    if (summary.count() > 0) {
+      out.printf(
+          "%-19s %,11d %,9d %9s %9s %9s %9s%n",
+          name,
+          summary.count(),
+          summary.failed(),
+          millis(summary.p50()),
+          millis(summary.p99()),
+          millis(summary.p999()),
+          millis(summary.worst()));
+    }
+  }
+
+  private static String millis(@Nullable Double value) {
+    return value == null ? "never" : "%,.1f".formatted(value);
+  }
+}

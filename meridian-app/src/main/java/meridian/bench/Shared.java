@@ -1,0 +1,46 @@
+package meridian.bench;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
+
+/** What the threads of one benchmark have in common. */
+final class Shared {
+  final Plan plan;
+  final Clock clock;
+  final Samples samples;
+
+  /** By service. */
+  final List<Sightings> sightings;
+
+  final LongAdder answered = new LongAdder();
+  final LongAdder savedRows = new LongAdder();
+
+  /** Requests that are sent and have no final outcome yet. */
+  final LongAdder unanswered = new LongAdder();
+
+  /** The first reply seen with each status other than 200. */
+  final Map<Integer, String> refusals = new ConcurrentSkipListMap<>();
+
+  Shared(Plan plan, int serviceCount, int vertexCount) {
+    this.plan = plan;
+    samples = new Samples(plan.checks(), vertexCount);
+    sightings = Stream.generate(Sightings::new).limit(serviceCount).toList();
+    // The extra half second is for the threads to start.
+    clock = Clock.startingAt(-plan.warmUpSeconds() - 0.5);
+  }
+
+  void refused(int status, byte[] body) {
+    refusals.computeIfAbsent(
+        status, _ -> status == HttpPool.NO_REPLY ? "no reply" : new String(body, UTF_8));
+  }
+
+  /** The last run that every service has shown. */
+  long shownRun() {
+    return sightings.stream().mapToLong(Sightings::latest).min().orElseThrow();
+  }
+}

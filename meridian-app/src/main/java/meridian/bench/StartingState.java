@@ -1,0 +1,92 @@
+package meridian.bench;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import meridian.graph.BadInputException;
+import meridian.graph.Graph;
+import meridian.graph.Origin;
+import meridian.graph.TrafficCsv;
+import meridian.graph.TrafficRow;
+import meridian.service.ServiceClient;
+import tools.jackson.databind.JsonNode;
+
+/** Learns what a cluster holds before the load starts, which may include earlier traffic. */
+final class StartingState {
+  private static final int ROWS_PER_REQUEST = 10_000;
+
+  private final Graph graph;
+  private final List<ServiceClient> services;
+  private final ServiceClient service;
+  private final Consumer<String> progress;
+  private long run;
+
+  StartingState(Graph graph, List<ServiceClient> services, Consumer<String> progress) {
+    this.graph = graph;
+    this.services = services;
+    this.service = services.getFirst();
+    this.progress = progress;
+  }
+
+  /** Each edge's weight, in a run that every service has reached. Added edges are closed first. */
+  int[] weights(boolean reset) {
+    long vertices = service.get("/v1/status").path("vertices").asLong();
+    if (vertices != graph.vertexCount()) {
+      throw new BadInputException(
+          "the cluster's graph has %,d vertices and the file %,d; give the file that was loaded"
+              .formatted(vertices, graph.vertexCount()));
+    }
+    int[] weights = graph.weights().clone();
+    List<TrafficRow> undo = new ArrayList<>();
+    int kept = 0;
+    for (String page = "/v1/traffic"; !page.isEmpty(); ) {
+      JsonNode reply = service.get(page);
+      for (JsonNode row : reply.path("rows")) {
+        long from = row.path(0).asLong();
+        long to = row.path(1).asLong();
+        int edge = graph.edge(graph.vertexOf(from), graph.vertexOf(to));
+        if (reset || edge < 0) {
+          undo.add(new TrafficRow(from, to, TrafficRow.RESET));
+        } else {
+          weights[edge] = row.path(2).isNumber() ? row.path(2).asInt() : TrafficRow.CLOSED;
+          kept++;
+        }
+      }
+      page = reply.path("next").asString("");
+    }
+    if (kept + undo.size() > 0) {
+      progress.accept(
+          "Earlier traffic: keeping %,d edges and resetting %,d".formatted(kept, undo.size()));
+    }
+    for (int from = 0; from < undo.size(); from += ROWS_PER_REQUEST) {
+      var body = new StringBuilder();
+      undo.subList(from, Math.min(undo.size(), from + ROWS_PER_REQUEST))
+          .forEach(row -> TrafficCsv.append(body, row));
+      service.post("/v1/traffic", body.toString());
+    }
+    String fresh = "/v1/route?from=%1$d&to=%1$d&wait_ms=60000".formatted(graph.ids()[0]);
+    services.forEach(each -> run = each.get(fresh).path("run").asLong());
+    return weights;
+  }
+
+  long run() {
+    return run;
+  }
+
+  List<Origin> origins() {
+    return service
+        .get("/v1/origins")
+        .path("origins")
+        .valueStream()
+        .map(
+            origin ->
+                new Origin(
+                    origin.path("name").asString(),
+                    origin.path("vertices").valueStream().mapToLong(JsonNode::asLong).toArray(),
+                    origin.path("limit").isNumber()
+                        ? OptionalLong.of(origin.path("limit").asLong())
+                        : OptionalLong.empty()))
+        .toList();
+  }
+}

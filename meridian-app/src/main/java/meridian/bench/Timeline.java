@@ -1,0 +1,31 @@
+package meridian.bench;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Delays by the second in which each request was due. The warm-up's are dropped. */
+final class Timeline {
+  private final List<Latencies> seconds;
+
+  Timeline(int length) {
+    seconds = Stream.generate(Latencies::new).limit(length).toList();
+  }
+
+  void add(double due, double delay, int count) {
+    if (due >= 0) {
+      seconds.get((int) due).add(delay, count);
+    }
+  }
+
+  void add(Timeline other) {
+    for (int i = 0; i < seconds.size(); i++) {
+      seconds.get(i).add(other.seconds.get(i));
+    }
+  }
+
+  Latencies.Summary between(int from, int to) {
+    var sum = new Latencies();
+    seconds.subList(from, Math.min(to, seconds.size())).forEach(sum::add);
+    return sum.summary();
+  }
+}

@@ -1,0 +1,152 @@
+package meridian.command;
+
+import blackboard.client.Blackboard;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import meridian.bench.Bench;
+import meridian.bench.LocalCluster;
+import meridian.bench.Meter;
+import meridian.bench.Plan;
+import meridian.bench.Plan.Event;
+import meridian.bench.Report;
+import meridian.bench.ReportPrinter;
+import meridian.generate.Lookup;
+import meridian.generate.Workload;
+import meridian.graph.BadInputException;
+import meridian.graph.Graph;
+import meridian.service.ServiceClient;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Nothing else may send traffic while it runs, or it cannot know the right answers. */
+@Command(
+    name = "bench",
+    description = {
+      "Run the main job against running services, and check their answers.",
+      "Exits with 1 for a wrong answer and 3 for a missed limit. With --cluster it also counts"
+          + " tasks and the nodes' cores."
+    })
+public final class BenchCommand implements Callable<Integer> {
+  private static final int MISSED_LIMIT = 3;
+  private static final int DOWN_SECONDS = 20;
+
+  @Parameters(paramLabel = "GRAPH", description = "The file that was loaded.")
+  private Path file = Path.of("");
+
+  @Mixin private GraphOptions graphs = new GraphOptions();
+
+  @Option(names = "--url", paramLabel = "URL", required = true, split = ",", description = "The services.")
+  private List<URI> urls = new ArrayList<>();
+
+  @Mixin private ClusterOptions cluster = new ClusterOptions();
+
+  @Option(names = "--rate", paramLabel = "N", description = "Updates a second. Default: ${DEFAULT-VALUE}.")
+  private long rate = 1000;
+
+  @Option(names = "--lookups", paramLabel = "N", description = "A second. Default: 1.25 for each update.")
+  private @Nullable Long lookups;
+
+  @Option(names = "--seconds", paramLabel = "N", description = "Measured time. Default: ${DEFAULT-VALUE}.")
+  private long seconds = 600;
+
+  @Option(names = "--warm-up", paramLabel = "N", description = "Seconds of rising load before it. Default: ${DEFAULT-VALUE}.")
+  private long warmUp = 30;
+
+  @Option(names = "--seed", paramLabel = "N", description = "Picks the busy towns; use generate's.")
+  private long seed = 1;
+
+  @Option(names = "--skip", paramLabel = "KIND", split = ",", description = "Lookups to leave out: ${COMPLETION-CANDIDATES}.")
+  private List<Lookup.Kind> skipped = new ArrayList<>();
+
+  @Option(names = "--burst-at", paramLabel = "SECOND", description = "One second at five times the updates.")
+  private List<Integer> bursts = new ArrayList<>();
+
+  @Option(names = "--storm-at", paramLabel = "SECOND", description = "Five seconds of updates at the hub.")
+  private List<Integer> storms = new ArrayList<>();
+
+  @Option(names = "--kill-at", paramLabel = "SECOND", description = "Kill a node of a local cluster, and start it again " + DOWN_SECONDS + " s later.")
+  private List<Integer> kills = new ArrayList<>();
+
+  @Option(names = "--join-at", paramLabel = "SECOND", description = "Add a node to a local cluster.")
+  private List<Integer> joins = new ArrayList<>();
+
+  @Option(names = "--mark-at", paramLabel = "SECOND", description = "Report on a fault of your own.")
+  private List<Integer> marks = new ArrayList<>();
+
+  @Option(names = "--checks", paramLabel = "N", description = "Answers to check. Default: ${DEFAULT-VALUE}.")
+  private long checks = 3000;
+
+  @Option(names = "--reset", description = "Undo earlier traffic first.")
+  private boolean reset;
+
+  @Option(names = "--timeline", description = "Report each second too.")
+  private boolean timeline;
+
+  @Option(names = "--json", description = "Report as JSON.")
+  private boolean json;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    Optional<LocalCluster> local =
+        Optional.ofNullable(cluster.address).map(Path::of).filter(Files::isDirectory).map(LocalCluster::new);
+    if (local.isEmpty() && kills.size() + joins.size() > 0) {
+      throw new BadInputException("--kill-at and --join-at need --cluster, as a folder");
+    }
+    Plan plan = plan();
+    var services = urls.stream().map(url -> new ServiceClient(url, cluster.credentials())).toList();
+    services.forEach(service -> service.get("/v1/status"));
+    var progress = new Progress();
+    Report report;
+    try (Blackboard connected = cluster.address == null ? null : cluster.connect()) {
+      var meter = new Meter(services, Optional.ofNullable(connected), cluster.space);
+      Graph graph = graphs.read(file, progress);
+      report = new Bench(graph, Workload.of(graph, seed), services, plan, meter, progress).run(local);
+    }
+    var printer = new ReportPrinter(report, System.out);
+    if (json) {
+      printer.json(timeline);
+    } else {
+      if (timeline) {
+        printer.timeline();
+      }
+      printer.table();
+      printer.verdict();
+    }
+    return report.passed() ? 0 : report.check().wrong().isEmpty() ? MISSED_LIMIT : 1;
+  }
+
+  private Plan plan() {
+    int length = Flags.within("--seconds", seconds, 1, 7200);
+    var events = new ArrayList<Event>();
+    add(events, Event.Kind.BURST, "--burst-at", bursts);
+    add(events, Event.Kind.STORM, "--storm-at", storms);
+    add(events, Event.Kind.KILL, "--kill-at", kills);
+    add(events, Event.Kind.JOIN, "--join-at", joins);
+    add(events, Event.Kind.MARK, "--mark-at", marks);
+    events.sort(Comparator.comparingInt(Event::second));
+    return new Plan(
+        Flags.within("--rate", rate, 0, 1_000_000),
+        Flags.within("--lookups", lookups == null ? Math.ceilDiv(rate * 5, 4) : lookups, 1, 1_250_000),
+        Flags.within("--warm-up", warmUp, 0, 3600),
+        length,
+        events,
+        DOWN_SECONDS,
+        Set.copyOf(skipped),
+        Flags.within("--checks", checks, 1, 1_000_000),
+        reset);
+  }
+
+  private void add(List<Event> events, Event.Kind kind, String flag, List<Integer> moments) {
+    moments.forEach(at -> events.add(new Event(kind, Flags.within(flag, at, 0, (int) seconds - 1))));
+  }
+}

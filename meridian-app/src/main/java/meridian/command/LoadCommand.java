@@ -1,0 +1,51 @@
+package meridian.command;
+
+import blackboard.client.Blackboard;
+import blackboard.client.Deployment;
+import java.nio.file.Path;
+import java.util.List;
+import meridian.graph.Graph;
+import meridian.graph.Origin;
+import meridian.graph.OriginsCsv;
+import meridian.index.Loader;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Reads every file whole before it changes anything in the cluster. */
+@Command(name = "load", description = "Deploy the rules and load a graph.")
+public final class LoadCommand implements Runnable {
+  @Parameters(paramLabel = "GRAPH", description = GraphOptions.DESCRIPTION)
+  private Path file = Path.of("");
+
+  @Mixin private ClusterOptions cluster = new ClusterOptions();
+  @Mixin private GraphOptions graphs = new GraphOptions();
+
+  @Option(names = "--origins", paramLabel = "origins.csv", description = "Rows of origin,vertex,limit.")
+  private @Nullable Path originsFile;
+
+  @Option(names = "--partitions", paramLabel = "N", description = "Default: to suit the cluster.")
+  private @Nullable Integer partitions;
+
+  @Option(names = "--replace", description = "Drop the graph that is loaded, with its traffic.")
+  private boolean replace;
+
+  @Override
+  public void run() {
+    Deployment deployment =
+        partitions == null
+            ? Deployment.DEFAULT
+            : Deployment.withPartitions(Flags.within("--partitions", partitions, 1, 1 << 16));
+    var progress = new Progress();
+    try (Blackboard connected = cluster.connect()) {
+      Graph graph = graphs.read(file, progress);
+      List<Origin> origins = originsFile == null ? List.of() : OriginsCsv.read(originsFile, graph);
+      new Loader(connected, cluster.space, deployment, progress).load(graph, origins, replace);
+      System.out.printf(
+          "Loaded %,d vertices, %,d edges and %,d origins in %.1f s%n",
+          graph.vertexCount(), graph.edgeCount(), origins.size(), progress.seconds());
+    }
+  }
+}

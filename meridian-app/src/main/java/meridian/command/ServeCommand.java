@@ -1,0 +1,47 @@
+package meridian.command;
+
+import blackboard.client.Blackboard;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import meridian.service.Service;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs until it is killed, which loses nothing. */
+@Command(name = "serve", description = "Serve routes, traffic and the map over HTTP.")
+public final class ServeCommand implements Callable<Integer> {
+  @Mixin private ClusterOptions cluster = new ClusterOptions();
+
+  @Option(names = "--port", paramLabel = "P", description = "0 for any. Default: ${DEFAULT-VALUE}.")
+  private int port = 7080;
+
+  @Option(names = "--host", paramLabel = "ADDRESS", description = "Where to listen; any but a loopback address needs credentials.")
+  private String host = "127.0.0.1";
+
+  @Option(names = "--threads", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+  private int threads = Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
+
+  @Option(names = "--cache-mib", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+  private long cacheMib = Service.Options.usualCacheBytes() >> 20;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    int heapMib = (int) (Runtime.getRuntime().maxMemory() >> 20);
+    var options =
+        new Service.Options(
+            host,
+            Flags.within("--port", port, 0, 65_535),
+            Flags.within("--threads", threads, 1, 1024),
+            (long) Flags.within("--cache-mib", cacheMib, 1, heapMib) << 20,
+            true,
+            cluster.credentials());
+    try (Blackboard connected = cluster.connect();
+        var service = new Service(connected, cluster.space, options, new Progress())) {
+      System.out.println("Serving on " + service.url());
+      new CountDownLatch(1).await();
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,93 @@
+package meridian.graph;
+
+import de.siegmar.fastcsv.writer.CsvWriter;
+import de.siegmar.fastcsv.writer.LineDelimiter;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.LongPredicate;
+
+/** Origins as {@code origin,vertex,limit} rows; those with one name form a set. */
+public final class OriginsCsv {
+  private static final List<String> COLUMNS = List.of("origin", "vertex", "limit");
+  private static final int LONGEST_NAME = 200;
+
+  private record Draft(Set<Long> vertices, OptionalLong limit, long line) {}
+
+  private OriginsCsv() {}
+
+  public static List<Origin> read(Path file, Graph graph) {
+    try (InputStream in = InputFiles.open(file)) {
+      return read(in, file.toString(), id -> graph.vertexOf(id) >= 0);
+    } catch (IOException e) {
+      throw InputFiles.unreadable(file, e);
+    }
+  }
+
+  public static List<Origin> read(InputStream in, String source, LongPredicate isVertex) {
+    Map<String, Draft> drafts = new LinkedHashMap<>();
+    Csv.read(
+        in,
+        source,
+        COLUMNS,
+        false,
+        (values, line) -> {
+          String name = name(values.get(0));
+          long vertex = Numbers.vertexId(values.get(1));
+          OptionalLong limit =
+              values.get(2).isEmpty()
+                  ? OptionalLong.empty()
+                  : OptionalLong.of(Numbers.whole(values.get(2), "limit", 0, Long.MAX_VALUE));
+          if (!isVertex.test(vertex)) {
+            throw new BadInputException("unknown vertex " + vertex);
+          }
+          Draft draft =
+              drafts.computeIfAbsent(name, _ -> new Draft(new LinkedHashSet<>(), limit, line));
+          if (!draft.limit().equals(limit)) {
+            throw new BadInputException(
+                "origin %s has another limit on line %d; all its rows need the same one"
+                    .formatted(name, draft.line()));
+          }
+          draft.vertices().add(vertex);
+        });
+    return drafts.entrySet().stream()
+        .map(
+            entry ->
+                new Origin(
+                    entry.getKey(),
+                    entry.getValue().vertices().stream().mapToLong(v -> v).toArray(),
+                    entry.getValue().limit()))
+        .toList();
+  }
+
+  private static String name(String text) {
+    if (text.indexOf('\ufffd') >= 0) {
+      throw new BadInputException("the origin's name is not UTF-8; save the file as CSV UTF-8");
+    }
+    if (text.isEmpty()
+        || text.length() > LONGEST_NAME
+        || text.chars().anyMatch(Character::isISOControl)) {
+      throw new BadInputException(
+          "an origin's name must have 1 to " + LONGEST_NAME + " characters, on one line");
+    }
+    return text;
+  }
+
+  public static void write(Path file, List<Origin> origins) throws IOException {
+    try (CsvWriter out = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(file)) {
+      out.writeRecord(COLUMNS);
+      for (Origin origin : origins) {
+        String limit = origin.limit().isPresent() ? Long.toString(origin.limit().getAsLong()) : "";
+        for (long vertex : origin.vertices()) {
+          out.writeRecord(origin.name(), Long.toString(vertex), limit);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,207 @@
+package meridian.service;
+
+import blackboard.client.Blackboard;
+import blackboard.client.BlackboardException;
+import blackboard.client.Mirror;
+import blackboard.client.MirrorView;
+import blackboard.client.Space;
+import blackboard.web.Call;
+import blackboard.web.HttpError;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import meridian.index.NotLoadedException;
+import meridian.index.RoadIndex;
+import meridian.rules.Meridian;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The service's hold on its space, which may not exist yet, and may be replaced by another load. It
+ * gives each request the run that it asks for, and bounds how many requests may wait.
+ */
+final class Link implements AutoCloseable {
+  private static final int MOST_WAITING = 50_000;
+  private static final int MOST_LONG_JOBS = 64;
+  private static final int USUAL_WAIT_MILLIS = 15_000;
+  private static final int LONGEST_WAIT_MILLIS = 600_000;
+  private static final Duration POLL = Duration.ofMillis(200);
+  private static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
+
+  private record Open(Space space, Mirror mirror) {}
+
+  private final Blackboard cluster;
+  private final String name;
+  private final Service.Options options;
+  private final Consumer<String> log;
+  private final Thread follower;
+  private final AtomicInteger waiting = new AtomicInteger();
+  private final Semaphore longJobs = new Semaphore(MOST_LONG_JOBS);
+  private final ExecutorService longJobThreads =
+      Executors.newFixedThreadPool(2, Thread.ofPlatform().daemon().name("long-job").factory());
+  private volatile @Nullable Open open;
+  private volatile String trouble = "";
+  private volatile boolean warm;
+
+  Link(Blackboard cluster, String name, Service.Options options, Consumer<String> log) {
+    this.cluster = cluster;
+    this.name = name;
+    this.options = options;
+    this.log = log;
+    refresh();
+    follower = Thread.ofPlatform().daemon().name("follow-space").start(this::follow);
+  }
+
+  private void follow() {
+    try {
+      while (true) {
+        warmUp();
+        Thread.sleep(POLL);
+        refresh();
+      }
+    } catch (InterruptedException _) {
+      // Closed.
+    }
+  }
+
+  private void refresh() {
+    try {
+      Space space = cluster.space(name, new Meridian());
+      Open old = open;
+      if (old == null || old.space().spec().id() != space.spec().id()) {
+        forget();
+        open = new Open(space, space.mirror(options.cacheBytes(), RoadIndex.TABLES));
+      }
+    } catch (BlackboardException e) {
+      boolean gone =
+          e instanceof BlackboardException.Refused refused
+              && refused.reason() == BlackboardException.Reason.NOT_FOUND;
+      if (gone) {
+        forget();
+      }
+      String now = gone ? "no graph is loaded yet; run 'meridian load'" : e.getMessage();
+      if (!now.equals(trouble)) {
+        trouble = now;
+        log.accept(now);
+      }
+    }
+  }
+
+  private void forget() {
+    Open old = open;
+    open = null;
+    warm = false;
+    if (old != null) {
+      old.mirror().close();
+    }
+  }
+
+  private void warmUp() {
+    Open now = open;
+    if (warm || now == null || !options.warm()) {
+      return;
+    }
+    try {
+      long start = System.nanoTime();
+      RoadIndex.warm(now.mirror(), options.cacheBytes());
+      warm = true;
+      log.accept("The cache is warm, after %.1f s".formatted((double) (System.nanoTime() - start) / 1e9));
+    } catch (NotLoadedException | BlackboardException _) {
+      // Still loading, or the run was dropped first; the next round goes on from what is cached.
+    }
+  }
+
+  private Open opened() {
+    Open now = open;
+    if (now == null) {
+      throw new HttpError(503, "not_loaded", trouble.isEmpty() ? "the graph is being replaced" : trouble);
+    }
+    return now;
+  }
+
+  boolean isWarm() {
+    return warm;
+  }
+
+  int waitingCount() {
+    return waiting.get();
+  }
+
+  Space space() {
+    return opened().space();
+  }
+
+  MirrorView latest() {
+    return opened().mirror().latest();
+  }
+
+  /** The run that a lookup's stale, min_run and wait_ms ask for. */
+  CompletableFuture<MirrorView> view(Call call) {
+    Mirror mirror = opened().mirror();
+    String stale = call.query("stale").orElse(null);
+    if (stale != null && !stale.equals("ok")) {
+      throw HttpError.badRequest("stale must be ok, or left out");
+    }
+    OptionalLong least = call.number("min_run", 0, Long.MAX_VALUE);
+    if (stale != null && least.isEmpty()) {
+      return CompletableFuture.completedFuture(mirror.latest());
+    }
+    Duration wait =
+        Duration.ofMillis(call.number("wait_ms", 0, LONGEST_WAIT_MILLIS).orElse(USUAL_WAIT_MILLIS));
+    if (stale != null) {
+      return mirror.atLeast(least.getAsLong(), wait);
+    }
+    CompletableFuture<MirrorView> fresh = mirror.fresh(wait);
+    return least.isEmpty()
+        ? fresh
+        : fresh.thenCombine(
+            mirror.atLeast(least.getAsLong(), wait), (a, b) -> a.version() > b.version() ? a : b);
+  }
+
+  /** Runs a short computation: at once if its run and its rows are here, and else elsewhere. */
+  <T> CompletableFuture<T> lookUp(Call call, Function<MirrorView, T> body) {
+    return admit(
+        () -> {
+          CompletableFuture<MirrorView> view = view(call);
+          return view.isDone()
+              ? view.join().compute(body)
+              : view.thenComposeAsync(v -> v.compute(body), VIRTUAL_THREADS);
+        });
+  }
+
+  /** Runs a computation that would hold up the other connections of an HTTP thread. */
+  <T> CompletableFuture<T> longJob(CompletableFuture<MirrorView> view, Function<MirrorView, T> body) {
+    if (!longJobs.tryAcquire()) {
+      throw HttpError.busy("too many large requests are in progress; retry soon");
+    }
+    return view.thenComposeAsync(v -> v.compute(body), longJobThreads)
+        .whenComplete((_, _) -> longJobs.release());
+  }
+
+  /** Starts a request unless too many are waiting already. */
+  <T> CompletableFuture<T> admit(Supplier<CompletableFuture<T>> request) {
+    if (waiting.get() >= MOST_WAITING) {
+      throw HttpError.busy("too many requests are waiting for the cluster; retry soon");
+    }
+    CompletableFuture<T> result = request.get();
+    if (!result.isDone()) {
+      waiting.incrementAndGet();
+      var _ = result.whenComplete((_, _) -> waiting.decrementAndGet());
+    }
+    return result;
+  }
+
+  @Override
+  public void close() {
+    follower.interrupt();
+    longJobThreads.shutdown();
+    forget();
+  }
+}

@@ -1,0 +1,77 @@
+package meridian.service;
+
+import blackboard.web.Call;
+import blackboard.web.HttpError;
+import blackboard.web.Response;
+import blackboard.web.Routes;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import meridian.index.Box;
+import meridian.index.Road;
+import meridian.index.RoadIndex;
+
+/** The map's files, and the roads that it draws. */
+final class MapPage {
+  private static final int MOST_ROADS = 100_000;
+
+  private MapPage() {}
+
+  static void addTo(Routes routes, Link link) {
+    serve(routes, "/", "map.html", "text/html; charset=utf-8");
+    serve(routes, "/map.css", "map.css", "text/css");
+    serve(routes, "/map.js", "map.js", "text/javascript");
+    routes.get("/v1/roads", call -> roads(call, link));
+  }
+
+  private static void serve(Routes routes, String path, String file, String type) {
+    try (InputStream in = Objects.requireNonNull(MapPage.class.getResourceAsStream(file), file)) {
+      Response response =
+          Response.of(type, in.readAllBytes())
+              .with(
+                  "content-security-policy",
+                  "default-src 'self'; img-src data:; frame-ancestors 'none'");
+      routes.get(path, _ -> response.now());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static CompletableFuture<Response> roads(Call call, Link link) {
+    String[] sides = Place.required(call, "box").split(",", -1);
+    if (sides.length != 4) {
+      throw HttpError.badRequest("box must be WEST,SOUTH,EAST,NORTH in degrees");
+    }
+    var box =
+        new Box(
+            Place.longitude(sides[0]),
+            Place.latitude(sides[1]),
+            Place.longitude(sides[2]),
+            Place.latitude(sides[3]));
+    int most = (int) call.number("most", 1, MOST_ROADS).orElse(10_000);
+    return link.longJob(
+        link.view(call),
+        view -> {
+          List<Road> roads = RoadIndex.of(view).roads(box, most);
+          return Response.json(
+              Map.of("run", view.version(), "roads", roads.stream().map(MapPage::columns).toList()));
+        });
+  }
+
+  /** Ids are strings, because JavaScript's numbers have only 53 bits. */
+  private static List<Object> columns(Road road) {
+    return List.of(
+        Long.toString(road.from().id()),
+        Long.toString(road.to().id()),
+        road.from().longitude() / 1e6,
+        road.from().latitude() / 1e6,
+        road.to().longitude() / 1e6,
+        road.to().latitude() / 1e6,
+        road.weight(),
+        road.loaded());
+  }
+}

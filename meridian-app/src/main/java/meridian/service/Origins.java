@@ -1,0 +1,140 @@
+package meridian.service;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import blackboard.client.AsyncSpace;
+import blackboard.client.MirrorView;
+import blackboard.client.Space;
+import blackboard.web.Call;
+import blackboard.web.HttpError;
+import blackboard.web.Response;
+import java.io.ByteArrayInputStream;
+import java.net.URLEncoder;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import meridian.graph.Origin;
+import meridian.graph.OriginsCsv;
+import meridian.index.NotFoundException;
+import meridian.index.ReachPage;
+import meridian.index.RoadIndex;
+
+/** Adds, removes and lists origins, and pages through what one reaches. */
+final class Origins {
+  private static final int USUAL_PAGE = 10_000;
+  private static final int LARGEST_PAGE = 100_000;
+
+  /** This many vertices are read at once and kept, so that their pages all come from one run. */
+  private static final int SLAB_VERTICES = 1_000_000;
+
+  private static final int SLABS_KEPT = 8;
+
+  private record Slab(int space, String origin, long run, ReachPage reach) {}
+
+  private final Link link;
+  private final ArrayDeque<Slab> slabs = new ArrayDeque<>();
+
+  Origins(Link link) {
+    this.link = link;
+  }
+
+  CompletableFuture<Response> list(Call call) {
+    Space space = link.space();
+    return link.admit(
+        () ->
+            CompletableFuture.supplyAsync(
+                () -> Response.json(Map.of("origins", RoadIndex.origins(space))),
+                Thread::startVirtualThread));
+  }
+
+  CompletableFuture<Response> define(Call call) {
+    return change(
+        call,
+        index -> {
+          var body = new ByteArrayInputStream(call.body());
+          List<Origin> origins = OriginsCsv.read(body, "the request's body", id -> isVertex(id, index));
+          if (origins.isEmpty()) {
+            throw HttpError.badRequest("the body must have rows of origin,vertex,limit");
+          }
+          return origins.stream().map(index::define).toList();
+        });
+  }
+
+  private static boolean isVertex(long id, RoadIndex index) {
+    try {
+      return index.route(id, id, false).reachable();
+    } catch (NotFoundException _) {
+      return false;
+    }
+  }
+
+  /** Removing an unknown origin succeeds, so that a repeated request gets the first one's reply. */
+  CompletableFuture<Response> remove(Call call) {
+    String name = call.path("name");
+    return change(call, index -> List.of(index.remove(name)));
+  }
+
+  private CompletableFuture<Response> change(Call call, Function<RoadIndex, List<Record>> tuples) {
+    AsyncSpace space = Traffic.writer(link, call);
+    return link.longJob(
+            CompletableFuture.completedFuture(link.latest()), view -> tuples.apply(RoadIndex.of(view)))
+        .thenCompose(space::write)
+        .thenApply(saved -> Response.json(Map.of("run", saved.version())));
+  }
+
+  CompletableFuture<Response> reach(Call call) {
+    String origin = Place.required(call, "origin");
+    int size = (int) call.number("page_size", 1, LARGEST_PAGE).orElse(USUAL_PAGE);
+    OptionalLong start = call.number("start", 0, Long.MAX_VALUE);
+    long run = call.number("run", 0, Long.MAX_VALUE).orElse(-1);
+    long place = call.number("place", 0, SLAB_VERTICES).orElse(0);
+    int space = link.space().spec().id();
+    Optional<Slab> kept = find(space, origin, run, (int) place, start.orElse(-1));
+    if (kept.isPresent()) {
+      return page(kept.get(), (int) place, size).now();
+    }
+    Function<MirrorView, Slab> read =
+        view ->
+            new Slab(space, origin, view.version(), RoadIndex.of(view).reach(origin, start, SLAB_VERTICES));
+    return link.longJob(link.view(call), read).thenApply(slab -> page(keep(slab), 0, size));
+  }
+
+  private synchronized Optional<Slab> find(int space, String origin, long run, int place, long vertex) {
+    return slabs.stream()
+        .filter(slab -> slab.space() == space && slab.run() == run && slab.origin().equals(origin))
+        .filter(slab -> place < slab.reach().vertices().length)
+        .filter(slab -> slab.reach().vertices()[place] == vertex)
+        .findAny();
+  }
+
+  private synchronized Slab keep(Slab slab) {
+    if (slabs.size() == SLABS_KEPT) {
+      slabs.removeFirst();
+    }
+    slabs.add(slab);
+    return slab;
+  }
+
+  private static Response page(Slab slab, int from, int size) {
+    long[] vertices = slab.reach().vertices();
+    int to = Math.min(vertices.length, from + size);
+    Map<String, Object> reply = new LinkedHashMap<>();
+    reply.put("run", slab.run());
+    reply.put("vertices", Arrays.copyOfRange(vertices, from, to));
+    reply.put("times", Arrays.copyOfRange(slab.reach().times(), from, to));
+    OptionalLong next = to < vertices.length ? OptionalLong.of(vertices[to]) : slab.reach().next();
+    next.ifPresent(
+        vertex ->
+            reply.put(
+                "next",
+                "/v1/reach?origin=%s&page_size=%d&start=%d&run=%d&place=%d"
+                    .formatted(URLEncoder.encode(slab.origin(), UTF_8), size, vertex, slab.run(), to)));
+    return Response.json(reply);
+  }
+}

@@ -1,0 +1,185 @@
+package meridian.service;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import blackboard.client.Blackboard;
+import blackboard.client.BlackboardException;
+import blackboard.client.MirrorView;
+import blackboard.net.Credentials;
+import blackboard.web.HttpError;
+import blackboard.web.Response;
+import blackboard.web.Routes;
+import blackboard.web.WebServer;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import meridian.graph.BadInputException;
+import meridian.index.NotFoundException;
+import meridian.index.NotLoadedException;
+import meridian.index.RoadIndex;
+import org.jspecify.annotations.Nullable;
+
+/** Meridian over HTTP. It holds only a cache, so any number may run, and any may be killed. */
+public final class Service implements AutoCloseable {
+  private static final int MOST_BODY_BYTES = 8 << 20;
+
+  /**
+   * How to serve.
+   *
+   * @param port 0 for any free one
+   * @param warm whether to fill the cache ahead of the lookups
+   * @param credentials for TLS and the token, which any host but a loopback address needs
+   */
+  public record Options(
+      String host,
+      int port,
+      int threads,
+      long cacheBytes,
+      boolean warm,
+      Optional<Credentials> credentials) {
+
+    /** For a service that a command starts for its own use. */
+    public static Options privately(boolean warm) {
+      return new Options("127.0.0.1", 0, 2, usualCacheBytes(), warm, Optional.empty());
+    }
+
+    public static long usualCacheBytes() {
+      return Runtime.getRuntime().maxMemory() * 2 / 5;
+    }
+  }
+
+  private final Link link;
+  private final Lookups lookups;
+  private final Traffic traffic;
+  private final WebServer server;
+
+  public Service(Blackboard cluster, String space, Options options, Consumer<String> log)
+      throws IOException {
+    link = new Link(cluster, space, options, log);
+    lookups = new Lookups(link);
+    traffic = new Traffic(link);
+    var security = options.credentials().map(c -> new WebServer.Security(c.sslContext(), c.token()));
+    try {
+      server =
+          WebServer.start(
+              new WebServer.Options(
+                  options.host(), options.port(), options.threads(), MOST_BODY_BYTES, security),
+              routes());
+    } catch (IOException e) {
+      link.close();
+      throw e;
+    }
+  }
+
+  public URI url() {
+    return URI.create(server.url());
+  }
+
+  private Routes routes() {
+    var origins = new Origins(link);
+    Routes routes =
+        new Routes()
+            .post("/v1/traffic", traffic::postWeights)
+            .post("/v1/speeds", traffic::postSpeeds)
+            .get("/v1/traffic", traffic::changes)
+            .get("/v1/route", lookups::route)
+            .get("/v1/table", lookups::table)
+            .get("/v1/reach", origins::reach)
+            .get("/v1/origins", origins::list)
+            .post("/v1/origins", origins::define)
+            .delete("/v1/origins/{name}", origins::remove)
+            .get("/v1/status", _ -> link.latest().compute(this::status))
+            .get("/health", _ -> Response.json(Map.of("healthy", true)).now())
+            .get("/ready", _ -> ready())
+            .get("/metrics", _ -> metrics().now())
+            .translating(Service::translate);
+    MapPage.addTo(routes, link);
+    return routes;
+  }
+
+  private Response status(MirrorView view) {
+    RoadIndex index = RoadIndex.of(view);
+    Map<String, Object> status = new LinkedHashMap<>();
+    status.put("run", view.version());
+    status.put("parked_tasks", view.parked());
+    status.put("vertices", index.vertexCount());
+    status.put("edges", index.edgeCount());
+    index
+        .bounds()
+        .ifPresent(
+            box ->
+                status.put(
+                    "bounds",
+                    new double[] {
+                      box.west() / 1e6, box.south() / 1e6, box.east() / 1e6, box.north() / 1e6
+                    }));
+    status.put("warm", link.isWarm());
+    status.put("pid", ProcessHandle.current().pid());
+    status.put("cpu_seconds", cpuSeconds());
+    return Response.json(status);
+  }
+
+  private CompletableFuture<Response> ready() {
+    if (!link.isWarm()) {
+      throw HttpError.unavailable("no graph is loaded, or the cache is still warming up");
+    }
+    return Response.json(Map.of("ready", true)).now();
+  }
+
+  private Response metrics() {
+    var text = new StringBuilder();
+    metric(text, "meridian_lookups_total", "Route lookups received.", lookups.count.sum());
+    metric(text, "meridian_traffic_rows_total", "Traffic rows saved.", traffic.savedRows.sum());
+    metric(text, "meridian_waiting_requests", "Requests waiting for the cluster.", link.waitingCount());
+    metric(text, "meridian_ready", "1 once the cache is warm.", link.isWarm() ? 1 : 0);
+    metric(text, "process_cpu_seconds_total", "Processor time used.", cpuSeconds());
+    if (link.isWarm()) {
+      MirrorView view = link.latest();
+      metric(text, "meridian_run", "The last finished run that is known here.", view.version());
+      metric(text, "meridian_parked_tasks", "Tasks that failed, at that run.", view.parked());
+    }
+    return Response.of("text/plain; version=0.0.4", text.toString().getBytes(UTF_8));
+  }
+
+  private static void metric(StringBuilder text, String name, String help, Number value) {
+    String type = name.endsWith("_total") ? "counter" : "gauge";
+    text.append("# HELP %1$s %2$s\n# TYPE %1$s %3$s\n%1$s %4$s\n".formatted(name, help, type, value));
+  }
+
+  private static double cpuSeconds() {
+    Duration used = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+    return (double) used.toMillis() / 1000;
+  }
+
+  private static @Nullable HttpError translate(Throwable failure) {
+    String message = String.valueOf(failure.getMessage());
+    return switch (failure) {
+      case CompletionException e when e.getCause() != null -> translate(e.getCause());
+      case BadInputException _ -> HttpError.badRequest(message);
+      case NotFoundException e -> new HttpError(404, e.code(), message);
+      case NotLoadedException _ -> new HttpError(503, "not_loaded", message);
+      case BlackboardException.Refused e ->
+          switch (e.reason()) {
+            case INVALID -> HttpError.badRequest(message);
+            case TOO_LARGE -> HttpError.tooLarge(message);
+            case BUSY, FULL -> HttpError.busy(message);
+            case NOT_FOUND, UNAVAILABLE, EXPIRED -> HttpError.unavailable(message);
+          };
+      case BlackboardException.Unknown _ ->
+          HttpError.unavailable(message + "; send it again with the same Idempotency-Key");
+      default -> null;
+    };
+  }
+
+  @Override
+  public void close() {
+    server.close();
+    link.close();
+  }
+}
