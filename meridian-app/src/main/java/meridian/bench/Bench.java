@@ -5,7 +5,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -93,7 +92,8 @@ public final class Bench {
     List<Answer> answers =
         shared.samples.answers().stream().filter(answer -> answer.run() <= knownRun).toList();
     progress.accept("Checking %,d answers against Dijkstra".formatted(answers.size()));
-    var check = new Report.Check(answers.size(), history.faults(answers), knownRun == Long.MAX_VALUE);
+    var check =
+        new Report.Check(answers.size(), history.faults(answers), knownRun == Long.MAX_VALUE);
     return Report.of(graph.edgeCount(), shared, traffic, lookupLanes, meter, check);
   }
 

@@ -14,7 +14,8 @@ record Faults(LocalCluster cluster, Plan plan, Clock clock, Consumer<String> pro
   CompletableFuture<Void> start() {
     return CompletableFuture.allOf(
         plan.events().stream()
-            .map(event -> CompletableFuture.runAsync(() -> cause(event), Thread::startVirtualThread))
+            .map(
+                event -> CompletableFuture.runAsync(() -> cause(event), Thread::startVirtualThread))
             .toArray(CompletableFuture<?>[]::new));
   }
 

@@ -102,18 +102,17 @@ final class HttpPool {
     connecting++;
     ChannelFuture attempt = bootstrap.connect();
     var _ =
-        attempt.addListener(
-            _ -> {
-              connecting--;
-              if (attempt.isSuccess()) {
-                var connection = new Connection(attempt.channel());
-                attempt.channel().pipeline().addLast(connection);
-                connections.add(connection);
-                connection.becomeFree();
-              } else if (!waiting.isEmpty()) {
-                waiting.remove().listener().replied(NO_REPLY, NOTHING);
-              }
-            });
+        attempt.addListener(_ -> {
+          connecting--;
+          if (attempt.isSuccess()) {
+            var connection = new Connection(attempt.channel());
+            attempt.channel().pipeline().addLast(connection);
+            connections.add(connection);
+            connection.becomeFree();
+          } else if (!waiting.isEmpty()) {
+            waiting.remove().listener().replied(NO_REPLY, NOTHING);
+          }
+        });
   }
 
   private void expire() {

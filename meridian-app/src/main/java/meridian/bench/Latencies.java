@@ -41,7 +41,12 @@ final class Latencies {
 
   Summary summary() {
     return new Summary(
-        micros.getTotalCount() + failed, failed, quantile(0.5), quantile(0.99), quantile(0.999), quantile(1));
+        micros.getTotalCount() + failed,
+        failed,
+        quantile(0.5),
+        quantile(0.99),
+        quantile(0.999),
+        quantile(1));
   }
 
   private @Nullable Double quantile(double share) {
@@ -50,6 +55,8 @@ final class Latencies {
     if (rank > (double) finite) {
       return null;
     }
-    return finite == 0 ? 0 : (double) micros.getValueAtPercentile(100 * rank / (double) finite) / 1000;
+    return finite == 0
+        ? 0
+        : (double) micros.getValueAtPercentile(100 * rank / (double) finite) / 1000;
   }
 }

@@ -49,13 +49,12 @@ public record LocalCluster(Path folder) {
         .readTree(run("status", "--json"))
         .path("nodes")
         .valueStream()
-        .map(
-            node ->
-                new Node(
-                    node.path("id").asInt(),
-                    node.path("pid").isNumber()
-                        ? ProcessHandle.of(node.path("pid").asLong())
-                        : Optional.empty()))
+        .map(node ->
+            new Node(
+                node.path("id").asInt(),
+                node.path("pid").isNumber()
+                    ? ProcessHandle.of(node.path("pid").asLong())
+                    : Optional.empty()))
         .toList();
   }
 
@@ -73,7 +72,8 @@ public record LocalCluster(Path folder) {
 
   private String run(String verb, String... options) {
     String launcher = Path.of(System.getProperty("blackboard.home", "."), "blackboard").toString();
-    var command = new ArrayList<>(List.of(launcher, "cluster", verb, "--cluster", folder.toString()));
+    var command =
+        new ArrayList<>(List.of(launcher, "cluster", verb, "--cluster", folder.toString()));
     command.addAll(List.of(options));
     try {
       Path errors = Files.createTempFile("meridian-", ".log");

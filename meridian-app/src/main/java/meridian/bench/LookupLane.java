@@ -1,8 +1,5 @@
 package meridian.bench;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.net.URLEncoder;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +46,9 @@ final class LookupLane {
   private void send(Lookup lookup, double scheduled) {
     int service = turn = (turn + 1) % services.size();
     shared.unanswered.increment();
-    services.get(service).get(lookup.target(), (status, body) -> replied(lookup, scheduled, service, status, body));
+    services
+        .get(service)
+        .get(lookup.target(), (status, body) -> replied(lookup, scheduled, service, status, body));
   }
 
   private void replied(Lookup lookup, double scheduled, int service, int status, byte[] body) {

@@ -77,13 +77,17 @@ public final class Meter {
     for (ServiceClient service : services) {
       calls.add(
           CompletableFuture.supplyAsync(() -> service.get("/v1/status"), Thread::startVirtualThread)
-              .thenAccept(
-                  status ->
-                      serviceSeconds.read(service.url().toString(), status.path("cpu_seconds").asDouble(), first)));
+              .thenAccept(status ->
+                  serviceSeconds.read(
+                      service.url().toString(), status.path("cpu_seconds").asDouble(), first)));
     }
     if (cluster.isPresent()) {
       Client client = cluster.get();
-      calls.add(client.map().thenCompose(map -> all(map.members().stream().map(node -> readNode(client, node, first)).toList())));
+      calls.add(
+          client
+              .map()
+              .thenCompose(map ->
+                  all(map.members().stream().map(node -> readNode(client, node, first)).toList())));
       calls.add(
           client
               .space(space, program)
@@ -100,12 +104,11 @@ public final class Meter {
   private CompletableFuture<Void> readNode(Client client, Member node, boolean first) {
     return client
         .node(node.address(), new NodeRequest.GetStatus())
-        .thenAccept(
-            reply -> {
-              if (reply instanceof NodeReply.Status(var status)) {
-                nodeSeconds.read(node.address(), (double) status.cpuNanos() / 1e9, first);
-              }
-            });
+        .thenAccept(reply -> {
+          if (reply instanceof NodeReply.Status(var status)) {
+            nodeSeconds.read(node.address(), (double) status.cpuNanos() / 1e9, first);
+          }
+        });
   }
 
   private void readTasks(List<Reply.Stats> partitions, boolean first) {
@@ -117,6 +120,10 @@ public final class Meter {
   }
 
   Usage usage() {
-    return new Usage(nodeSeconds.perSecond(), serviceSeconds.perSecond(), driverSeconds.perSecond(), tasks.perSecond());
+    return new Usage(
+        nodeSeconds.perSecond(),
+        serviceSeconds.perSecond(),
+        driverSeconds.perSecond(),
+        tasks.perSecond());
   }
 }

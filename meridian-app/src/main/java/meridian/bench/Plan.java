@@ -45,7 +45,9 @@ public record Plan(
   }
 
   double updatesAt(double second) {
-    return updatesPerSecond * ramp(second) * (during(Event.Kind.BURST, 1, second) ? BURST_FACTOR : 1);
+    return updatesPerSecond
+        * ramp(second)
+        * (during(Event.Kind.BURST, 1, second) ? BURST_FACTOR : 1);
   }
 
   boolean stormAt(double second) {

@@ -57,10 +57,16 @@ public record Report(
   record Second(int second, Summary freshness, Summary acknowledgements, Summary lookups) {}
 
   /** The ten seconds from an event, and how long until freshness p99 stayed under a second. */
-  record Aftermath(String event, int second, int recoverySeconds, Summary freshness, Summary lookups) {}
+  record Aftermath(
+      String event, int second, int recoverySeconds, Summary freshness, Summary lookups) {}
 
   static Report of(
-      int edges, Shared shared, TrafficLane traffic, List<LookupLane> lanes, Meter meter, Check check) {
+      int edges,
+      Shared shared,
+      TrafficLane traffic,
+      List<LookupLane> lanes,
+      Meter meter,
+      Check check) {
     int seconds = shared.plan.seconds();
     var acknowledged = new Timeline(seconds);
     var fresh = new Timeline(seconds);
@@ -98,20 +104,21 @@ public record Report(
         acknowledgements,
         lookups,
         check,
-        meter.seesCluster() && updates > 0 ? Double.valueOf(usage.tasksPerSecond() / updates) : null,
+        meter.seesCluster() && updates > 0
+            ? Double.valueOf(usage.tasksPerSecond() / updates)
+            : null,
         meter.seesCluster() ? Double.valueOf(usage.nodeCores() + usage.serviceCores()) : null,
         usage.serviceCores(),
         usage.driverCores(),
         shared.refusals,
         shared.plan.events().stream().map(e -> aftermath(e, shared.plan, fresh, answered)).toList(),
         IntStream.range(0, seconds)
-            .mapToObj(
-                s ->
-                    new Second(
-                        s,
-                        fresh.between(s, s + 1),
-                        acknowledged.between(s, s + 1),
-                        answered.between(s, s + 1)))
+            .mapToObj(s ->
+                new Second(
+                    s,
+                    fresh.between(s, s + 1),
+                    acknowledged.between(s, s + 1),
+                    answered.between(s, s + 1)))
             .toList());
   }
 
@@ -131,7 +138,8 @@ public record Report(
     return sum.summary();
   }
 
-  private static Aftermath aftermath(Plan.Event event, Plan plan, Timeline fresh, Timeline answered) {
+  private static Aftermath aftermath(
+      Plan.Event event, Plan plan, Timeline fresh, Timeline answered) {
     int from = event.second();
     int until =
         plan.events().stream()

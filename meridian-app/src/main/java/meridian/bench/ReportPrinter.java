@@ -43,18 +43,18 @@ public record ReportPrinter(Report report, PrintStream out) {
   }
 
   public void table() {
-    out.println("milliseconds              count    failed       p50       p99     p99.9     worst");
+    out.println(
+        "milliseconds              count    failed       p50       p99     p99.9     worst");
     row("freshness", report.freshness());
     row("acknowledgements", report.acknowledgements());
     report
         .lookups()
-        .forEach(
-            (kind, summary) ->
-                row(
-                    kind.equals("origin") || kind.equals("pair")
-                        ? kind + " lookups"
-                        : "  " + kind.replace('_', ' '),
-                    summary));
+        .forEach((kind, summary) ->
+            row(
+                kind.equals("origin") || kind.equals("pair")
+                    ? kind + " lookups"
+                    : "  " + kind.replace('_', ' '),
+                summary));
     for (Report.Aftermath event : report.events()) {
       out.printf(
           "%s at %d s: freshness under 1 s %s; in the next 10 s:%n",
@@ -64,7 +64,9 @@ public record ReportPrinter(Report report, PrintStream out) {
       row("  freshness", event.freshness());
       row("  lookups", event.lookups());
     }
-    report.refusals().forEach((status, text) -> out.printf("first failure (%d): %s%n", status, text));
+    report
+        .refusals()
+        .forEach((status, text) -> out.printf("first failure (%d): %s%n", status, text));
     out.printf(
         "%,d answers checked against Dijkstra, each at its own run: %d wrong%n",
         report.check().checked(), report.check().wrong().size());

@@ -67,6 +67,8 @@ final class Samples {
         lookup.to(),
         json.path("run").asLong(),
         json.path("reachable").asBoolean() ? json.path("time").asLong() : -1,
-        lookup.path() ? json.path("path").valueStream().mapToLong(JsonNode::asLong).toArray() : null);
+        lookup.path()
+            ? json.path("path").valueStream().mapToLong(JsonNode::asLong).toArray()
+            : null);
   }
 }

@@ -79,14 +79,13 @@ final class StartingState {
         .get("/v1/origins")
         .path("origins")
         .valueStream()
-        .map(
-            origin ->
-                new Origin(
-                    origin.path("name").asString(),
-                    origin.path("vertices").valueStream().mapToLong(JsonNode::asLong).toArray(),
-                    origin.path("limit").isNumber()
-                        ? OptionalLong.of(origin.path("limit").asLong())
-                        : OptionalLong.empty()))
+        .map(origin ->
+            new Origin(
+                origin.path("name").asString(),
+                origin.path("vertices").valueStream().mapToLong(JsonNode::asLong).toArray(),
+                origin.path("limit").isNumber()
+                    ? OptionalLong.of(origin.path("limit").asLong())
+                    : OptionalLong.empty()))
         .toList();
   }
 }

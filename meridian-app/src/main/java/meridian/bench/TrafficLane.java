@@ -136,7 +136,8 @@ final class TrafficLane {
     for (Request request : requests) {
       double delay = request.refused ? Double.POSITIVE_INFINITY : request.saved - request.due;
       acknowledgements.add(request.due, delay, request.edges.size());
-      freshness.add(request.due, Double.POSITIVE_INFINITY, request.edges.size() - request.runs.length);
+      freshness.add(
+          request.due, Double.POSITIVE_INFINITY, request.edges.size() - request.runs.length);
       for (long run : request.runs) {
         double shown = Double.NEGATIVE_INFINITY;
         for (Sightings service : shared.sightings) {
@@ -148,8 +149,8 @@ final class TrafficLane {
   }
 
   /**
-   * Once the lane has stopped: adds the saved rows to a history, and returns the last run whose rows
-   * are all known, which is any run unless a request was never acknowledged.
+   * Once the lane has stopped: adds the saved rows to a history, and returns the last run whose
+   * rows are all known, which is any run unless a request was never acknowledged.
    */
   long recordInto(History history) {
     long known = Long.MAX_VALUE;

@@ -12,7 +12,9 @@ import meridian.graph.Graph;
 import meridian.graph.Origin;
 import meridian.graph.TrafficRow;
 
-/** Every acknowledged row by its run, from which any run's graph can be rebuilt to check answers. */
+/**
+ * Every acknowledged row by its run, from which any run's graph can be rebuilt to check answers.
+ */
 public final class History {
   private static final int MOST_THREADS = 12;
 

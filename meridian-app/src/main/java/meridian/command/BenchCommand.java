@@ -45,45 +45,85 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Mixin private GraphOptions graphs = new GraphOptions();
 
-  @Option(names = "--url", paramLabel = "URL", required = true, split = ",", description = "The services.")
+  @Option(
+      names = "--url",
+      paramLabel = "URL",
+      required = true,
+      split = ",",
+      description = "The services.")
   private List<URI> urls = new ArrayList<>();
 
   @Mixin private ClusterOptions cluster = new ClusterOptions();
 
-  @Option(names = "--rate", paramLabel = "N", description = "Updates a second. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description = "Updates a second. Default: ${DEFAULT-VALUE}.")
   private long rate = 1000;
 
-  @Option(names = "--lookups", paramLabel = "N", description = "A second. Default: 1.25 for each update.")
+  @Option(
+      names = "--lookups",
+      paramLabel = "N",
+      description = "A second. Default: 1.25 for each update.")
   private @Nullable Long lookups;
 
-  @Option(names = "--seconds", paramLabel = "N", description = "Measured time. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--seconds",
+      paramLabel = "N",
+      description = "Measured time. Default: ${DEFAULT-VALUE}.")
   private long seconds = 600;
 
-  @Option(names = "--warm-up", paramLabel = "N", description = "Seconds of rising load before it. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--warm-up",
+      paramLabel = "N",
+      description = "Seconds of rising load before it. Default: ${DEFAULT-VALUE}.")
   private long warmUp = 30;
 
   @Option(names = "--seed", paramLabel = "N", description = "Picks the busy towns; use generate's.")
   private long seed = 1;
 
-  @Option(names = "--skip", paramLabel = "KIND", split = ",", description = "Lookups to leave out: ${COMPLETION-CANDIDATES}.")
+  @Option(
+      names = "--skip",
+      paramLabel = "KIND",
+      split = ",",
+      description = "Lookups to leave out: ${COMPLETION-CANDIDATES}.")
   private List<Lookup.Kind> skipped = new ArrayList<>();
 
-  @Option(names = "--burst-at", paramLabel = "SECOND", description = "One second at five times the updates.")
+  @Option(
+      names = "--burst-at",
+      paramLabel = "SECOND",
+      description = "One second at five times the updates.")
   private List<Integer> bursts = new ArrayList<>();
 
-  @Option(names = "--storm-at", paramLabel = "SECOND", description = "Five seconds of updates at the hub.")
+  @Option(
+      names = "--storm-at",
+      paramLabel = "SECOND",
+      description = "Five seconds of updates at the hub.")
   private List<Integer> storms = new ArrayList<>();
 
-  @Option(names = "--kill-at", paramLabel = "SECOND", description = "Kill a node of a local cluster, and start it again " + DOWN_SECONDS + " s later.")
+  @Option(
+      names = "--kill-at",
+      paramLabel = "SECOND",
+      description =
+          "Kill a node of a local cluster, and start it again " + DOWN_SECONDS + " s later.")
   private List<Integer> kills = new ArrayList<>();
 
-  @Option(names = "--join-at", paramLabel = "SECOND", description = "Add a node to a local cluster.")
+  @Option(
+      names = "--join-at",
+      paramLabel = "SECOND",
+      description = "Add a node to a local cluster.")
   private List<Integer> joins = new ArrayList<>();
 
-  @Option(names = "--mark-at", paramLabel = "SECOND", description = "Report on a fault of your own.")
+  @Option(
+      names = "--mark-at",
+      paramLabel = "SECOND",
+      description = "Report on a fault of your own.")
   private List<Integer> marks = new ArrayList<>();
 
-  @Option(names = "--checks", paramLabel = "N", description = "Answers to check. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--checks",
+      paramLabel = "N",
+      description = "Answers to check. Default: ${DEFAULT-VALUE}.")
   private long checks = 3000;
 
   @Option(names = "--reset", description = "Undo earlier traffic first.")
@@ -98,7 +138,10 @@ public final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     Optional<LocalCluster> local =
-        Optional.ofNullable(cluster.address).map(Path::of).filter(Files::isDirectory).map(LocalCluster::new);
+        Optional.ofNullable(cluster.address)
+            .map(Path::of)
+            .filter(Files::isDirectory)
+            .map(LocalCluster::new);
     if (local.isEmpty() && kills.size() + joins.size() > 0) {
       throw new BadInputException("--kill-at and --join-at need --cluster, as a folder");
     }
@@ -110,7 +153,8 @@ public final class BenchCommand implements Callable<Integer> {
     try (Blackboard connected = cluster.address == null ? null : cluster.connect()) {
       var meter = new Meter(services, Optional.ofNullable(connected), cluster.space);
       Graph graph = graphs.read(file, progress);
-      report = new Bench(graph, Workload.of(graph, seed), services, plan, meter, progress).run(local);
+      report =
+          new Bench(graph, Workload.of(graph, seed), services, plan, meter, progress).run(local);
     }
     var printer = new ReportPrinter(report, System.out);
     if (json) {
@@ -136,7 +180,8 @@ public final class BenchCommand implements Callable<Integer> {
     events.sort(Comparator.comparingInt(Event::second));
     return new Plan(
         Flags.within("--rate", rate, 0, 1_000_000),
-        Flags.within("--lookups", lookups == null ? Math.ceilDiv(rate * 5, 4) : lookups, 1, 1_250_000),
+        Flags.within(
+            "--lookups", lookups == null ? Math.ceilDiv(rate * 5, 4) : lookups, 1, 1_250_000),
         Flags.within("--warm-up", warmUp, 0, 3600),
         length,
         events,
@@ -147,6 +192,7 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private void add(List<Event> events, Event.Kind kind, String flag, List<Integer> moments) {
-    moments.forEach(at -> events.add(new Event(kind, Flags.within(flag, at, 0, (int) seconds - 1))));
+    moments.forEach(
+        at -> events.add(new Event(kind, Flags.within(flag, at, 0, (int) seconds - 1))));
   }
 }

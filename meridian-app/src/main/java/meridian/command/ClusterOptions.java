@@ -12,13 +12,19 @@ import picocli.CommandLine.Option;
 final class ClusterOptions {
   static final String USUAL_SPACE = "meridian";
 
-  @Option(names = "--cluster", paramLabel = "C", description = "A local cluster's folder, or host:port,... of any nodes.")
+  @Option(
+      names = "--cluster",
+      paramLabel = "C",
+      description = "A local cluster's folder, or host:port,... of any nodes.")
   @Nullable String address;
 
   @Option(names = "--space", paramLabel = "NAME", description = "Default: ${DEFAULT-VALUE}.")
   String space = USUAL_SPACE;
 
-  @Option(names = "--credentials", paramLabel = "DIR", description = "The cluster's credentials. Default: $" + Credentials.VARIABLE + ".")
+  @Option(
+      names = "--credentials",
+      paramLabel = "DIR",
+      description = "The cluster's credentials. Default: $" + Credentials.VARIABLE + ".")
   private @Nullable Path credentialsFolder;
 
   Optional<Credentials> credentials() {

@@ -28,13 +28,18 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** The main job in small, on a cluster that lives in a temporary folder. */
-@Command(name = "demo", description = "Start a cluster, stream traffic and lookups, kill a node, check, and clean up.")
+@Command(
+    name = "demo",
+    description = "Start a cluster, stream traffic and lookups, kill a node, check, and clean up.")
 public final class DemoCommand implements Callable<Integer> {
   private static final int NODES = 3;
   private static final int WARM_UP_SECONDS = 8;
   private static final int CHECKS = 1200;
 
-  @Option(names = "--seconds", paramLabel = "N", description = "Of traffic. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--seconds",
+      paramLabel = "N",
+      description = "Of traffic. Default: ${DEFAULT-VALUE}.")
   private long seconds = 25;
 
   private final Progress progress = new Progress();
@@ -68,16 +73,29 @@ public final class DemoCommand implements Callable<Integer> {
     cluster.create(NODES);
     Graph graph = Country.generate(small ? 100_000 : 500_000, 1);
     var workload = Workload.of(graph, 1);
-    progress.accept("Loading a made-up country of %,d road and rail segments".formatted(graph.edgeCount()));
+    progress.accept(
+        "Loading a made-up country of %,d road and rail segments".formatted(graph.edgeCount()));
     String space = ClusterOptions.USUAL_SPACE;
     try (Blackboard connected = Blackboard.connect(cluster.folder().toString())) {
-      new Loader(connected, space, Deployment.DEFAULT, progress).load(graph, workload.origins(), false);
+      new Loader(connected, space, Deployment.DEFAULT, progress)
+          .load(graph, workload.origins(), false);
       try (var service = new Service(connected, space, Service.Options.privately(true), _ -> {})) {
         var services = List.of(new ServiceClient(service.url(), Optional.empty()));
         var kill = new Plan.Event(Plan.Event.Kind.KILL, length / 4);
-        var plan = new Plan(rate, rate * 1.25, WARM_UP_SECONDS, length, List.of(kill), length / 3, Set.of(), CHECKS, false);
+        var plan =
+            new Plan(
+                rate,
+                rate * 1.25,
+                WARM_UP_SECONDS,
+                length,
+                List.of(kill),
+                length / 3,
+                Set.of(),
+                CHECKS,
+                false);
         var meter = new Meter(services, Optional.empty(), space);
-        return new Bench(graph, workload, services, plan, meter, progress).run(Optional.of(cluster));
+        return new Bench(graph, workload, services, plan, meter, progress)
+            .run(Optional.of(cluster));
       }
     }
   }

@@ -8,7 +8,8 @@ final class Flags {
 
   static int within(String flag, long value, int least, int most) {
     if (value < least || value > most) {
-      throw new BadInputException("%s must be from %d to %d, not %d".formatted(flag, least, most, value));
+      throw new BadInputException(
+          "%s must be from %d to %d, not %d".formatted(flag, least, most, value));
     }
     return (int) value;
   }

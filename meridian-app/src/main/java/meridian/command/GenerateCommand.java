@@ -22,9 +22,15 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The same flags always give the same files. */
-@Command(name = "generate", description = "Make a road-and-transit graph, with origins, traffic and lookups for it.")
+@Command(
+    name = "generate",
+    description = "Make a road-and-transit graph, with origins, traffic and lookups for it.")
 public final class GenerateCommand implements Callable<Integer> {
-  @Option(names = "--out", paramLabel = "DIR", required = true, description = "Gets graph.gr, graph.co, origins.csv, traffic.csv and lookups.txt.")
+  @Option(
+      names = "--out",
+      paramLabel = "DIR",
+      required = true,
+      description = "Gets graph.gr, graph.co, origins.csv, traffic.csv and lookups.txt.")
   private Path out = Path.of("");
 
   @Option(names = "--edges", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
@@ -38,7 +44,10 @@ public final class GenerateCommand implements Callable<Integer> {
 
   @Mixin private GraphOptions graphs = new GraphOptions();
 
-  @Option(names = "--updates", paramLabel = "N", description = "Rows of traffic. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--updates",
+      paramLabel = "N",
+      description = "Rows of traffic. Default: ${DEFAULT-VALUE}.")
   private long updates = 10_000;
 
   @Option(names = "--lookups", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
@@ -47,7 +56,10 @@ public final class GenerateCommand implements Callable<Integer> {
   @Option(names = "--hubs", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   private long hubs = 1;
 
-  @Option(names = "--hub-edges", paramLabel = "N", description = "Of each hub. Default: 200000, or a 50th of a smaller graph.")
+  @Option(
+      names = "--hub-edges",
+      paramLabel = "N",
+      description = "Of each hub. Default: 200000, or a 50th of a smaller graph.")
   private @Nullable Long hubEdges;
 
   @Option(names = "--far-hubs", description = "Let hubs serve the whole country, not one city.")
@@ -72,7 +84,9 @@ public final class GenerateCommand implements Callable<Integer> {
     OriginsCsv.write(out.resolve("origins.csv"), origins);
     writeTraffic(workload.traffic(seed));
     writeLookups(workload.lookups(origins, seed));
-    System.out.printf("Wrote files for %,d vertices and %,d edges to %s%n", graph.vertexCount(), graph.edgeCount(), out);
+    System.out.printf(
+        "Wrote files for %,d vertices and %,d edges to %s%n",
+        graph.vertexCount(), graph.edgeCount(), out);
     return 0;
   }
 
@@ -85,11 +99,13 @@ public final class GenerateCommand implements Callable<Integer> {
             : Flags.within("--hub-edges", hubEdges, 0, size / 3 / Math.max(1, hubCount));
     if (48L * size > Runtime.getRuntime().maxMemory()) {
       throw new BadInputException(
-          "%,d edges need more memory; allow it with BLACKBOARD_JAVA_OPTS=-Xmx%dg".formatted(size, ((56L * size) >> 30) + 1));
+          "%,d edges need more memory; allow it with BLACKBOARD_JAVA_OPTS=-Xmx%dg"
+              .formatted(size, ((56L * size) >> 30) + 1));
     }
     Files.createDirectories(out);
     progress.accept("Drawing about %,d edges".formatted(size));
-    Graph graph = Country.generate(new Country.Plan(size, seed, hubCount, hubSize, farHubs, grid, shuffle));
+    Graph graph =
+        Country.generate(new Country.Plan(size, seed, hubCount, hubSize, farHubs, grid, shuffle));
     progress.accept("Writing the graph");
     DimacsWriter.writeEdges(out.resolve("graph.gr"), graph);
     if (graph.coordinates() != null) {

@@ -11,7 +11,8 @@ import picocli.CommandLine.Option;
 
 /** How to read a graph file. */
 final class GraphOptions {
-  static final String DESCRIPTION = "A DIMACS .gr file, plain or gzipped, or an OpenStreetMap .pbf.";
+  static final String DESCRIPTION =
+      "A DIMACS .gr file, plain or gzipped, or an OpenStreetMap .pbf.";
 
   @Option(names = "--coords", paramLabel = "GRAPH.co", description = "DIMACS coordinates.")
   private @Nullable Path coordinates;
@@ -23,7 +24,8 @@ final class GraphOptions {
     }
     progress.accept("Reading " + file);
     Graph graph = map ? OpenStreetMap.read(file) : Dimacs.read(file, coordinates);
-    progress.accept("Read %,d vertices and %,d edges".formatted(graph.vertexCount(), graph.edgeCount()));
+    progress.accept(
+        "Read %,d vertices and %,d edges".formatted(graph.vertexCount(), graph.edgeCount()));
     return graph;
   }
 }

@@ -23,7 +23,10 @@ public final class LoadCommand implements Runnable {
   @Mixin private ClusterOptions cluster = new ClusterOptions();
   @Mixin private GraphOptions graphs = new GraphOptions();
 
-  @Option(names = "--origins", paramLabel = "origins.csv", description = "Rows of origin,vertex,limit.")
+  @Option(
+      names = "--origins",
+      paramLabel = "origins.csv",
+      description = "Rows of origin,vertex,limit.")
   private @Nullable Path originsFile;
 
   @Option(names = "--partitions", paramLabel = "N", description = "Default: to suit the cluster.")

@@ -18,10 +18,16 @@ import tools.jackson.databind.JsonNode;
 public final class RouteCommand implements Callable<Integer> {
   @Mixin private ServiceOptions service = new ServiceOptions();
 
-  @Option(names = "--from", paramLabel = "PLACE", description = "A vertex id, or LONGITUDE,LATITUDE.")
+  @Option(
+      names = "--from",
+      paramLabel = "PLACE",
+      description = "A vertex id, or LONGITUDE,LATITUDE.")
   private @Nullable String from;
 
-  @Option(names = "--origin", paramLabel = "NAME", description = "Start at a standing origin instead.")
+  @Option(
+      names = "--origin",
+      paramLabel = "NAME",
+      description = "Start at a standing origin instead.")
   private @Nullable String origin;
 
   @Option(names = "--to", paramLabel = "PLACE", required = true, description = "Like --from.")
@@ -45,11 +51,10 @@ public final class RouteCommand implements Callable<Integer> {
                 URLEncoder.encode(String.valueOf(from == null ? origin : from), UTF_8),
                 URLEncoder.encode(to, UTF_8),
                 path);
-    return service.use(
-        client -> {
-          print(client.get(target));
-          return 0;
-        });
+    return service.use(client -> {
+      print(client.get(target));
+      return 0;
+    });
   }
 
   private void print(JsonNode reply) {
@@ -59,9 +64,11 @@ public final class RouteCommand implements Callable<Integer> {
       System.out.println("unreachable at run " + reply.path("run"));
     } else {
       long time = reply.path("time").asLong();
-      System.out.printf("%d (%d min %d s) at run %s%n", time, time / 60_000, time / 1000 % 60, reply.path("run"));
+      System.out.printf(
+          "%d (%d min %d s) at run %s%n", time, time / 60_000, time / 1000 % 60, reply.path("run"));
       if (path) {
-        System.out.println(reply.path("path").valueStream().map(JsonNode::toString).collect(joining(" ")));
+        System.out.println(
+            reply.path("path").valueStream().map(JsonNode::toString).collect(joining(" ")));
       }
     }
   }

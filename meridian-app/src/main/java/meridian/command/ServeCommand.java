@@ -17,7 +17,10 @@ public final class ServeCommand implements Callable<Integer> {
   @Option(names = "--port", paramLabel = "P", description = "0 for any. Default: ${DEFAULT-VALUE}.")
   private int port = 7080;
 
-  @Option(names = "--host", paramLabel = "ADDRESS", description = "Where to listen; any but a loopback address needs credentials.")
+  @Option(
+      names = "--host",
+      paramLabel = "ADDRESS",
+      description = "Where to listen; any but a loopback address needs credentials.")
   private String host = "127.0.0.1";
 
   @Option(names = "--threads", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")

@@ -14,7 +14,10 @@ import picocli.CommandLine.Option;
 
 /** Where a shell command sends its requests: to a running service, or through one of its own. */
 final class ServiceOptions {
-  @Option(names = "--url", paramLabel = "URL", description = "A running service, instead of --cluster.")
+  @Option(
+      names = "--url",
+      paramLabel = "URL",
+      description = "A running service, instead of --cluster.")
   private @Nullable URI url;
 
   @Mixin private ClusterOptions cluster = new ClusterOptions();
@@ -27,7 +30,8 @@ final class ServiceOptions {
       return action.applyAsInt(new ServiceClient(url, cluster.credentials()));
     }
     try (Blackboard connected = cluster.connect();
-        var service = new Service(connected, cluster.space, Service.Options.privately(false), _ -> {})) {
+        var service =
+            new Service(connected, cluster.space, Service.Options.privately(false), _ -> {})) {
       return action.applyAsInt(new ServiceClient(service.url(), Optional.empty()));
     }
   }

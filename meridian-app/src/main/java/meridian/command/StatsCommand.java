@@ -9,7 +9,9 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** Needs no cluster. */
-@Command(name = "stats", description = "Describe a graph: degrees, detours, competing routes, cuts.")
+@Command(
+    name = "stats",
+    description = "Describe a graph: degrees, detours, competing routes, cuts.")
 public final class StatsCommand implements Runnable {
   @Parameters(paramLabel = "GRAPH", description = GraphOptions.DESCRIPTION)
   private Path file = Path.of("");

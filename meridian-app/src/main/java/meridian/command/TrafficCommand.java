@@ -18,12 +18,16 @@ import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
 /** Reads the whole file first, so that a malformed one changes nothing, and sends it in order. */
-@Command(name = "traffic", description = "Apply a file of traffic; exits with 1 if a row is rejected.")
+@Command(
+    name = "traffic",
+    description = "Apply a file of traffic; exits with 1 if a row is rejected.")
 public final class TrafficCommand implements Callable<Integer> {
   private static final int ROWS_PER_REQUEST = 10_000;
   private static final int MOST_REJECTIONS_SHOWN = 20;
 
-  @Parameters(paramLabel = "FILE", description = "CSV rows of from,to,weight; - for standard input.")
+  @Parameters(
+      paramLabel = "FILE",
+      description = "CSV rows of from,to,weight; - for standard input.")
   private String file = "";
 
   @Mixin private ServiceOptions service = new ServiceOptions();
@@ -42,7 +46,8 @@ public final class TrafficCommand implements Callable<Integer> {
             in,
             file,
             (row, line) ->
-                bodyFor(line).append(row.from() + "," + row.to() + "," + row.kilometresPerHour() + "\n"));
+                bodyFor(line)
+                    .append(row.from() + "," + row.to() + "," + row.kilometresPerHour() + "\n"));
       } else {
         TrafficCsv.readWeights(in, file, (row, line) -> TrafficCsv.append(bodyFor(line), row));
       }
@@ -65,7 +70,12 @@ public final class TrafficCommand implements Callable<Integer> {
     int rejected = 0;
     for (int i = 0; i < bodies.size(); i++) {
       JsonNode reply = post(client, i);
-      lastRun = reply.path("runs").valueStream().mapToLong(run -> run.asLong(0)).reduce(lastRun, Math::max);
+      lastRun =
+          reply
+              .path("runs")
+              .valueStream()
+              .mapToLong(run -> run.asLong(0))
+              .reduce(lastRun, Math::max);
       for (JsonNode rejection : reply.path("rejected")) {
         if (++rejected <= MOST_REJECTIONS_SHOWN) {
           long line = lines.get(i * ROWS_PER_REQUEST + rejection.path("row").asInt() - 1);
@@ -87,7 +97,10 @@ public final class TrafficCommand implements Callable<Integer> {
     } catch (BadInputException e) {
       throw part == 0
           ? e
-          : new BadInputException(file, lines.get(part * ROWS_PER_REQUEST), "saved up to here, and then: " + e.reason());
+          : new BadInputException(
+              file,
+              lines.get(part * ROWS_PER_REQUEST),
+              "saved up to here, and then: " + e.reason());
     }
   }
 }

@@ -86,7 +86,8 @@ final class Csv {
     }
     if (used > width && !extrasAllowed) {
       throw new BadInputException(
-          "expected %d columns (%s), but found %d".formatted(width, String.join(",", columns), used));
+          "expected %d columns (%s), but found %d"
+              .formatted(width, String.join(",", columns), used));
     }
     if (used == 1 && fields.size() == 1) {
       throw new BadInputException(

@@ -95,7 +95,8 @@ public final class OpenStreetMap {
       for (long node : way.nodes()) {
         int next = Arrays.binarySearch(kept, node);
         if (last >= 0 && next >= 0) {
-          int weight = Earth.millis(Earth.metres(at, last, next), way.profile().kilometresPerHour());
+          int weight =
+              Earth.millis(Earth.metres(at, last, next), way.profile().kilometresPerHour());
           if (way.profile().forward()) {
             edges.add(last, next, weight);
           }

@@ -57,12 +57,11 @@ public final class OriginsCsv {
           draft.vertices().add(vertex);
         });
     return drafts.entrySet().stream()
-        .map(
-            entry ->
-                new Origin(
-                    entry.getKey(),
-                    entry.getValue().vertices().stream().mapToLong(v -> v).toArray(),
-                    entry.getValue().limit()))
+        .map(entry ->
+            new Origin(
+                entry.getKey(),
+                entry.getValue().vertices().stream().mapToLong(v -> v).toArray(),
+                entry.getValue().limit()))
         .toList();
   }
 

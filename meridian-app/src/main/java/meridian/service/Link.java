@@ -7,7 +7,9 @@ import blackboard.client.MirrorView;
 import blackboard.client.Space;
 import blackboard.web.Call;
 import blackboard.web.HttpError;
+import blackboard.wire.space.SpaceSpec;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -47,8 +49,9 @@ final class Link implements AutoCloseable {
   private final ExecutorService longJobThreads =
       Executors.newFixedThreadPool(2, Thread.ofPlatform().daemon().name("long-job").factory());
   private volatile @Nullable Open open;
-  private volatile String trouble = "";
+  private volatile String trouble = "the graph is being loaded";
   private volatile boolean warm;
+  private volatile boolean closed;
 
   Link(Blackboard cluster, String name, Service.Options options, Consumer<String> log) {
     this.cluster = cluster;
@@ -61,7 +64,7 @@ final class Link implements AutoCloseable {
 
   private void follow() {
     try {
-      while (true) {
+      while (!closed) {
         warmUp();
         Thread.sleep(POLL);
         refresh();
@@ -73,24 +76,25 @@ final class Link implements AutoCloseable {
 
   private void refresh() {
     try {
-      Space space = cluster.space(name, new Meridian());
+      Optional<SpaceSpec> spec = cluster.find(name);
       Open old = open;
-      if (old == null || old.space().spec().id() != space.spec().id()) {
+      if (spec.isEmpty()) {
         forget();
+        report("no graph is loaded yet; run 'meridian load'");
+      } else if (old == null || old.space().spec().id() != spec.get().id()) {
+        forget();
+        Space space = cluster.space(name, new Meridian());
         open = new Open(space, space.mirror(options.cacheBytes(), RoadIndex.TABLES));
       }
     } catch (BlackboardException e) {
-      boolean gone =
-          e instanceof BlackboardException.Refused refused
-              && refused.reason() == BlackboardException.Reason.NOT_FOUND;
-      if (gone) {
-        forget();
-      }
-      String now = gone ? "no graph is loaded yet; run 'meridian load'" : e.getMessage();
-      if (!now.equals(trouble)) {
-        trouble = now;
-        log.accept(now);
-      }
+      report(e.getMessage());
+    }
+  }
+
+  private void report(String problem) {
+    if (!problem.equals(trouble)) {
+      trouble = problem;
+      log.accept(problem);
     }
   }
 
@@ -112,7 +116,8 @@ final class Link implements AutoCloseable {
       long start = System.nanoTime();
       RoadIndex.warm(now.mirror(), options.cacheBytes());
       warm = true;
-      log.accept("The cache is warm, after %.1f s".formatted((double) (System.nanoTime() - start) / 1e9));
+      log.accept(
+          "The cache is warm, after %.1f s".formatted((double) (System.nanoTime() - start) / 1e9));
     } catch (NotLoadedException | BlackboardException _) {
       // Still loading, or the run was dropped first; the next round goes on from what is cached.
     }
@@ -121,7 +126,7 @@ final class Link implements AutoCloseable {
   private Open opened() {
     Open now = open;
     if (now == null) {
-      throw new HttpError(503, "not_loaded", trouble.isEmpty() ? "the graph is being replaced" : trouble);
+      throw new HttpError(503, "not_loaded", trouble);
     }
     return now;
   }
@@ -167,17 +172,17 @@ final class Link implements AutoCloseable {
 
   /** Runs a short computation: at once if its run and its rows are here, and else elsewhere. */
   <T> CompletableFuture<T> lookUp(Call call, Function<MirrorView, T> body) {
-    return admit(
-        () -> {
-          CompletableFuture<MirrorView> view = view(call);
-          return view.isDone()
-              ? view.join().compute(body)
-              : view.thenComposeAsync(v -> v.compute(body), VIRTUAL_THREADS);
-        });
+    return admit(() -> {
+      CompletableFuture<MirrorView> view = view(call);
+      return view.isDone()
+          ? view.join().compute(body)
+          : view.thenComposeAsync(v -> v.compute(body), VIRTUAL_THREADS);
+    });
   }
 
   /** Runs a computation that would hold up the other connections of an HTTP thread. */
-  <T> CompletableFuture<T> longJob(CompletableFuture<MirrorView> view, Function<MirrorView, T> body) {
+  <T> CompletableFuture<T> longJob(
+      CompletableFuture<MirrorView> view, Function<MirrorView, T> body) {
     if (!longJobs.tryAcquire()) {
       throw HttpError.busy("too many large requests are in progress; retry soon");
     }
@@ -200,6 +205,7 @@ final class Link implements AutoCloseable {
 
   @Override
   public void close() {
+    closed = true;
     follower.interrupt();
     longJobThreads.shutdown();
     forget();

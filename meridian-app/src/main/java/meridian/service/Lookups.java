@@ -21,7 +21,8 @@ final class Lookups {
   private static final int MOST_TABLE_CELLS = 10_000;
 
   /** A trip from an origin if it is named, and otherwise from a place. */
-  private record Trip(@Nullable String origin, Place from, Place to, boolean path, boolean geometry) {}
+  private record Trip(
+      @Nullable String origin, Place from, Place to, boolean path, boolean geometry) {}
 
   private record Table(long run, long[] from, long[] to, List<List<@Nullable Long>> times) {}
 
@@ -56,7 +57,9 @@ final class Lookups {
     long from = trip.origin() == null ? trip.from().vertex(index) : -1;
     boolean unpack = trip.path() || trip.geometry();
     Route route =
-        trip.origin() == null ? index.route(from, to, unpack) : index.route(trip.origin(), to, unpack);
+        trip.origin() == null
+            ? index.route(from, to, unpack)
+            : index.route(trip.origin(), to, unpack);
     var json = new StringBuilder(64 + route.path().length * 10);
     json.append("{\"run\":").append(view.version());
     if (route.reachable()) {

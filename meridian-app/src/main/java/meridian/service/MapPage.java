@@ -58,7 +58,8 @@ final class MapPage {
         view -> {
           List<Road> roads = RoadIndex.of(view).roads(box, most);
           return Response.json(
-              Map.of("run", view.version(), "roads", roads.stream().map(MapPage::columns).toList()));
+              Map.of(
+                  "run", view.version(), "roads", roads.stream().map(MapPage::columns).toList()));
         });
   }
 

@@ -46,11 +46,10 @@ final class Origins {
 
   CompletableFuture<Response> list(Call call) {
     Space space = link.space();
-    return link.admit(
-        () ->
-            CompletableFuture.supplyAsync(
-                () -> Response.json(Map.of("origins", RoadIndex.origins(space))),
-                Thread::startVirtualThread));
+    return link.admit(() ->
+        CompletableFuture.supplyAsync(
+            () -> Response.json(Map.of("origins", RoadIndex.origins(space))),
+            Thread::startVirtualThread));
   }
 
   CompletableFuture<Response> define(Call call) {
@@ -58,7 +57,8 @@ final class Origins {
         call,
         index -> {
           var body = new ByteArrayInputStream(call.body());
-          List<Origin> origins = OriginsCsv.read(body, "the request's body", id -> isVertex(id, index));
+          List<Origin> origins =
+              OriginsCsv.read(body, "the request's body", id -> isVertex(id, index));
           if (origins.isEmpty()) {
             throw HttpError.badRequest("the body must have rows of origin,vertex,limit");
           }
@@ -83,7 +83,8 @@ final class Origins {
   private CompletableFuture<Response> change(Call call, Function<RoadIndex, List<Record>> tuples) {
     AsyncSpace space = Traffic.writer(link, call);
     return link.longJob(
-            CompletableFuture.completedFuture(link.latest()), view -> tuples.apply(RoadIndex.of(view)))
+            CompletableFuture.completedFuture(link.latest()),
+            view -> tuples.apply(RoadIndex.of(view)))
         .thenCompose(space::write)
         .thenApply(saved -> Response.json(Map.of("run", saved.version())));
   }
@@ -101,11 +102,16 @@ final class Origins {
     }
     Function<MirrorView, Slab> read =
         view ->
-            new Slab(space, origin, view.version(), RoadIndex.of(view).reach(origin, start, SLAB_VERTICES));
+            new Slab(
+                space,
+                origin,
+                view.version(),
+                RoadIndex.of(view).reach(origin, start, SLAB_VERTICES));
     return link.longJob(link.view(call), read).thenApply(slab -> page(keep(slab), 0, size));
   }
 
-  private synchronized Optional<Slab> find(int space, String origin, long run, int place, long vertex) {
+  private synchronized Optional<Slab> find(
+      int space, String origin, long run, int place, long vertex) {
     return slabs.stream()
         .filter(slab -> slab.space() == space && slab.run() == run && slab.origin().equals(origin))
         .filter(slab -> place < slab.reach().vertices().length)
@@ -129,12 +135,11 @@ final class Origins {
     reply.put("vertices", Arrays.copyOfRange(vertices, from, to));
     reply.put("times", Arrays.copyOfRange(slab.reach().times(), from, to));
     OptionalLong next = to < vertices.length ? OptionalLong.of(vertices[to]) : slab.reach().next();
-    next.ifPresent(
-        vertex ->
-            reply.put(
-                "next",
-                "/v1/reach?origin=%s&page_size=%d&start=%d&run=%d&place=%d"
-                    .formatted(URLEncoder.encode(slab.origin(), UTF_8), size, vertex, slab.run(), to)));
+    next.ifPresent(vertex ->
+        reply.put(
+            "next",
+            "/v1/reach?origin=%s&page_size=%d&start=%d&run=%d&place=%d"
+                .formatted(URLEncoder.encode(slab.origin(), UTF_8), size, vertex, slab.run(), to)));
     return Response.json(reply);
   }
 }

@@ -64,7 +64,8 @@ public final class Service implements AutoCloseable {
     link = new Link(cluster, space, options, log);
     lookups = new Lookups(link);
     traffic = new Traffic(link);
-    var security = options.credentials().map(c -> new WebServer.Security(c.sslContext(), c.token()));
+    var security =
+        options.credentials().map(c -> new WebServer.Security(c.sslContext(), c.token()));
     try {
       server =
           WebServer.start(
@@ -112,13 +113,12 @@ public final class Service implements AutoCloseable {
     status.put("edges", index.edgeCount());
     index
         .bounds()
-        .ifPresent(
-            box ->
-                status.put(
-                    "bounds",
-                    new double[] {
-                      box.west() / 1e6, box.south() / 1e6, box.east() / 1e6, box.north() / 1e6
-                    }));
+        .ifPresent(box ->
+            status.put(
+                "bounds",
+                new double[] {
+                  box.west() / 1e6, box.south() / 1e6, box.east() / 1e6, box.north() / 1e6
+                }));
     status.put("warm", link.isWarm());
     status.put("pid", ProcessHandle.current().pid());
     status.put("cpu_seconds", cpuSeconds());
@@ -136,7 +136,11 @@ public final class Service implements AutoCloseable {
     var text = new StringBuilder();
     metric(text, "meridian_lookups_total", "Route lookups received.", lookups.count.sum());
     metric(text, "meridian_traffic_rows_total", "Traffic rows saved.", traffic.savedRows.sum());
-    metric(text, "meridian_waiting_requests", "Requests waiting for the cluster.", link.waitingCount());
+    metric(
+        text,
+        "meridian_waiting_requests",
+        "Requests waiting for the cluster.",
+        link.waitingCount());
     metric(text, "meridian_ready", "1 once the cache is warm.", link.isWarm() ? 1 : 0);
     metric(text, "process_cpu_seconds_total", "Processor time used.", cpuSeconds());
     if (link.isWarm()) {
@@ -149,7 +153,8 @@ public final class Service implements AutoCloseable {
 
   private static void metric(StringBuilder text, String name, String help, Number value) {
     String type = name.endsWith("_total") ? "counter" : "gauge";
-    text.append("# HELP %1$s %2$s\n# TYPE %1$s %3$s\n%1$s %4$s\n".formatted(name, help, type, value));
+    text.append(
+        "# HELP %1$s %2$s\n# TYPE %1$s %3$s\n%1$s %4$s\n".formatted(name, help, type, value));
   }
 
   private static double cpuSeconds() {

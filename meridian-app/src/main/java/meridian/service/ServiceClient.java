@@ -27,7 +27,8 @@ public final class ServiceClient {
 
   /** The credentials are used only with an https URL. */
   public ServiceClient(URI url, Optional<Credentials> credentials) {
-    if (url.getHost() == null || !Set.of("http", "https").contains(String.valueOf(url.getScheme()))) {
+    if (url.getHost() == null
+        || !Set.of("http", "https").contains(String.valueOf(url.getScheme()))) {
       throw new BadInputException("a service's URL looks like http://127.0.0.1:7080, not " + url);
     }
     this.url = url;

@@ -92,7 +92,9 @@ final class Traffic {
       double rate = speed.kilometresPerHour();
       rows.add(
           new TrafficRow(
-              speed.from(), speed.to(), rate == 0 ? TrafficRow.CLOSED : Earth.millis(metres, rate)));
+              speed.from(),
+              speed.to(),
+              rate == 0 ? TrafficRow.CLOSED : Earth.millis(metres, rate)));
     }
     TrafficBatch batch = index.traffic(rows);
     int[] tuples = Arrays.stream(places).map(at -> at < 0 ? -1 : batch.tupleOfRow()[at]).toArray();
@@ -113,13 +115,12 @@ final class Traffic {
     MirrorView latest = link.latest();
     Function<MirrorView, TrafficBatch> prepare =
         view -> reader.apply(new ByteArrayInputStream(call.body()), RoadIndex.of(view));
-    return link.admit(
-        () ->
-            (call.body().length < LARGE_BODY_BYTES
-                    ? latest.compute(prepare)
-                    : link.longJob(CompletableFuture.completedFuture(latest), prepare))
-                .thenCompose(
-                    batch -> space.write(batch.tuples()).thenApply(saved -> receipt(batch, saved))));
+    return link.admit(() ->
+        (call.body().length < LARGE_BODY_BYTES
+                ? latest.compute(prepare)
+                : link.longJob(CompletableFuture.completedFuture(latest), prepare))
+            .thenCompose(
+                batch -> space.write(batch.tuples()).thenApply(saved -> receipt(batch, saved))));
   }
 
   static AsyncSpace writer(Link link, Call call) {
