@@ -44,7 +44,8 @@ final class LookupLane {
   }
 
   private void send(Lookup lookup, double scheduled) {
-    int service = turn = (turn + 1) % services.size();
+    turn = (turn + 1) % services.size();
+    int service = turn;
     shared.unanswered.increment();
     services
         .get(service)

@@ -15,6 +15,7 @@ import tools.jackson.databind.JsonNode;
 /** Learns what a cluster holds before the load starts, which may include earlier traffic. */
 final class StartingState {
   private static final int ROWS_PER_REQUEST = 10_000;
+  private static final int WARMING_SECONDS = 120;
 
   private final Graph graph;
   private final List<ServiceClient> services;
@@ -37,6 +38,7 @@ final class StartingState {
           "the cluster's graph has %,d vertices and the file %,d; give the file that was loaded"
               .formatted(vertices, graph.vertexCount()));
     }
+    awaitWarmCaches();
     int[] weights = graph.weights().clone();
     List<TrafficRow> undo = new ArrayList<>();
     int kept = 0;
@@ -68,6 +70,14 @@ final class StartingState {
     String fresh = "/v1/route?from=%1$d&to=%1$d&wait_ms=60000".formatted(graph.ids()[0]);
     services.forEach(each -> run = each.get(fresh).path("run").asLong());
     return weights;
+  }
+
+  private void awaitWarmCaches() {
+    var clock = Clock.startingAt(0);
+    while (clock.now() < WARMING_SECONDS
+        && !services.stream().allMatch(each -> each.get("/v1/status").path("warm").asBoolean())) {
+      clock.sleepUntil(clock.now() + 0.2);
+    }
   }
 
   long run() {

@@ -60,7 +60,7 @@ public final class DemoCommand implements Callable<Integer> {
     System.out.printf(
         "%n%s: %,d updates and %,d lookups on %d nodes, one of them killed and restarted.%n",
         report.check().exact() ? "Every checked answer was exact" : "THE DEMO FAILED",
-        report.freshness().count(),
+        Math.round(report.updatesPerSecond() * length),
         Math.round(report.lookupsPerSecond() * length),
         NODES);
     return report.check().exact() ? 0 : 1;

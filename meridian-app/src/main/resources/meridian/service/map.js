@@ -154,7 +154,10 @@ function pickEnd(x, y) {
 function pixelsFrom(x, y, road) {
   const [[x1, y1], [x2, y2]] = road.line.map(toScreen);
   const [dx, dy] = [x2 - x1, y2 - y1];
-  const along = Math.max(0, Math.min(1, ((x - x1) * dx + (y - y1) * dy) / (dx * dx + dy * dy || 1)));
+  const along = Math.max(
+    0,
+    Math.min(1, ((x - x1) * dx + (y - y1) * dy) / (dx * dx + dy * dy || 1)),
+  );
   return Math.hypot(x - x1 - along * dx, y - y1 - along * dy);
 }
 
@@ -184,7 +187,11 @@ function moved() {
   draw();
   clearTimeout(settling);
   settling = setTimeout(() => {
-    history.replaceState(null, "", `#${view.lon.toFixed(6)},${view.lat.toFixed(6)},${Math.round(view.scale)}`);
+    history.replaceState(
+      null,
+      "",
+      `#${view.lon.toFixed(6)},${view.lat.toFixed(6)},${Math.round(view.scale)}`,
+    );
     loadRoads();
   }, 150);
 }

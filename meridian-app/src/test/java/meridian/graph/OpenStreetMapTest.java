@@ -1,0 +1,80 @@
+package meridian.graph;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import com.google.protobuf.ByteString;
+import crosby.binary.Osmformat;
+import crosby.binary.file.BlockOutputStream;
+import crosby.binary.file.FileBlock;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class OpenStreetMapTest {
+  private static final long FIRST = 9_000_000_000L;
+
+  private final Osmformat.StringTable.Builder strings =
+      Osmformat.StringTable.newBuilder().addS(ByteString.EMPTY);
+  private Path file;
+
+  /** Six nodes in a row on the equator, 111 metres apart. */
+  @BeforeEach
+  void writeMap(@TempDir Path folder) throws IOException {
+    var nodes = Osmformat.DenseNodes.newBuilder();
+    for (int i = 0; i < 6; i++) {
+      nodes.addId(i == 0 ? FIRST : 1).addLat(0).addLon(10_000);
+    }
+    var ways =
+        Osmformat.PrimitiveGroup.newBuilder()
+            .addWays(way(0, "highway", "residential"))
+            .addWays(way(1, "highway", "primary", "oneway", "-1", "maxspeed", "20 mph"))
+            .addWays(way(2, "highway", "motorway"))
+            .addWays(way(3, "highway", "footway"))
+            .addWays(way(4, "highway", "service", "access", "private"))
+            .addWays(way(-1, "highway", "primary"));
+    var block =
+        Osmformat.PrimitiveBlock.newBuilder()
+            .setStringtable(strings)
+            .addPrimitivegroup(Osmformat.PrimitiveGroup.newBuilder().setDense(nodes))
+            .addPrimitivegroup(ways);
+    file = folder.resolve("map.osm.pbf");
+    try (var out = new BlockOutputStream(Files.newOutputStream(file))) {
+      out.write(FileBlock.newInstance("OSMData", block.build().toByteString(), null));
+    }
+  }
+
+  private Osmformat.Way.Builder way(int from, String... tags) {
+    var way = Osmformat.Way.newBuilder().setId(from).addRefs(FIRST + from).addRefs(1);
+    for (int i = 0; i < tags.length; i += 2) {
+      way.addKeys(strings.getSCount()).addVals(strings.getSCount() + 1);
+      strings.addS(ByteString.copyFromUtf8(tags[i])).addS(ByteString.copyFromUtf8(tags[i + 1]));
+    }
+    return way;
+  }
+
+  @Test
+  void keepsCarRoadsWithTheirDirectionsSpeedsAndIds() {
+    Graph graph = OpenStreetMap.read(file);
+    assertThat(graph.ids()).containsExactly(FIRST, FIRST + 1, FIRST + 2, FIRST + 3);
+    assertThat(graph.heads()).containsExactly(1, 0, 1, 3);
+    assertThat(graph.weights()[graph.edge(0, 1)]).isCloseTo(16_012, withinPercentage(1));
+    assertThat(graph.weights()[graph.edge(2, 1)]).isCloseTo(14_635, withinPercentage(1));
+    assertThat(graph.weights()[graph.edge(2, 3)]).isCloseTo(4003, withinPercentage(1));
+    assertThat(graph.coordinates().longitudes()).containsExactly(1000, 2000, 3000, 4000);
+  }
+
+  @Test
+  void refusesAFileThatIsCutShortOrNoMap() throws IOException {
+    byte[] whole = Files.readAllBytes(file);
+    Files.write(file, Arrays.copyOf(whole, whole.length - 5));
+    assertThatThrownBy(() -> OpenStreetMap.read(file)).hasMessageContaining("cut short");
+    Files.writeString(file, "<?xml version='1.0'?><osm/>");
+    assertThatThrownBy(() -> OpenStreetMap.read(file)).isInstanceOf(BadInputException.class);
+  }
+}

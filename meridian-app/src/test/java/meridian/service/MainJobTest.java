@@ -1,0 +1,39 @@
+package meridian.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+@Timeout(400)
+class MainJobTest {
+  /** Speed is not asserted: a slow machine may miss the limits, but never an answer. */
+  @Test
+  void answersStayExactAfterEarlierTrafficAndThroughAKilledNode(@TempDir Path folder)
+      throws IOException {
+    try (var shell = new Shell(folder)) {
+      shell.succeed("generate --out . --edges 60000 --seed 5 --shuffle");
+      shell.succeed("load --cluster c graph.gr --coords graph.co --origins origins.csv");
+      String services = shell.serve("--threads 2").url() + "," + shell.serve("--threads 2").url();
+      shell.succeed("traffic traffic.csv --cluster c");
+      Shell.Result result =
+          shell.run(
+              "bench graph.gr --coords graph.co --cluster c --seed 5 --rate 300 --warm-up 2"
+                  + " --seconds 10 --storm-at 0 --kill-at 3 --burst-at 6 --json --url "
+                  + services);
+      assertThat(result.exit()).as("%s", result).isIn(0, 3);
+      assertThat(result.err()).contains("Earlier traffic", "Killed node", "Restarted node");
+      JsonNode report = JsonMapper.shared().readTree(result.out());
+      assertThat(report.path("check").path("wrong")).isEmpty();
+      assertThat(report.path("check").path("complete").asBoolean()).isTrue();
+      assertThat(report.path("check").path("checked").asInt()).isGreaterThan(500);
+      assertThat(report.path("tasks_per_update").asDouble()).isPositive();
+      assertThat(report.path("cores").asDouble()).isPositive();
+    }
+  }
+}

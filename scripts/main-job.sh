@@ -1,0 +1,51 @@
+#!/usr/bin/env bash
+# The main job from nothing: generate, start a cluster, load, serve, measure, clean up.
+# Its last line is the verdict. Arguments go to `meridian bench`, such as --rate 40000 --seconds 60.
+#
+#   EDGES=50000000  NODES=3  SERVICES=1  PORT=7400   the size of things, and the first port
+#   SEED            a fresh one by default
+#   PARTITIONS      the loader's choice by default
+#   GENERATE        more flags for `meridian generate`, such as --shuffle or --grid
+#   GRAPH, COORDS   files to use in place of a generated graph
+#   TMPDIR          where the graph and the nodes' data go; it should be a real disk
+set -euo pipefail
+home=$(dirname "$(dirname "$(readlink -f "$0")")")
+seed=${SEED:-$RANDOM}
+nodes=${NODES:-3}
+port=${PORT:-7400}
+work=$(mktemp -d "${TMPDIR:-/var/tmp}/main-job-XXXXXX")
+services=()
+
+finish() {
+  ((${#services[@]} == 0)) || kill "${services[@]}" 2>/dev/null || true
+  [[ ! -d $work/cluster ]] || "$home/blackboard" cluster down --cluster "$work/cluster" >&2
+  [[ ! -e $work/report ]] || cat "$work/report"
+  rm -rf "$work"
+}
+trap finish EXIT
+
+echo "Seed $seed, in $work" >&2
+if [[ -n ${GRAPH:-} ]]; then
+  graph=("$GRAPH" ${COORDS:+--coords "$COORDS"})
+  source=(--graph "${graph[@]}")
+else
+  graph=("$work/graph.gr" --coords "$work/graph.co")
+  read -ra source <<<"--edges ${EDGES:-50000000} ${GENERATE:-}"
+fi
+"$home/meridian" generate --out "$work" --seed "$seed" "${source[@]}" >&2
+"$home/blackboard" cluster up --cluster "$work/cluster" --nodes "$nodes" --port $((port + 20)) >&2
+"$home/meridian" load --cluster "$work/cluster" "${graph[@]}" --origins "$work/origins.csv" \
+  ${PARTITIONS:+--partitions "$PARTITIONS"} >&2
+
+urls=()
+for ((i = 0; i < ${SERVICES:-1}; i++)); do
+  "$home/meridian" serve --cluster "$work/cluster" --port $((port + i)) >"$work/serve-$i" &
+  services+=($!)
+  urls+=(--url "http://127.0.0.1:$((port + i))")
+  until [[ -s $work/serve-$i ]]; do
+    kill -0 $! 2>/dev/null
+    sleep 0.2
+  done
+done
+"$home/meridian" bench --cluster "$work/cluster" "${graph[@]}" --seed "$seed" "${urls[@]}" "$@" \
+  >"$work/report"
