@@ -8,6 +8,8 @@ import blackboard.wire.program.InputDef;
 import blackboard.wire.program.RuleDef;
 import blackboard.wire.program.Schema;
 import blackboard.wire.program.TupleType;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  */
 class Interpreter implements Tables {
   private static final Schema SCHEMA = Schema.of(new Meridian(), null);
+
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private record At(TupleType type, long key) {}
 
@@ -93,7 +97,7 @@ class Interpreter implements Tables {
     } while (!travelling.isEmpty() || !ready.isEmpty());
   }
 
-  /** Called with a task's first tuple and the time that its body took. */
+  /** Called with a task's first tuple and the CPU time that its body took. */
   void fired(Object trigger, long nanos) {}
 
   /** Called for each row that is stored; {@code before} is null for a new one. */
@@ -141,7 +145,7 @@ class Interpreter implements Tables {
                     ? gathered
                     : new Key(new At(input.type(), at.key())))
             .toArray();
-    long began = System.nanoTime();
+    long began = THREADS.getCurrentThreadCpuTime();
     rule.body()
         .run(
             gathered.getFirst(),
@@ -157,7 +161,7 @@ class Interpreter implements Tables {
                 throw new UnsupportedOperationException();
               }
             });
-    fired(gathered.getFirst(), System.nanoTime() - began);
+    fired(gathered.getFirst(), THREADS.getCurrentThreadCpuTime() - began);
   }
 
   private void store(Row row, Object tuple) {
