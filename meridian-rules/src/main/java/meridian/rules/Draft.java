@@ -112,13 +112,15 @@ public final class Draft {
     Numbering numbering = new Numbering(names());
     Shape.Children provisional = numbering.children();
     Order order = new Order(numbering.own, numbering.real, numbering.names.length);
-    boolean open = !order.find(numbering.ends(pairs.values()), provisional, site.widestBoundary());
-    if (!open) {
+    boolean overlay = site.isOverlay();
+    boolean open =
+        !overlay && !order.find(numbering.ends(pairs.values()), provisional, site.widestBoundary());
+    if (!open && !overlay) {
       numbering.reorder(order.ranks());
     }
     int[] weights = new int[2 * pairs.size()];
     Shape.Edges edges = numbering.edges(weights);
-    Shape.Arcs arcs = open ? Order.withoutArcs(edges) : order.arcs();
+    Shape.Arcs arcs = open || overlay ? Order.withoutArcs(edges) : order.arcs();
     int[] natives = new int[site.nativeCount()];
     Arrays.setAll(natives, i -> numbering.local(Names.vertex(site.cell(), i)));
     Shape shape =
@@ -133,7 +135,7 @@ public final class Draft {
             numbering.children(),
             edges,
             arcs);
-    int count = open ? 0 : arcs.start()[numbering.own];
+    int count = open || overlay ? 0 : arcs.start()[numbering.own];
     return new Built(
         shape, new Weights(site.cell(), weights, Times.never(count), Times.never(count)));
   }
