@@ -20,8 +20,7 @@ final class Frontier {
    *
    * @param previous null where the search began
    */
-  record Label(
-      long time, Shape shape, int local, @Nullable Label previous, int previousLocal, int child)
+  record Label(long time, Shape shape, int local, @Nullable Label previous, int previousLocal)
       implements Comparable<Label> {
     @Override
     public int compareTo(Label other) {
@@ -48,8 +47,6 @@ final class Frontier {
   private final LongObjectHashMap<Frame> frames = new LongObjectHashMap<>();
   private final PriorityQueue<Label> queue = new PriorityQueue<>();
   private @Nullable Frontier opposite;
-  private long[] ends = {};
-  private int crossing = -1;
 
   Frontier(Tables tables, boolean forward, Meeting meeting) {
     this.tables = tables;
@@ -110,28 +107,6 @@ final class Frontier {
     return label.local;
   }
 
-  /** Makes this a search of an overlay, which looks inside the cells above these. */
-  Frontier inside(long... homes) {
-    ends = homes;
-    return this;
-  }
-
-  private boolean holdsAnEnd(Shape shape, int child) {
-    long[] cells = shape.children().cells();
-    long first = child == 0 ? shape.site().firstCell() : cells[child - 1] + 1;
-    for (long end : ends) {
-      if (end >= first && end <= cells[child]) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** An overlay's cliques obey the triangle inequality, so two hops across one gain nothing. */
-  private static boolean cameAcross(Shape shape, int child, Label label) {
-    return label.child == child && label.shape.cell() == shape.cell();
-  }
-
   private long nextTime() {
     Label next = queue.peek();
     return next == null ? Times.NEVER : next.time;
@@ -167,13 +142,11 @@ final class Frontier {
       if (position < 0) {
         continue;
       }
-      if (children.open()[child] || holdsAnEnd(shape, child)) {
+      if (children.open()[child]) {
         Shape below = tables.shape(children.cells()[child]);
         settle(below, below.own() + position, label);
-      } else if (!shape.site().isOverlay() || !cameAcross(shape, child, label)) {
-        crossing = child;
+      } else {
         crossClique(frame, other, child, position, label);
-        crossing = -1;
       }
     }
   }
@@ -218,7 +191,7 @@ final class Frontier {
       @Nullable Label previous,
       int previousLocal) {
     if (time < frame.times[local] && time < meeting.time) {
-      Label label = new Label(time, frame.shape, local, previous, previousLocal, crossing);
+      Label label = new Label(time, frame.shape, local, previous, previousLocal);
       record(frame, other, local, label);
       queue.add(label);
     }

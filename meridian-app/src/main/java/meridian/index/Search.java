@@ -27,9 +27,6 @@ final class Search {
   Route between(long from, long to, boolean path) {
     Climb out = new Climb(tables, from, true);
     Climb back = new Climb(tables, to, false);
-    if (out.top().shape().site().isOverlay()) {
-      return acrossOverlay(out.top(), back.top());
-    }
     boolean promising = true;
     while (promising && !(out.isAtOpenCell() && back.isAtOpenCell())) {
       if (out.cell() == back.cell()) {
@@ -53,9 +50,6 @@ final class Search {
   /** The route from the nearest member of a set, which is the route from the set's source. */
   Route fromSet(long source, long root, long to, boolean path) {
     Climb back = new Climb(tables, to, false);
-    if (back.top().shape().site().isOverlay()) {
-      return acrossOverlay(atSource(tables.shape(root), source), back.top());
-    }
     while (!back.isAtOpenCell()) {
       Climb.Step step = back.top();
       int local = step.shape().local(source);
@@ -77,17 +71,6 @@ final class Search {
     long[] labels = Climb.unreached(root);
     labels[root.local(source)] = 0;
     return new Climb.Step(root, labels, null, -1);
-  }
-
-  /** Finds the time only. */
-  private Route acrossOverlay(Climb.Step start, Climb.Step end) {
-    Frontier.Meeting meeting = new Frontier.Meeting(bound);
-    long[] homes = {start.shape().cell(), end.shape().cell()};
-    new Frontier(tables, true, meeting)
-        .inside(homes)
-        .seed(start)
-        .meet(new Frontier(tables, false, meeting).inside(homes).seed(end));
-    return meeting.time == bound ? Route.NONE : new Route(meeting.time, new long[0]);
   }
 
   private void sweepTogether(Climb out, Climb back) {

@@ -21,22 +21,6 @@ class RandomGraphsTest {
         });
   }
 
-  @Test
-  void anOverlayGivesTheSameTimes() {
-    for (long seed = 0; seed < 500; seed++) {
-      Trial trial = new Trial(seed);
-      Interpreter space = new Interpreter();
-      var sizes = new CellTree.Sizes(trial.sizes.leaf(), trial.sizes.growth(), -1);
-      space.load(trial.graph, List.copyOf(trial.origins.values()), sizes);
-      RoadIndex index = new RoadIndex(space);
-      for (int run = 0; run < 8; run++) {
-        trial.change(index).forEach(space::write);
-        space.runInAnyOrder(trial.random);
-        trial.checkTimes(index);
-      }
-    }
-  }
-
   private static void run(Trial trial) {
     Interpreter space = new Interpreter();
     space.load(trial.graph, List.copyOf(trial.origins.values()), trial.sizes);

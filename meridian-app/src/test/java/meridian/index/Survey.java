@@ -52,7 +52,7 @@ final class Survey extends Interpreter {
         new CellTree.Sizes(
             Integer.getInteger("leaf", usual.leaf()),
             Integer.getInteger("growth", usual.growth()),
-            words.contains("overlay") ? -1 : usual.widestBoundary());
+            usual.widestBoundary());
     Survey survey = new Survey();
     long began = System.nanoTime();
     survey.load(
@@ -125,7 +125,7 @@ final class Survey extends Interpreter {
 
   private static long triangles(Shape shape) {
     long triangles = 0;
-    for (int v = 0; shape.arcs().start().length > 0 && v < shape.own(); v++) {
+    for (int v = 0; !shape.open() && v < shape.own(); v++) {
       triangles += shape.arcs().count(v) * (shape.arcs().count(v) - 1L) / 2;
     }
     return triangles;

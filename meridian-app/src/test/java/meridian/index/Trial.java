@@ -157,23 +157,6 @@ final class Trial {
     origins.values().forEach(origin -> checkOrigin(index, origin, to));
   }
 
-  void checkTimes(RoadIndex index) {
-    long from = drawId();
-    Map<Long, Long> times = reference.times(Long.MAX_VALUE, from);
-    for (long to : graph.ids()) {
-      assertThat(index.route(from, to, false).time())
-          .isEqualTo(times.getOrDefault(to, Route.UNREACHABLE));
-    }
-    for (Origin origin : origins.values()) {
-      long to = drawId();
-      assertThat(index.route(origin.name(), to, false).time())
-          .isEqualTo(
-              reference
-                  .times(origin.limit().orElse(Long.MAX_VALUE), origin.vertices())
-                  .getOrDefault(to, Route.UNREACHABLE));
-    }
-  }
-
   private void checkOrigin(RoadIndex index, Origin origin, long[] targets) {
     Map<Long, Long> times =
         reference.times(origin.limit().orElse(Long.MAX_VALUE), origin.vertices());

@@ -112,15 +112,13 @@ public final class Draft {
     Numbering numbering = new Numbering(names());
     Shape.Children provisional = numbering.children();
     Order order = new Order(numbering.own, numbering.real, numbering.names.length);
-    boolean overlay = site.isOverlay();
-    boolean open =
-        !overlay && !order.find(numbering.ends(pairs.values()), provisional, site.widestBoundary());
-    if (!open && !overlay) {
+    boolean open = !order.find(numbering.ends(pairs.values()), provisional, site.widestBoundary());
+    if (!open) {
       numbering.reorder(order.ranks());
     }
     int[] weights = new int[2 * pairs.size()];
     Shape.Edges edges = numbering.edges(weights);
-    Shape.Arcs arcs = open || overlay ? Order.withoutArcs(edges) : order.arcs();
+    Shape.Arcs arcs = open ? Order.withoutArcs(edges) : order.arcs();
     int[] natives = new int[site.nativeCount()];
     Arrays.setAll(natives, i -> numbering.local(Names.vertex(site.cell(), i)));
     Shape shape =
@@ -135,7 +133,7 @@ public final class Draft {
             numbering.children(),
             edges,
             arcs);
-    int count = open || overlay ? 0 : arcs.start()[numbering.own];
+    int count = open ? 0 : arcs.start()[numbering.own];
     return new Built(
         shape, new Weights(site.cell(), weights, Times.never(count), Times.never(count)));
   }

@@ -49,10 +49,6 @@ final class Elimination {
 
   void run() {
     int size = stale.length;
-    if (shape.site().isOverlay()) {
-      new Crossings(shape, edges, childCliques).fill(this::storeEntry);
-      return;
-    }
     for (int row = 0; row < shape.own(); row++) {
       if (stale[row]) {
         for (int j = arcs.headAt()[row], end = j + arcs.count(row); j < end; j++) {

@@ -35,11 +35,6 @@ public record Shape(
    * @param widestBoundary the most boundary vertices for which it still makes a clique
    */
   public record Site(long cell, long parent, long firstCell, int nativeCount, int widestBoundary) {
-    /** Whether this is a cell of a plain multi-level overlay, with cliques but no arcs. */
-    public boolean isOverlay() {
-      return widestBoundary < 0;
-    }
-
     public boolean spans(long other) {
       return other >= firstCell && other <= cell;
     }
