@@ -239,13 +239,18 @@ public final class Host implements Network.Receiver {
         Replica replica = replica(group);
         if (replica != null) {
           replica.receive(from, said);
+        } else if (said instanceof Message.SnapshotPiece piece) {
+          links.send(from, new ForReplica(group, new Message.SnapshotEnded(piece.stream(), false)));
         } else if (said instanceof Message.Seek) {
           links.send(from, new ForReplica(group, new Message.NotLeading(Long.MAX_VALUE)));
         }
       }
       case Post post -> router.receive(post);
       case Hint(Group group, int leader) -> router.learn(group, leader);
-      case Reconnected() -> calls.peerLost(from);
+      case Reconnected() -> {
+        calls.peerLost(from);
+        replicas.forEach(replica -> replica.abortSnapshot(from));
+      }
       case Enveloped(Envelope envelope) -> calls.receive(from, envelope);
     }
   }
@@ -283,7 +288,8 @@ public final class Host implements Network.Receiver {
 
   void peerLost(int peer) {
     for (Replica replica : replicas) {
-      replica.peerLost(peer);
+      replica.abortSnapshot(peer);
+      replica.raft.peerLost(peer);
     }
     calls.peerLost(peer);
   }

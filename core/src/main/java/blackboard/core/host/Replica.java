@@ -126,12 +126,12 @@ final class Replica implements Environment {
     }
   }
 
-  void peerLost(int node) {
+  /** A stream cannot go on once any of its messages may have been lost. */
+  void abortSnapshot(int node) {
     SnapshotSender sender = senders.get(node);
     if (sender != null) {
       sender.end(false);
     }
-    raft.peerLost(node);
   }
 
   /** Does all that this turn's events have made due. */
@@ -205,7 +205,7 @@ final class Replica implements Environment {
         feed.index(),
         raft.members().voters(),
         raft.members().learners(),
-        committed.settled() && raft.members().settled() ? committed.revision() : -1,
+        committed.atRest() && raft.members().atRest() ? committed.revision() : -1,
         followers,
         raft.leader() == 0 ? missingVoters() : List.of(),
         reason());

@@ -7,7 +7,8 @@ import java.util.List;
  *
  * @param revision the revision of the placement that {@code target} came from
  * @param target the voters that the group is moving towards
- * @param reachedRevision the revision of the last target that the group reached
+ * @param reachedRevision the revision of the last target that an earlier, committed entry reached.
+ *     A deposed leader can write that it has reached any target, but cannot commit that.
  * @param commitIndex the leader's commit index when it wrote this
  */
 public record Members(
@@ -39,8 +40,12 @@ public record Members(
     return all.stream().anyMatch(member -> member.node() == node);
   }
 
-  /** Whether the group has reached its target. */
-  public boolean settled() {
+  /** Whether the group has reached its target, and this entry says so. */
+  public boolean atRest() {
+    return settled() && reachedRevision == revision;
+  }
+
+  boolean settled() {
     return all.size() == target.size() && voters().containsAll(target);
   }
 

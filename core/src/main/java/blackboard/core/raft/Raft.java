@@ -502,7 +502,7 @@ public final class Raft {
   private void steer(Leader leading) {
     if (steering && commitIndex >= history.latestIndex() && !leading.isHandingOver()) {
       new Steering(this, leading).next(wantedRevision, wantedVoters).ifPresent(this::propose);
-      steering = !members().settled();
+      steering = !members().atRest();
     }
   }
 

@@ -15,6 +15,7 @@ final class Steering {
   private final Leader leader;
   private final Members current;
   private final List<Member> all = new ArrayList<>();
+  private final long reachedRevision;
   private long revision;
   private List<Integer> target;
 
@@ -24,6 +25,9 @@ final class Steering {
     current = raft.members();
     revision = current.revision();
     target = current.target();
+    Members committed = raft.membersAt(raft.commitIndex());
+    reachedRevision =
+        Math.max(current.reachedRevision(), committed.settled() ? committed.revision() : -1);
     for (Member member : current.all()) {
       Progress progress = progress(member.node());
       long bootId = progress.sure ? member.bootId() : progress.bootId;
@@ -33,10 +37,7 @@ final class Steering {
 
   /** The same members, naming the boot id of each that is unsure. */
   Members named() {
-    List<Member> members = List.copyOf(all);
-    boolean settled = new Members(members, revision, target, 0, 0).settled();
-    long reachedRevision = settled ? revision : current.reachedRevision();
-    return new Members(members, revision, target, reachedRevision, raft.commitIndex());
+    return new Members(List.copyOf(all), revision, target, reachedRevision, raft.commitIndex());
   }
 
   /** The next members, if any change is due. It may start a handover instead. */
@@ -59,6 +60,7 @@ final class Steering {
     boolean same =
         all.equals(current.all())
             && revision == current.revision()
+            && reachedRevision == current.reachedRevision()
             && target.equals(current.target());
     if (same && !target.contains(raft.self) && current.learners().isEmpty()) {
       handOver();

@@ -1,0 +1,196 @@
+package blackboard.core.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.core.raft.Message.Accepted;
+import blackboard.core.raft.Message.Append;
+import blackboard.core.raft.Message.Vote;
+import blackboard.core.raft.Stage.Letter;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The ways in which a replica that has forgotten something could lose saved data. */
+class RestartRuleTest {
+  private static Stage ledByFirst(int voterCount) {
+    Stage stage = new Stage(voterCount);
+    int[] all = IntStream.rangeClosed(1, voterCount).toArray();
+    stage.campaign(all);
+    stage.pass(all);
+    return stage;
+  }
+
+  @Test
+  void aForgottenVoteCannotServeTwoLeaders() {
+    Stage stage = ledByFirst(5);
+    List.of(3, 4, 5).forEach(id -> stage.node(id).raft.peerLost(1));
+    stage.node(5).fireTimers();
+    stage.exchange(letter -> letter.from() >= 3 && letter.to() >= 3 && !isRealVote(letter));
+    List<Letter> votes = stage.take(RestartRuleTest::isRealVote);
+    stage.loseAll();
+
+    stage.wipe(3);
+    stage.node(1).write("a");
+    stage.pass(1, 2, 3);
+    assertThat(stage.node(3).lastIndex()).isEqualTo(stage.node(1).lastIndex());
+    assertThat(stage.node(1).committed()).isEmpty();
+
+    votes.forEach(stage::deliver);
+    assertThat(stage.node(5).raft.leader()).as("won with the forgotten vote").isEqualTo(5);
+    assertThat(stage.node(3).sure()).isFalse();
+  }
+
+  @Test
+  void anAcknowledgementFromBeforeAWipeCommitsNothingThatCanThenBeLost() {
+    Stage stage = ledByFirst(3);
+    stage.node(1).write("a");
+    stage.exchange(letter -> letter.to() == 2);
+    List<Letter> late = stage.take(letter -> letter.message() instanceof Accepted);
+    stage.loseAll();
+
+    stage.wipe(2);
+    stage.exchange(letter -> letter.from() == 2 || (letter.to() == 2 && !carriesData(letter)));
+    stage.loseAll();
+    late.forEach(stage::deliver);
+    stage.talk(1);
+    assertThat(stage.node(1).committed()).containsExactly("a");
+
+    // The two that lack the entry are a majority, but may not act as one.
+    stage.loseAll();
+    stage.campaign(3, 2);
+    stage.pass(2, 3);
+    assertThat(stage.node(3).raft.leader()).isZero();
+    stage.pass(1, 2, 3);
+    assertThat(stage.node(2).committed()).containsExactly("a");
+    assertThat(stage.node(2).sure()).isTrue();
+  }
+
+  @Test
+  void aWipedLeaderIsNotGivenItsOldVotes() {
+    Stage stage = new Stage(3);
+    stage.node(1).fireTimers();
+    stage.exchange(letter -> !isRealVote(letter));
+    List<Letter> oldVotes = stage.take(RestartRuleTest::isRealVote);
+    oldVotes.forEach(stage::deliver);
+    assertThat(stage.node(1).raft.leader()).isEqualTo(1);
+    stage.loseAll();
+
+    Stage.Node wiped = stage.wipe(1);
+    wiped.fireTimers();
+    stage.loseAll();
+    for (int voter : List.of(2, 3)) {
+      stage.deliver(new Letter(voter, 1, new Vote(1, true, true, wiped.bootId(), 9, true)));
+    }
+    assertThat(wiped.raft.term()).as("it stands in its old term").isEqualTo(1);
+    oldVotes.forEach(stage::deliver);
+    stage.talk(1, 2, 3);
+    assertThat(wiped.raft.leader()).isZero();
+  }
+
+  @Test
+  void aNewBootIdMakesTheLeaderSendEverythingAgain() {
+    Stage stage = ledByFirst(3);
+    stage.node(1).write("a");
+    stage.pass(1, 2, 3);
+    stage.wipe(3);
+    stage.pass(1, 2, 3);
+    assertThat(stage.node(3).committed()).containsExactly("a");
+    assertThat(stage.node(3).sure()).isTrue();
+  }
+
+  @Test
+  void afterAPowerCutEveryVoterIsNeededOnce() {
+    Stage stage = ledByFirst(3);
+    stage.node(1).write("a");
+    stage.talk(1, 3);
+    stage.loseAll();
+    List.of(1, 2, 3).forEach(id -> stage.node(id).reboot());
+    stage.pass(1, 2);
+    assertThat(stage.node(1).raft.leader()).isZero();
+    assertThat(stage.node(1).raft.silentVoters()).containsExactly(3);
+
+    stage.pass(2, 1, 3);
+    assertThat(stage.node(2).committed()).containsExactly("a");
+    stage.campaign(2, 3);
+    assertThat(stage.node(2).raft.isEstablished()).isTrue();
+  }
+
+  @Test
+  void anOperatorEndsTheWaitForAVoterThatIsGone() {
+    Stage stage = ledByFirst(3);
+    stage.node(1).write("a");
+    stage.pass(1, 2, 3);
+    stage.node(2).reboot();
+    stage.campaign(3, 2);
+    stage.pass(2, 3);
+    assertThat(stage.node(3).raft.leader()).isZero();
+
+    List.of(2, 3).forEach(id -> stage.node(id).raft.declareGone(1));
+    stage.pass(2, 3);
+    assertThat(stage.node(3).raft.members().voters()).containsExactly(2, 3);
+    assertThat(stage.node(3).raft.gone()).isEmpty();
+    assertThat(stage.node(2).committed()).containsExactly("a");
+  }
+
+  @Test
+  void aReplicaThatIsCatchingUpDoesNotLeadTheMembersOfLongAgo() {
+    Stage stage = ledByFirst(1);
+    for (int i = 0; i < 30; i++) {
+      stage.node(1).write("x".repeat(100));
+    }
+    stage.join(2);
+    stage.join(3);
+    stage.node(1).raft.place(1, List.of(1, 2, 3));
+    stage.pass(1, 2, 3);
+    stage.campaign(2, 3);
+    stage.loseAll();
+
+    Stage.Node wiped = stage.join(1);
+    stage.node(2).raft.peerFound(1);
+    stage.exchange(letter -> wiped.lastIndex() == 0);
+    assertThat(wiped.raft.members().voters()).containsExactly(1);
+    stage.campaign(1);
+    stage.pass(1);
+    assertThat(wiped.raft.leader()).isZero();
+  }
+
+  @Test
+  void nodesThatLeftAndCameBackEmptyDoNotElectOneThatMissedTheMove() {
+    Stage stage = ledByFirst(3);
+    moveAwayBehindTheBackOf(stage, 3, 1, 2);
+    stage.campaign(3, 1, 2);
+    stage.pass(1, 2, 3);
+    assertThat(stage.node(3).raft.leader()).isZero();
+  }
+
+  @Test
+  void nodesThatLeftAndCameBackEmptyDoNotFollowALeaderThatMissedTheMove() {
+    Stage stage = ledByFirst(3);
+    stage.campaign(2, 3);
+    moveAwayBehindTheBackOf(stage, 1, 2, 3);
+    stage.node(1).raft.place(2, List.of(1, 2, 3));
+    stage.node(1).write("a");
+    stage.pass(1, 2, 3);
+    assertThat(stage.node(1).committed()).isEmpty();
+  }
+
+  private static void moveAwayBehindTheBackOf(Stage stage, int stale, int leader, int other) {
+    List.of(4, 5, 6).forEach(stage::join);
+    stage.node(leader).raft.place(1, List.of(4, 5, 6));
+    stage.pass(leader, other, 4, 5, 6);
+    assertThat(stage.node(4).raft.members().voters()).containsExactly(4, 5, 6);
+    assertThat(stage.node(stale).raft.members().voters()).containsExactly(1, 2, 3);
+    stage.loseAll();
+    stage.join(leader).raft.fence(1);
+    stage.join(other).raft.fence(1);
+  }
+
+  private static boolean isRealVote(Letter letter) {
+    return letter.message() instanceof Vote vote && !vote.trial();
+  }
+
+  private static boolean carriesData(Letter letter) {
+    return letter.message() instanceof Append append
+        && append.entries().stream().anyMatch(entry -> entry.kind() == Raft.DATA);
+  }
+}
