@@ -1,6 +1,9 @@
 package blackboard.core;
 
+import blackboard.core.control.Agent;
+import blackboard.core.control.Enrolment;
 import blackboard.core.control.Tuning;
+import blackboard.core.host.Host;
 import blackboard.core.host.Limits;
 import blackboard.core.log.Storage;
 import blackboard.core.machine.Machine;
@@ -18,6 +21,7 @@ import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node, put together from the parts that a real process or the simulator hands in. It first
@@ -85,25 +89,66 @@ public final class Node implements Network.Receiver, AutoCloseable {
     void log(String message);
   }
 
-  public Node(Config config, Parts parts) {}
+  private final Config config;
+  private final Parts parts;
+  private final Enrolment enrolment;
+  private @Nullable Agent agent;
+  private boolean closed;
+
+  /** Makes a node, which starts on the loop's next turn. */
+  public Node(Config config, Parts parts) {
+    this.config = config;
+    this.parts = parts;
+    enrolment = new Enrolment(config, parts, this::serve);
+    parts.network().execute(enrolment::start);
+  }
+
+  private void serve(int id, ClusterMap map) {
+    if (!closed) {
+      agent = new Agent(id, map, config, parts);
+      agent.start();
+      parts.events().serving(id);
+    }
+  }
 
   /** The node's copy of the map, once it has one. */
   public Optional<ClusterMap> map() {
-    return Optional.empty();
+    return Optional.ofNullable(agent).map(Agent::map).filter(map -> map.version() > 0);
   }
 
   /** What the node sees, once it serves. */
   public Optional<NodeStatus> status() {
-    return Optional.empty();
+    return Optional.ofNullable(agent).map(Agent::status);
+  }
+
+  /** What runs the node's replicas, once it serves. */
+  public Optional<Host> host() {
+    return Optional.ofNullable(agent).map(Agent::host);
   }
 
   @Override
-  public void frame(Network.Connection from, ByteBuffer frame) {}
+  public void frame(Network.Connection from, ByteBuffer frame) {
+    if (agent == null) {
+      from.close();
+    } else {
+      agent.host().frame(from, frame);
+    }
+  }
 
   @Override
-  public void closed(Network.Connection connection, String reason) {}
+  public void closed(Network.Connection connection, String reason) {
+    if (agent != null) {
+      agent.host().closed(connection, reason);
+    }
+  }
 
   /** Stops the node's own work. The storage and the network are their owner's to close. */
   @Override
-  public void close() {}
+  public void close() {
+    closed = true;
+    enrolment.close();
+    if (agent != null) {
+      agent.close();
+    }
+  }
 }

@@ -127,6 +127,8 @@ final class ControlLeader {
                 .orElseThrow(() -> new Refusal(Why.NOT_FOUND, "no space has program " + program));
         answer(caller, new ControlReply.Jar(jar.bytes()));
       }
+      case ControlRequest.GetMoves _ ->
+          confirm(caller, new ControlReply.Moves(latest.map(), !mustPlan && membership.isSteady()));
       case ControlRequest.GetLoads _ ->
           answer(caller, new ControlReply.Loads(loads.ofNodesUp(latest.map())));
       case ControlRequest.Join join -> joiners.add(new Joiner(caller, join));
@@ -228,7 +230,7 @@ final class ControlLeader {
     for (ControlRequest.GroupEpoch report : settled.stream().distinct().toList()) {
       Placement was = map.placement(report.group()).orElse(null);
       if (was != null && !was.settled() && was.epoch() == report.epoch()) {
-        var done = new Placement(was.epoch(), was.replicas(), List.of(), true, List.of());
+        var done = new Placement(was.epoch(), was.replicas(), List.of(), was.epoch(), List.of());
         draft.edit(new MapDelta.Place(report.group(), done));
       }
     }

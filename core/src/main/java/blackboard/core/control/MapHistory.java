@@ -49,6 +49,9 @@ final class MapHistory {
   }
 
   NodeReply since(long version) {
+    if (map.version() == 0) {
+      return new NodeReply.Refused("this node has lost its map and is looking for another");
+    }
     if (version <= 0 || version < map.version() - deltas.size()) {
       return new NodeReply.Whole(map);
     }

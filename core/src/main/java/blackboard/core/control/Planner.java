@@ -65,8 +65,9 @@ final class Planner {
 
   private void repair(Group group) {
     Placement placement = tally.placement(group);
-    // A group that has yet to form keeps its founders, unless an operator has given one up.
-    boolean held = placement.forming() && first(placement, this::isGivenUp) == NOBODY;
+    // Only founders can start a group, so they stay until it has formed or never can by itself.
+    long givenUp = placement.replicas().stream().filter(this::isGivenUp).count();
+    boolean held = placement.forming() && 2 * givenUp < placement.replicas().size();
     if (held || !tally.canChange(placement)) {
       return;
     }

@@ -79,7 +79,7 @@ final class Ring {
               1,
               set.stream().map(Member::id).toList(),
               List.of(),
-              false,
+              0,
               set.stream().map(m -> new Placement.Founder(m.id(), m.profile().boot())).toList()));
     }
     List<Placement> placements = new ArrayList<>();

@@ -126,7 +126,10 @@ final class Tally {
   void move(Group group, List<Integer> replicas) {
     Placement old = placement(group);
     List<Integer> leaving = old.holders().stream().filter(n -> !replicas.contains(n)).toList();
-    put(group, new Placement(old.epoch() + 1, List.copyOf(replicas), leaving, false, List.of()));
+    put(
+        group,
+        new Placement(
+            old.epoch() + 1, List.copyOf(replicas), leaving, old.settledEpoch(), List.of()));
   }
 
   /** Starts a move in which one node takes over another's replica, and with it any lead. */
@@ -139,7 +142,9 @@ final class Tally {
     List<Integer> replicas = new ArrayList<>(old.replicas());
     replicas.remove(Integer.valueOf(node));
     replicas.addFirst(node);
-    put(group, new Placement(old.epoch(), replicas, old.leaving(), old.settled(), old.founders()));
+    put(
+        group,
+        new Placement(old.epoch(), replicas, old.leaving(), old.settledEpoch(), old.founders()));
   }
 
   private void put(Group group, Placement placement) {

@@ -33,6 +33,9 @@ public sealed interface ControlReply {
 
   record Jar(byte[] bytes) implements ControlReply {}
 
+  /** The map, and whether the leader has no further moves in mind for now. */
+  record Moves(ClusterMap map, boolean planned) implements ControlReply {}
+
   /** The last report of each node that is up. */
   record Loads(List<NodeLoad> nodes) implements ControlReply {}
 

@@ -66,6 +66,9 @@ public sealed interface ControlRequest {
    */
   record Drain(long token, List<Integer> nodes, boolean draining) implements Change {}
 
+  /** Gets {@link ControlReply.Moves}. */
+  record GetMoves() implements ControlRequest {}
+
   /** Gets {@link ControlReply.Loads}. */
   record GetLoads() implements ControlRequest {}
 

@@ -10,14 +10,14 @@ import java.util.List;
  *     undo a move
  * @param replicas the nodes that should vote; the first should lead
  * @param leaving nodes that keep their replicas until the move is done
- * @param settled whether the group has reported that exactly {@code replicas} vote
+ * @param settledEpoch the last epoch that the group has reported reaching, or 0
  * @param founders the boot id of each of the first replicas until the group has formed, then empty
  */
 public record Placement(
     long epoch,
     List<Integer> replicas,
     List<Integer> leaving,
-    boolean settled,
+    long settledEpoch,
     List<Founder> founders) {
   /** A node that may start a group from nothing, for as long as its boot id stays the same. */
   public record Founder(int node, long boot) {}
@@ -35,6 +35,11 @@ public record Placement(
     List<Integer> all = new ArrayList<>(replicas);
     all.addAll(leaving);
     return all;
+  }
+
+  /** Whether the group has reported that exactly {@code replicas} vote. */
+  public boolean settled() {
+    return settledEpoch == epoch;
   }
 
   public boolean holds(int node) {

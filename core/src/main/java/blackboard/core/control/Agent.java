@@ -1,0 +1,303 @@
+package blackboard.core.control;
+
+import blackboard.core.Node;
+import blackboard.core.host.Host;
+import blackboard.core.host.Owner;
+import blackboard.core.machine.Caller;
+import blackboard.wire.Group;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.MalformedException;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.ControlReply;
+import blackboard.wire.control.ControlRequest;
+import blackboard.wire.control.Member;
+import blackboard.wire.control.NodeReply;
+import blackboard.wire.control.NodeRequest;
+import blackboard.wire.control.NodeStatus;
+import blackboard.wire.control.Placement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The control group's hand on one node. It follows the map, keeps a copy on disk and makes the
+ * node's replicas match that copy, so the node works and restarts without the control group. It
+ * also answers the calls that are addressed to the node itself.
+ */
+public final class Agent implements Owner {
+  /** Changes that do not concern this node reach its disk within this many beats. */
+  private static final int BEATS_PER_SAVE = 30;
+
+  private final int self;
+  private final Node.Config config;
+  private final Node.Parts parts;
+  private final MapHistory history;
+  private final Host host;
+  private final Calls calls;
+  private final MapFeed feed;
+  private final Jars jars;
+  private final LoadMeter meter;
+  private final Replicas replicas;
+
+  /** Addresses that nodes have announced and the map lacks; it cannot change without a majority. */
+  private final Map<Integer, String> announced = new HashMap<>();
+
+  private ClusterMap saved;
+  private boolean saving;
+  private int beatsUnsaved;
+  private boolean joining;
+  private boolean draining;
+  private String joinProblem = "";
+  private boolean closed;
+
+  public Agent(int self, ClusterMap map, Node.Config config, Node.Parts parts) {
+    this.self = self;
+    this.config = config;
+    this.parts = parts;
+    saved = map;
+    history = new MapHistory(map);
+    host =
+        new Host(
+            map.cluster(),
+            self,
+            config.address(),
+            parts.network(),
+            parts.storage(),
+            new Host.Threads(parts.workers(), parts.readers(), parts.background()),
+            parts.random(),
+            config.limits(),
+            this);
+    calls = new Calls(host, config.tuning());
+    feed = new MapFeed(self, config, parts, calls, history, this::mapChanged);
+    jars = new Jars(parts.storage(), calls, feed::parent, this::anyPeer);
+    meter = new LoadMeter(self, config, parts, host, calls);
+    replicas = new Replicas(self, config, parts, host, calls, jars, meter);
+  }
+
+  public void start() {
+    draining = map().member(self).map(Member::draining).orElse(false);
+    jars.want(saved);
+    replicas.match(saved);
+    feed.follow();
+    joinIfNeeded();
+    parts.network().schedule(1 + parts.random().nextLong(config.tuning().beatMillis()), this::beat);
+  }
+
+  public void close() {
+    if (!closed) {
+      closed = true;
+      feed.close();
+      host.close();
+    }
+  }
+
+  public Host host() {
+    return host;
+  }
+
+  public ClusterMap map() {
+    return history.map();
+  }
+
+  private void beat() {
+    if (closed) {
+      return;
+    }
+    parts.network().schedule(config.tuning().beatMillis(), this::beat);
+    feed.beat();
+    jars.beat();
+    replicas.beat();
+    meter.beat(map().term());
+    joinIfNeeded();
+    if (saved.version() < map().version() && ++beatsUnsaved >= BEATS_PER_SAVE) {
+      save();
+    }
+  }
+
+  private void mapChanged() {
+    ClusterMap map = map();
+    announced
+        .entrySet()
+        .removeIf(
+            e -> map.member(e.getKey()).map(m -> m.address().equals(e.getValue())).orElse(true));
+    draining = map.member(self).map(Member::draining).orElse(draining);
+    jars.want(map);
+    if (!concerns(saved).equals(concerns(map)) || hasLeft(map)) {
+      save();
+    } else if (!saving) {
+      replicas.prune(map);
+    }
+    joinIfNeeded();
+  }
+
+  /** The parts of a map that this node acts on, or needs in order to find the others. */
+  private List<Object> concerns(ClusterMap map) {
+    List<Object> concerns = new ArrayList<>();
+    map.spaces()
+        .forEach(space -> concerns.add(List.of(space.spec().id(), space.spec().revision())));
+    map.forEachGroup((group, placement) -> {
+      if (placement.holds(self) || group.equals(Group.CONTROL)) {
+        concerns.add(group);
+        concerns.add(placement);
+        placement.holders().forEach(node -> concerns.add(map.member(node).map(Member::address)));
+      }
+    });
+    concerns.add(map.member(self).map(Member::draining));
+    return concerns;
+  }
+
+  private void save() {
+    if (saving) {
+      return;
+    }
+    saving = true;
+    beatsUnsaved = 0;
+    ClusterMap map = map();
+    SavedMap.write(
+        parts.storage(),
+        map,
+        () -> {
+          saving = false;
+          saved = map;
+          if (!closed) {
+            act(map);
+          }
+        });
+  }
+
+  private void act(ClusterMap map) {
+    replicas.match(map);
+    jars.keepOnly(map, map());
+    if (hasLeft(map)) {
+      replicas.prune(map);
+      parts.storage().sync(parts.events()::left);
+      close();
+    } else if (!concerns(map).equals(concerns(map()))) {
+      save();
+    } else {
+      replicas.prune(map());
+    }
+  }
+
+  private boolean hasLeft(ClusterMap map) {
+    return draining && map.member(self).isEmpty();
+  }
+
+  /** Tells the control group about this node whenever the map has it wrong. */
+  private void joinIfNeeded() {
+    ClusterMap map = map();
+    Member.Profile profile = Enrolment.profile(config, parts.storage());
+    if (map.member(self).filter(m -> m.up() && m.profile().equals(profile)).isPresent()) {
+      joinProblem = "";
+      return;
+    }
+    // Without a recent map, a node that has been drained would ask to come back in.
+    if (joining || closed || hasLeft(map) || (draining && !feed.isInTouch())) {
+      return;
+    }
+    joining = true;
+    calls.control(
+        new ControlRequest.Join(map.cluster(), self, profile),
+        reply -> {
+          if (reply instanceof ControlReply.Joined joined) {
+            feed.learn(new NodeReply.Whole(joined.map()));
+          } else if (reply instanceof ControlReply.Refused refused) {
+            joinProblem = "it cannot announce itself: " + refused.message();
+          }
+          joining = false;
+        });
+  }
+
+  private int anyPeer() {
+    List<Member> members = map().members();
+    int node = members.get(parts.random().nextInt(members.size())).id();
+    return node == self ? Tree.ROOT : node;
+  }
+
+  public NodeStatus status() {
+    List<String> problems = new ArrayList<>(replicas.problems());
+    parts.storage().full().ifPresent(problems::add);
+    parts.heapFull().get().ifPresent(problems::add);
+    if (!joinProblem.isEmpty()) {
+      problems.add(joinProblem);
+    }
+    return new NodeStatus(
+        map().cluster(),
+        self,
+        map().version(),
+        parts.cpuNanos().getAsLong(),
+        meter.latest(),
+        problems,
+        replicas.statuses());
+  }
+
+  @Override
+  public Optional<String> address(int node) {
+    return Optional.ofNullable(announced.get(node))
+        .or(() -> map().member(node).map(Member::address));
+  }
+
+  @Override
+  public List<Integer> replicas(Group group) {
+    return map().placement(group).map(Placement::holders).orElse(List.of());
+  }
+
+  @Override
+  public void changed(Group group) {
+    if (!closed && replicas.isMoving(group)) {
+      replicas.reportSettled();
+    }
+  }
+
+  @Override
+  public void note(String event) {
+    parts.events().log(event);
+  }
+
+  @Override
+  public void call(Caller caller, byte[] body) {
+    NodeRequest request;
+    try {
+      request = Codec.of(NodeRequest.class).decode(body);
+    } catch (MalformedException malformed) {
+      answer(caller, new NodeReply.Refused("unreadable request: " + malformed.getMessage()));
+      return;
+    }
+    switch (request) {
+      case NodeRequest.GetMap(long have) -> answer(caller, history.since(have));
+      case NodeRequest.GetStatus _ -> answer(caller, new NodeReply.Status(status()));
+      case NodeRequest.GetJar(String program) ->
+          jars.get(
+              program,
+              jar ->
+                  answer(
+                      caller,
+                      jar.<NodeReply>map(NodeReply.Jar::new)
+                          .orElse(new NodeReply.Refused("node " + self + " lacks that program"))));
+      case NodeRequest.Follow follow -> follow(caller, follow);
+      case NodeRequest.Abandon(List<Integer> nodes, List<Group> groups) -> {
+        replicas.abandon(nodes, groups);
+        parts.storage().sync(() -> answer(caller, new NodeReply.Status(status())));
+      }
+    }
+  }
+
+  private void follow(Caller caller, NodeRequest.Follow follow) {
+    if (follow.cluster() != map().cluster()) {
+      answer(caller, new NodeReply.Refused("node " + self + " belongs to another cluster"));
+      return;
+    }
+    if (map().member(follow.node()).filter(m -> m.address().equals(follow.address())).isPresent()) {
+      announced.remove(follow.node());
+    } else if (map().member(follow.node()).isPresent()) {
+      announced.put(follow.node(), follow.address());
+    }
+    feed.serve(caller, follow);
+  }
+
+  private static void answer(Caller caller, NodeReply reply) {
+    caller.answer(Codec.of(NodeReply.class).encode(reply));
+  }
+}

@@ -1,0 +1,150 @@
+package blackboard.core.control;
+
+import blackboard.core.Node;
+import blackboard.core.host.GroupStatus;
+import blackboard.core.host.Host;
+import blackboard.wire.Group;
+import blackboard.wire.control.ControlReply;
+import blackboard.wire.control.ControlRequest;
+import blackboard.wire.control.NodeLoad;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Measures how busy a node and the partitions that it leads are. It reports only a marked change,
+ * so neither an idle cluster nor a steady one gives the control group anything to do.
+ */
+final class LoadMeter {
+  /** Less work than this, in thousandths of a core, counts as none. */
+  private static final int NOISE = 30;
+
+  private static final int NOISE_TASKS = 1000;
+
+  private static final class Gauge {
+    final Partition partition;
+    long busyNanos;
+
+    /** The term in which this node led at the last reading, or 0. */
+    long term;
+
+    /** Smoothed over the windows of that term; negative until there has been a whole one. */
+    double work = -1;
+
+    Gauge(Partition partition) {
+      this.partition = partition;
+    }
+  }
+
+  private final int self;
+  private final Node.Config config;
+  private final Node.Parts parts;
+  private final Host host;
+  private final Calls calls;
+  private final TreeMap<Group, Gauge> gauges = new TreeMap<>();
+  private long readAtNanos;
+  private long cpuNanos;
+  private NodeLoad latest;
+  private @Nullable NodeLoad reported;
+  private long reportedInTerm;
+
+  LoadMeter(int self, Node.Config config, Node.Parts parts, Host host, Calls calls) {
+    this.self = self;
+    this.config = config;
+    this.parts = parts;
+    this.host = host;
+    this.calls = calls;
+    readAtNanos = parts.network().nanos();
+    cpuNanos = parts.cpuNanos().getAsLong();
+    latest = new NodeLoad(self, config.cores(), 0, 0, List.of());
+  }
+
+  void add(Group group, Partition partition) {
+    gauges.put(group, new Gauge(partition));
+  }
+
+  void remove(Group group) {
+    gauges.remove(group);
+  }
+
+  long sizeBytes(Group group) {
+    Gauge gauge = gauges.get(group);
+    return gauge == null ? 0 : gauge.partition.load().sizeBytes();
+  }
+
+  NodeLoad latest() {
+    return latest;
+  }
+
+  /** Takes a reading if a window has passed. A new term of the control group has heard nothing. */
+  void beat(long controlTerm) {
+    long elapsedNanos = parts.network().nanos() - readAtNanos;
+    if (elapsedNanos < config.tuning().loadWindowMillis() * 1_000_000) {
+      return;
+    }
+    readAtNanos += elapsedNanos;
+    NodeLoad load = read(elapsedNanos);
+    latest = load;
+    if (reported == null || reportedInTerm != controlTerm || differs(reported, load)) {
+      calls.control(
+          new ControlRequest.ReportLoad(load),
+          reply -> {
+            reported = reply instanceof ControlReply.Done ? load : null;
+            reportedInTerm = controlTerm;
+          });
+    }
+  }
+
+  private NodeLoad read(long elapsedNanos) {
+    List<NodeLoad.GroupLoad> leading = new ArrayList<>();
+    long backlog = 0;
+    for (var entry : gauges.entrySet()) {
+      Gauge gauge = entry.getValue();
+      var load = gauge.partition.load();
+      long term =
+          host.status(entry.getKey())
+              .filter(GroupStatus::serving)
+              .map(GroupStatus::term)
+              .orElse(0L);
+      double work = 1000.0 * (load.busyNanos() - gauge.busyNanos) / elapsedNanos;
+      if (term != 0 && term == gauge.term) {
+        gauge.work = gauge.work < 0 ? work : (gauge.work + work) / 2;
+        leading.add(new NodeLoad.GroupLoad(entry.getKey(), aboveNoise(gauge.work)));
+      } else {
+        gauge.work = -1;
+      }
+      backlog += term != 0 ? load.backlog() : 0;
+      gauge.busyNanos = load.busyNanos();
+      gauge.term = term;
+    }
+    long usedNanos = parts.cpuNanos().getAsLong() - cpuNanos;
+    cpuNanos += usedNanos;
+    int work = aboveNoise(1000.0 * usedNanos / elapsedNanos);
+    return new NodeLoad(self, config.cores(), work, backlog, leading);
+  }
+
+  private static int aboveNoise(double work) {
+    return work < NOISE ? 0 : (int) work;
+  }
+
+  private static boolean differs(NodeLoad old, NodeLoad now) {
+    if (differs(old.work(), now.work(), NOISE)
+        || differs(old.backlog(), now.backlog(), NOISE_TASKS)
+        || old.leading().size() != now.leading().size()) {
+      return true;
+    }
+    for (int i = 0; i < now.leading().size(); i++) {
+      NodeLoad.GroupLoad before = old.leading().get(i);
+      NodeLoad.GroupLoad after = now.leading().get(i);
+      if (!before.group().equals(after.group()) || differs(before.work(), after.work(), NOISE)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean differs(long old, long now, long noise) {
+    return Math.abs(old - now) >= Math.max(noise, Math.max(old, now) / 8);
+  }
+}

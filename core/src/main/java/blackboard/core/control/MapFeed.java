@@ -1,0 +1,184 @@
+package blackboard.core.control;
+
+import blackboard.core.Node;
+import blackboard.core.machine.Caller;
+import blackboard.wire.Envelope;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.ControlReply;
+import blackboard.wire.control.ControlRequest;
+import blackboard.wire.control.Member;
+import blackboard.wire.control.NodeReply;
+import blackboard.wire.control.NodeRequest;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A node's place in the {@link Tree}. It always has one call waiting at its parent, which brings
+ * the map's news and shows that it is alive, and it holds its children's calls likewise. When the
+ * parent fails it tries the control group, and when that fails too, any other node: the control
+ * group may be waiting for this node to hear that it is a voter.
+ */
+final class MapFeed {
+  private record Child(Caller caller, long have) {}
+
+  private final int self;
+  private final Node.Config config;
+  private final Node.Parts parts;
+  private final Calls calls;
+  private final MapHistory history;
+  private final Runnable changed;
+  private final Silence silence = new Silence();
+  private final List<Child> waiting = new ArrayList<>();
+  private int parent;
+  private boolean inTouch;
+  private boolean closed;
+
+  /**
+   * Makes a feed that has yet to start.
+   *
+   * @param changed runs after each change of the map, and at the first word from another node
+   */
+  MapFeed(
+      int self,
+      Node.Config config,
+      Node.Parts parts,
+      Calls calls,
+      MapHistory history,
+      Runnable changed) {
+    this.self = self;
+    this.config = config;
+    this.parts = parts;
+    this.calls = calls;
+    this.history = history;
+    this.changed = changed;
+    findPlace();
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  int parent() {
+    return parent;
+  }
+
+  /** Whether the map has been compared with someone else's since the node started. */
+  boolean isInTouch() {
+    return inTouch;
+  }
+
+  private void findPlace() {
+    Tree tree = new Tree(history.map());
+    parent = history.map().member(self).map(tree::parent).orElse(Tree.ROOT);
+    silence.watch(tree.children(self));
+  }
+
+  private NodeRequest.Follow request() {
+    ClusterMap map = history.map();
+    return new NodeRequest.Follow(map.cluster(), self, config.address(), map.version());
+  }
+
+  void follow() {
+    if (closed) {
+      return;
+    }
+    if (parent == Tree.ROOT) {
+      askControl();
+    } else {
+      calls.node(parent, request(), reply -> proceed(reply, this::askControl));
+    }
+  }
+
+  private void askControl() {
+    calls.control(
+        new ControlRequest.Follow(request()),
+        reply -> {
+          if (reply instanceof ControlReply.Followed(NodeReply news)) {
+            proceed(news, this::askAnyone);
+          } else {
+            askAnyone();
+          }
+        });
+  }
+
+  private void askAnyone() {
+    List<String> addresses = new ArrayList<>(config.join());
+    List<Member> members = history.map().members();
+    // Seeds get half the tries, since they are what an operator gives when addresses have changed.
+    if (addresses.isEmpty() || parts.random().nextBoolean()) {
+      addresses = new ArrayList<>(members.stream().map(Member::address).toList());
+    }
+    addresses.removeIf(config.address()::equals);
+    if (closed || addresses.isEmpty()) {
+      rest();
+      return;
+    }
+    DirectCall.make(
+        parts.network(),
+        addresses.get(parts.random().nextInt(addresses.size())),
+        new Envelope.ToNode(1, Codec.of(NodeRequest.class).encode(request())),
+        config.tuning().callMillis(),
+        body -> {
+          body.map(Codec.of(NodeReply.class)::decode).ifPresent(this::learn);
+          rest();
+        });
+  }
+
+  private void rest() {
+    parts.network().schedule(config.tuning().beatMillis() / 4, this::follow);
+  }
+
+  private void proceed(NodeReply reply, Runnable otherwise) {
+    if (reply instanceof NodeReply.Refused && !closed) {
+      otherwise.run();
+    } else {
+      learn(reply);
+      follow();
+    }
+  }
+
+  void learn(NodeReply reply) {
+    if (closed || reply instanceof NodeReply.Refused) {
+      return;
+    }
+    boolean news = history.learn(reply);
+    if (news) {
+      findPlace();
+      answerChildren();
+    }
+    if (news || !inTouch) {
+      inTouch = true;
+      changed.run();
+    }
+  }
+
+  void serve(Caller caller, NodeRequest.Follow follow) {
+    ClusterMap map = history.map();
+    if (map.member(follow.node()).filter(m -> m.address().equals(follow.address())).isPresent()) {
+      silence.heard(follow.node());
+    }
+    if (follow.have() < map.version()) {
+      answer(new Child(caller, follow.have()));
+    } else {
+      waiting.add(new Child(caller, follow.have()));
+    }
+  }
+
+  void beat() {
+    answerChildren();
+    List<Integer> silent = silence.beat();
+    if (!silent.isEmpty()) {
+      calls.control(new ControlRequest.Suspect(silent), _ -> {});
+    }
+  }
+
+  private void answerChildren() {
+    waiting.forEach(this::answer);
+    waiting.clear();
+  }
+
+  private void answer(Child child) {
+    child.caller().answer(Codec.of(NodeReply.class).encode(history.since(child.have())));
+  }
+}

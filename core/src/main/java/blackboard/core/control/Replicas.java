@@ -1,0 +1,256 @@
+package blackboard.core.control;
+
+import blackboard.core.Node;
+import blackboard.core.host.Founder;
+import blackboard.core.host.GroupStatus;
+import blackboard.core.host.Host;
+import blackboard.core.machine.Machine;
+import blackboard.wire.Group;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.ControlRequest;
+import blackboard.wire.control.NodeStatus;
+import blackboard.wire.control.Placement;
+import blackboard.wire.space.SpaceSpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Makes a node's replicas match the map: opens and deletes them, tells each where its group should
+ * live, hands leadership to the node that should have it, and reports finished moves.
+ */
+final class Replicas {
+  /** A follower at most this far behind counts as current: a busy leader is always a bit ahead. */
+  private static final long CURRENT_LAG_ENTRIES = 64;
+
+  /** A node that has just come back must look well for this long before it is handed the lead. */
+  private static final int BEATS_BEFORE_HANDOVER = 2;
+
+  private static final int BEATS_AFTER_HANDOVER = 8;
+
+  private static final class Replica {
+    Placement placement;
+    int handoverBeats;
+
+    Replica(Placement placement) {
+      this.placement = placement;
+    }
+  }
+
+  private final int self;
+  private final Node.Config config;
+  private final Node.Parts parts;
+  private final Host host;
+  private final Calls calls;
+  private final Jars jars;
+  private final LoadMeter meter;
+  private final TreeMap<Group, Replica> open = new TreeMap<>();
+  private final TreeMap<Integer, LocalSpace> spaces = new TreeMap<>();
+
+  /** The groups on disk that are not open: the map does not place them here, or not yet. */
+  private final TreeSet<Group> strays;
+
+  private boolean reporting;
+
+  Replicas(
+      int self,
+      Node.Config config,
+      Node.Parts parts,
+      Host host,
+      Calls calls,
+      Jars jars,
+      LoadMeter meter) {
+    this.self = self;
+    this.config = config;
+    this.parts = parts;
+    this.host = host;
+    this.calls = calls;
+    this.jars = jars;
+    this.meter = meter;
+    strays = new TreeSet<>(host.stored());
+  }
+
+  /**
+   * Opens and steers what a map places here. The map must be on disk, so that a restart does not go
+   * back on it.
+   */
+  void match(ClusterMap map) {
+    // The control group may need this voter to elect the leader that has a newer map.
+    if (strays.contains(Group.CONTROL)) {
+      open(Group.CONTROL, map, map.control());
+    }
+    if (map.version() == 0) {
+      return;
+    }
+    map.forEachGroup((group, placement) -> {
+      Replica replica = open.get(group);
+      if (replica == null && placement.holds(self)) {
+        replica = open(group, map, placement);
+      }
+      if (replica != null) {
+        replica.placement = placement;
+        host.fence(group, placement.settledEpoch());
+        host.place(group, placement.epoch(), placement.replicas());
+      }
+    });
+    spaces.forEach((id, space) -> map.space(id).ifPresent(each -> space.want(each.spec())));
+    reportSettled();
+  }
+
+  private Replica open(Group group, ClusterMap map, Placement placement) {
+    Machine machine =
+        group.equals(Group.CONTROL)
+            ? new ControlMachine(
+                config.tuning(),
+                parts.network()::nanos,
+                map.version() == 1 ? Optional.of(map) : Optional.empty())
+            : partition(group, map.space(group.space()).orElseThrow().spec());
+    List<Founder> founders =
+        placement.founders().stream().map(each -> new Founder(each.node(), each.boot())).toList();
+    Replica replica = new Replica(placement);
+    open.put(group, replica);
+    strays.remove(group);
+    host.open(group, parts.wrap().apply(group, machine), founders);
+    return replica;
+  }
+
+  private Partition partition(Group group, SpaceSpec spec) {
+    LocalSpace space =
+        spaces.computeIfAbsent(
+            spec.id(),
+            id ->
+                new LocalSpace(spec, config, parts, jars, () -> groupsOf(id).forEach(host::wake)));
+    var partition = new Partition(group, spec, space);
+    meter.add(group, partition);
+    return partition;
+  }
+
+  private List<Group> groupsOf(int space) {
+    return List.copyOf(open.subMap(new Group(space, 0), new Group(space + 1, 0)).keySet());
+  }
+
+  /** Deletes the replicas that a map has no more use for. */
+  void prune(ClusterMap map) {
+    List<Group> groups = new ArrayList<>(open.keySet());
+    groups.addAll(strays);
+    for (Group group : groups) {
+      if (map.version() > 0 && isSpare(group, map)) {
+        host.drop(group);
+        open.remove(group);
+        strays.remove(group);
+        meter.remove(group);
+      }
+    }
+    spaces.keySet().removeIf(space -> groupsOf(space).isEmpty());
+  }
+
+  private boolean isSpare(Group group, ClusterMap map) {
+    Placement placement = map.placement(group).orElse(null);
+    if (placement == null) {
+      return group.space() <= map.lastSpace();
+    }
+    // A replica that has seen a later placement knows better than this map.
+    long reached = host.status(group).map(GroupStatus::placementRevision).orElse(-1L);
+    return !placement.holds(self) && reached <= placement.epoch();
+  }
+
+  /** Tells the control group of the moves that this node's leaders have finished. */
+  void reportSettled() {
+    if (reporting) {
+      return;
+    }
+    List<ControlRequest.GroupEpoch> done = new ArrayList<>();
+    open.forEach((group, replica) -> {
+      long epoch = replica.placement.epoch();
+      if (!replica.placement.settled()
+          && leading(group).filter(s -> s.placementRevision() == epoch).isPresent()) {
+        done.add(new ControlRequest.GroupEpoch(group, epoch));
+      }
+    });
+    if (!done.isEmpty()) {
+      reporting = true;
+      calls.control(new ControlRequest.Settled(done), _ -> reporting = false);
+    }
+  }
+
+  boolean isMoving(Group group) {
+    Replica replica = open.get(group);
+    return replica != null && !replica.placement.settled();
+  }
+
+  void beat() {
+    reportSettled();
+    open.forEach(this::handOver);
+  }
+
+  private void handOver(Group group, Replica replica) {
+    int preferred = replica.placement.leader();
+    boolean possible =
+        preferred != self && leading(group).filter(s -> current(s).contains(preferred)).isPresent();
+    if (!possible) {
+      // Only the rest after a handover outlasts this, so that a node that cannot keep the lead is
+      // not handed it again and again.
+      replica.handoverBeats = Math.min(0, replica.handoverBeats + 1);
+    } else if (++replica.handoverBeats >= BEATS_BEFORE_HANDOVER) {
+      replica.handoverBeats = -BEATS_AFTER_HANDOVER;
+      host.transfer(group, preferred);
+    }
+  }
+
+  private Optional<GroupStatus> leading(Group group) {
+    return host.status(group).filter(GroupStatus::serving);
+  }
+
+  private List<Integer> current(GroupStatus status) {
+    List<Integer> current = new ArrayList<>();
+    if (status.serving()) {
+      current.add(self);
+      for (GroupStatus.Follower follower : status.followers()) {
+        if (follower.reachable()
+            && follower.sure()
+            && follower.lagEntries() <= CURRENT_LAG_ENTRIES
+            && status.voters().contains(follower.node())) {
+          current.add(follower.node());
+        }
+      }
+    }
+    return current;
+  }
+
+  void abandon(List<Integer> nodes, List<Group> groups) {
+    for (Group group : groups) {
+      for (int node : nodes) {
+        if (node != self && open.containsKey(group)) {
+          host.forceRemove(group, node);
+        }
+      }
+    }
+  }
+
+  List<NodeStatus.Replica> statuses() {
+    List<NodeStatus.Replica> all = new ArrayList<>();
+    for (GroupStatus status : host.statuses()) {
+      LocalSpace space = spaces.get(status.group().space());
+      all.add(
+          new NodeStatus.Replica(
+              status.group(),
+              status.term(),
+              status.leader(),
+              status.sure(),
+              status.commitIndex(),
+              status.voters(),
+              status.learners(),
+              current(status),
+              status.reason(),
+              space == null || space.isReady(),
+              meter.sizeBytes(status.group())));
+    }
+    return all;
+  }
+
+  List<String> problems() {
+    return spaces.values().stream().flatMap(space -> space.problem().stream()).toList();
+  }
+}

@@ -1,0 +1,21 @@
+package blackboard.core.control;
+
+import blackboard.core.log.Storage;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.control.ClusterMap;
+import java.util.Optional;
+
+/** A node's copy of the map on disk, from which it restarts without the control group. */
+final class SavedMap {
+  private static final String NAME = "map";
+
+  private SavedMap() {}
+
+  static Optional<ClusterMap> read(Storage storage) {
+    return storage.readBlob(NAME).map(Codec.of(ClusterMap.class)::decode);
+  }
+
+  static void write(Storage storage, ClusterMap map, Runnable done) {
+    storage.writeBlob(NAME, Codec.of(ClusterMap.class).encode(map), done);
+  }
+}

@@ -1,0 +1,162 @@
+package blackboard.node.cluster;
+
+import blackboard.node.CommandException;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.ControlReply;
+import blackboard.wire.control.ControlRequest;
+import blackboard.wire.control.Member;
+import blackboard.wire.control.NodeLoad;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/**
+ * Runs the {@link Autoscaler} in the foreground. It keeps nothing, so it can be stopped any time.
+ */
+@Command(
+    name = "autoscale",
+    description = "Keeps growing and shrinking the cluster to fit its CPU use and backlog.")
+final class AutoscaleCommand implements Callable<Integer> {
+  @Mixin private final ClusterCommand.Where where = new ClusterCommand.Where();
+
+  @Option(names = "--min", paramLabel = "N", description = "The fewest nodes. Default: 3.")
+  private int least = 3;
+
+  @Option(names = "--max", paramLabel = "N", required = true, description = "The most nodes.")
+  private int most;
+
+  @Option(
+      names = "--target-cpu",
+      paramLabel = "PERCENT",
+      description = "How busy the nodes' cores should be. Default: 60.")
+  private int targetCpu = 60;
+
+  @Option(
+      names = "--backlog",
+      paramLabel = "TASKS",
+      description = "Grow when more tasks than this wait on the average node. Default: 100000.")
+  private long backlog = 100_000;
+
+  @Option(
+      names = "--interval",
+      paramLabel = "SECONDS",
+      description = "Between readings: 3 high ones grow, 12 low ones shrink. Default: 5.")
+  private int intervalSeconds = 5;
+
+  @Option(
+      names = "--add-command",
+      paramLabel = "COMMAND",
+      description = "Starts $BLACKBOARD_COUNT nodes that join $BLACKBOARD_JOIN. Run by sh.")
+  private @Nullable String addCommand;
+
+  @Option(
+      names = "--remove-command",
+      paramLabel = "COMMAND",
+      description =
+          "Releases a drained node: $BLACKBOARD_NODE, $BLACKBOARD_ADDRESS, $BLACKBOARD_HOST.")
+  private @Nullable String removeCommand;
+
+  @Override
+  public Integer call() throws IOException {
+    if (least < 1 || most < least) {
+      throw new CommandException("--min must be at least 1, and --max at least --min");
+    }
+    if (targetCpu < 1 || targetCpu > 80 || backlog < 1 || intervalSeconds < 1) {
+      throw new CommandException("--target-cpu is 1 to 80; --backlog and --interval are above 0");
+    }
+    var autoscaler = new Autoscaler(new Autoscaler.Policy(least, most, targetCpu / 100.0, backlog));
+    try (Target target = where.open()) {
+      if (target.local().isEmpty() && addCommand == null) {
+        throw new CommandException("only a local cluster can grow without --add-command");
+      }
+      target.probe().currentMap();
+      while (!Thread.currentThread().isInterrupted()) {
+        try {
+          review(target, autoscaler);
+        } catch (CommandException passing) {
+          where.progress("will try again: " + passing.getMessage());
+        }
+        Deadline.sleep(intervalSeconds * 1000L);
+      }
+    }
+    return 0;
+  }
+
+  private static List<Member> working(ClusterMap map) {
+    return map.members().stream().filter(member -> member.up() && !member.draining()).toList();
+  }
+
+  private void review(Target target, Autoscaler autoscaler) throws IOException {
+    ClusterMap map = target.probe().currentMap();
+    List<NodeLoad> loads =
+        ((ControlReply.Loads) target.probe().control(new ControlRequest.GetLoads())).nodes();
+    List<Member> nodes = working(map);
+    int partitions = map.spaces().stream().mapToInt(space -> space.partitions().size()).sum();
+    int wanted = autoscaler.read(nodes.size(), partitions, loads);
+    if (wanted == nodes.size()) {
+      return;
+    }
+    where.result(
+        "%d -> %d nodes: CPU %.0f%%, backlog %,d"
+            .formatted(
+                nodes.size(), wanted, 100 * Autoscaler.cpu(loads), Autoscaler.backlog(loads)));
+    if (wanted > nodes.size()) {
+      grow(target, nodes, wanted);
+    } else {
+      shrink(target, nodes.subList(wanted, nodes.size()));
+    }
+  }
+
+  private void grow(Target target, List<Member> nodes, int wanted) throws IOException {
+    if (addCommand == null) {
+      LocalCluster local = target.local().orElseThrow();
+      local.addNodes(wanted);
+      local.up();
+    } else {
+      String join = nodes.stream().limit(5).map(Member::address).collect(Collectors.joining(","));
+      run(
+          addCommand,
+          Map.of("BLACKBOARD_COUNT", "" + (wanted - nodes.size()), "BLACKBOARD_JOIN", join));
+      // New machines may take minutes to boot, and must not be ordered twice meanwhile.
+      Deadline deadline = Deadline.inSeconds(600);
+      while (working(target.probe().currentMap()).size() < wanted) {
+        if (!deadline.pause(1000)) {
+          throw new CommandException("the new nodes have not joined in 10 minutes");
+        }
+      }
+    }
+    new Moves(target.probe(), where::progress).await();
+  }
+
+  private void shrink(Target target, List<Member> leaving) throws IOException {
+    List<Integer> ids = leaving.stream().map(Member::id).toList();
+    new Moves(target.probe(), where::progress).drain(ids);
+    target.local().ifPresent(local -> local.forget(ids));
+    if (removeCommand != null) {
+      for (Member member : leaving) {
+        run(
+            removeCommand,
+            Map.of(
+                "BLACKBOARD_NODE", "" + member.id(),
+                "BLACKBOARD_ADDRESS", member.address(),
+                "BLACKBOARD_HOST", member.profile().host()));
+      }
+    }
+  }
+
+  /** Values go in the environment, never into the command's text. */
+  private static void run(String command, Map<String, String> variables) throws IOException {
+    ProcessBuilder builder = new ProcessBuilder("sh", "-c", command).inheritIO();
+    builder.environment().putAll(variables);
+    int status = builder.start().onExit().join().exitValue();
+    if (status != 0) {
+      throw new CommandException("'" + command + "' failed with status " + status);
+    }
+  }
+}

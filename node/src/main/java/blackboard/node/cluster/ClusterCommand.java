@@ -1,0 +1,185 @@
+package blackboard.node.cluster;
+
+import blackboard.core.control.Health;
+import blackboard.node.CommandException;
+import blackboard.node.CredentialsOption;
+import blackboard.wire.Group;
+import blackboard.wire.control.ClusterMap;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import tools.jackson.databind.json.JsonMapper;
+
+/** {@code blackboard cluster ...}: what an operator does to a whole cluster. */
+@Command(
+    name = "cluster",
+    description = "Starts, inspects, resizes and stops a cluster.",
+    subcommands = {UpCommand.class, AutoscaleCommand.class})
+public final class ClusterCommand {
+  /** Which cluster a command is about, and where it writes. */
+  static final class Where {
+    @Option(
+        names = "--cluster",
+        paramLabel = "CLUSTER",
+        required = true,
+        description = "A local cluster's folder, or host:port,... of any nodes.")
+    private String cluster = "";
+
+    @Mixin private final CredentialsOption credentials = new CredentialsOption();
+
+    @Spec(Spec.Target.MIXEE)
+    private @Nullable CommandSpec command;
+
+    Target open() {
+      return Target.of(cluster, credentials.load(), this::progress);
+    }
+
+    Path folder() {
+      if (!Target.isFolder(cluster)) {
+        throw new CommandException(
+            "this command needs a local cluster's folder, not addresses; on other machines use"
+                + " 'blackboard node' and 'cluster drain'");
+      }
+      return Path.of(cluster);
+    }
+
+    LocalCluster openLocal() {
+      return LocalCluster.open(folder(), this::progress);
+    }
+
+    PrintWriter out() {
+      return Objects.requireNonNull(command).commandLine().getOut();
+    }
+
+    void result(String line) {
+      out().println(line);
+    }
+
+    void progress(String line) {
+      Objects.requireNonNull(command).commandLine().getErr().println(line);
+    }
+  }
+
+  @Command(name = "status", description = "Shows the nodes, and what any partition waits for.")
+  void status(
+      @Mixin Where where, @Option(names = "--json", description = "Print JSON.") boolean json) {
+    try (Target target = where.open()) {
+      Optional<Health> health =
+          target.local().isPresent()
+              ? target.probe().health()
+              : Optional.of(target.probe().requireHealth());
+      StatusReport report = StatusReport.of(health, target.local());
+      if (json) {
+        where.result(JsonMapper.shared().writeValueAsString(report));
+      } else {
+        report.print(where.out());
+      }
+    }
+  }
+
+  @Command(name = "down", description = "Stops every node of a local cluster, keeping the data.")
+  void down(@Mixin Where where) {
+    try (LocalCluster cluster = where.openLocal()) {
+      cluster.down();
+      where.result("The cluster is down; its data is in " + cluster.path() + ".");
+    }
+  }
+
+  @Command(
+      name = "scale",
+      description = "Adds or drains local nodes, and returns when the moves are done.")
+  void scale(
+      @Mixin Where where,
+      @Option(names = "--nodes", paramLabel = "N", required = true, description = "The new size.")
+          int nodes) {
+    try (LocalCluster cluster = where.openLocal()) {
+      cluster.scale(nodes);
+      where.result("The cluster has " + nodes + (nodes == 1 ? " node." : " nodes."));
+    }
+  }
+
+  @Command(
+      name = "drain",
+      description = "Moves every replica off some nodes, which then leave the cluster and stop.")
+  void drain(
+      @Mixin Where where,
+      @Option(names = "--cancel", description = "Let nodes that are still draining stay.")
+          boolean cancel,
+      @Parameters(paramLabel = "NODE", arity = "1..*", split = ",", description = "Node ids.")
+          List<Integer> nodes) {
+    try (Target target = where.open()) {
+      Moves moves = new Moves(target.probe(), where::progress);
+      ClusterMap map = target.probe().currentMap();
+      // A drain that was interrupted may have finished meanwhile, leaving only files to clear away.
+      List<Integer> local = target.local().map(LocalCluster::nodes).orElse(List.of());
+      for (int node : nodes) {
+        if (map.member(node).isEmpty() && !local.contains(node)) {
+          throw new CommandException("node " + node + " is not a member of the cluster");
+        }
+      }
+      if (cancel) {
+        moves.setDraining(nodes, false);
+        where.result("No longer draining " + Health.name(nodes) + ".");
+      } else {
+        moves.drain(nodes);
+        target.local().ifPresent(cluster -> cluster.forget(nodes));
+        where.result("Drained " + Health.name(nodes) + ".");
+      }
+    }
+  }
+
+  @Command(
+      name = "remove",
+      description = "Gives up on nodes that are gone for good, even if no majority is left.")
+  void remove(
+      @Mixin Where where,
+      @Option(
+              names = "--accept-data-loss",
+              description = "Go on even where saved data may be only on those nodes.")
+          boolean acceptLoss,
+      @Parameters(paramLabel = "NODE", arity = "1..*", split = ",", description = "Node ids.")
+          List<Integer> nodes) {
+    try (Target target = where.open()) {
+      new Moves(target.probe(), where::progress).remove(nodes, acceptLoss);
+      target.local().ifPresent(cluster -> cluster.forget(nodes));
+      where.result("Removed " + Health.name(nodes) + ".");
+    }
+  }
+
+  @Command(
+      name = "can-stop",
+      description = "Succeeds if every partition keeps its majority without some nodes.")
+  void canStop(
+      @Mixin Where where,
+      @Parameters(paramLabel = "NODE", arity = "1..*", split = ",", description = "Node ids.")
+          List<Integer> nodes) {
+    try (Target target = where.open()) {
+      Health health = target.probe().requireHealth();
+      for (int node : nodes) {
+        if (health.map().member(node).isEmpty()) {
+          throw new CommandException("node " + node + " is not a member of the cluster");
+        }
+      }
+      List<Group> stranded =
+          health.groups().stream()
+              .filter(g -> g.voters().stream().anyMatch(nodes::contains) && !g.survives(nodes))
+              .map(Health.GroupHealth::group)
+              .toList();
+      if (!stranded.isEmpty()) {
+        throw new CommandException(
+            "stopping %s now would leave no majority for %s; see 'cluster status'"
+                .formatted(Health.name(nodes), health.describe(stranded)));
+      }
+      where.result("It is safe to stop " + Health.name(nodes) + ".");
+    }
+  }
+}

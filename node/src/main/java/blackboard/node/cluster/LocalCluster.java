@@ -1,0 +1,347 @@
+package blackboard.node.cluster;
+
+import blackboard.core.control.Health;
+import blackboard.net.Credentials;
+import blackboard.node.CommandException;
+import blackboard.node.cluster.ClusterFolder.Settings;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * A cluster whose nodes are processes on this machine, kept in one folder. The nodes outlive this
+ * object: closing it lets go of them, and {@link #down} stops them.
+ */
+public final class LocalCluster implements AutoCloseable {
+  /**
+   * The shape of a new cluster.
+   *
+   * @param port the first of the nodes' ports, or 0 to look for free ones
+   * @param memoryBytes for each node's whole process, or 0 for a share of the machine
+   * @param cores for each node, or 0 for a share of the machine
+   */
+  public record Options(int nodes, int port, long memoryBytes, int cores) {
+    /** Small nodes on free ports, as a test wants them. */
+    public static Options small(int nodes) {
+      return new Options(nodes, 0, 480L << 20, 2);
+    }
+  }
+
+  private final ClusterFolder folder;
+  private final Processes processes;
+  private final Probe probe;
+  private final Consumer<String> progress;
+
+  private LocalCluster(ClusterFolder folder, Consumer<String> progress) {
+    this.folder = folder;
+    this.progress = progress;
+    processes = new Processes(folder);
+    probe = new Probe(this::addresses, Credentials.find(null));
+  }
+
+  /** Whether a folder holds a cluster. */
+  public static boolean existsIn(Path path) {
+    return new ClusterFolder(path).exists();
+  }
+
+  /** Takes up the cluster in a folder, whether or not its nodes are running. */
+  public static LocalCluster open(Path path, Consumer<String> progress) {
+    var folder = new ClusterFolder(path);
+    folder.read();
+    return new LocalCluster(folder, progress);
+  }
+
+  /** Lays out a new cluster, which {@link #up} then starts. */
+  public static LocalCluster create(Path path, Options options, Consumer<String> progress) {
+    checkCount(options.nodes());
+    var folder = new ClusterFolder(path);
+    var settings =
+        new Settings(
+            ClusterFolder.FORMAT,
+            options.port() != 0 ? options.port() : freePorts(options.nodes()),
+            options.memoryBytes(),
+            options.cores(),
+            false,
+            IntStream.rangeClosed(1, options.nodes()).boxed().toList());
+    settings.nodes().forEach(node -> Processes.checkPorts(settings, node));
+    try {
+      Files.createDirectories(path);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    folder.locked(() -> {
+      if (folder.exists() || settings.nodes().stream().anyMatch(folder::hasData)) {
+        throw new CommandException(path + " already holds nodes' data; choose another folder");
+      }
+      folder.write(settings);
+    });
+    return new LocalCluster(folder, progress);
+  }
+
+  private static void checkCount(int nodeCount) {
+    if (nodeCount < 1) {
+      throw new CommandException("a cluster has at least 1 node, not " + nodeCount);
+    }
+    Processes.checkRoom(nodeCount);
+  }
+
+  /** Looks below the ports that the system gives to outgoing connections, leaving room to grow. */
+  private static int freePorts(int nodeCount) {
+    int count = ClusterFolder.PORTS_PER_NODE * (nodeCount + 16);
+    for (int attempt = 0; attempt < 100; attempt++) {
+      int first = ThreadLocalRandom.current().nextInt(22_000, 32_768 - count);
+      if (IntStream.range(first, first + count).allMatch(Processes::isFree)) {
+        return first;
+      }
+    }
+    throw new CommandException("no " + count + " free ports in a row were found");
+  }
+
+  /** The folder, which is also what {@code --cluster} takes. */
+  public Path path() {
+    return folder.path();
+  }
+
+  public List<Integer> nodes() {
+    return folder.read().nodes();
+  }
+
+  public List<String> addresses() {
+    Settings settings = folder.read();
+    return settings.nodes().stream().map(settings::address).toList();
+  }
+
+  public String address(int node) {
+    return folder.read().address(node);
+  }
+
+  /**
+   * The URL of a node's HTTP service. In a cluster of small nodes only the first three have one.
+   */
+  public Optional<String> http(int node) {
+    Settings settings = folder.read();
+    String scheme = Credentials.find(null).isPresent() ? "https://" : "http://";
+    return Processes.servesHttp(settings, node)
+        ? Optional.of(scheme + ClusterFolder.HOST + ":" + settings.httpPort(node))
+        : Optional.empty();
+  }
+
+  public Path data(int node) {
+    return folder.data(node);
+  }
+
+  public Path log(int node) {
+    return folder.log(node);
+  }
+
+  public OptionalLong pid(int node) {
+    return processes.find(node).stream().mapToLong(ProcessHandle::pid).findFirst();
+  }
+
+  Probe probe() {
+    return probe;
+  }
+
+  /** What the nodes say, within a few seconds. Empty if none has ever answered. */
+  public Optional<Health> health() {
+    return probe.health();
+  }
+
+  /** Starts the nodes that are down, and returns once the cluster serves. */
+  public void up() {
+    Settings settings = folder.read();
+    if (!settings.created()) {
+      launch(List.of(settings.nodes().getFirst()), Deadline.inSeconds(120), true);
+      folder.update(Settings::asCreated);
+    } else if (settings.nodes().stream().noneMatch(folder::hasData)) {
+      throw new CommandException(
+          "every data folder in %s is empty, so its cluster is gone; delete %s to start a new one"
+              .formatted(path(), path()));
+    }
+    List<Integer> nodes = settings.nodes();
+    launch(nodes, Deadline.inSeconds(600), true);
+    Predicate<Health> whole = health -> nodes.stream().allMatch(health.map()::isUp);
+    await(whole.and(Health::available), Duration.ofMinutes(2), true);
+    // Replicas that have far to go catch up while the cluster serves.
+    await(Health::healthy, Duration.ofSeconds(20), false);
+  }
+
+  /** Starts one node if it is down, without waiting for a majority. */
+  public void start(int node) {
+    Settings settings = folder.read();
+    if (!settings.nodes().contains(node)) {
+      throw new CommandException("the cluster in " + path() + " has no node " + node);
+    }
+    if (!settings.created()) {
+      throw new CommandException("the cluster has never started; run 'cluster up' without --only");
+    }
+    // With an empty data folder it cannot answer until it has found another node.
+    launch(List.of(node), Deadline.inSeconds(folder.hasData(node) ? 10 : 4), false);
+  }
+
+  /** Starts a few nodes at a time, so that a thousand do not fight over the cores. */
+  private void launch(List<Integer> nodes, Deadline deadline, boolean mustAnswer) {
+    int window = 3 * Runtime.getRuntime().availableProcessors() + 12;
+    Settings settings = folder.read();
+    // Those with data go first: the others have nobody to join until then.
+    ArrayDeque<Integer> waiting = new ArrayDeque<>(nodes.stream().filter(folder::hasData).toList());
+    nodes.stream().filter(node -> !folder.hasData(node)).forEach(waiting::add);
+    Map<Integer, ProcessHandle> starting = new TreeMap<>();
+    Deadline report = Deadline.inSeconds(5);
+    while (!waiting.isEmpty() || !starting.isEmpty()) {
+      while (!waiting.isEmpty() && starting.size() < window) {
+        int node = waiting.removeFirst();
+        folder.locked(() -> starting.put(node, startIfDown(settings, node)));
+      }
+      Set<String> answered =
+          probe.statuses(starting.keySet().stream().map(settings::address).toList()).keySet();
+      starting.keySet().removeIf(node -> answered.contains(settings.address(node)));
+      starting.forEach(this::checkAlive);
+      if (report.hasPassed()) {
+        report = Deadline.inSeconds(5);
+        progress.accept(
+            "waiting for %d nodes to start".formatted(waiting.size() + starting.size()));
+      }
+      if (!starting.isEmpty() && !deadline.pause(30 + 2L * starting.size())) {
+        if (mustAnswer) {
+          int node = starting.keySet().iterator().next();
+          throw new CommandException("node " + node + " does not answer; see " + log(node));
+        }
+        return;
+      }
+    }
+  }
+
+  private ProcessHandle startIfDown(Settings settings, int node) throws IOException {
+    Optional<ProcessHandle> running = processes.find(node);
+    if (running.isPresent()) {
+      return running.get();
+    }
+    Processes.checkPorts(settings, node);
+    return processes.start(settings, node);
+  }
+
+  private void checkAlive(int node, ProcessHandle process) {
+    if (!process.isAlive()) {
+      throw new CommandException(
+          "node %d stopped; %s ends with:\n  %s"
+              .formatted(node, log(node), processes.lastWords(node)));
+    }
+  }
+
+  /** Waits until every group has a leader and all its replicas are current. */
+  public void awaitHealthy(Duration patience) {
+    await(Health::healthy, patience, true);
+  }
+
+  private void await(Predicate<Health> condition, Duration patience, boolean required) {
+    Deadline deadline = Deadline.inSeconds(patience.toSeconds());
+    Health health = probe.requireHealth();
+    while (!condition.test(health)) {
+      if (!deadline.pause(50 + 2L * health.map().members().size())) {
+        String problems = String.join("\n  ", health.problems().stream().limit(10).toList());
+        if (required) {
+          throw new CommandException(
+              "the cluster is not ready; its nodes go on trying:\n  " + problems);
+        }
+        progress.accept("the cluster serves, but is not yet healthy:\n  " + problems);
+        return;
+      }
+      health = probe.requireHealth();
+    }
+  }
+
+  /** Adds nodes, or drains those with the highest ids, and returns when the moves are done. */
+  public void scale(int nodeCount) {
+    checkCount(nodeCount);
+    List<Integer> nodes = nodes();
+    if (nodeCount < nodes.size()) {
+      drain(nodes.subList(nodeCount, nodes.size()));
+    } else {
+      probe.currentMap();
+      launch(addNodes(nodeCount), Deadline.inSeconds(600), true);
+      new Moves(probe, progress).await();
+    }
+  }
+
+  /** Makes room in the folder for more nodes, under the lowest free ids, and returns those. */
+  public List<Integer> addNodes(int nodeCount) {
+    checkCount(nodeCount);
+    List<Integer> added = new ArrayList<>();
+    folder.update(settings -> {
+      TreeSet<Integer> all = new TreeSet<>(settings.nodes());
+      for (int node = 1; all.size() < nodeCount; node++) {
+        if (all.add(node)) {
+          Processes.checkPorts(settings, node);
+          added.add(node);
+        }
+      }
+      return settings.withNodes(all);
+    });
+    return added;
+  }
+
+  /** Moves every replica off some nodes, then stops them and deletes their data. */
+  public void drain(Collection<Integer> nodes) {
+    new Moves(probe, progress).drain(nodes);
+    forget(nodes);
+  }
+
+  /** Takes nodes that are no longer members out of the folder. */
+  void forget(Collection<Integer> nodes) {
+    folder.update(settings ->
+        settings.withNodes(settings.nodes().stream().filter(n -> !nodes.contains(n)).toList()));
+    processes.stop(nodes, false);
+    nodes.forEach(folder::deleteData);
+  }
+
+  /** Stops every node, keeping the data. */
+  public void down() {
+    processes.stop(nodes(), false);
+  }
+
+  /** Ends nodes as a crash would, and waits until they are gone. */
+  public void kill(Collection<Integer> nodes) {
+    processes.stop(nodes, true);
+  }
+
+  public void kill(int node) {
+    kill(List.of(node));
+  }
+
+  /** Freezes a node's process. */
+  public void pause(int node) {
+    processes.signal(node, "STOP");
+  }
+
+  public void resume(int node) {
+    processes.signal(node, "CONT");
+  }
+
+  /** Kills a node and deletes its data. */
+  public void wipe(int node) {
+    kill(node);
+    folder.deleteData(node);
+  }
+
+  @Override
+  public void close() {
+    probe.close();
+  }
+}

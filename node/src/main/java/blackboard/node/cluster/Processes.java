@@ -1,0 +1,213 @@
+package blackboard.node.cluster;
+
+import blackboard.net.Address;
+import blackboard.node.CommandException;
+import blackboard.node.JvmFlags;
+import blackboard.node.Main;
+import blackboard.node.cluster.ClusterFolder.Settings;
+import com.sun.management.OperatingSystemMXBean;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Starts, finds and stops the processes of a local cluster's nodes. */
+final class Processes {
+  /** Extra flags for the nodes' JVMs. */
+  private static final String JAVA_OPTIONS = "BLACKBOARD_NODE_JAVA_OPTS";
+
+  private static final long LEAST_MEMORY_BYTES = 100L << 20;
+
+  /** With less than this, only a few nodes carry an HTTP server. */
+  private static final long HTTP_MEMORY_BYTES = 512L << 20;
+
+  private static final int LEAST_HTTP_NODES = 3;
+
+  private final ClusterFolder folder;
+
+  Processes(ClusterFolder folder) {
+    this.folder = folder;
+  }
+
+  private static long machineBytes() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+  }
+
+  /** Leaves two fifths of the machine for the page cache, for clients and for nodes added later. */
+  private static long memoryBytes(Settings settings) {
+    long share = machineBytes() * 3 / 5 / Math.max(4, settings.nodes().size());
+    return settings.memoryBytes() > 0
+        ? settings.memoryBytes()
+        : Math.max(LEAST_MEMORY_BYTES, share);
+  }
+
+  private static int cores(Settings settings) {
+    int share = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), settings.nodes().size());
+    return settings.cores() > 0 ? settings.cores() : share;
+  }
+
+  static boolean servesHttp(Settings settings, int node) {
+    return memoryBytes(settings) >= HTTP_MEMORY_BYTES
+        || settings.nodes().indexOf(node) < LEAST_HTTP_NODES;
+  }
+
+  static void checkRoom(int nodeCount) {
+    if (nodeCount * LEAST_MEMORY_BYTES > machineBytes()) {
+      throw new CommandException(
+          "%,d nodes need %,d MB, and this machine has %,d MB"
+              .formatted(nodeCount, (nodeCount * LEAST_MEMORY_BYTES) >> 20, machineBytes() >> 20));
+    }
+  }
+
+  /** Fails unless a node's ports are free. A node that was just killed gets a moment to let go. */
+  static void checkPorts(Settings settings, int node) {
+    if (settings.httpPort(node) > 0xFFFF) {
+      throw new CommandException("node " + node + " would need a port above 65535; lower --port");
+    }
+    Deadline deadline = Deadline.inSeconds(settings.created() ? 10 : 0);
+    for (int port = settings.peerPort(node); port <= settings.httpPort(node); port++) {
+      while (!isFree(port)) {
+        if (!deadline.pause(50)) {
+          throw new CommandException(
+              "port %d, which node %d needs, is in use; stop what is using it%s"
+                  .formatted(port, node, settings.created() ? "" : ", or choose another --port"));
+        }
+      }
+    }
+  }
+
+  static boolean isFree(int port) {
+    try (var socket = new ServerSocket()) {
+      socket.bind(new Address(ClusterFolder.HOST, port).resolve());
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** Marks a node's command line, so that a reused process id is never taken for the node. */
+  private String mark(int node) throws IOException {
+    return "-Dblackboard.node=" + folder.path().toRealPath().resolve("node-" + node);
+  }
+
+  Optional<ProcessHandle> find(int node) {
+    try {
+      String mark = mark(node) + " ";
+      return ProcessHandle.of(Long.parseLong(Files.readString(folder.pid(node)).strip()))
+          .filter(process -> process.info().commandLine().orElse("").contains(mark));
+    } catch (IOException | NumberFormatException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Starts a node in a session of its own, so that it outlives the terminal. */
+  ProcessHandle start(Settings settings, int node) throws IOException {
+    List<String> command = new ArrayList<>();
+    command.add(Files.isExecutable(Path.of("/usr/bin/setsid")) ? "/usr/bin/setsid" : "nohup");
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(mark(node));
+    command.addAll(JvmFlags.forNode(memoryBytes(settings), cores(settings)));
+    command.addAll(
+        Pattern.compile("\\s+")
+            .splitAsStream(System.getenv().getOrDefault(JAVA_OPTIONS, ""))
+            .filter(option -> !option.isEmpty())
+            .toList());
+    command.addAll(List.of("-cp", classPath(), Main.class.getName(), "node"));
+    command.addAll(List.of("--data", folder.data(node).toString(), "--id", "" + node));
+    command.addAll(List.of("--listen", settings.address(node)));
+    if (servesHttp(settings, node)) {
+      command.addAll(List.of("--http", ClusterFolder.HOST + ":" + settings.httpPort(node)));
+    }
+    command.addAll(settings.created() ? join(settings, node) : List.of("--create"));
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .redirectInput(new File("/dev/null"))
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(folder.log(node).toFile()));
+    if (memoryBytes(settings) < HTTP_MEMORY_BYTES) {
+      // By default the C library keeps free memory apart for each thread.
+      builder.environment().put("MALLOC_ARENA_MAX", "1");
+    }
+    Process process = builder.start();
+    Files.writeString(folder.pid(node), process.pid() + "\n");
+    return process.toHandle();
+  }
+
+  private static List<String> join(Settings settings, int node) {
+    String seeds =
+        settings.nodes().stream()
+            .filter(other -> other != node)
+            .limit(12)
+            .map(settings::address)
+            .collect(Collectors.joining(","));
+    return seeds.isEmpty() ? List.of() : List.of("--join", seeds);
+  }
+
+  private static String classPath() {
+    return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+        .map(entry -> Path.of(entry).toAbsolutePath().toString())
+        .collect(Collectors.joining(File.pathSeparator));
+  }
+
+  /** The end of a node's log, to show why it stopped. */
+  String lastWords(int node) {
+    try {
+      String log = new String(Files.readAllBytes(folder.log(node)), StandardCharsets.UTF_8);
+      List<String> lines = log.lines().filter(line -> !line.startsWith("\tat ")).toList();
+      return String.join("\n  ", lines.subList(Math.max(0, lines.size() - 5), lines.size()));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** Stops nodes and waits until they are gone; one that takes over ten seconds is killed. */
+  void stop(Collection<Integer> nodes, boolean kill) {
+    List<Integer> running = nodes.stream().filter(node -> find(node).isPresent()).toList();
+    if (!kill) {
+      running.forEach(node -> find(node).ifPresent(ProcessHandle::destroy));
+      awaitExit(running, Deadline.inSeconds(10));
+    }
+    running.forEach(node -> find(node).ifPresent(ProcessHandle::destroyForcibly));
+    Deadline deadline = Deadline.inSeconds(60);
+    awaitExit(running, deadline);
+    // A process with a large heap holds its files for a while after it has ceased to run.
+    Settings settings = folder.read();
+    for (int node : running) {
+      while (!isFree(settings.peerPort(node))) {
+        if (!deadline.pause(10)) {
+          throw new CommandException("node " + node + " does not stop; see " + folder.log(node));
+        }
+      }
+    }
+  }
+
+  private void awaitExit(List<Integer> nodes, Deadline deadline) {
+    for (int node : nodes) {
+      while (find(node).isPresent() && !deadline.hasPassed()) {
+        Deadline.sleep(10);
+      }
+    }
+  }
+
+  /** Sends a signal that Java has no call for, such as STOP or CONT. */
+  void signal(int node, String signal) {
+    long pid =
+        find(node).orElseThrow(() -> new CommandException("node " + node + " is down")).pid();
+    try {
+      new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pid).start().onExit().join();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package blackboard.node.cluster;
+
+import blackboard.core.control.Health;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.Member;
+import blackboard.wire.control.NodeStatus;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What {@code cluster status} prints, as JSON or as text.
+ *
+ * @param available whether every group has a leader, even if some replicas are behind
+ * @param moves the groups whose replicas are moving
+ */
+record StatusReport(
+    boolean healthy,
+    boolean available,
+    long moves,
+    List<NodeLine> nodes,
+    List<SpaceLine> spaces,
+    List<String> problems) {
+  private static final int PROBLEMS_SHOWN = 20;
+
+  /**
+   * One node.
+   *
+   * @param state "up"; "unreachable" if its process runs here and does not answer; else "down"
+   * @param busyCores what its process has lately used
+   * @param sizeBytes the tuples that it holds
+   */
+  record NodeLine(
+      int id,
+      @Nullable Long pid,
+      String state,
+      @Nullable String data,
+      @Nullable String http,
+      String address,
+      @Nullable String host,
+      @Nullable String zone,
+      boolean draining,
+      long replicas,
+      long leaders,
+      double busyCores,
+      long backlog,
+      long sizeBytes) {}
+
+  record SpaceLine(String name, int revision, int partitions, long healthyPartitions) {}
+
+  static StatusReport of(Optional<Health> health, Optional<LocalCluster> local) {
+    TreeSet<Integer> localIds = new TreeSet<>(local.map(LocalCluster::nodes).orElse(List.of()));
+    TreeSet<Integer> ids = new TreeSet<>(localIds);
+    health.ifPresent(each -> each.map().members().forEach(member -> ids.add(member.id())));
+    List<NodeLine> nodes =
+        ids.stream().map(id -> line(id, health, local.filter(_ -> localIds.contains(id)))).toList();
+    if (health.isEmpty()) {
+      return new StatusReport(
+          false, false, 0, nodes, List.of(), List.of("no node answers; run 'cluster up'"));
+    }
+    Health found = health.get();
+    List<SpaceLine> spaces = new ArrayList<>();
+    for (ClusterMap.Space space : found.map().spaces()) {
+      long healthy =
+          found.groups().stream()
+              .filter(g -> g.group().space() == space.spec().id() && g.problem().isEmpty())
+              .count();
+      spaces.add(
+          new SpaceLine(
+              space.spec().name(), space.spec().revision(), space.partitions().size(), healthy));
+    }
+    long moves = found.groups().stream().filter(group -> !group.placement().settled()).count();
+    return new StatusReport(
+        found.healthy(), found.available(), moves, nodes, spaces, found.problems());
+  }
+
+  private static NodeLine line(int id, Optional<Health> health, Optional<LocalCluster> local) {
+    Optional<Member> member = health.flatMap(each -> each.map().member(id));
+    Optional<Member.Profile> profile = member.map(Member::profile);
+    Optional<NodeStatus> status = health.map(each -> each.nodes().get(id));
+    Optional<Long> pid = local.flatMap(each -> each.pid(id).stream().boxed().findFirst());
+    List<NodeStatus.Replica> partitions =
+        status.map(NodeStatus::replicas).orElse(List.of()).stream()
+            .filter(replica -> replica.group().space() != 0)
+            .toList();
+    return new NodeLine(
+        id,
+        pid.orElse(null),
+        status.isPresent() ? "up" : pid.isPresent() ? "unreachable" : "down",
+        local.map(each -> each.data(id).toString()).orElse(null),
+        profile
+            .map(Member.Profile::http)
+            .or(() -> local.flatMap(each -> each.http(id)))
+            .filter(url -> !url.isEmpty())
+            .orElse(null),
+        member.map(Member::address).orElseGet(() -> local.orElseThrow().address(id)),
+        profile.map(Member.Profile::host).orElse(null),
+        profile.map(Member.Profile::zone).filter(zone -> !zone.isEmpty()).orElse(null),
+        member.map(Member::draining).orElse(false),
+        partitions.size(),
+        partitions.stream().filter(replica -> !replica.current().isEmpty()).count(),
+        status.map(each -> each.load().work() / 1000.0).orElse(0.0),
+        status.map(each -> each.load().backlog()).orElse(0L),
+        partitions.stream().mapToLong(NodeStatus.Replica::sizeBytes).sum());
+  }
+
+  void print(PrintWriter out) {
+    String format = "%4s  %-11s  %-21s  %7s  %8s  %7s  %5s  %8s  %s%n";
+    out.printf(
+        format, "node", "state", "address", "pid", "replicas", "leaders", "cores", "MB", "http");
+    for (NodeLine node : nodes) {
+      out.printf(
+          format,
+          node.id(),
+          node.draining() && node.state().equals("up") ? "draining" : node.state(),
+          node.address(),
+          Objects.toString(node.pid(), "-"),
+          node.replicas(),
+          node.leaders(),
+          "%.1f".formatted(node.busyCores()),
+          node.sizeBytes() >> 20,
+          Objects.toString(node.http(), "-"));
+    }
+    out.println();
+    for (SpaceLine space : spaces) {
+      out.printf(
+          "space %s: revision %d, %d of %d partitions healthy%n",
+          space.name(), space.revision(), space.healthyPartitions(), space.partitions());
+    }
+    problems.stream().limit(PROBLEMS_SHOWN).forEach(out::println);
+    if (problems.size() > PROBLEMS_SHOWN) {
+      out.printf("and %d more, which --json lists%n", problems.size() - PROBLEMS_SHOWN);
+    }
+    out.printf(
+        "The cluster is %s%s.%n",
+        healthy ? "healthy" : available ? "serving, but not healthy" : "not serving in full",
+        moves == 0 ? "" : "; " + moves + " groups are moving");
+  }
+}
