@@ -2,6 +2,7 @@ package blackboard.node;
 
 import blackboard.client.BlackboardException;
 import blackboard.net.Address;
+import blackboard.node.cluster.ClusterCommand;
 import blackboard.node.program.DeployCommand;
 import blackboard.node.program.DropCommand;
 import blackboard.node.program.NewCommand;
@@ -40,6 +41,7 @@ public final class Main {
   private static final List<Class<?>> COMMANDS =
       List.of(
           // One a line.
+          ClusterCommand.class,
           NewCommand.class,
           DeployCommand.class,
           SpacesCommand.class,
