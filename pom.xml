@@ -13,6 +13,7 @@
     <module>web</module>
     <module>core</module>
     <module>client</module>
+    <module>check</module>
     <module>node</module>
     <module>sim</module>
     <module>meridian-rules</module>

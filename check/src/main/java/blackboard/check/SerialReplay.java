@@ -1,0 +1,178 @@
+package blackboard.check;
+
+import static blackboard.check.Promise.ATOMIC;
+import static blackboard.check.Promise.ONCE;
+import static blackboard.check.Promise.SERIAL;
+
+import blackboard.wire.program.RuleDef;
+import blackboard.wire.program.Schema;
+import blackboard.wire.space.TraceEvent;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Runs a space's committed steps again, one at a time, in a {@link ReferenceSpace}. Each must be
+ * possible there and give the same outputs, and they must end in the space's own final state, with
+ * nothing enabled.
+ */
+final class SerialReplay {
+  private record Declared(Schema schema, RuleDef rule) {}
+
+  private final Ending ending;
+  private final Schema schema;
+  private final Verdict verdict;
+  private final ReferenceSpace space;
+  private final Map<String, Declared> rules = new HashMap<>();
+
+  /** Tuples on their way to bags that merge. */
+  private final Multiset<Value> unmerged = new Multiset<>();
+
+  private SerialReplay(Ending ending, Verdict verdict) {
+    this.ending = ending;
+    this.schema = ending.schema();
+    this.verdict = verdict;
+    space = new ReferenceSpace(schema);
+    for (Schema revision : ending.revisions()) {
+      revision.rules().forEach(rule -> rules.put(rule.name(), new Declared(revision, rule)));
+    }
+  }
+
+  static void check(Ending ending, Verdict verdict) {
+    SerialReplay replay = new SerialReplay(ending, verdict);
+    if (ending.trace().isEmpty()) {
+      ending.values(ending.tuples()).forEach(replay.space::add);
+    } else if (!replay.replayAll()) {
+      return;
+    }
+    replay.checkNothingIsEnabled();
+  }
+
+  /** Stops at the first impossible step, since all that follows would only echo it. */
+  private boolean replayAll() {
+    List<TraceEvent> events = new ArrayList<>(ending.events(TraceEvent.class));
+    events.sort(Comparator.comparingLong(TraceEvent::time));
+    for (TraceEvent event : events) {
+      if (!replay(event)) {
+        return false;
+      }
+    }
+    List<Value> expected = space.all();
+    List<Value> actual = ending.values(ending.tuples());
+    List<Value> missing = Multiset.of(expected).without(actual);
+    missing.addAll(unmerged.toList());
+    List<Value> extra = Multiset.of(actual).without(expected);
+    verdict.check(ATOMIC, missing.isEmpty(), () -> "committed, but not there: " + show(missing));
+    verdict.check(ONCE, extra.isEmpty(), () -> "there, but from no commit: " + show(extra));
+    return verdict.check(
+        SERIAL,
+        missing.isEmpty() && extra.isEmpty(),
+        () -> "the final state is not that of a serial replay");
+  }
+
+  private boolean replay(TraceEvent event) {
+    return switch (event) {
+      case TraceEvent.Wrote wrote -> {
+        send(Value.of(wrote.tuple()));
+        yield true;
+      }
+      case TraceEvent.Removed removed -> consume(Value.of(removed.tuple()), event, "a client");
+      case TraceEvent.Merged merged -> {
+        Value value = Value.of(merged.tuple());
+        space.add(value);
+        yield verdict.check(
+            ONCE,
+            unmerged.remove(value),
+            () -> at(event) + show(List.of(value)) + " was merged, but was not on its way");
+      }
+      case TraceEvent.Fired fired -> replay(fired);
+    };
+  }
+
+  private boolean replay(TraceEvent.Fired fired) {
+    Declared declared = rules.get(fired.rule());
+    if (declared == null) {
+      return verdict.check(SERIAL, false, () -> at(fired) + "no rule is named " + fired.rule());
+    }
+    RuleDef rule = declared.rule;
+    Value trigger = Value.ofBytes(rule.trigger(), fired.trigger());
+    if (!consume(trigger, fired, "rule '" + rule.name() + "'")) {
+      return false;
+    }
+    List<List<Value>> chosen = new ArrayList<>();
+    for (int i = 0; i < rule.inputs().size(); i++) {
+      var type = rule.inputs().get(i).type();
+      chosen.add(fired.chosen().get(i).stream().map(bytes -> Value.ofBytes(type, bytes)).toList());
+    }
+    ReferenceTask task = new ReferenceTask(declared.schema, rule, trigger, space);
+    Optional<String> fault = fire(task, chosen, fired);
+    return verdict.check(
+        SERIAL,
+        fault.isEmpty(),
+        () -> at(fired) + task + " committed, but in serial order " + fault.orElseThrow());
+  }
+
+  private Optional<String> fire(
+      ReferenceTask task, List<List<Value>> chosen, TraceEvent.Fired fired) {
+    try {
+      if (!task.acceptsTrigger() || task.stage() > fired.stage()) {
+        return Optional.of("it does not accept that trigger in stage " + fired.stage());
+      }
+      Optional<String> fault = task.claim(chosen);
+      if (fault.isPresent()) {
+        return fault;
+      }
+      List<Value> emitted = task.run(chosen, fired.stage());
+      List<Value> traced = fired.emitted().stream().map(Value::of).toList();
+      emitted.forEach(this::send);
+      return emitted.equals(traced)
+          ? Optional.empty()
+          : Optional.of("it emits " + show(emitted) + ", not " + show(traced));
+    } catch (RuntimeException e) {
+      return Optional.of("it throws " + e);
+    }
+  }
+
+  private void checkNothingIsEnabled() {
+    // No rule may use a parked tuple.
+    ending.values(ending.parked()).forEach(space::remove);
+    for (Value value : space.all()) {
+      for (RuleDef rule : schema.rules()) {
+        if (rule.trigger().id() == value.type()
+            && (rule.afterMillis() == 0 || ending.timersElapsed())) {
+          ReferenceTask task = new ReferenceTask(schema, rule, value, space);
+          space.remove(value);
+          verdict.check(SERIAL, !task.isEnabled(), () -> task + " was enabled at the finish");
+          space.add(value);
+        }
+      }
+    }
+  }
+
+  private void send(Value value) {
+    if (value.typeIn(schema).merge() == null) {
+      space.add(value);
+    } else {
+      unmerged.add(value);
+    }
+  }
+
+  private boolean consume(Value value, TraceEvent event, String consumer) {
+    return verdict.check(
+        ONCE,
+        space.remove(value),
+        () -> at(event) + consumer + " consumed " + show(List.of(value)) + ", which was not there");
+  }
+
+  private static String at(TraceEvent event) {
+    return "at step " + event.time() + " ";
+  }
+
+  private String show(List<Value> values) {
+    List<Object> first = values.stream().limit(8).map(value -> value.decode(schema)).toList();
+    return first + (values.size() > first.size() ? " and " + (values.size() - 8) + " more" : "");
+  }
+}

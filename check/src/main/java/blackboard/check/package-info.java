@@ -1,0 +1,5 @@
+/** Records what clients did and saw, and checks it against the five promises. */
+@NullMarked
+package blackboard.check;
+
+import org.jspecify.annotations.NullMarked;

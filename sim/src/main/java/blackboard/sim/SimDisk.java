@@ -1,0 +1,316 @@
+package blackboard.sim;
+
+import blackboard.core.log.Disk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A data folder in memory that knows which of its bytes and names a power cut could take. */
+final class SimDisk {
+  private static final long ROOMY_BYTES = 1L << 40;
+
+  private static final class Bytes {
+    byte[] array = new byte[0];
+    int size;
+
+    void write(int position, byte[] from, int offset, int length) {
+      if (position + length > array.length) {
+        array = Arrays.copyOf(array, Math.max(position + length, 2 * array.length));
+      }
+      System.arraycopy(from, offset, array, position, length);
+      size = Math.max(size, position + length);
+    }
+
+    byte[] toArray() {
+      return Arrays.copyOf(array, size);
+    }
+  }
+
+  private record Write(int position, byte[] bytes) {}
+
+  private static final class Content {
+    final Bytes cached = new Bytes();
+    final Bytes durable = new Bytes();
+    final List<Write> unsynced = new ArrayList<>();
+
+    static Content of(byte[] bytes) {
+      Content content = new Content();
+      content.cached.write(0, bytes, 0, bytes.length);
+      content.durable.write(0, bytes, 0, bytes.length);
+      return content;
+    }
+  }
+
+  /** A creation has no old name, and a deletion no new one. */
+  private record Naming(@Nullable String from, @Nullable String to, Content content) {
+    void applyTo(Map<String, Content> folder) {
+      if (from != null) {
+        folder.remove(from, content);
+      }
+      if (to != null) {
+        folder.put(to, content);
+      }
+    }
+  }
+
+  private final Dice dice;
+  private final Coverage coverage;
+  private final TreeMap<String, Content> names = new TreeMap<>();
+  private final TreeMap<String, Content> durableNames = new TreeMap<>();
+  private final List<Naming> unsyncedNamings = new ArrayList<>();
+  private byte[] witness = new byte[0];
+  private long capacityBytes = ROOMY_BYTES;
+  private boolean failNextSync;
+
+  SimDisk(Dice dice, Coverage coverage) {
+    this.dice = dice;
+    this.coverage = coverage;
+  }
+
+  /** The disk as one process sees it. {@code step} runs before each operation, and may throw. */
+  Disk mount(Runnable step) {
+    return new Mount(step);
+  }
+
+  /** Loses, keeps or tears each unsynced write and change of names. */
+  void loseUnsynced() {
+    double kept = dice.pick(List.of(0.0, 0.5, 0.9));
+    for (Naming naming : unsyncedNamings) {
+      if (dice.chance(kept)) {
+        naming.applyTo(durableNames);
+      } else {
+        coverage.count("disk: unsynced name lost");
+      }
+    }
+    Map<String, byte[]> left = new TreeMap<>();
+    durableNames.forEach(
+        (name, content) -> {
+          for (Write write : content.unsynced) {
+            survive(write, content.durable, kept);
+          }
+          left.put(name, content.durable.toArray());
+        });
+    restore(left);
+  }
+
+  private void survive(Write write, Bytes file, double kept) {
+    int length = write.bytes.length;
+    if (!dice.chance(kept) || length == 0) {
+      coverage.count("disk: unsynced write lost");
+    } else if (dice.nextBoolean()) {
+      file.write(write.position, write.bytes, 0, length);
+    } else {
+      int from = dice.nextBoolean() ? 0 : dice.nextInt(length);
+      file.write(write.position + from, write.bytes, from, dice.nextInt(length - from + 1));
+      coverage.count("disk: unsynced write torn");
+    }
+  }
+
+  void loseWitness() {
+    witness = new byte[0];
+  }
+
+  Map<String, byte[]> copy() {
+    Map<String, byte[]> files = new TreeMap<>();
+    names.forEach((name, content) -> files.put(name, content.cached.toArray()));
+    return files;
+  }
+
+  void restore(Map<String, byte[]> files) {
+    names.clear();
+    new TreeMap<>(files).forEach((name, bytes) -> names.put(name, Content.of(bytes)));
+    syncNames();
+  }
+
+  /** Flips a bit in one file, cuts it short or deletes it, and says which. */
+  String damage() {
+    Map<String, byte[]> files = copy();
+    List<String> filled = files.keySet().stream().filter(n -> files.get(n).length > 0).toList();
+    if (filled.isEmpty()) {
+      return "nothing to damage";
+    }
+    String name = dice.pick(filled);
+    byte[] bytes = files.remove(name);
+    int position = dice.nextInt(bytes.length);
+    int kind = dice.nextInt(5);
+    if (kind < 2) {
+      bytes[position] ^= (byte) (1 << dice.nextInt(8));
+      files.put(name, bytes);
+    } else if (kind < 4) {
+      files.put(name, Arrays.copyOf(bytes, position));
+    }
+    restore(files);
+    return name + (kind == 4 ? " deleted" : (kind < 2 ? " flipped at " : " cut at ") + position);
+  }
+
+  long usedBytes() {
+    return names.values().stream().mapToLong(content -> content.cached.size).sum();
+  }
+
+  /** Something else takes all the room but this much. */
+  void fill(long freeBytes) {
+    capacityBytes = usedBytes() + freeBytes;
+  }
+
+  void makeRoom() {
+    capacityBytes = ROOMY_BYTES;
+  }
+
+  void failNextSync(boolean fail) {
+    failNextSync = fail;
+  }
+
+  private long freeBytes() {
+    return capacityBytes == ROOMY_BYTES ? ROOMY_BYTES : Math.max(0, capacityBytes - usedBytes());
+  }
+
+  private void name(Naming naming) {
+    naming.applyTo(names);
+    unsyncedNamings.add(naming);
+  }
+
+  private void syncNames() {
+    unsyncedNamings.clear();
+    durableNames.clear();
+    durableNames.putAll(names);
+  }
+
+  /** The cause of every I/O error that the simulator injects. */
+  static final class InjectedException extends IOException {
+    InjectedException() {
+      super("the simulated disk failed to sync");
+    }
+  }
+
+  private final class Mount implements Disk {
+    private final Runnable step;
+
+    Mount(Runnable step) {
+      this.step = step;
+    }
+
+    @Override
+    public List<String> list() {
+      return new ArrayList<>(names.keySet());
+    }
+
+    @Override
+    public File open(String name) {
+      Content content = names.get(name);
+      if (content == null) {
+        step.run();
+        if (freeBytes() == 0) {
+          throw full();
+        }
+        content = new Content();
+        name(new Naming(null, name, content));
+      }
+      return new Handle(content, step);
+    }
+
+    @Override
+    public void rename(String from, String to) {
+      step.run();
+      Content content = names.get(from);
+      if (content == null) {
+        throw new UncheckedIOException(new IOException("no file named " + from));
+      }
+      name(new Naming(from, to, content));
+    }
+
+    @Override
+    public void delete(String name) {
+      step.run();
+      Content content = names.get(name);
+      if (content != null) {
+        name(new Naming(name, null, content));
+      }
+    }
+
+    @Override
+    public void syncNames() {
+      step.run();
+      SimDisk.this.syncNames();
+    }
+
+    @Override
+    public long freeBytes() {
+      return SimDisk.this.freeBytes();
+    }
+
+    @Override
+    public byte[] readWitness() {
+      return witness.clone();
+    }
+
+    @Override
+    public void writeWitness(byte[] bytes) {
+      step.run();
+      witness = bytes.clone();
+    }
+  }
+
+  private Disk.FullException full() {
+    coverage.count("disk: no room for a write");
+    return new Disk.FullException("the simulated disk is full");
+  }
+
+  private final class Handle implements Disk.File {
+    private final Content content;
+    private final Runnable step;
+
+    Handle(Content content, Runnable step) {
+      this.content = content;
+      this.step = step;
+    }
+
+    @Override
+    public long size() {
+      return content.cached.size;
+    }
+
+    @Override
+    public void read(long position, ByteBuffer into) {
+      int length = (int) Math.min(into.remaining(), size() - position);
+      if (length > 0) {
+        into.put(content.cached.array, (int) position, length);
+      }
+    }
+
+    @Override
+    public void write(long position, ByteBuffer from) {
+      step.run();
+      byte[] bytes = new byte[Math.clamp(size() + freeBytes() - position, 0, from.remaining())];
+      from.get(bytes);
+      if (bytes.length > 0) {
+        content.cached.write((int) position, bytes, 0, bytes.length);
+        content.unsynced.add(new Write((int) position, bytes));
+      }
+      if (from.hasRemaining()) {
+        throw full();
+      }
+    }
+
+    @Override
+    public void sync() {
+      step.run();
+      if (failNextSync) {
+        failNextSync = false;
+        throw new UncheckedIOException(new InjectedException());
+      }
+      for (Write write : content.unsynced) {
+        content.durable.write(write.position, write.bytes, 0, write.bytes.length);
+      }
+      content.unsynced.clear();
+    }
+
+    @Override
+    public void close() {}
+  }
+}

@@ -1,0 +1,273 @@
+package blackboard.sim;
+
+import static blackboard.sim.Timeline.SECONDS;
+
+import blackboard.wire.Network.Connection;
+import blackboard.wire.Network.Receiver;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Connections that behave as TCP's do. Frames are lost when a connection breaks, and reordered when
+ * a broken one's last frames arrive after those of its replacement. A cut stalls one direction and
+ * tells neither end.
+ */
+final class SimNetwork {
+  private static final long CONNECT_TIMEOUT_NANOS = 3 * SECONDS;
+
+  private record Listener(SimProcess process, Receiver receiver) {}
+
+  private record Direction(String from, String to) {}
+
+  private final Timeline timeline;
+  private final Dice dice;
+  private final Weather weather;
+  private final Coverage coverage;
+  private final Map<String, Listener> listeners = new HashMap<>();
+  private final Set<String> withoutPower = new HashSet<>();
+  private final Map<Direction, Integer> cuts = new HashMap<>();
+  private final Set<End> open = new LinkedHashSet<>();
+  private final List<End> stalled = new ArrayList<>();
+  private int endCount;
+
+  SimNetwork(Timeline timeline, Dice dice, Weather weather, Coverage coverage) {
+    this.timeline = timeline;
+    this.dice = dice;
+    this.weather = weather;
+    this.coverage = coverage;
+  }
+
+  void listen(SimProcess process, Receiver receiver) {
+    listeners.put(process.address(), new Listener(process, receiver));
+    withoutPower.remove(process.address());
+    retryStalled();
+  }
+
+  Connection connect(SimProcess from, String address, Receiver receiver) {
+    End end = new End(from, address, receiver);
+    end.transmitSoon();
+    timeline.after(
+        CONNECT_TIMEOUT_NANOS,
+        () -> {
+          if (end.peer == null) {
+            end.outgoing.clear();
+            end.report("connect timed out");
+          }
+        });
+    return end;
+  }
+
+  /** Cuts one direction. Cuts may overlap, and each needs its own {@link #mend}. */
+  void cut(String from, String to) {
+    cuts.merge(new Direction(from, to), 1, Integer::sum);
+  }
+
+  void mend(String from, String to) {
+    cuts.computeIfPresent(new Direction(from, to), (_, count) -> count == 1 ? null : count - 1);
+    retryStalled();
+  }
+
+  void died(SimProcess process, boolean powerLost) {
+    listeners.remove(process.address());
+    if (powerLost) {
+      withoutPower.add(process.address());
+    }
+    for (End end : List.copyOf(open)) {
+      if (end.process.equals(process)) {
+        end.silent = powerLost;
+        end.close();
+      }
+    }
+  }
+
+  private boolean isCut(String from, String to) {
+    return (!cuts.isEmpty() && cuts.containsKey(new Direction(from, to)))
+        || withoutPower.contains(to);
+  }
+
+  private void retryStalled() {
+    List<End> ends = List.copyOf(stalled);
+    stalled.clear();
+    for (End end : ends) {
+      end.transmitting = false;
+      end.transmitSoon();
+    }
+  }
+
+  private final class End implements Connection {
+    final int number = endCount++;
+    final SimProcess process;
+    final String remote;
+    final Receiver receiver;
+    final ArrayDeque<byte[][]> outgoing = new ArrayDeque<>();
+    final ArrayDeque<byte[]> incoming = new ArrayDeque<>();
+    @Nullable End peer;
+    long outgoingBytes;
+    long incomingBytes;
+    boolean transmitting;
+    boolean reading = true;
+    boolean closed;
+
+    /** Whether the other end is not told of the close until it sends something. */
+    boolean silent;
+
+    /** Why the connection will close once the frames that have arrived are read. */
+    @Nullable String ending;
+
+    End(SimProcess process, String remote, Receiver receiver) {
+      this.process = process;
+      this.remote = remote;
+      this.receiver = receiver;
+      open.add(this);
+    }
+
+    @Override
+    public void send(byte[]... parts) {
+      if (!closed) {
+        outgoing.add(parts);
+        outgoingBytes += length(parts);
+        transmitSoon();
+      }
+    }
+
+    @Override
+    public long queuedBytes() {
+      return outgoingBytes + (peer == null ? 0 : peer.incomingBytes);
+    }
+
+    @Override
+    public void setReading(boolean nowReading) {
+      if (nowReading && !reading) {
+        process.execute(this::read);
+      } else if (reading && !nowReading) {
+        coverage.count("network: a receiver pushed back");
+      }
+      reading = nowReading;
+    }
+
+    @Override
+    public void close() {
+      if (closed) {
+        return;
+      }
+      closed = true;
+      open.remove(this);
+      incoming.clear();
+      incomingBytes = 0;
+      for (int lost = dice.nextInt(outgoing.size() + 1); lost > 0; lost--) {
+        outgoing.removeLast();
+        coverage.count("network: frame lost");
+      }
+      transmitSoon();
+    }
+
+    void transmitSoon() {
+      if (transmitting) {
+        return;
+      }
+      transmitting = true;
+      boolean late = weather.isLate();
+      if (late) {
+        coverage.count("network: frames late");
+      }
+      timeline.after(late ? weather.longDelayNanos() : weather.latencyNanos(), this::transmit);
+    }
+
+    void transmit() {
+      if (isCut(process.address(), remote) || (peer == null && isCut(remote, process.address()))) {
+        stalled.add(this);
+        return;
+      }
+      if (!closed && ending == null && weather.resets()) {
+        coverage.count("network: connection reset");
+        report("connection reset");
+        timeline.after(weather.longDelayNanos(), this::transmit);
+        return;
+      }
+      transmitting = false;
+      End to = peer == null ? accept() : peer;
+      if (to == null || to.closed) {
+        outgoing.clear();
+        if (to == null || to.silent) {
+          report(to == null ? "connection refused" : "connection reset by peer");
+        }
+        return;
+      }
+      while (!outgoing.isEmpty()) {
+        to.incoming.add(join(outgoing.remove()));
+      }
+      to.incomingBytes += outgoingBytes;
+      outgoingBytes = 0;
+      if (closed && !silent) {
+        to.ending = "closed by peer";
+      }
+      to.process.execute(to::read);
+    }
+
+    @Nullable End accept() {
+      Listener listener = listeners.get(remote);
+      if (listener != null && !closed) {
+        peer = new End(listener.process, process.address(), listener.receiver);
+        peer.peer = this;
+      }
+      return peer;
+    }
+
+    void report(String reason) {
+      if (!closed && ending == null) {
+        ending = reason;
+        process.execute(this::read);
+      }
+    }
+
+    void read() {
+      while (reading && !closed && !incoming.isEmpty()) {
+        byte[] frame = incoming.remove();
+        incomingBytes = incoming.isEmpty() ? 0 : incomingBytes - frame.length;
+        timeline.observe(Arrays.hashCode(frame));
+        receiver.frame(this, ByteBuffer.wrap(frame));
+        // A receiver that kept the buffer now finds rubbish in it, as it would in a real node.
+        Arrays.fill(frame, (byte) 0xA5);
+      }
+      if (ending != null && !closed && incoming.isEmpty()) {
+        close();
+        receiver.closed(this, ending);
+      }
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof End end && end.number == number;
+    }
+
+    @Override
+    public int hashCode() {
+      return number;
+    }
+  }
+
+  private static int length(byte[][] parts) {
+    int length = 0;
+    for (byte[] part : parts) {
+      length += part.length;
+    }
+    return length;
+  }
+
+  private static byte[] join(byte[][] parts) {
+    ByteBuffer frame = ByteBuffer.allocate(length(parts));
+    for (byte[] part : parts) {
+      frame.put(part);
+    }
+    return frame.array();
+  }
+}

@@ -1,0 +1,184 @@
+package blackboard.sim;
+
+import static blackboard.sim.Timeline.MICROS;
+import static blackboard.sim.Timeline.MILLIS;
+
+import blackboard.wire.Network;
+import java.util.ArrayDeque;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * One life of a node or a client: its loop thread, its other threads and its clock. Each job runs
+ * whole, at one instant; the order of jobs on different threads is left to chance.
+ */
+final class SimProcess implements Network {
+  /** Unwinds the job in the middle of which its process died. */
+  static final class Death extends Error {
+    Death() {
+      super("the process died", null, false, false);
+    }
+  }
+
+  private final String address;
+  private final Timeline timeline;
+  private final SimNetwork network;
+  private final Dice dice;
+  private final Consumer<RuntimeException> uncaught;
+  private final double clockRate;
+  private final long nanosPerReading;
+  private final ArrayDeque<Runnable> ready = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> frozen = new ArrayDeque<>();
+  private long clockOffsetNanos;
+  private boolean alive = true;
+  private boolean paused;
+  private boolean turnIsDue;
+  private boolean working;
+
+  SimProcess(String address, World world, Consumer<RuntimeException> uncaught) {
+    this.address = address;
+    this.timeline = world.timeline();
+    this.network = world.network();
+    this.dice = world.dice();
+    this.uncaught = uncaught;
+    clockRate = dice.chance(0.2) ? dice.nextDouble(0.7, 1.4) : 1;
+    // A real monotonic clock starts anywhere, below zero too.
+    clockOffsetNanos = dice.nextLong(-1L << 55, 1L << 55);
+    nanosPerReading = dice.spread(MICROS, 300 * MICROS);
+  }
+
+  String address() {
+    return address;
+  }
+
+  boolean alive() {
+    return alive;
+  }
+
+  boolean paused() {
+    return paused;
+  }
+
+  /** Ends the process. Without power its peers are not told that their connections broke. */
+  void die(boolean powerLost) {
+    if (alive) {
+      alive = false;
+      network.died(this, powerLost);
+    }
+  }
+
+  void pause() {
+    paused = true;
+  }
+
+  void resume() {
+    paused = false;
+    while (!paused && !frozen.isEmpty()) {
+      run(frozen.remove());
+    }
+  }
+
+  void jumpClock(long nanos) {
+    clockOffsetNanos += nanos;
+  }
+
+  /** A thread that runs its jobs in order. */
+  Executor thread(LongSupplier delayNanos) {
+    long[] busyUntil = {0};
+    return job -> {
+      busyUntil[0] = Math.max(busyUntil[0], timeline.nanos() + delayNanos.getAsLong());
+      later(busyUntil[0] - timeline.nanos(), job);
+    };
+  }
+
+  /** Threads that run their jobs in any order. Time passes whenever a job looks at the clock. */
+  Executor pool(LongSupplier delayNanos) {
+    return job ->
+        later(
+            delayNanos.getAsLong(),
+            () -> {
+              working = true;
+              job.run();
+              working = false;
+            });
+  }
+
+  /** Runs a job after a delay, or once the process is no longer paused, unless it dies first. */
+  void later(long delayNanos, Runnable job) {
+    if (alive) {
+      timeline.after(delayNanos, () -> run(job));
+    }
+  }
+
+  private void run(Runnable job) {
+    if (!alive) {
+      return;
+    }
+    if (paused) {
+      frozen.add(job);
+      return;
+    }
+    try {
+      job.run();
+    } catch (Death _) {
+      // Nothing more of this process runs.
+    } catch (RuntimeException e) {
+      if (alive) {
+        uncaught.accept(e);
+      }
+    }
+  }
+
+  private void wake() {
+    if (!turnIsDue) {
+      turnIsDue = true;
+      later(dice.nextLong(MICROS, 100 * MICROS), this::turn);
+    }
+  }
+
+  private void turn() {
+    for (int left = ready.size(); left > 0 && alive; left--) {
+      ready.remove().run();
+    }
+    while (alive && !endOfTurn.isEmpty()) {
+      endOfTurn.remove().run();
+    }
+    turnIsDue = false;
+    if (!ready.isEmpty()) {
+      wake();
+    }
+  }
+
+  @Override
+  public Connection connect(String to, Receiver receiver) {
+    return network.connect(this, to, receiver);
+  }
+
+  @Override
+  public void execute(Runnable job) {
+    ready.add(job);
+    wake();
+  }
+
+  @Override
+  public void schedule(long delayMillis, Runnable job) {
+    double nanos = Math.clamp(delayMillis, 0, Integer.MAX_VALUE) * MILLIS / clockRate;
+    later((long) nanos + 1, () -> execute(job));
+  }
+
+  @Override
+  public void atEndOfTurn(Runnable job) {
+    endOfTurn.add(job);
+    wake();
+  }
+
+  @Override
+  public long nanos() {
+    if (working) {
+      clockOffsetNanos += nanosPerReading;
+    }
+    return clockOffsetNanos + (long) (timeline.nanos() * clockRate);
+  }
+}

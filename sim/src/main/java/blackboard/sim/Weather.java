@@ -1,0 +1,71 @@
+package blackboard.sim;
+
+import static blackboard.sim.Timeline.MICROS;
+import static blackboard.sim.Timeline.MILLIS;
+import static blackboard.sim.Timeline.SECONDS;
+
+/** The speeds of one simulation, and the rates of its small, constant faults. */
+final class Weather {
+  private final Dice dice;
+  private final long latencyNanos;
+  private final long syncNanos;
+  private final long workNanos;
+  private final double lateRate;
+  private final double resetRate;
+  private final double stallRate;
+  private final double mischiefRate;
+  private boolean stormy;
+
+  Weather(Dice dice) {
+    this.dice = dice;
+    latencyNanos = dice.spread(500 * MICROS, 10 * MILLIS);
+    syncNanos = dice.spread(500 * MICROS, 15 * MILLIS);
+    workNanos = dice.spread(50 * MICROS, 3 * MILLIS);
+    lateRate = dice.rate(0.01);
+    resetRate = dice.rate(0.01);
+    stallRate = dice.rate(0.01);
+    mischiefRate = dice.rate(0.2);
+  }
+
+  void setStormy(boolean stormy) {
+    this.stormy = stormy;
+  }
+
+  long latencyNanos() {
+    return about(latencyNanos);
+  }
+
+  long syncNanos() {
+    return about(syncNanos) + stallNanos();
+  }
+
+  long workNanos() {
+    return about(workNanos) + stallNanos();
+  }
+
+  /** Whether a connection's next frames are held up for {@link #longDelayNanos}. */
+  boolean isLate() {
+    return stormy && dice.chance(lateRate);
+  }
+
+  boolean resets() {
+    return stormy && dice.chance(resetRate);
+  }
+
+  /** Whether a message between two groups is lost, late or repeated. */
+  boolean makesMischief() {
+    return stormy && dice.chance(mischiefRate);
+  }
+
+  long longDelayNanos() {
+    return dice.spread(5 * MILLIS, 2 * SECONDS);
+  }
+
+  private long stallNanos() {
+    return stormy && dice.chance(stallRate) ? dice.spread(5 * MILLIS, SECONDS) : 0;
+  }
+
+  private long about(long nanos) {
+    return dice.nextLong(nanos / 4, 2 * nanos);
+  }
+}

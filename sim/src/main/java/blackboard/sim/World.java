@@ -1,0 +1,26 @@
+package blackboard.sim;
+
+import java.util.function.Consumer;
+
+/** What every part of one simulation shares. */
+record World(
+    Timeline timeline,
+    Dice dice,
+    Weather weather,
+    SimNetwork network,
+    Coverage coverage,
+    Consumer<String> log) {
+
+  static World of(Dice dice, Weather weather, Consumer<String> log) {
+    Timeline timeline = new Timeline();
+    Coverage coverage = new Coverage();
+    SimNetwork network = new SimNetwork(timeline, dice, weather, coverage);
+    return new World(timeline, dice, weather, network, coverage, log);
+  }
+
+  /** Adds a line to the story that a replay prints. */
+  void note(String line) {
+    long micros = timeline.nanos() / Timeline.MICROS;
+    log.accept(micros / 1_000_000 + "." + Long.toString(1_000_000 + micros % 1_000_000).substring(1) + " " + line);
+  }
+}
