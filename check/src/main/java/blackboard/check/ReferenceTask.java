@@ -12,18 +12,23 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** One rule applied to one trigger, in a {@link ReferenceSpace} that the trigger has left. */
+/**
+ * One rule applied to one trigger in a {@link ReferenceSpace}. Inputs are bound in order, and each
+ * passes over the trigger and what earlier ones took; only {@code all} sees those too.
+ */
 final class ReferenceTask {
   private final Schema schema;
   private final RuleDef rule;
   private final Value trigger;
   private final ReferenceSpace space;
+  private final List<Value> consumed = new ArrayList<>();
 
   ReferenceTask(Schema schema, RuleDef rule, Value trigger, ReferenceSpace space) {
     this.schema = schema;
     this.rule = rule;
     this.trigger = trigger;
     this.space = space;
+    consumed.add(trigger);
   }
 
   boolean acceptsTrigger() {
@@ -35,49 +40,37 @@ final class ReferenceTask {
     return rule.stage() == null ? 0 : rule.stage().applyAsInt(trigger.decode(schema));
   }
 
-  /**
-   * Consumes what the runtime says that the task took, and returns why it could not have, if so.
-   * What a task consumes leaves first; its other inputs see the rest.
-   */
-  Optional<String> claim(List<List<Value>> chosen) {
-    for (boolean consuming : new boolean[] {true, false}) {
-      for (int i = 0; i < chosen.size(); i++) {
-        InputDef input = rule.inputs().get(i);
-        if (consumes(input) == consuming && !claim(input, chosen.get(i))) {
-          return Optional.of(
-              "its %s of %s got %s, where there was %s"
-                  .formatted(
-                      input.kind(), input.type(), decode(chosen.get(i)), decode(candidates(input))));
-        }
+  /** Binds the tuples that the runtime chose, and returns why it could not have, if so. */
+  Optional<String> bind(List<List<Value>> chosen) {
+    for (int i = 0; i < chosen.size(); i++) {
+      InputDef input = rule.inputs().get(i);
+      if (!allows(input, chosen.get(i))) {
+        return Optional.of(
+            "its %s of %s got %s, where there was %s"
+                .formatted(input.kind(), input.type(), decode(chosen.get(i)), decode(there(input))));
       }
+      consumed.addAll(consumedBy(input, chosen.get(i)));
     }
     return passesGuard(chosen) ? Optional.empty() : Optional.of("its guard is false");
   }
 
-  private boolean claim(InputDef input, List<Value> chosen) {
+  private boolean allows(InputDef input, List<Value> chosen) {
     return switch (input.kind()) {
-      case TAKE, TAKE_ANY, READ ->
-          chosen.size() == 1
-              && candidates(input).contains(chosen.getFirst())
-              && (input.kind() == Kind.READ || space.remove(chosen.getFirst()));
-      case GATHER -> {
-        List<Value> others = new ArrayList<>(chosen);
-        boolean hasTrigger = input.type().id() != trigger.type() || others.remove(trigger);
-        Place place = places(input).getFirst();
-        yield hasTrigger
-            && others.stream().allMatch(one -> space.placeOf(one).equals(place) && space.remove(one));
-      }
-      case ALL -> {
-        List<Value> there = candidates(input);
-        yield there.size() == chosen.size() && Multiset.of(there).without(chosen).isEmpty();
-      }
-      case EXISTING -> !candidates(input).isEmpty();
+      case TAKE, TAKE_ANY, READ -> chosen.size() == 1 && free(input).contains(chosen.getFirst());
+      case GATHER ->
+          (input.type().id() != trigger.type() || chosen.contains(trigger))
+              && Multiset.of(consumedBy(input, chosen)).without(free(input)).isEmpty();
+      case ALL ->
+          there(input).size() == chosen.size()
+              && Multiset.of(there(input)).without(chosen).isEmpty();
+      case EXISTING -> !there(input).isEmpty();
       case SLOT, ROWS -> true;
     };
   }
 
-  /** Runs the body, which changes the space's tables, and returns what it emits. */
+  /** Consumes the bound inputs and runs the body, which changes tables; returns what it emits. */
   List<Value> run(List<List<Value>> chosen, int openStage) {
+    consumed.forEach(space::remove);
     List<Value> emitted = new ArrayList<>();
     Out out =
         new Out() {
@@ -95,46 +88,51 @@ final class ReferenceTask {
     return emitted;
   }
 
-  /** Whether any choice of inputs lets the task fire. It leaves the space as it was. */
-  boolean isEnabled() {
-    List<Integer> order = new ArrayList<>();
-    List<List<Value>> chosen = new ArrayList<>();
-    for (int i = 0; i < rule.inputs().size(); i++) {
-      order.add(i);
-      chosen.add(List.of());
-    }
-    order.sort((a, b) -> Boolean.compare(consumes(rule.inputs().get(b)), consumes(rule.inputs().get(a))));
-    return acceptsTrigger() && canChoose(order, chosen);
+  /** Whether any choice of inputs, other than parked tuples, lets the task fire. */
+  boolean isEnabled(List<Value> parked) {
+    consumed.addAll(parked);
+    return acceptsTrigger() && canChoose(new ArrayList<>());
   }
 
-  private boolean canChoose(List<Integer> open, List<List<Value>> chosen) {
-    if (open.isEmpty()) {
+  private boolean canChoose(List<List<Value>> chosen) {
+    if (chosen.size() == rule.inputs().size()) {
       return passesGuard(chosen);
     }
-    InputDef input = rule.inputs().get(open.getFirst());
+    InputDef input = rule.inputs().get(chosen.size());
+    int consumedBefore = consumed.size();
     for (List<Value> choice : choices(input)) {
-      List<Value> consumed = consumes(input) ? choice : List.of();
-      List<Value> given = new ArrayList<>(choice);
-      if (input.kind() == Kind.GATHER && input.type().id() == trigger.type()) {
-        given.addFirst(trigger);
-      }
-      chosen.set(open.getFirst(), given);
-      consumed.forEach(space::remove);
-      boolean enabled = canChoose(open.subList(1, open.size()), chosen);
-      consumed.forEach(space::add);
-      if (enabled) {
+      chosen.add(choice);
+      consumed.addAll(consumedBy(input, choice));
+      if (canChoose(chosen)) {
         return true;
       }
+      chosen.removeLast();
+      consumed.subList(consumedBefore, consumed.size()).clear();
     }
     return false;
   }
 
   private List<List<Value>> choices(InputDef input) {
     return switch (input.kind()) {
-      case TAKE, TAKE_ANY, READ -> candidates(input).stream().map(List::of).toList();
-      case GATHER, ALL -> List.of(candidates(input));
-      case EXISTING -> candidates(input).isEmpty() ? List.of() : List.of(List.of());
+      case TAKE, TAKE_ANY, READ -> free(input).stream().map(List::of).toList();
+      case GATHER -> {
+        List<Value> gathered = free(input);
+        if (input.type().id() == trigger.type()) {
+          gathered.addFirst(trigger);
+        }
+        yield List.of(gathered);
+      }
+      case ALL -> List.of(there(input));
+      case EXISTING -> there(input).isEmpty() ? List.of() : List.of(List.of());
       case SLOT, ROWS -> List.of(List.of());
+    };
+  }
+
+  private List<Value> consumedBy(InputDef input, List<Value> chosen) {
+    return switch (input.kind()) {
+      case TAKE, TAKE_ANY -> chosen;
+      case GATHER -> Multiset.of(chosen).without(List.of(trigger));
+      case READ, ALL, EXISTING, SLOT, ROWS -> List.of();
     };
   }
 
@@ -158,7 +156,11 @@ final class ReferenceTask {
     return arguments;
   }
 
-  private List<Value> candidates(InputDef input) {
+  private List<Value> free(InputDef input) {
+    return Multiset.of(there(input)).without(consumed);
+  }
+
+  private List<Value> there(InputDef input) {
     var suits = input.suits();
     return places(input).stream()
         .flatMap(place -> space.at(place).stream())
@@ -171,10 +173,6 @@ final class ReferenceTask {
     Object key = input.key() == null ? rule.trigger().rawKeyOf(tuple) : input.key().apply(tuple);
     List<?> keys = input.kind() == Kind.TAKE_ANY ? (List<?>) key : List.of(key);
     return keys.stream().map(one -> new Place(input.type().id(), input.type().key(one))).distinct().toList();
-  }
-
-  private static boolean consumes(InputDef input) {
-    return input.kind() == Kind.TAKE || input.kind() == Kind.TAKE_ANY || input.kind() == Kind.GATHER;
   }
 
   private List<Object> decode(List<Value> values) {

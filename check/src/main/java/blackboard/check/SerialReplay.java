@@ -79,7 +79,10 @@ final class SerialReplay {
         send(Value.of(wrote.tuple()));
         yield true;
       }
-      case TraceEvent.Removed removed -> consume(Value.of(removed.tuple()), event, "a client");
+      case TraceEvent.Removed removed -> {
+        Value value = Value.of(removed.tuple());
+        yield isThere(value, event, "a client") && space.remove(value);
+      }
       case TraceEvent.Merged merged -> {
         Value value = Value.of(merged.tuple());
         space.add(value);
@@ -99,7 +102,7 @@ final class SerialReplay {
     }
     RuleDef rule = declared.rule;
     Value trigger = Value.ofBytes(rule.trigger(), fired.trigger());
-    if (!consume(trigger, fired, "rule '" + rule.name() + "'")) {
+    if (!isThere(trigger, fired, "rule '" + rule.name() + "'")) {
       return false;
     }
     List<List<Value>> chosen = new ArrayList<>();
@@ -121,7 +124,7 @@ final class SerialReplay {
       if (!task.acceptsTrigger() || task.stage() > fired.stage()) {
         return Optional.of("it does not accept that trigger in stage " + fired.stage());
       }
-      Optional<String> fault = task.claim(chosen);
+      Optional<String> fault = task.bind(chosen);
       if (fault.isPresent()) {
         return fault;
       }
@@ -137,16 +140,13 @@ final class SerialReplay {
   }
 
   private void checkNothingIsEnabled() {
-    // No rule may use a parked tuple.
-    ending.values(ending.parked()).forEach(space::remove);
-    for (Value value : space.all()) {
+    List<Value> parked = ending.values(ending.parked());
+    for (Value value : Multiset.of(space.all()).without(parked)) {
       for (RuleDef rule : schema.rules()) {
         if (rule.trigger().id() == value.type()
             && (rule.afterMillis() == 0 || ending.timersElapsed())) {
           ReferenceTask task = new ReferenceTask(schema, rule, value, space);
-          space.remove(value);
-          verdict.check(SERIAL, !task.isEnabled(), () -> task + " was enabled at the finish");
-          space.add(value);
+          verdict.check(SERIAL, !task.isEnabled(parked), () -> task + " was enabled at the finish");
         }
       }
     }
@@ -160,10 +160,10 @@ final class SerialReplay {
     }
   }
 
-  private boolean consume(Value value, TraceEvent event, String consumer) {
+  private boolean isThere(Value value, TraceEvent event, String consumer) {
     return verdict.check(
         ONCE,
-        space.remove(value),
+        space.contains(value),
         () -> at(event) + consumer + " consumed " + show(List.of(value)) + ", which was not there");
   }
 
