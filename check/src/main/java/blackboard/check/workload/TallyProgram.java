@@ -1,0 +1,87 @@
+package blackboard.check.workload;
+
+import blackboard.api.Program;
+import blackboard.api.Rules;
+
+/**
+ * Sums in runs, in three stages. Each stage is asked for before the one below has done its work and
+ * is not asked again, so a stage that opens early leaves a wrong total.
+ */
+public final class TallyProgram implements Program {
+  static final int KEYS = 16;
+
+  /** An amount that wanders for some hops before it is added to the sum at {@code key}. */
+  public record Add(long key, long amount, int hops, boolean announced) {
+    long place() {
+      return (key + hops * 5L) % KEYS;
+    }
+  }
+
+  public record Sum(long key, long amount) {}
+
+  public record Seal(long key) {}
+
+  public record Report(long home, long key, long amount) {}
+
+  public record Filed(long home, long key, long amount) {}
+
+  public record Close(long home) {}
+
+  public record Total(long home, long amount) {}
+
+  @Override
+  public void define(Rules rules) {
+    rules.inRuns();
+    var keys = rules.ranged(KEYS);
+    var adds = rules.bag(Add.class, keys, Add::place);
+    var sums = rules.table(Sum.class, keys, Sum::key);
+    var seals = rules.bag(Seal.class, keys, Seal::key).merge((old, _) -> old);
+    var reports = rules.bag(Report.class, keys, Report::home).merge(Report::key, (_, last) -> last);
+    var filed = rules.table(Filed.class, keys, Filed::home, Filed::key);
+    var closes = rules.bag(Close.class, keys, Close::home).merge((old, _) -> old);
+    var totals = rules.table(Total.class, keys, Total::home);
+    rules
+        .rule("add", adds)
+        .priority(Add::hops)
+        .with(sums.slot())
+        .fire(
+            (add, sum, out) -> {
+              if (!add.announced()) {
+                out.emit(seals, new Seal(add.key()));
+                out.emit(closes, new Close(KEYS - 1));
+              }
+              if (add.hops() > 0) {
+                out.emit(adds, new Add(add.key(), add.amount(), add.hops() - 1, true));
+              } else {
+                long before = sum.exists() ? sum.get().amount() : 0;
+                sum.set(new Sum(add.key(), before + add.amount()));
+              }
+            });
+    rules
+        .rule("seal", seals)
+        .stage(_ -> 1)
+        .with(sums.slot())
+        .fire(
+            (seal, sum, out) -> {
+              long amount = sum.exists() ? sum.get().amount() : 0;
+              out.emit(reports, new Report(KEYS - 1, seal.key(), amount));
+            });
+    rules
+        .rule("file", reports)
+        .with(filed.rows())
+        .fire((it, rows, _) -> rows.put(new Filed(it.home(), it.key(), it.amount())));
+    rules
+        .rule("close", closes)
+        .stage(_ -> 3)
+        .with(filed.rows())
+        .with(totals.slot())
+        .fire(
+            (close, rows, total, _) -> {
+              long amount = 0;
+              for (Filed row : rows) {
+                amount += row.amount();
+              }
+              total.set(new Total(close.home(), amount));
+            });
+  }
+}
