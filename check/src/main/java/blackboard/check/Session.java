@@ -199,9 +199,13 @@ public final class Session {
                     : failedFuture(failure));
   }
 
-  /** Whether a call failed in a way that faults or load explain. */
   boolean isSetback(Throwable failure) {
     lastSetback = String.valueOf(cause(failure).getMessage());
+    return isPassing(failure);
+  }
+
+  /** Whether a call failed in a way that faults or load explain. */
+  public static boolean isPassing(Throwable failure) {
     return reason(failure)
         .map(
             reason ->

@@ -28,13 +28,19 @@ final class SimNetwork {
 
   private record Direction(String from, String to) {}
 
+  private record Cut(int count, long sinceNanos) {
+    Cut plus(int more) {
+      return new Cut(count + more, sinceNanos);
+    }
+  }
+
   private final Timeline timeline;
   private final Dice dice;
   private final Weather weather;
   private final Coverage coverage;
   private final Map<String, Listener> listeners = new HashMap<>();
   private final Set<String> withoutPower = new HashSet<>();
-  private final Map<Direction, Integer> cuts = new HashMap<>();
+  private final Map<Direction, Cut> cuts = new HashMap<>();
   private final Set<End> open = new LinkedHashSet<>();
   private final List<End> stalled = new ArrayList<>();
   private int endCount;
@@ -54,6 +60,9 @@ final class SimNetwork {
 
   Connection connect(SimProcess from, String address, Receiver receiver) {
     End end = new End(from, address, receiver);
+    if (!from.alive()) {
+      end.close();
+    }
     end.transmitSoon();
     timeline.after(
         CONNECT_TIMEOUT_NANOS,
@@ -66,14 +75,26 @@ final class SimNetwork {
     return end;
   }
 
-  /** Cuts one direction. Cuts may overlap, and each needs its own {@link #mend}. */
-  void cut(String from, String to) {
-    cuts.merge(new Direction(from, to), 1, Integer::sum);
+  /** Stalls all that some addresses send to others, until the result is run. Cuts may overlap. */
+  Runnable cut(List<String> senders, List<String> receivers) {
+    List<Direction> directions = new ArrayList<>();
+    for (String from : senders) {
+      receivers.stream().filter(to -> !to.equals(from)).forEach(to -> directions.add(new Direction(from, to)));
+    }
+    for (Direction direction : directions) {
+      cuts.merge(direction, new Cut(1, timeline.nanos()), (old, _) -> old.plus(1));
+    }
+    return () -> {
+      for (Direction direction : directions) {
+        cuts.computeIfPresent(direction, (_, cut) -> cut.count == 1 ? null : cut.plus(-1));
+      }
+      retryStalled();
+    };
   }
 
-  void mend(String from, String to) {
-    cuts.computeIfPresent(new Direction(from, to), (_, count) -> count == 1 ? null : count - 1);
-    retryStalled();
+  boolean isCutSince(String from, String to, long nanos) {
+    Cut cut = cuts.isEmpty() ? null : cuts.get(new Direction(from, to));
+    return cut != null && cut.sinceNanos < nanos;
   }
 
   void died(SimProcess process, boolean powerLost) {

@@ -11,7 +11,9 @@ record World(
     Coverage coverage,
     Consumer<String> log) {
 
-  static World of(Dice dice, Weather weather, Consumer<String> log) {
+  static World of(long seed, Consumer<String> log) {
+    Dice dice = new Dice(seed);
+    Weather weather = new Weather(dice);
     Timeline timeline = new Timeline();
     Coverage coverage = new Coverage();
     SimNetwork network = new SimNetwork(timeline, dice, weather, coverage);

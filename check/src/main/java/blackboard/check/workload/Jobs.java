@@ -103,7 +103,7 @@ public final class Jobs implements Workload {
   /** Tells whether there were any events. */
   private CompletableFuture<Boolean> follow(Session session, Duration wait) {
     return session
-        .insist(space -> space.poll(Job.class, cursor, wait))
+        .insist(space -> space.poll(cursor, Job.class, wait))
         .thenApply(
             events -> {
               cursor = events.cursor();

@@ -1,0 +1,287 @@
+package blackboard.sim;
+
+import blackboard.core.machine.Caller;
+import blackboard.core.machine.Image;
+import blackboard.core.machine.Leadership;
+import blackboard.core.machine.Machine;
+import blackboard.wire.Group;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.TreeMap;
+import java.util.zip.CRC32C;
+
+/**
+ * Stands between each replica's machine and its host. It checks Raft's guarantees as they are used:
+ * one leader in a term, one sequence of committed entries, and no commit by a leader that is alone.
+ * It also loses, delays and repeats the messages between groups, across changes of leader.
+ */
+final class Auditor {
+  private record Late(long dueNanos, long number, Group from, byte[] body)
+      implements Comparable<Late> {
+    @Override
+    public int compareTo(Late other) {
+      int byTime = Long.compare(dueNanos, other.dueNanos);
+      return byTime != 0 ? byTime : Long.compare(number, other.number);
+    }
+  }
+
+  private static final class Truth {
+    final List<byte[]> entries = new ArrayList<>();
+    final Map<Long, Integer> leaders = new HashMap<>();
+    final PriorityQueue<Late> late = new PriorityQueue<>();
+  }
+
+  private record Proposal(byte[] entry, long nanos) {}
+
+  private final World world;
+  private final Map<Group, Truth> groups = new TreeMap<>();
+  private long lateCount;
+
+  Auditor(World world) {
+    this.world = world;
+  }
+
+  Replica watch(SimNode node, Group group, Machine machine) {
+    return new Replica(node, group, machine, groups.computeIfAbsent(group, _ -> new Truth()));
+  }
+
+  /** A machine under watch. Each of its calls is also a point at which its node may crash. */
+  final class Replica implements Machine {
+    private final SimNode node;
+    private final Group group;
+    private final Machine machine;
+    private final Truth truth;
+    private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
+    private int position;
+    private boolean leading;
+    private boolean restored;
+
+    private Replica(SimNode node, Group group, Machine machine, Truth truth) {
+      this.node = node;
+      this.group = group;
+      this.machine = machine;
+      this.truth = truth;
+    }
+
+    boolean leads() {
+      return leading;
+    }
+
+    /** How many entries of this replica's group are committed. */
+    int committedCount() {
+      return truth.entries.size();
+    }
+
+    boolean isCurrent() {
+      return position == truth.entries.size();
+    }
+
+    long stateChecksum() {
+      CRC32C checksum = new CRC32C();
+      machine.image().pieces().forEachRemaining(checksum::update);
+      return checksum.getValue();
+    }
+
+    private void require(boolean holds, String otherwise) {
+      if (!holds) {
+        throw new Failure(group + " on " + node + " at entry " + position + ": " + otherwise);
+      }
+    }
+
+    private void commit(byte[] entry) {
+      if (position == truth.entries.size()) {
+        truth.entries.add(entry.clone());
+      }
+      require(
+          position < truth.entries.size() && Arrays.equals(truth.entries.get(position), entry),
+          "another replica has committed a different entry there");
+      position++;
+    }
+
+    @Override
+    public void apply(byte[] entry) {
+      node.step();
+      require(!leading, "a leader was given an entry to apply");
+      commit(entry);
+      machine.apply(entry);
+    }
+
+    @Override
+    public void lead(Leadership leadership) {
+      node.step();
+      Integer rival = truth.leaders.put(leadership.term(), node.id());
+      require(rival == null, "two leaders in one term");
+      world.note(node + " leads " + group + " in term " + leadership.term() + " from " + position);
+      world.coverage().count(restored ? "raft: a leader began from an image" : "raft: a leader began");
+      leading = true;
+      machine.lead(new Watched(leadership));
+    }
+
+    @Override
+    public void committed() {
+      node.step();
+      Proposal proposal = proposals.remove();
+      require(!node.isAloneSince(proposal.nanos, group), "a leader committed on its own");
+      commit(proposal.entry);
+      machine.committed();
+    }
+
+    @Override
+    public void follow() {
+      if (!proposals.isEmpty()) {
+        world.coverage().count("raft: a leader was deposed with work uncommitted");
+      }
+      world.note(node + " no longer leads " + group);
+      leading = false;
+      proposals.clear();
+      machine.follow();
+    }
+
+    @Override
+    public void call(Caller caller, byte[] body) {
+      node.step();
+      machine.call(caller, body);
+    }
+
+    @Override
+    public void receive(Group from, byte[] body) {
+      node.step();
+      if (world.weather().makesMischief()) {
+        int copies = world.dice().nextInt(3);
+        world.coverage().count("channels: message " + List.of("lost", "late", "repeated").get(copies));
+        for (int i = 0; i < copies; i++) {
+          long due = world.timeline().nanos() + world.weather().longDelayNanos();
+          truth.late.add(new Late(due, lateCount++, from, body.clone()));
+        }
+        if (copies < 2) {
+          return;
+        }
+      }
+      machine.receive(from, body);
+    }
+
+    @Override
+    public long step() {
+      while (leading
+          && !truth.late.isEmpty()
+          && truth.late.element().dueNanos <= world.timeline().nanos()) {
+        Late late = truth.late.remove();
+        machine.receive(late.from, late.body);
+      }
+      return machine.step();
+    }
+
+    @Override
+    public void read(Caller caller, byte[] body) {
+      machine.read(caller, body);
+    }
+
+    /** The first piece of each image says how many entries it stands for. */
+    @Override
+    public Image image() {
+      node.step();
+      world.coverage().count("log: image frozen");
+      Image image = machine.image();
+      byte[] first = ByteBuffer.allocate(Integer.BYTES).putInt(position).array();
+      return new Image() {
+        @Override
+        public Iterator<byte[]> pieces() {
+          List<byte[]> pieces = new ArrayList<>(List.of(first));
+          Iterator<byte[]> rest = image.pieces();
+          return new Iterator<>() {
+            @Override
+            public boolean hasNext() {
+              return !pieces.isEmpty() || rest.hasNext();
+            }
+
+            @Override
+            public byte[] next() {
+              return pieces.isEmpty() ? rest.next() : pieces.removeFirst();
+            }
+          };
+        }
+
+        @Override
+        public long sizeBytes() {
+          return first.length + image.sizeBytes();
+        }
+      };
+    }
+
+    @Override
+    public Restore restore() {
+      require(!leading, "a leader was told to restore");
+      Restore restore = machine.restore();
+      return new Restore() {
+        private int imagePosition = -1;
+
+        @Override
+        public void add(byte[] piece) {
+          node.step();
+          if (imagePosition < 0) {
+            imagePosition = ByteBuffer.wrap(piece).getInt();
+          } else {
+            restore.add(piece);
+          }
+        }
+
+        @Override
+        public void finish() {
+          require(imagePosition >= position, "an image took it back to entry " + imagePosition);
+          world.coverage().count(position == 0 ? "log: started from an image" : "log: a follower was overtaken by an image");
+          position = imagePosition;
+          restored = true;
+          restore.finish();
+        }
+      };
+    }
+
+    private final class Watched implements Leadership {
+      private final Leadership leadership;
+
+      Watched(Leadership leadership) {
+        this.leadership = leadership;
+      }
+
+      @Override
+      public long term() {
+        return leadership.term();
+      }
+
+      @Override
+      public void propose(byte[] entry) {
+        node.step();
+        require(leading, "a follower proposed an entry");
+        proposals.add(new Proposal(entry, world.timeline().nanos()));
+        leadership.propose(entry);
+      }
+
+      @Override
+      public void send(Group to, byte[] body) {
+        leadership.send(to, body);
+      }
+
+      @Override
+      public void sendAfterCommit(Group to, byte[] body) {
+        leadership.sendAfterCommit(to, body);
+      }
+
+      @Override
+      public void answerAfterCommit(Caller caller, byte[] body) {
+        leadership.answerAfterCommit(caller, body);
+      }
+
+      @Override
+      public void answerConfirmed(Caller caller, byte[] body) {
+        leadership.answerConfirmed(caller, body);
+      }
+    }
+  }
+}

@@ -1,0 +1,27 @@
+package blackboard.sim;
+
+/** The large faults that {@link Nemesis} injects. {@link Weather} has the small ones. */
+enum Fault {
+  KILL,
+  POWER_CUT,
+  CRASH_MID_STEP,
+  KILL_ALL,
+  POWER_CUT_ALL,
+  PAUSE,
+  ISOLATE,
+  SPLIT,
+  CUT_ONE_LINK,
+  CUT_CLIENTS,
+  /** No two nodes can talk, while clients reach them all. */
+  OUTAGE,
+  CLOCK_JUMP,
+  OLD_DISK,
+  EMPTY_DISK,
+  DAMAGED_DISK,
+  FULL_DISK,
+  SLOW_DISK,
+  FAILED_SYNC,
+  FULL_HEAP,
+  JOIN,
+  DRAIN
+}

@@ -1,0 +1,267 @@
+package blackboard.sim;
+
+import static blackboard.sim.Timeline.MILLIS;
+import static blackboard.sim.Timeline.SECONDS;
+
+import blackboard.check.History.Span;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.ControlRequest;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Injects overlapping faults, each of which ends by itself or at {@link #heal}. Its one restraint
+ * is the design's assumption: it spoils a disk only once the last spoilt one has been repaired.
+ */
+final class Nemesis {
+  private static final int MOST_NODES = 8;
+
+  private final World world;
+  private final Dice dice;
+  private final SimCluster cluster;
+  private final SimClients clients;
+  private final List<Remedy> remedies = new ArrayList<>();
+  private final List<Span> outages = new ArrayList<>();
+  private final List<CompletableFuture<?>> drains = new ArrayList<>();
+  private final Map<Integer, Map<String, byte[]>> backups = new HashMap<>();
+  private final long longestFaultNanos;
+  private @Nullable SimNode spoilt;
+  private boolean raging;
+  private boolean replicated;
+
+  private final class Remedy {
+    final Runnable undo;
+
+    Remedy(Runnable undo) {
+      this.undo = undo;
+    }
+
+    void apply() {
+      if (remedies.remove(this)) {
+        undo.run();
+      }
+    }
+  }
+
+  Nemesis(World world, SimCluster cluster, SimClients clients) {
+    this.world = world;
+    this.dice = world.dice();
+    this.cluster = cluster;
+    this.clients = clients;
+    longestFaultNanos = dice.spread(SECONDS / 2, 6 * SECONDS);
+  }
+
+  /** Injects faults of these kinds until healed. */
+  void rage(List<Fault> kinds, long meanGapNanos) {
+    raging = true;
+    world.weather().setStormy(true);
+    strikeLater(kinds, meanGapNanos);
+  }
+
+  private void strikeLater(List<Fault> kinds, long meanGapNanos) {
+    // Faults come in bursts, since a second one during a recovery is what finds bugs.
+    long gap = dice.chance(0.25) ? dice.spread(MILLIS, 100 * MILLIS) : dice.nextLong(2 * meanGapNanos);
+    world
+        .timeline()
+        .after(
+            gap,
+            () -> {
+              if (raging && !kinds.isEmpty()) {
+                SimNode node = dice.pick(cluster.nodes());
+                if (kinds.contains(Fault.OLD_DISK) && dice.chance(0.5)) {
+                  backups.put(node.id(), node.disk.copy());
+                }
+                strike(dice.pick(kinds), dice.pick(cluster.nodes()));
+                strikeLater(kinds, meanGapNanos);
+              }
+            });
+  }
+
+  /** Ends every fault. The result comes when the control group has heard of every drain. */
+  CompletableFuture<?> heal() {
+    world.note("healing");
+    raging = false;
+    world.weather().setStormy(false);
+    List.copyOf(remedies).forEach(Remedy::apply);
+    for (SimNode node : cluster.nodes()) {
+      node.crashAfter(0, () -> {});
+      node.disk.failNextSync(false);
+      node.start();
+    }
+    return CompletableFuture.allOf(drains.toArray(CompletableFuture<?>[]::new));
+  }
+
+  List<Span> outages() {
+    return outages;
+  }
+
+  /** Injects one fault, at that node if it needs one and is possible now. */
+  void strike(Fault fault, SimNode node) {
+    if (node.hasLeft() || !isPossible(fault, node)) {
+      return;
+    }
+    String name = fault.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    world.note("FAULT " + name + " (" + node + ")");
+    world.coverage().count("fault: " + name);
+    switch (fault) {
+      case KILL -> crash(node, dice.nextBoolean() ? SimNode::kill : SimNode::dropCache);
+      case POWER_CUT -> crash(node, SimNode::cutPower);
+      case CRASH_MID_STEP -> crashMidStep(node);
+      case KILL_ALL -> crashAll(dice.nextBoolean() ? SimNode::kill : SimNode::dropCache);
+      case POWER_CUT_ALL -> crashAll(SimNode::cutPower);
+      case PAUSE -> pause(node.process());
+      case ISOLATE -> split(List.of(node));
+      case SPLIT -> split(cluster.nodes().stream().filter(_ -> dice.nextBoolean()).toList());
+      case CUT_ONE_LINK -> cut(List.of(node.address()), List.of(dice.pick(cluster.nodes()).address()));
+      case CUT_CLIENTS -> cut(List.of(node.address()), List.of(clients.process.address()));
+      case OUTAGE -> outage();
+      case CLOCK_JUMP ->
+          (dice.chance(0.2) ? clients.process : node.process()).jumpClock(dice.spread(10 * MILLIS, 20 * SECONDS));
+      case OLD_DISK -> spoil(node, disk -> disk.restore(backups.getOrDefault(node.id(), Map.of())));
+      case EMPTY_DISK -> spoil(node, disk -> disk.restore(Map.of()));
+      case DAMAGED_DISK -> spoil(node, disk -> world.note(disk.damage()));
+      case FULL_DISK -> {
+        node.disk.fill(dice.spread(1, 8L * cluster.sizes().storage().segmentBytes()));
+        later(node.disk::makeRoom);
+      }
+      case SLOW_DISK -> {
+        node.setDiskSlowdown((int) dice.spread(5, 100));
+        later(() -> node.setDiskSlowdown(1));
+      }
+      case FAILED_SYNC -> node.disk.failNextSync(true);
+      case FULL_HEAP -> {
+        node.setHeapFull(true);
+        later(() -> node.setHeapFull(false));
+      }
+      case JOIN -> cluster.add();
+      case DRAIN -> drain(node);
+    }
+  }
+
+  private boolean isPossible(Fault fault, SimNode node) {
+    return switch (fault) {
+      case OLD_DISK -> backups.containsKey(node.id()) && maySpoil(node);
+      case EMPTY_DISK, DAMAGED_DISK -> maySpoil(node);
+      case OUTAGE -> isReplicated();
+      // A node that joined during an outage would be outside it.
+      case JOIN -> cluster.nodes().size() < MOST_NODES && outages.stream().allMatch(this::isOver);
+      case DRAIN -> mayDrain(node);
+      default -> true;
+    };
+  }
+
+  private boolean isOver(Span outage) {
+    return outage.ended() <= world.timeline().nanos();
+  }
+
+  private boolean maySpoil(SimNode node) {
+    return isReplicated() && (spoilt == null || spoilt.id() == node.id() || cluster.isSound(spoilt));
+  }
+
+  /** Whether every group has had three voters, which none then falls below. */
+  private boolean isReplicated() {
+    if (!replicated && cluster.map().isPresent()) {
+      replicated = true;
+      cluster
+          .map()
+          .orElseThrow()
+          .forEachGroup((_, at) -> replicated &= at.settled() && at.replicas().size() >= 3);
+      replicated &= !cluster.map().orElseThrow().spaces().isEmpty();
+    }
+    return replicated;
+  }
+
+  private boolean mayDrain(SimNode node) {
+    ClusterMap map = cluster.map().orElse(null);
+    List<SimNode> members =
+        cluster.staying().stream().filter(it -> map != null && map.member(it.id()).isPresent()).toList();
+    return isReplicated() && members.size() > 3 && members.contains(node);
+  }
+
+  private void drain(SimNode node) {
+    cluster.markDrained(node.id());
+    drains.add(clients.change(new ControlRequest.Drain(dice.nextLong(), List.of(node.id()), true)));
+  }
+
+  private void crash(SimNode node, Consumer<SimNode> how) {
+    how.accept(node);
+    later(node::start);
+  }
+
+  private void crashAll(Consumer<SimNode> how) {
+    cluster.nodes().stream().filter(node -> !node.hasLeft()).forEach(node -> crash(node, how));
+  }
+
+  private void crashMidStep(SimNode node) {
+    Consumer<SimNode> how =
+        dice.pick(List.<Consumer<SimNode>>of(SimNode::kill, SimNode::dropCache, SimNode::cutPower));
+    boolean all = dice.chance(0.15);
+    node.crashAfter(
+        (int) dice.spread(1, 60),
+        () -> {
+          if (all) {
+            crashAll(how);
+          } else {
+            crash(node, how);
+          }
+        });
+  }
+
+  private void spoil(SimNode node, Consumer<SimDisk> how) {
+    spoilt = node;
+    crash(node, dice.nextBoolean() ? SimNode::kill : SimNode::cutPower);
+    how.accept(node.disk);
+  }
+
+  private void pause(SimProcess process) {
+    process.pause();
+    later(process::resume);
+  }
+
+  private void split(List<SimNode> side) {
+    List<String> inside = side.stream().map(SimNode::address).toList();
+    cut(inside, addresses().stream().filter(address -> !inside.contains(address)).toList());
+  }
+
+  /** Cuts both directions, or only one. */
+  private void cut(List<String> these, List<String> those) {
+    int directions = dice.nextInt(4);
+    List<Runnable> mends = new ArrayList<>();
+    if (directions != 0) {
+      mends.add(world.network().cut(these, those));
+    }
+    if (directions != 1) {
+      mends.add(world.network().cut(those, these));
+    }
+    world.note("cut " + these + List.of(" <- ", " -> ", " <-> ", " <-> ").get(directions) + those);
+    later(() -> mends.forEach(Runnable::run));
+  }
+
+  private void outage() {
+    Runnable mend = world.network().cut(addresses(), addresses());
+    long began = world.timeline().nanos();
+    int index = outages.size();
+    outages.add(new Span(began, Long.MAX_VALUE));
+    later(
+        () -> {
+          outages.set(index, new Span(began, world.timeline().nanos()));
+          mend.run();
+        });
+  }
+
+  private List<String> addresses() {
+    return cluster.nodes().stream().map(SimNode::address).toList();
+  }
+
+  private void later(Runnable undo) {
+    Remedy remedy = new Remedy(undo);
+    remedies.add(remedy);
+    world.timeline().after(dice.spread(20 * MILLIS, longestFaultNanos), remedy::apply);
+  }
+}

@@ -1,0 +1,248 @@
+package blackboard.sim;
+
+import blackboard.core.Node;
+import blackboard.core.log.Storage;
+import blackboard.core.machine.Machine;
+import blackboard.wire.Group;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.NodeStatus;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** A machine with one disk, on which a real {@link Node} is started again and again. */
+final class SimNode {
+  final SimDisk disk;
+
+  private final int id;
+  private final SimCluster cluster;
+  private final World world;
+  private final Map<Group, Auditor.Replica> replicas = new TreeMap<>();
+  private @Nullable SimProcess process;
+  private @Nullable Node node;
+  private boolean left;
+  private boolean heapFull;
+  private int diskSlowdown = 1;
+  private int stepsToLive;
+  private Runnable whenStepsRunOut = () -> {};
+
+  SimNode(int id, SimCluster cluster, World world) {
+    this.id = id;
+    this.cluster = cluster;
+    this.world = world;
+    disk = new SimDisk(world.dice(), world.coverage());
+  }
+
+  int id() {
+    return id;
+  }
+
+  String address() {
+    return "node" + id + ":7000";
+  }
+
+  boolean isRunning() {
+    return process != null && process.alive();
+  }
+
+  /** Whether it was drained, and so is gone for good. */
+  boolean hasLeft() {
+    return left;
+  }
+
+  SimProcess process() {
+    return Objects.requireNonNull(process);
+  }
+
+  Optional<ClusterMap> map() {
+    return isRunning() && node != null ? node.map() : Optional.empty();
+  }
+
+  Optional<NodeStatus> status() {
+    return isRunning() && node != null ? node.status() : Optional.empty();
+  }
+
+  Optional<Auditor.Replica> replica(Group group) {
+    return Optional.ofNullable(isRunning() ? replicas.get(group) : null);
+  }
+
+  /** Starts the node unless it runs or has left. Until it has once served, node 1 creates. */
+  void start() {
+    if (isRunning() || left) {
+      return;
+    }
+    world.note(this + " starts");
+    SimProcess started = new SimProcess(address(), world, this::crashed);
+    process = started;
+    node = null;
+    replicas.clear();
+    started.execute(() -> boot(started));
+  }
+
+  private void boot(SimProcess self) {
+    Weather weather = world.weather();
+    Sizes sizes = cluster.sizes();
+    Dice dice = world.dice().fork();
+    Executor background = self.thread(() -> diskSlowdown * weather.syncNanos());
+    Storage storage =
+        Storage.open(
+            disk.mount(() -> step(self)),
+            self,
+            self.thread(() -> diskSlowdown * weather.syncNanos()),
+            background,
+            dice,
+            sizes.storage());
+    storage.doubt().ifPresent(why -> world.note(this + " doubts its disk: " + why));
+    world.coverage().count(storage.doubt().isPresent() ? "node: started unsure" : "node: started sure");
+    List<String> others =
+        cluster.nodes().stream().filter(other -> other.id != id).map(SimNode::address).toList();
+    boolean create = id == 1 && !cluster.isCreated();
+    node =
+        new Node(
+            new Node.Config(
+                id,
+                create,
+                create ? List.of() : others,
+                address(),
+                "",
+                "host" + id,
+                "",
+                1,
+                sizes.partitionQueueBytes(),
+                sizes.limits(),
+                sizes.tuning()),
+            new Node.Parts(
+                self,
+                storage,
+                self.pool(weather::workNanos),
+                self.pool(weather::workNanos),
+                self.pool(weather::workNanos),
+                dice,
+                cluster::load,
+                this::watch,
+                () -> heapFull ? Optional.of("its simulated heap is full") : Optional.empty(),
+                () -> 0,
+                new Events()));
+    world.network().listen(self, node);
+  }
+
+  private Machine watch(Group group, Machine machine) {
+    Auditor.Replica replica = cluster.auditor().watch(this, group, machine);
+    replicas.put(group, replica);
+    return replica;
+  }
+
+  /** As {@code kill -9}: the operating system keeps all that was written. */
+  void kill() {
+    stop("is killed", false);
+  }
+
+  void cutPower() {
+    stop("loses power", true);
+    disk.loseUnsynced();
+    disk.loseWitness();
+  }
+
+  /** Its unsynced writes go but its witness stays, so it must trust only what it had synced. */
+  void dropCache() {
+    stop("loses its unsynced writes", false);
+    disk.loseUnsynced();
+  }
+
+  private void stop(String how, boolean powerLost) {
+    stepsToLive = 0;
+    world.note(this + " " + how);
+    if (process != null) {
+      process.die(powerLost);
+    }
+  }
+
+  /** Runs a fault just before the node's so-manieth next call of its disk or of a machine. */
+  void crashAfter(int steps, Runnable crash) {
+    stepsToLive = steps;
+    whenStepsRunOut = crash;
+  }
+
+  void step() {
+    step(process());
+  }
+
+  private void step(SimProcess self) {
+    if (self.alive() && stepsToLive > 0 && --stepsToLive == 0) {
+      whenStepsRunOut.run();
+    }
+    if (!self.alive()) {
+      throw new SimProcess.Death();
+    }
+  }
+
+  void setHeapFull(boolean full) {
+    heapFull = full;
+  }
+
+  void setDiskSlowdown(int factor) {
+    diskSlowdown = factor;
+  }
+
+  /** Whether the group has other voters, and none could have heard this node since then. */
+  boolean isAloneSince(long nanos, Group group) {
+    for (SimNode other : cluster.nodes()) {
+      if (other.id != id && !world.network().isCutSince(address(), other.address(), nanos)) {
+        return false;
+      }
+    }
+    return status().stream()
+        .flatMap(status -> status.replicas().stream())
+        .anyMatch(replica -> replica.group().equals(group) && replica.voters().size() > 2);
+  }
+
+  /** A failed sync rightly stops a node. Any other exception is a bug. */
+  private void crashed(RuntimeException thrown) {
+    for (Throwable cause = thrown; cause != null; cause = cause.getCause()) {
+      if (cause instanceof SimDisk.InjectedException) {
+        world.coverage().count("node: stopped by a failed sync");
+        dropCache();
+        world.timeline().after(world.weather().longDelayNanos(), this::start);
+        return;
+      }
+    }
+    throw new Failure(this + " crashed", thrown);
+  }
+
+  @Override
+  public String toString() {
+    return "node " + id;
+  }
+
+  private final class Events implements Node.Events {
+    @Override
+    public void serving(int given) {
+      world.note(SimNode.this + " serves");
+      cluster.markCreated();
+    }
+
+    @Override
+    public void left() {
+      if (!cluster.wasDrained(id)) {
+        throw new Failure(SimNode.this + " left the cluster without being drained");
+      }
+      world.coverage().count("control: a drained node left");
+      left = true;
+      stop("has left", false);
+    }
+
+    @Override
+    public void failed(String message) {
+      throw new Failure(SimNode.this + " gave up: " + message);
+    }
+
+    @Override
+    public void log(String message) {
+      world.note(SimNode.this + ": " + message);
+    }
+  }
+}

@@ -1,0 +1,190 @@
+package blackboard.sim;
+
+import static blackboard.sim.SimClients.PROGRESS_NANOS;
+import static blackboard.sim.Timeline.MILLIS;
+import static blackboard.sim.Timeline.SECONDS;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import blackboard.api.Program;
+import blackboard.check.Promise;
+import blackboard.check.Session;
+import blackboard.check.Trial;
+import blackboard.check.Verdict;
+import blackboard.check.Workload;
+import blackboard.check.workload.Bank;
+import blackboard.check.workload.Jobs;
+import blackboard.check.workload.Relay;
+import blackboard.check.workload.Tally;
+import blackboard.wire.program.Schema;
+import blackboard.wire.space.SpaceSpec;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * One seed's story: a cluster starts, a workload runs through a storm of faults, everything heals,
+ * and then the workload must finish, the promises must have held and the replicas must agree.
+ */
+final class Simulation {
+  private static final String SPACE = "trial";
+
+  /**
+   * What is to happen. A seed draws all of it; a scripted test may then change some.
+   *
+   * @param stormFromBirth whether faults begin before the cluster and the space exist
+   */
+  record Plan(
+      int nodes,
+      int partitions,
+      Workload workload,
+      List<Fault> faults,
+      long faultGapNanos,
+      long stormNanos,
+      long pauseMillis,
+      boolean stormFromBirth) {
+
+    static Plan draw(Dice dice) {
+      double share = dice.pick(List.of(0.15, 0.4, 1.0));
+      return new Plan(
+          dice.pick(List.of(1, 2, 3, 3, 3, 3, 3, 3, 4, 4, 4, 5, 5, 6)),
+          dice.pick(List.of(1, 2, 2, 3, 3, 4, 5, 7)),
+          drawWorkload(dice),
+          Arrays.stream(Fault.values()).filter(_ -> dice.chance(share)).toList(),
+          dice.spread(200 * MILLIS, 1500 * MILLIS),
+          dice.spread(2 * SECONDS, 8 * SECONDS),
+          dice.spread(30, 300),
+          dice.chance(0.15));
+    }
+
+    private static Workload drawWorkload(Dice dice) {
+      return switch (dice.nextInt(8)) {
+        case 0 -> new Relay(dice.nextInt(1, 6), dice.nextInt(2, 20), true);
+        case 1 -> new Bank(dice.nextInt(2, 20), dice.nextInt(1, 8));
+        case 2 -> new Jobs(dice.nextInt(1, 5));
+        case 3 -> new Tally(dice.nextInt(1, 6));
+        default -> new RandomWorkload(dice);
+      };
+    }
+
+    Plan with(Workload other, List<Fault> otherFaults) {
+      return new Plan(3, 4, other, otherFaults, faultGapNanos, stormNanos, pauseMillis, false);
+    }
+  }
+
+  private record Running(Session session, Trial trial, CompletableFuture<?> stopped) {}
+
+  final World world;
+
+  private final Plan plan;
+  private final SimCluster cluster;
+  private final SimClients clients;
+  private final Nemesis nemesis;
+  private boolean stopping;
+
+  Simulation(World world, Plan plan) {
+    this.world = world;
+    this.plan = plan;
+    Sizes sizes = Sizes.draw(world.dice());
+    world.note(plan + " " + sizes);
+    cluster = new SimCluster(world, sizes, plan.nodes);
+    clients = new SimClients("clients", world, cluster);
+    nemesis = new Nemesis(world, cluster, clients);
+  }
+
+  static Simulation of(long seed, Consumer<String> log) {
+    World world = World.of(seed, log);
+    return new Simulation(world, Plan.draw(world.dice()));
+  }
+
+  /** Returns the checkers' verdict, or throws a {@link Failure} if it never gets that far. */
+  Verdict run() {
+    if (!plan.stormFromBirth) {
+      cluster.await("a new cluster", PROGRESS_NANOS, cluster::unrest);
+    }
+    CompletableFuture<Running> starting = start();
+    if (!plan.stormFromBirth) {
+      clients.await(starting, () -> "creating the space");
+    }
+    nemesis.rage(plan.faults, plan.faultGapNanos);
+    world.timeline().runFor(plan.stormNanos);
+
+    CompletableFuture<?> drains = nemesis.heal();
+    Running running = clients.await(starting, () -> "creating the space");
+    stopping = true;
+    running.trial.stop();
+    clients.await(running.stopped, running.trial::state);
+    world.note("the clients have stopped");
+    running.session.history.outages.addAll(nemesis.outages());
+    Verdict verdict = clients.await(running.trial.finish(), running.trial::state).get();
+    count(running.session, verdict);
+    if (verdict.passed()) {
+      clients.await(drains, () -> "asking nodes to leave");
+      cluster.await("rest", PROGRESS_NANOS, cluster::unrest);
+      cluster.checkReplicasAgree();
+    }
+    return verdict;
+  }
+
+  private CompletableFuture<Running> start() {
+    List<Program> programs = plan.workload.revisions();
+    return clients
+        .create(SPACE, programs.getFirst(), plan.partitions, plan.workload.traced())
+        .thenCompose(
+            spec ->
+                clients
+                    .open(SPACE)
+                    .thenApply(
+                        session -> {
+                          Trial trial = new Trial(plan.workload, session, plan.pauseMillis);
+                          var revised = revise(spec, new ArrayList<>(trial.revisions()));
+                          return new Running(
+                              session, trial, CompletableFuture.allOf(trial.start(), revised));
+                        }));
+  }
+
+  /** Now and then pauses a rule for a moment, or deploys the next revision, up to the last. */
+  private CompletableFuture<SpaceSpec> revise(SpaceSpec spec, List<Schema> remaining) {
+    Dice dice = world.dice();
+    if (remaining.size() == 1 && (stopping || dice.chance(0.8))) {
+      return spec.revision() == 1
+          ? completedFuture(spec)
+          : clients.insist(() -> clients.operator().awaitRevision(spec));
+    }
+    long stormMillis = plan.stormNanos / MILLIS;
+    return clients
+        .sleep(stopping ? 0 : dice.nextLong(stormMillis / remaining.size()))
+        .thenCompose(
+            _ -> {
+              if (remaining.size() > 1 && dice.chance(0.8)) {
+                remaining.removeFirst();
+                world.coverage().count("program: upgrade");
+                return clients.upgrade(spec, remaining.getFirst().program());
+              }
+              world.coverage().count("program: rule paused");
+              return pauseBriefly(spec, dice.pick(remaining.getFirst().rules()).name());
+            })
+        .thenCompose(next -> revise(next, remaining));
+  }
+
+  private CompletableFuture<SpaceSpec> pauseBriefly(SpaceSpec spec, String rule) {
+    return clients
+        .pause(spec, rule, true)
+        .thenCompose(_ -> clients.sleep(world.dice().nextLong(500)))
+        .thenCompose(_ -> clients.pause(spec, rule, false));
+  }
+
+  private void count(Session session, Verdict verdict) {
+    Coverage coverage = world.coverage();
+    coverage.count("workload: " + plan.workload.getClass().getSimpleName());
+    session.history.writes.forEach(write -> coverage.count("client: tuple " + write.result()));
+    coverage.add("client: reads", session.history.reads.size());
+    coverage.add("client: takes", session.history.takes.size());
+    coverage.add("client: leases", session.history.leases.size());
+    coverage.add("client: finishes seen under load", session.history.finishes.size());
+    for (Promise promise : Promise.values()) {
+      coverage.add("checks of promise " + promise.number(), verdict.checked(promise));
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package blackboard.sim;
+
+import blackboard.core.control.Tuning;
+import blackboard.core.host.Limits;
+import blackboard.core.log.Storage;
+import java.util.List;
+
+/** The settings of all of one cluster's nodes. */
+record Sizes(Storage.Options storage, Limits limits, Tuning tuning, long partitionQueueBytes) {
+  /** Mostly so tiny that checkpoints, images for followers and pushing back are everyday events. */
+  static Sizes draw(Dice dice) {
+    int segmentBytes = (int) dice.spread(2 << 10, 64 << 10);
+    return new Sizes(
+        new Storage.Options(
+            segmentBytes, segmentBytes * dice.spread(3, 8), 4L * segmentBytes, dice.spread(1 << 20, 64 << 20)),
+        new Limits(
+            dice.pick(List.of(100, 200)),
+            dice.nextInt(3, 6),
+            (int) dice.spread(256, 256 << 10),
+            dice.spread(4 << 10, 4 << 20),
+            dice.spread(512, 1 << 20)),
+        new Tuning(
+            dice.spread(200, 1000), dice.spread(1000, 30_000), 3_600_000, 1000, dice.nextInt(1, 4)),
+        dice.spread(512, 1 << 20));
+  }
+}
