@@ -59,10 +59,8 @@ public final class Checkers {
     for (Record tuple : written(Result.SAVED)) {
       lineage
           .itemOf(tuple)
-          .ifPresent(
-              item ->
-                  verdict.check(
-                      ATOMIC, covers(items, item), () -> tuple + " was saved, but is gone"));
+          .ifPresent(item ->
+              verdict.check(ATOMIC, covers(items, item), () -> tuple + " was saved, but is gone"));
     }
     if (ending.trace().isEmpty()) {
       return;
@@ -115,7 +113,8 @@ public final class Checkers {
         Record tuple = known.get(next).tuple;
         lineage
             .itemOf(tuple)
-            .ifPresent(item -> floors.merge(item.identity(), new Floor(item, tuple), Floor::higher));
+            .ifPresent(
+                item -> floors.merge(item.identity(), new Floor(item, tuple), Floor::higher));
       }
       checkAgainst(floors, look.read, look.excusedFrom);
     }
@@ -155,12 +154,11 @@ public final class Checkers {
           lineage
               .itemOf(write.tuple())
               .map(item -> seen.get(item.identity()))
-              .ifPresent(
-                  item ->
-                      verdict.check(
-                          SERIAL,
-                          item.atRest(),
-                          () -> "the await " + finish.span() + " ended with work left: " + item));
+              .ifPresent(item ->
+                  verdict.check(
+                      SERIAL,
+                      item.atRest(),
+                      () -> "the await " + finish.span() + " ended with work left: " + item));
         }
       }
     }
@@ -196,22 +194,23 @@ public final class Checkers {
     for (Record tuple : tuples) {
       lineage
           .itemOf(tuple)
-          .ifPresent(
-              item -> {
-                Record twin = first.put(item.identity(), tuple);
-                verdict.check(
-                    ONCE, twin == null, () -> "both " + twin + " and " + tuple + " " + where);
-              });
+          .ifPresent(item -> {
+            Record twin = first.put(item.identity(), tuple);
+            verdict.check(ONCE, twin == null, () -> "both " + twin + " and " + tuple + " " + where);
+          });
     }
   }
 
   private void noteEarliest(Map<Object, Long> earliest, Record tuple, Span span) {
-    lineage.itemOf(tuple).ifPresent(item -> earliest.merge(item.identity(), span.began(), Math::min));
+    lineage
+        .itemOf(tuple)
+        .ifPresent(item -> earliest.merge(item.identity(), span.began(), Math::min));
   }
 
   private Map<Object, Item> items(List<Record> tuples) {
     Map<Object, Item> items = new HashMap<>();
-    tuples.forEach(tuple -> lineage.itemOf(tuple).ifPresent(item -> items.put(item.identity(), item)));
+    tuples.forEach(
+        tuple -> lineage.itemOf(tuple).ifPresent(item -> items.put(item.identity(), item)));
     return items;
   }
 

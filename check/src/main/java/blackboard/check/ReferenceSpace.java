@@ -59,7 +59,9 @@ final class ReferenceSpace {
 
   boolean contains(Value value) {
     Multiset<Value> bag = bags.get(placeOf(value));
-    return bag != null ? bag.count(value) > 0 : value.equals(rowsAt(placeOf(value)).get(rowOf(value)));
+    return bag != null
+        ? bag.count(value) > 0
+        : value.equals(rowsAt(placeOf(value)).get(rowOf(value)));
   }
 
   /** Returns whether the tuple was there. */

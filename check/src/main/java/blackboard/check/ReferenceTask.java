@@ -47,7 +47,8 @@ final class ReferenceTask {
       if (!allows(input, chosen.get(i))) {
         return Optional.of(
             "its %s of %s got %s, where there was %s"
-                .formatted(input.kind(), input.type(), decode(chosen.get(i)), decode(there(input))));
+                .formatted(
+                    input.kind(), input.type(), decode(chosen.get(i)), decode(there(input))));
       }
       consumed.addAll(consumedBy(input, chosen.get(i)));
     }
@@ -172,7 +173,10 @@ final class ReferenceTask {
     Object tuple = trigger.decode(schema);
     Object key = input.key() == null ? rule.trigger().rawKeyOf(tuple) : input.key().apply(tuple);
     List<?> keys = input.kind() == Kind.TAKE_ANY ? (List<?>) key : List.of(key);
-    return keys.stream().map(one -> new Place(input.type().id(), input.type().key(one))).distinct().toList();
+    return keys.stream()
+        .map(one -> new Place(input.type().id(), input.type().key(one)))
+        .distinct()
+        .toList();
   }
 
   private List<Object> decode(List<Value> values) {

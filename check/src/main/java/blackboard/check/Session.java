@@ -79,20 +79,18 @@ public final class Session {
     long began = clock.getAsLong();
     return any()
         .write(tuples)
-        .whenComplete(
-            (_, failure) -> {
-              Result ifFailed = cause(failure) instanceof Refused ? Result.REFUSED : Result.UNKNOWN;
-              noteWrite(began, tuples, failure == null ? Result.SAVED : ifFailed);
-            });
+        .whenComplete((_, failure) -> {
+          Result ifFailed = cause(failure) instanceof Refused ? Result.REFUSED : Result.UNKNOWN;
+          noteWrite(began, tuples, failure == null ? Result.SAVED : ifFailed);
+        });
   }
 
   /** Writes, and goes on until the tuples are saved. */
   public CompletableFuture<Saved> save(List<? extends Record> tuples) {
     long began = clock.getAsLong();
     return change(space -> space.write(tuples))
-        .whenComplete(
-            (_, failure) ->
-                noteWrite(began, tuples, failure == null ? Result.SAVED : Result.UNKNOWN));
+        .whenComplete((_, failure) ->
+            noteWrite(began, tuples, failure == null ? Result.SAVED : Result.UNKNOWN));
   }
 
   /** Reads every match from one state. The scope must say what the match says. */
@@ -101,11 +99,10 @@ public final class Session {
     long began = clock.getAsLong();
     return any()
         .readAll(match)
-        .thenApply(
-            seen -> {
-              history.reads.add(new History.Read(since(began), scope, List.copyOf(seen)));
-              return seen;
-            });
+        .thenApply(seen -> {
+          history.reads.add(new History.Read(since(began), scope, List.copyOf(seen)));
+          return seen;
+        });
   }
 
   public <T extends Record> CompletableFuture<List<T>> readAll(Class<T> type) {
@@ -117,62 +114,56 @@ public final class Session {
     long began = clock.getAsLong();
     return any()
         .await(Duration.ofMillis(random.nextLong(1000)))
-        .thenCompose(
-            progress -> {
-              Span span = since(began);
-              return progress.finished()
-                  ? readAll(type)
-                      .thenApply(
-                          seen -> history.finishes.add(new History.Finish(span, List.copyOf(seen))))
-                  : completedFuture(false);
-            });
+        .thenCompose(progress -> {
+          Span span = since(began);
+          return progress.finished()
+              ? readAll(type)
+                  .thenApply(
+                      seen -> history.finishes.add(new History.Finish(span, List.copyOf(seen))))
+              : completedFuture(false);
+        });
   }
 
   public <T extends Record> CompletableFuture<Optional<T>> take(
       Match<T> match, Predicate<Record> scope, Duration wait) {
     long began = clock.getAsLong();
     return change(space -> space.take(match, wait))
-        .thenApply(
-            taken -> {
-              taken.ifPresentOrElse(
-                  tuple -> history.takes.add(new History.Take(since(began), tuple)),
-                  () -> history.misses.add(new History.Miss(since(began), scope)));
-              return taken;
-            });
+        .thenApply(taken -> {
+          taken.ifPresentOrElse(
+              tuple -> history.takes.add(new History.Take(since(began), tuple)),
+              () -> history.misses.add(new History.Miss(since(began), scope)));
+          return taken;
+        });
   }
 
   public <T extends Record> CompletableFuture<Optional<Leased<T>>> lease(
       Match<T> match, Duration length, Duration wait) {
     long began = clock.getAsLong();
     return change(space -> space.lease(match, length, wait))
-        .thenApply(
-            leased -> {
-              leased.ifPresent(it -> history.leases.add(new History.Lease(since(began), it.tuple())));
-              return leased;
-            });
+        .thenApply(leased -> {
+          leased.ifPresent(it -> history.leases.add(new History.Lease(since(began), it.tuple())));
+          return leased;
+        });
   }
 
   /** Completes a lease, and tells whether it was in time. */
   public CompletableFuture<Boolean> complete(Leased<?> leased, List<? extends Record> outputs) {
     long began = clock.getAsLong();
-    return change(
-            space ->
-                space
-                    .complete(leased.lease(), outputs)
-                    .thenApply(_ -> true)
-                    .exceptionallyCompose(
-                        failure ->
-                            reason(failure).equals(Optional.of(Reason.EXPIRED))
-                                ? completedFuture(false)
-                                : failedFuture(failure)))
-        .thenApply(
-            inTime -> {
-              if (inTime) {
-                history.takes.add(new History.Take(since(began), (Record) leased.tuple()));
-              }
-              noteWrite(began, outputs, inTime ? Result.SAVED : Result.REFUSED);
-              return inTime;
-            });
+    return change(space ->
+            space
+                .complete(leased.lease(), outputs)
+                .thenApply(_ -> true)
+                .exceptionallyCompose(failure ->
+                    reason(failure).equals(Optional.of(Reason.EXPIRED))
+                        ? completedFuture(false)
+                        : failedFuture(failure)))
+        .thenApply(inTime -> {
+          if (inTime) {
+            history.takes.add(new History.Take(since(began), (Record) leased.tuple()));
+          }
+          noteWrite(began, outputs, inTime ? Result.SAVED : Result.REFUSED);
+          return inTime;
+        });
   }
 
   /** Makes a change whose result must be known: in one patient call, or again under one key. */
@@ -182,21 +173,19 @@ public final class Session {
       return insist(space -> call.apply(space.once(key)));
     }
     return call.apply(any().within(UNTIL_KNOWN))
-        .exceptionallyCompose(
-            failure ->
-                cause(failure) instanceof Refused && isSetback(failure)
-                    ? sleep(RETRY_MILLIS).thenCompose(_ -> change(call))
-                    : failedFuture(new IllegalStateException("a patient call failed", failure)));
+        .exceptionallyCompose(failure ->
+            cause(failure) instanceof Refused && isSetback(failure)
+                ? sleep(RETRY_MILLIS).thenCompose(_ -> change(call))
+                : failedFuture(new IllegalStateException("a patient call failed", failure)));
   }
 
   /** Repeats a call until faults no longer stop it. */
   public <T> CompletableFuture<T> insist(Function<AsyncSpace, CompletableFuture<T>> call) {
     return call.apply(any())
-        .exceptionallyCompose(
-            failure ->
-                isSetback(failure)
-                    ? sleep(RETRY_MILLIS).thenCompose(_ -> insist(call))
-                    : failedFuture(failure));
+        .exceptionallyCompose(failure ->
+            isSetback(failure)
+                ? sleep(RETRY_MILLIS).thenCompose(_ -> insist(call))
+                : failedFuture(failure));
   }
 
   boolean isSetback(Throwable failure) {
@@ -207,12 +196,11 @@ public final class Session {
   /** Whether a call failed in a way that faults or load explain. */
   public static boolean isPassing(Throwable failure) {
     return reason(failure)
-        .map(
-            reason ->
-                switch (reason) {
-                  case BUSY, FULL, UNAVAILABLE, EXPIRED -> true;
-                  case INVALID, NOT_FOUND, TOO_LARGE -> false;
-                })
+        .map(reason ->
+            switch (reason) {
+              case BUSY, FULL, UNAVAILABLE, EXPIRED -> true;
+              case INVALID, NOT_FOUND, TOO_LARGE -> false;
+            })
         .orElse(false);
   }
 

@@ -42,16 +42,15 @@ public final class Trial {
   public CompletableFuture<?> start() {
     return workload
         .prepare(session)
-        .thenCompose(
-            _ -> {
-              phase = "acting";
-              var stopped = new CompletableFuture<Boolean>();
-              int[] running = {workload.actors().size()};
-              for (Workload.Actor actor : workload.actors()) {
-                repeat(actor, stopped, running);
-              }
-              return stopped;
-            });
+        .thenCompose(_ -> {
+          phase = "acting";
+          var stopped = new CompletableFuture<Boolean>();
+          int[] running = {workload.actors().size()};
+          for (Workload.Actor actor : workload.actors()) {
+            repeat(actor, stopped, running);
+          }
+          return stopped;
+        });
   }
 
   public void stop() {
@@ -74,14 +73,13 @@ public final class Trial {
         session
             .sleep(session.random.nextLong(2 * pauseMillis + 1))
             .thenCompose(_ -> actor.act(session))
-            .whenComplete(
-                (_, failure) -> {
-                  if (failure == null || session.isSetback(failure)) {
-                    repeat(actor, stopped, running);
-                  } else {
-                    stopped.completeExceptionally(failure);
-                  }
-                });
+            .whenComplete((_, failure) -> {
+              if (failure == null || session.isSetback(failure)) {
+                repeat(actor, stopped, running);
+              } else {
+                stopped.completeExceptionally(failure);
+              }
+            });
   }
 
   /**
@@ -90,11 +88,10 @@ public final class Trial {
    */
   public CompletableFuture<Supplier<Verdict>> finish() {
     return readEnding()
-        .thenCompose(
-            ending -> {
-              phase = "concluding";
-              return workload.conclude(session, ending.tuples()).thenApply(_ -> () -> judge(ending));
-            });
+        .thenCompose(ending -> {
+          phase = "concluding";
+          return workload.conclude(session, ending.tuples()).thenApply(_ -> () -> judge(ending));
+        });
   }
 
   private Verdict judge(Ending ending) {
@@ -109,17 +106,15 @@ public final class Trial {
   private CompletableFuture<Ending> readEnding() {
     phase = "reading the first trace";
     return readTrace()
-        .thenCompose(
-            before ->
-                session
-                    .sleep(workload.timerWaitMillis())
-                    .thenCompose(_ -> awaitFinish())
-                    .thenCompose(_ -> readState())
-                    .thenCompose(
-                        ending ->
-                            disturbances(before) == disturbances(ending.trace())
-                                ? completedFuture(ending)
-                                : readEnding()));
+        .thenCompose(before ->
+            session
+                .sleep(workload.timerWaitMillis())
+                .thenCompose(_ -> awaitFinish())
+                .thenCompose(_ -> readState())
+                .thenCompose(ending ->
+                    disturbances(before) == disturbances(ending.trace())
+                        ? completedFuture(ending)
+                        : readEnding()));
   }
 
   private long disturbances(Optional<List<List<TraceEvent>>> trace) {
@@ -134,11 +129,10 @@ public final class Trial {
     phase = "awaiting the end";
     return session
         .insist(space -> space.await(Duration.ofSeconds(2)))
-        .thenCompose(
-            progress -> {
-              session.noteSetback(progress.reason());
-              return progress.finished() ? completedFuture(true) : awaitFinish();
-            });
+        .thenCompose(progress -> {
+          session.noteSetback(progress.reason());
+          return progress.finished() ? completedFuture(true) : awaitFinish();
+        });
   }
 
   private CompletableFuture<Ending> readState() {

@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** A program and what its clients do, for one {@link Trial}. It runs on the clients' loop thread. */
+/**
+ * A program and what its clients do, for one {@link Trial}. It runs on the clients' loop thread.
+ */
 public interface Workload extends History.Lineage {
   /** One client's next call or calls. A trial repeats it, with pauses, until it is stopped. */
   @FunctionalInterface

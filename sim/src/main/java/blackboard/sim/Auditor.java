@@ -119,7 +119,9 @@ final class Auditor {
       Integer rival = truth.leaders.put(leadership.term(), node.id());
       require(rival == null, "two leaders in one term");
       world.note(node + " leads " + group + " in term " + leadership.term() + " from " + position);
-      world.coverage().count(restored ? "raft: a leader began from an image" : "raft: a leader began");
+      world
+          .coverage()
+          .count(restored ? "raft: a leader began from an image" : "raft: a leader began");
       leading = true;
       machine.lead(new Watched(leadership));
     }
@@ -155,7 +157,9 @@ final class Auditor {
       node.step();
       if (world.weather().makesMischief()) {
         int copies = world.dice().nextInt(3);
-        world.coverage().count("channels: message " + List.of("lost", "late", "repeated").get(copies));
+        world
+            .coverage()
+            .count("channels: message " + List.of("lost", "late", "repeated").get(copies));
         for (int i = 0; i < copies; i++) {
           long due = world.timeline().nanos() + world.weather().longDelayNanos();
           truth.late.add(new Late(due, lateCount++, from, body.clone()));
@@ -235,7 +239,12 @@ final class Auditor {
         @Override
         public void finish() {
           require(imagePosition >= position, "an image took it back to entry " + imagePosition);
-          world.coverage().count(position == 0 ? "log: started from an image" : "log: a follower was overtaken by an image");
+          world
+              .coverage()
+              .count(
+                  position == 0
+                      ? "log: started from an image"
+                      : "log: a follower was overtaken by an image");
           position = imagePosition;
           restored = true;
           restore.finish();

@@ -52,16 +52,15 @@ final class Campaign {
     AtomicLong next = new AtomicLong(first);
     try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
       for (int i = 0; i < threads; i++) {
-        pool.execute(
-            () -> {
-              while (campaign.failures().size() < mostFailures) {
-                long seed = next.getAndIncrement();
-                if (seed >= first + count) {
-                  return;
-                }
-                campaign.add(runSeed(seed, _ -> {}), each);
-              }
-            });
+        pool.execute(() -> {
+          while (campaign.failures().size() < mostFailures) {
+            long seed = next.getAndIncrement();
+            if (seed >= first + count) {
+              return;
+            }
+            campaign.add(runSeed(seed, _ -> {}), each);
+          }
+        });
       }
     }
     return campaign;
@@ -72,11 +71,10 @@ final class Campaign {
     outcome
         .coverage
         .counts()
-        .forEach(
-            (what, times) -> {
-              totals.add(what, times);
-              seedsReaching.count(what);
-            });
+        .forEach((what, times) -> {
+          totals.add(what, times);
+          seedsReaching.count(what);
+        });
     if (outcome.failure.isPresent()) {
       failures.put(outcome.seed, outcome);
     }
@@ -99,9 +97,8 @@ final class Campaign {
     StringBuilder table = new StringBuilder("%15s %9s\n".formatted("times", "seeds"));
     totals
         .counts()
-        .forEach(
-            (what, times) ->
-                table.append("%,15d %,9d  %s\n".formatted(times, seedsReaching.of(what), what)));
+        .forEach((what, times) ->
+            table.append("%,15d %,9d  %s\n".formatted(times, seedsReaching.of(what), what)));
     return table.toString();
   }
 }

@@ -1,6 +1,8 @@
 package blackboard.sim;
 
-/** What the simulator found wrong. It is an error so that no code under test takes it for its own. */
+/**
+ * What the simulator found wrong. It is an error so that no code under test takes it for its own.
+ */
 final class Failure extends AssertionError {
   Failure(String message) {
     super(message);

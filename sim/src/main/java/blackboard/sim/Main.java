@@ -56,7 +56,11 @@ public final class Main implements Callable<Integer> {
       System.out.print(campaign.coverageTable());
       System.out.printf(
           "seeds from %d took %d s on %d threads%n%d passed, %d failed%n",
-          first, (System.nanoTime() - began) / Timeline.SECONDS, threads, campaign.seedCount() - failed, failed);
+          first,
+          (System.nanoTime() - began) / Timeline.SECONDS,
+          threads,
+          campaign.seedCount() - failed,
+          failed);
     }
     return failed == 0 ? 0 : 1;
   }

@@ -66,7 +66,8 @@ final class Nemesis {
 
   private void strikeLater(List<Fault> kinds, long meanGapNanos) {
     // Faults come in bursts, since a second one during a recovery is what finds bugs.
-    long gap = dice.chance(0.25) ? dice.spread(MILLIS, 100 * MILLIS) : dice.nextLong(2 * meanGapNanos);
+    long gap =
+        dice.chance(0.25) ? dice.spread(MILLIS, 100 * MILLIS) : dice.nextLong(2 * meanGapNanos);
     world
         .timeline()
         .after(
@@ -118,11 +119,13 @@ final class Nemesis {
       case PAUSE -> pause(node.process());
       case ISOLATE -> split(List.of(node));
       case SPLIT -> split(cluster.nodes().stream().filter(_ -> dice.nextBoolean()).toList());
-      case CUT_ONE_LINK -> cut(List.of(node.address()), List.of(dice.pick(cluster.nodes()).address()));
+      case CUT_ONE_LINK ->
+          cut(List.of(node.address()), List.of(dice.pick(cluster.nodes()).address()));
       case CUT_CLIENTS -> cut(List.of(node.address()), List.of(clients.process.address()));
       case OUTAGE -> outage();
       case CLOCK_JUMP ->
-          (dice.chance(0.2) ? clients.process : node.process()).jumpClock(dice.spread(10 * MILLIS, 20 * SECONDS));
+          (dice.chance(0.2) ? clients.process : node.process())
+              .jumpClock(dice.spread(10 * MILLIS, 20 * SECONDS));
       case OLD_DISK -> spoil(node, disk -> disk.restore(backups.getOrDefault(node.id(), Map.of())));
       case EMPTY_DISK -> spoil(node, disk -> disk.restore(Map.of()));
       case DAMAGED_DISK -> spoil(node, disk -> world.note(disk.damage()));
@@ -161,7 +164,8 @@ final class Nemesis {
   }
 
   private boolean maySpoil(SimNode node) {
-    return isReplicated() && (spoilt == null || spoilt.id() == node.id() || cluster.isSound(spoilt));
+    return isReplicated()
+        && (spoilt == null || spoilt.id() == node.id() || cluster.isSound(spoilt));
   }
 
   /** Whether every group has had three voters, which none then falls below. */
@@ -180,7 +184,9 @@ final class Nemesis {
   private boolean mayDrain(SimNode node) {
     ClusterMap map = cluster.map().orElse(null);
     List<SimNode> members =
-        cluster.staying().stream().filter(it -> map != null && map.member(it.id()).isPresent()).toList();
+        cluster.staying().stream()
+            .filter(it -> map != null && map.member(it.id()).isPresent())
+            .toList();
     return isReplicated() && members.size() > 3 && members.contains(node);
   }
 
@@ -248,11 +254,10 @@ final class Nemesis {
     long began = world.timeline().nanos();
     int index = outages.size();
     outages.add(new Span(began, Long.MAX_VALUE));
-    later(
-        () -> {
-          outages.set(index, new Span(began, world.timeline().nanos()));
-          mend.run();
-        });
+    later(() -> {
+      outages.set(index, new Span(began, world.timeline().nanos()));
+      mend.run();
+    });
   }
 
   private List<String> addresses() {

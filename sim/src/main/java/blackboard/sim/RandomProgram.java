@@ -68,7 +68,14 @@ record RandomProgram(long seed, int revision, int keyCount, boolean inRuns, bool
 
   static final List<Class<? extends Record>> TYPES =
       List.of(
-          Red.class, Green.class, Blue.class, Gold.class, Summed.class, Folded.class, Single.class, Many.class);
+          Red.class,
+          Green.class,
+          Blue.class,
+          Gold.class,
+          Summed.class,
+          Folded.class,
+          Single.class,
+          Many.class);
   static final int PLAIN_BAGS = 4;
   static final int BAGS = 6;
   private static final int SINGLE = 6;
@@ -129,7 +136,8 @@ record RandomProgram(long seed, int revision, int keyCount, boolean inRuns, bool
       types.add(
           rules
               .bag(Folded.class, keys, Folded::key)
-              .merge(Folded::row, (a, b) -> new Folded(a.key, b.fuel, mix(a.value, b.value), a.row)));
+              .merge(
+                  Folded::row, (a, b) -> new Folded(a.key, b.fuel, mix(a.value, b.value), a.row)));
       types.add(rules.table(Single.class, keys, Single::key));
       types.add(rules.table(Many.class, keys, Many::key, Many::row));
     }
@@ -208,8 +216,7 @@ record RandomProgram(long seed, int revision, int keyCount, boolean inRuns, bool
                     ? bag(input.type).take(key, (t, it) -> mix(t.value(), it.value()) % 2 == 0)
                     : bag(input.type).take(key);
             case TAKE_ANY ->
-                bag(input.type)
-                    .takeAny(t -> List.of(key.apply(t), t.value() % keyCount, t.key()));
+                bag(input.type).takeAny(t -> List.of(key.apply(t), t.value() % keyCount, t.key()));
             case READ -> bag(input.type).read(key);
             case GATHER -> bag(input.type).gather();
             case ALL -> bag(input.type).all(key);
@@ -221,7 +228,10 @@ record RandomProgram(long seed, int revision, int keyCount, boolean inRuns, bool
     }
 
     private void attach(
-        Rule<Cell> rule, List<Input> inputs, @Nullable BiPredicate<Cell, List<Object>> guard, Body body) {
+        Rule<Cell> rule,
+        List<Input> inputs,
+        @Nullable BiPredicate<Cell, List<Object>> guard,
+        Body body) {
       if (inputs.isEmpty()) {
         rule.fire((t, out) -> body.run(t, List.of(), out));
         return;

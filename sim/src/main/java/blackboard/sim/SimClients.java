@@ -44,7 +44,8 @@ final class SimClients {
     List<String> seeds = cluster.nodes().stream().map(SimNode::address).toList();
     for (int i = 0; i < CLIENT_COUNT; i++) {
       var settings = new Client.Settings(5000, world.dice().spread(500, 2000), 1 << 20);
-      clients.add(new Client(process, seeds, world.dice().fork(), process, cluster::load, settings));
+      clients.add(
+          new Client(process, seeds, world.dice().fork(), process, cluster::load, settings));
     }
   }
 
@@ -57,11 +58,19 @@ final class SimClients {
     return insist(() -> operator().control(change));
   }
 
-  CompletableFuture<SpaceSpec> create(String name, Program program, int partitions, boolean traced) {
+  CompletableFuture<SpaceSpec> create(
+      String name, Program program, int partitions, boolean traced) {
     byte[] layout = Schema.of(program, null).layout().encode();
     return deploy(
         new ControlRequest.CreateSpace(
-            world.dice().nextLong(), name, partitions, traced, 0, List.of(), cluster.jarOf(program), layout));
+            world.dice().nextLong(),
+            name,
+            partitions,
+            traced,
+            0,
+            List.of(),
+            cluster.jarOf(program),
+            layout));
   }
 
   CompletableFuture<SpaceSpec> upgrade(SpaceSpec from, Program program) {
@@ -84,13 +93,12 @@ final class SimClients {
     List<CompletableFuture<AsyncSpace>> opened =
         clients.stream().map(client -> insist(() -> client.space(name))).toList();
     return CompletableFuture.allOf(opened.toArray(CompletableFuture<?>[]::new))
-        .thenApply(
-            _ ->
-                new Session(
-                    opened.stream().map(CompletableFuture::join).toList(),
-                    process,
-                    world.timeline()::nanos,
-                    world.dice().fork()));
+        .thenApply(_ ->
+            new Session(
+                opened.stream().map(CompletableFuture::join).toList(),
+                process,
+                world.timeline()::nanos,
+                world.dice().fork()));
   }
 
   CompletableFuture<Boolean> sleep(long millis) {
@@ -101,11 +109,10 @@ final class SimClients {
 
   <T> CompletableFuture<T> insist(Supplier<CompletableFuture<T>> call) {
     return call.get()
-        .exceptionallyCompose(
-            failure ->
-                Session.isPassing(failure)
-                    ? sleep(RETRY_MILLIS).thenCompose(_ -> insist(call))
-                    : failedFuture(failure));
+        .exceptionallyCompose(failure ->
+            Session.isPassing(failure)
+                ? sleep(RETRY_MILLIS).thenCompose(_ -> insist(call))
+                : failedFuture(failure));
   }
 
   /** Runs the simulation until a call ends, which it must do soon. */

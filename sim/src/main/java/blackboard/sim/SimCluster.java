@@ -122,13 +122,14 @@ final class SimCluster {
     }
     Set<Group> unsure = new TreeSet<>();
     map.get()
-        .forEachGroup(
-            (group, placement) -> {
-              if (placement.holds(node.id())) {
-                unsure.add(group);
-              }
-            });
-    status.get().replicas().stream().filter(it -> it.sure()).forEach(it -> unsure.remove(it.group()));
+        .forEachGroup((group, placement) -> {
+          if (placement.holds(node.id())) {
+            unsure.add(group);
+          }
+        });
+    status.get().replicas().stream()
+        .filter(it -> it.sure())
+        .forEach(it -> unsure.remove(it.group()));
     return unsure.isEmpty();
   }
 
@@ -174,17 +175,16 @@ final class SimCluster {
   void checkReplicasAgree() {
     map()
         .orElseThrow()
-        .forEachGroup(
-            (group, placement) -> {
-              long states =
-                  placement.replicas().stream()
-                      .map(id -> node(id).replica(group).orElseThrow().stateChecksum())
-                      .distinct()
-                      .count();
-              if (states != 1) {
-                throw new Failure("the replicas of " + group + " differ after the same entries");
-              }
-            });
+        .forEachGroup((group, placement) -> {
+          long states =
+              placement.replicas().stream()
+                  .map(id -> node(id).replica(group).orElseThrow().stateChecksum())
+                  .distinct()
+                  .count();
+          if (states != 1) {
+            throw new Failure("the replicas of " + group + " differ after the same entries");
+          }
+        });
   }
 
   String describe() {
@@ -193,11 +193,10 @@ final class SimCluster {
     for (SimNode node : nodes) {
       text.append("\n  " + node + (node.isRunning() ? "" : " is stopped"));
       node.status()
-          .ifPresent(
-              status -> {
-                text.append(" has map " + status.mapVersion() + " " + status.problems());
-                status.replicas().forEach(replica -> text.append("\n    " + replica));
-              });
+          .ifPresent(status -> {
+            text.append(" has map " + status.mapVersion() + " " + status.problems());
+            status.replicas().forEach(replica -> text.append("\n    " + replica));
+          });
     }
     return text.toString();
   }

@@ -89,13 +89,12 @@ final class SimDisk {
       }
     }
     Map<String, byte[]> left = new TreeMap<>();
-    durableNames.forEach(
-        (name, content) -> {
-          for (Write write : content.unsynced) {
-            survive(write, content.durable, kept);
-          }
-          left.put(name, content.durable.toArray());
-        });
+    durableNames.forEach((name, content) -> {
+      for (Write write : content.unsynced) {
+        survive(write, content.durable, kept);
+      }
+      left.put(name, content.durable.toArray());
+    });
     restore(left);
   }
 

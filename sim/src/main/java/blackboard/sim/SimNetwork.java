@@ -79,7 +79,9 @@ final class SimNetwork {
   Runnable cut(List<String> senders, List<String> receivers) {
     List<Direction> directions = new ArrayList<>();
     for (String from : senders) {
-      receivers.stream().filter(to -> !to.equals(from)).forEach(to -> directions.add(new Direction(from, to)));
+      receivers.stream()
+          .filter(to -> !to.equals(from))
+          .forEach(to -> directions.add(new Direction(from, to)));
     }
     for (Direction direction : directions) {
       cuts.merge(direction, new Cut(1, timeline.nanos()), (old, _) -> old.plus(1));

@@ -97,7 +97,9 @@ final class SimNode {
             dice,
             sizes.storage());
     storage.doubt().ifPresent(why -> world.note(this + " doubts its disk: " + why));
-    world.coverage().count(storage.doubt().isPresent() ? "node: started unsure" : "node: started sure");
+    world
+        .coverage()
+        .count(storage.doubt().isPresent() ? "node: started unsure" : "node: started sure");
     List<String> others =
         cluster.nodes().stream().filter(other -> other.id != id).map(SimNode::address).toList();
     boolean create = id == 1 && !cluster.isCreated();

@@ -131,17 +131,15 @@ final class Simulation {
     List<Program> programs = plan.workload.revisions();
     return clients
         .create(SPACE, programs.getFirst(), plan.partitions, plan.workload.traced())
-        .thenCompose(
-            spec ->
-                clients
-                    .open(SPACE)
-                    .thenApply(
-                        session -> {
-                          Trial trial = new Trial(plan.workload, session, plan.pauseMillis);
-                          var revised = revise(spec, new ArrayList<>(trial.revisions()));
-                          return new Running(
-                              session, trial, CompletableFuture.allOf(trial.start(), revised));
-                        }));
+        .thenCompose(spec ->
+            clients
+                .open(SPACE)
+                .thenApply(session -> {
+                  Trial trial = new Trial(plan.workload, session, plan.pauseMillis);
+                  var revised = revise(spec, new ArrayList<>(trial.revisions()));
+                  return new Running(
+                      session, trial, CompletableFuture.allOf(trial.start(), revised));
+                }));
   }
 
   /** Now and then pauses a rule for a moment, or deploys the next revision, up to the last. */
@@ -155,16 +153,15 @@ final class Simulation {
     long stormMillis = plan.stormNanos / MILLIS;
     return clients
         .sleep(stopping ? 0 : dice.nextLong(stormMillis / remaining.size()))
-        .thenCompose(
-            _ -> {
-              if (remaining.size() > 1 && dice.chance(0.8)) {
-                remaining.removeFirst();
-                world.coverage().count("program: upgrade");
-                return clients.upgrade(spec, remaining.getFirst().program());
-              }
-              world.coverage().count("program: rule paused");
-              return pauseBriefly(spec, dice.pick(remaining.getFirst().rules()).name());
-            })
+        .thenCompose(_ -> {
+          if (remaining.size() > 1 && dice.chance(0.8)) {
+            remaining.removeFirst();
+            world.coverage().count("program: upgrade");
+            return clients.upgrade(spec, remaining.getFirst().program());
+          }
+          world.coverage().count("program: rule paused");
+          return pauseBriefly(spec, dice.pick(remaining.getFirst().rules()).name());
+        })
         .thenCompose(next -> revise(next, remaining));
   }
 

@@ -12,7 +12,10 @@ record Sizes(Storage.Options storage, Limits limits, Tuning tuning, long partiti
     int segmentBytes = (int) dice.spread(2 << 10, 64 << 10);
     return new Sizes(
         new Storage.Options(
-            segmentBytes, segmentBytes * dice.spread(3, 8), 4L * segmentBytes, dice.spread(1 << 20, 64 << 20)),
+            segmentBytes,
+            segmentBytes * dice.spread(3, 8),
+            4L * segmentBytes,
+            dice.spread(1 << 20, 64 << 20)),
         new Limits(
             dice.pick(List.of(100, 200)),
             dice.nextInt(3, 6),

@@ -23,6 +23,11 @@ record World(
   /** Adds a line to the story that a replay prints. */
   void note(String line) {
     long micros = timeline.nanos() / Timeline.MICROS;
-    log.accept(micros / 1_000_000 + "." + Long.toString(1_000_000 + micros % 1_000_000).substring(1) + " " + line);
+    log.accept(
+        micros / 1_000_000
+            + "."
+            + Long.toString(1_000_000 + micros % 1_000_000).substring(1)
+            + " "
+            + line);
   }
 }

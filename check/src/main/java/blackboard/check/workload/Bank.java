@@ -66,7 +66,8 @@ public final class Bank implements Workload {
     List<Transfer> transfers = new ArrayList<>();
     for (int i = session.random.nextInt(mostTransfersPerWrite); i >= 0; i--) {
       long amount = session.random.nextLong(OPENING_BALANCE);
-      transfers.add(new Transfer(transferCount++, anyAccount(session), anyAccount(session), amount));
+      transfers.add(
+          new Transfer(transferCount++, anyAccount(session), anyAccount(session), amount));
     }
     return session.write(transfers);
   }
@@ -82,19 +83,17 @@ public final class Bank implements Workload {
     long id = anyAccount(session);
     return session
         .readAll(Receipt.class)
-        .thenCompose(
-            receipts -> {
-              long moves =
-                  receipts.stream().filter(it -> it.from() == id).count()
-                      + receipts.stream().filter(it -> it.to() == id).count();
-              return readAccount(session, id)
-                  .thenAccept(
-                      found ->
-                          session.verdict.check(
-                              ATOMIC,
-                              found.size() == 1 && found.getFirst().moves() >= moves,
-                              () -> found + " was read after " + moves + " of its receipts"));
-            });
+        .thenCompose(receipts -> {
+          long moves =
+              receipts.stream().filter(it -> it.from() == id).count()
+                  + receipts.stream().filter(it -> it.to() == id).count();
+          return readAccount(session, id)
+              .thenAccept(found ->
+                  session.verdict.check(
+                      ATOMIC,
+                      found.size() == 1 && found.getFirst().moves() >= moves,
+                      () -> found + " was read after " + moves + " of its receipts"));
+        });
   }
 
   private void checkTotal(Session session, List<Account> accounts) {

@@ -25,12 +25,11 @@ public final class BankProgram implements Program {
         .rule("transfer", transfers)
         .with(accounts.existing(Transfer::from))
         .with(accounts.existing(Transfer::to))
-        .fire(
-            (transfer, from, to, out) -> {
-              long paid = from.get().balance() >= transfer.amount() ? transfer.amount() : 0;
-              from.set(from.get().plus(-paid));
-              to.set(to.get().plus(paid));
-              out.emit(receipts, new Receipt(transfer.id(), transfer.from(), transfer.to(), paid));
-            });
+        .fire((transfer, from, to, out) -> {
+          long paid = from.get().balance() >= transfer.amount() ? transfer.amount() : 0;
+          from.set(from.get().plus(-paid));
+          to.set(to.get().plus(paid));
+          out.emit(receipts, new Receipt(transfer.id(), transfer.from(), transfer.to(), paid));
+        });
   }
 }

@@ -88,30 +88,27 @@ public final class Jobs implements Workload {
     long millis = session.random.nextLong(10, LONGEST_LEASE_MILLIS);
     return session
         .lease(Match.of(Job.class), Duration.ofMillis(millis), anyWait(session))
-        .thenCompose(
-            leased ->
-                leased.isEmpty()
-                    ? completedFuture(false)
-                    : session
-                        .sleep(session.random.nextLong(millis * 5 / 4))
-                        .thenCompose(
-                            _ ->
-                                session.complete(
-                                    leased.get(), List.of(new Done(leased.get().tuple().id())))));
+        .thenCompose(leased ->
+            leased.isEmpty()
+                ? completedFuture(false)
+                : session
+                    .sleep(session.random.nextLong(millis * 5 / 4))
+                    .thenCompose(_ ->
+                        session.complete(
+                            leased.get(), List.of(new Done(leased.get().tuple().id())))));
   }
 
   /** Tells whether there were any events. */
   private CompletableFuture<Boolean> follow(Session session, Duration wait) {
     return session
         .insist(space -> space.poll(cursor, Job.class, wait))
-        .thenApply(
-            events -> {
-              cursor = events.cursor();
-              for (Job job : events.tuples()) {
-                session.verdict.check(ONCE, watched.add(job.id()), () -> job + " was watched twice");
-              }
-              return !events.tuples().isEmpty();
-            });
+        .thenApply(events -> {
+          cursor = events.cursor();
+          for (Job job : events.tuples()) {
+            session.verdict.check(ONCE, watched.add(job.id()), () -> job + " was watched twice");
+          }
+          return !events.tuples().isEmpty();
+        });
   }
 
   @Override
@@ -127,18 +124,17 @@ public final class Jobs implements Workload {
   @Override
   public CompletableFuture<?> conclude(Session session, List<Record> tuples) {
     return follow(session, Duration.ZERO)
-        .thenCompose(
-            more -> {
-              if (more) {
-                return conclude(session, tuples).thenApply(_ -> true);
-              }
-              List<Job> jobs = new ArrayList<>(Workload.only(Job.class, tuples));
-              session.history.takes.forEach(take -> jobs.add((Job) take.tuple()));
-              for (Job job : jobs) {
-                session.verdict.check(
-                    ATOMIC, watched.contains(job.id()), () -> "the watch missed " + job);
-              }
-              return completedFuture(true);
-            });
+        .thenCompose(more -> {
+          if (more) {
+            return conclude(session, tuples).thenApply(_ -> true);
+          }
+          List<Job> jobs = new ArrayList<>(Workload.only(Job.class, tuples));
+          session.history.takes.forEach(take -> jobs.add((Job) take.tuple()));
+          for (Job job : jobs) {
+            session.verdict.check(
+                ATOMIC, watched.contains(job.id()), () -> "the watch missed " + job);
+          }
+          return completedFuture(true);
+        });
   }
 }

@@ -31,11 +31,10 @@ public final class RelayProgram implements Program {
         .rule("hop", tokens)
         .when(token -> token.left() > 0)
         .with(counters.slot())
-        .fire(
-            (token, counter, out) -> {
-              long count = counter.exists() ? counter.get().count() : 0;
-              counter.set(new Counter(token.key(), count + 1));
-              out.emit(tokens, new Token(token.id(), token.left() - 1));
-            });
+        .fire((token, counter, out) -> {
+          long count = counter.exists() ? counter.get().count() : 0;
+          counter.set(new Counter(token.key(), count + 1));
+          out.emit(tokens, new Token(token.id(), token.left() - 1));
+        });
   }
 }

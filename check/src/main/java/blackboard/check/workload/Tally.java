@@ -48,16 +48,16 @@ public final class Tally implements Workload {
     List<Add> adds = new ArrayList<>();
     for (int i = session.random.nextInt(mostAddsPerWrite); i >= 0; i--) {
       long key = session.random.nextInt(TallyProgram.KEYS);
-      adds.add(new Add(key, session.random.nextLong(1, 1L << 30), session.random.nextInt(5), false));
+      adds.add(
+          new Add(key, session.random.nextLong(1, 1L << 30), session.random.nextInt(5), false));
     }
     return session
         .save(adds)
-        .thenAccept(
-            saved -> {
-              for (int i = 0; i < adds.size(); i++) {
-                addedByRun.merge(saved.versions()[i], adds.get(i).amount(), Long::sum);
-              }
-            });
+        .thenAccept(saved -> {
+          for (int i = 0; i < adds.size(); i++) {
+            addedByRun.merge(saved.versions()[i], adds.get(i).amount(), Long::sum);
+          }
+        });
   }
 
   private <T extends Record> CompletableFuture<?> read(
@@ -66,15 +66,14 @@ public final class Tally implements Workload {
     return session
         .any()
         .page(Match.of(type), 2 * TallyProgram.KEYS, Optional.empty())
-        .thenAccept(
-            page -> {
-              long sum = page.tuples().stream().mapToLong(amount).sum();
-              readings.add(new Reading(type.getSimpleName(), page.version(), sum));
-              session.verdict.check(
-                  FRESH,
-                  page.version() >= acknowledged,
-                  () -> "a read got run " + page.version() + " after a write to " + acknowledged);
-            });
+        .thenAccept(page -> {
+          long sum = page.tuples().stream().mapToLong(amount).sum();
+          readings.add(new Reading(type.getSimpleName(), page.version(), sum));
+          session.verdict.check(
+              FRESH,
+              page.version() >= acknowledged,
+              () -> "a read got run " + page.version() + " after a write to " + acknowledged);
+        });
   }
 
   @Override

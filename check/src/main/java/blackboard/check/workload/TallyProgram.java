@@ -44,28 +44,26 @@ public final class TallyProgram implements Program {
         .rule("add", adds)
         .priority(Add::hops)
         .with(sums.slot())
-        .fire(
-            (add, sum, out) -> {
-              if (!add.announced()) {
-                out.emit(seals, new Seal(add.key()));
-                out.emit(closes, new Close(KEYS - 1));
-              }
-              if (add.hops() > 0) {
-                out.emit(adds, new Add(add.key(), add.amount(), add.hops() - 1, true));
-              } else {
-                long before = sum.exists() ? sum.get().amount() : 0;
-                sum.set(new Sum(add.key(), before + add.amount()));
-              }
-            });
+        .fire((add, sum, out) -> {
+          if (!add.announced()) {
+            out.emit(seals, new Seal(add.key()));
+            out.emit(closes, new Close(KEYS - 1));
+          }
+          if (add.hops() > 0) {
+            out.emit(adds, new Add(add.key(), add.amount(), add.hops() - 1, true));
+          } else {
+            long before = sum.exists() ? sum.get().amount() : 0;
+            sum.set(new Sum(add.key(), before + add.amount()));
+          }
+        });
     rules
         .rule("seal", seals)
         .stage(_ -> 1)
         .with(sums.slot())
-        .fire(
-            (seal, sum, out) -> {
-              long amount = sum.exists() ? sum.get().amount() : 0;
-              out.emit(reports, new Report(KEYS - 1, seal.key(), amount));
-            });
+        .fire((seal, sum, out) -> {
+          long amount = sum.exists() ? sum.get().amount() : 0;
+          out.emit(reports, new Report(KEYS - 1, seal.key(), amount));
+        });
     rules
         .rule("file", reports)
         .with(filed.rows())
@@ -75,13 +73,12 @@ public final class TallyProgram implements Program {
         .stage(_ -> 3)
         .with(filed.rows())
         .with(totals.slot())
-        .fire(
-            (close, rows, total, _) -> {
-              long amount = 0;
-              for (Filed row : rows) {
-                amount += row.amount();
-              }
-              total.set(new Total(close.home(), amount));
-            });
+        .fire((close, rows, total, _) -> {
+          long amount = 0;
+          for (Filed row : rows) {
+            amount += row.amount();
+          }
+          total.set(new Total(close.home(), amount));
+        });
   }
 }
