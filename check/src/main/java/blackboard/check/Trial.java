@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import blackboard.api.Program;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Match;
+import blackboard.client.Parked;
 import blackboard.wire.program.Schema;
 import blackboard.wire.space.TraceEvent;
 import java.time.Duration;
@@ -152,7 +153,9 @@ public final class Trial {
   }
 
   private CompletableFuture<List<Record>> readParked(AsyncSpace space) {
-    return PARKED;
+    return space
+        .parked(AsyncSpace.MAX_PAGE)
+        .thenApply(all -> all.tasks().stream().map(Parked.Task::trigger).toList());
   }
 
   private CompletableFuture<Optional<List<List<TraceEvent>>>> readTrace() {

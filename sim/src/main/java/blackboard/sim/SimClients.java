@@ -68,9 +68,9 @@ final class SimClients {
             partitions,
             traced,
             0,
-            List.of(),
             cluster.jarOf(program),
-            layout));
+            layout,
+            List.of()));
   }
 
   CompletableFuture<SpaceSpec> upgrade(SpaceSpec from, Program program) {
@@ -89,9 +89,9 @@ final class SimClients {
   }
 
   /** Opens a space in every client. */
-  CompletableFuture<Session> open(String name) {
+  CompletableFuture<Session> open(String name, Program program) {
     List<CompletableFuture<AsyncSpace>> opened =
-        clients.stream().map(client -> insist(() -> client.space(name))).toList();
+        clients.stream().map(client -> insist(() -> client.space(name, program))).toList();
     return CompletableFuture.allOf(opened.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ ->
             new Session(

@@ -58,7 +58,8 @@ public final class Jobs implements Workload {
         this::takeFromAShelf,
         this::work,
         this::work,
-        session -> session.readAll(session.random.nextBoolean() ? Job.class : Done.class),
+        session ->
+            session.random.nextBoolean() ? session.readAll(Job.class) : session.readAll(Done.class),
         session -> follow(session, anyWait(session)));
   }
 
