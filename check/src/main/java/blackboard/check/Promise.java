@@ -2,20 +2,22 @@ package blackboard.check;
 
 /** What the runtime promises. */
 public enum Promise {
-  ATOMIC("a task commits all or nothing, and a saved tuple is never lost"),
-  ONCE("no tuple is consumed twice, and none appears twice"),
-  FRESH("a read sees every write acknowledged before it began"),
-  SERIAL("finished means that nothing can fire, in a state that some serial order gives"),
-  MAJORITY("a partition without its majority accepts no write");
+  ATOMIC(1, "a task commits all or nothing, and a saved tuple is never lost"),
+  ONCE(2, "no tuple is consumed twice, and none appears twice"),
+  FRESH(3, "a read sees every write acknowledged before it began"),
+  SERIAL(4, "finished means that nothing can fire, in a state that some serial order gives"),
+  MAJORITY(5, "a partition without its majority accepts no write");
 
+  private final int number;
   private final String words;
 
-  Promise(String words) {
+  Promise(int number, String words) {
+    this.number = number;
     this.words = words;
   }
 
   public int number() {
-    return ordinal() + 1;
+    return number;
   }
 
   public String words() {
