@@ -11,6 +11,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.Optional;
@@ -94,12 +95,12 @@ final class ReferenceSpace {
     return new TableAt(of, type, numbered);
   }
 
-  private TreeMap<Long, Value> rowsAt(Place place) {
+  private NavigableMap<Long, Value> rowsAt(Place place) {
     return rows.computeIfAbsent(place, _ -> new TreeMap<>());
   }
 
   /** The rows at one key. */
-  record TableAt(Schema schema, TupleType type, TreeMap<Long, Value> rows)
+  record TableAt(Schema schema, TupleType type, NavigableMap<Long, Value> rows)
       implements Rows<Object>, Slot<Object> {
     @Override
     public Optional<Object> find(long row) {

@@ -30,6 +30,6 @@ record Value(int type, ByteBuffer bytes) {
 
   /** A fresh copy of the record. */
   Object decode(Schema schema) {
-    return typeIn(schema).codec().decode(bytes.array());
+    return typeIn(schema).codec().decode(bytes.array(), bytes.arrayOffset(), bytes.remaining());
   }
 }

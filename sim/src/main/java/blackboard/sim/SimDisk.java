@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -130,12 +131,16 @@ final class SimDisk {
   /** Flips a bit in one file, cuts it short or deletes it, and says which. */
   String damage() {
     Map<String, byte[]> files = copy();
-    List<String> filled = files.keySet().stream().filter(n -> files.get(n).length > 0).toList();
+    List<String> filled =
+        files.entrySet().stream()
+            .filter(it -> it.getValue().length > 0)
+            .map(Map.Entry::getKey)
+            .toList();
     if (filled.isEmpty()) {
       return "nothing to damage";
     }
     String name = dice.pick(filled);
-    byte[] bytes = files.remove(name);
+    byte[] bytes = Objects.requireNonNull(files.remove(name));
     int position = dice.nextInt(bytes.length);
     int kind = dice.nextInt(5);
     if (kind < 2) {
