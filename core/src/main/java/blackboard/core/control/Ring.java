@@ -5,16 +5,15 @@ import blackboard.wire.control.Member;
 import blackboard.wire.control.Placement;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Places a new space. The nodes stand in a ring in which neighbours differ in zone and host,
- * leaders go round it, and each leader's followers are the next nodes along. So every node gets an
- * equal share, and there are only as many distinct sets of replicas as nodes, however many
+ * Places a new space. The nodes stand in a ring in which neighbours differ in zone and host, and
+ * each partition takes the next three along. So every node gets an equal share of replicas and of
+ * leaders, and there are at most as many distinct sets of replicas as nodes, however many
  * partitions and spaces there are: three failures at once rarely take all of one group (Cidon et
  * al., "Copysets").
  */
@@ -27,6 +26,7 @@ final class Ring {
 
   private final ClusterMap map;
   private final List<Member> nodes;
+  private final int replicas;
 
   Ring(ClusterMap map) {
     this.map = map;
@@ -40,6 +40,7 @@ final class Ring {
       }
     }
     nodes = interleave(zones.values().stream().map(hosts -> interleave(hosts.values())).toList());
+    replicas = Math.min(nodes.size(), Spread.replicasWanted(map));
   }
 
   /** Merges lists so that each one's members are spaced evenly, whatever its length. */
@@ -69,48 +70,33 @@ final class Ring {
     return Math.ceilDiv(wanted, size()) * size();
   }
 
+  /** Goes on round the ring from where the spaces before this one left off. */
   List<Placement> place(int partitions) {
-    List<Placement> byLeader = new ArrayList<>();
-    int first = firstWithFewestLeaders();
-    for (int i = 0; i < Math.min(partitions, size()); i++) {
-      List<Member> set = setLedBy((first + i) % size());
-      byLeader.add(
-          new Placement(
-              1,
-              set.stream().map(Member::id).toList(),
-              List.of(),
-              0,
-              set.stream().map(m -> new Placement.Founder(m.id(), m.profile().boot())).toList()));
-    }
+    int earlier = map.spaces().stream().mapToInt(space -> space.partitions().size()).sum();
     List<Placement> placements = new ArrayList<>();
     for (int i = 0; i < partitions; i++) {
-      placements.add(byLeader.get(i % size()));
+      placements.add(i < size() ? placement((earlier + i) % size()) : placements.get(i - size()));
     }
     return placements;
   }
 
-  private int firstWithFewestLeaders() {
-    Map<Integer, Integer> leads = new HashMap<>();
-    for (ClusterMap.Space space : map.spaces()) {
-      space.partitions().forEach(placement -> leads.merge(placement.leader(), 1, Integer::sum));
+  private Placement placement(int turn) {
+    List<Member> set = setFrom(turn * replicas % size());
+    // Where the sets tile the ring exactly they come round again, each time with the next leader.
+    if (size() % replicas == 0) {
+      Collections.rotate(set, -(turn * replicas / size()));
     }
-    int[] counts = nodes.stream().mapToInt(node -> leads.getOrDefault(node.id(), 0)).toArray();
-    // Go on where the last space left off: at the foot of the steepest step down.
-    int best = 0;
-    int steepest = 0;
-    for (int i = 0; i < counts.length; i++) {
-      int step = counts[Math.floorMod(i - 1, counts.length)] - counts[i];
-      if (step > steepest) {
-        steepest = step;
-        best = i;
-      }
-    }
-    return best;
+    return new Placement(
+        1,
+        set.stream().map(Member::id).toList(),
+        List.of(),
+        0,
+        set.stream().map(m -> new Placement.Founder(m.id(), m.profile().boot())).toList());
   }
 
-  private List<Member> setLedBy(int position) {
+  private List<Member> setFrom(int position) {
     List<Member> set = new ArrayList<>(List.of(nodes.get(position)));
-    for (int wanted = Math.min(size(), Spread.replicasWanted(map)); set.size() < wanted; ) {
+    while (set.size() < replicas) {
       Member best = set.getFirst();
       int least = Integer.MAX_VALUE;
       for (int i = 1; i < size(); i++) {

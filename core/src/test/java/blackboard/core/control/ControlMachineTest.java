@@ -1,0 +1,110 @@
+package blackboard.core.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.core.machine.Machine;
+import blackboard.wire.control.ControlReply;
+import blackboard.wire.control.ControlReply.Why;
+import blackboard.wire.control.ControlRequest;
+import blackboard.wire.control.Member;
+import blackboard.wire.space.SpaceSpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class ControlMachineTest {
+  private final PaperCluster cluster = new PaperCluster(3);
+
+  private static Why why(ControlReply reply) {
+    return ((ControlReply.Refused) reply).why();
+  }
+
+  private ControlRequest upgrade(int revision, int jar) {
+    return new ControlRequest.UpgradeSpace(
+        cluster.token(), 1, revision, new byte[] {(byte) jar}, new byte[0]);
+  }
+
+  private ControlReply join(long clusterId, int node, Member.Profile profile) {
+    List<ControlReply> replies = cluster.send(new ControlRequest.Join(clusterId, node, profile));
+    cluster.pass(1);
+    return replies.getFirst();
+  }
+
+  @Test
+  void aRepeatedChangeAppliesOnce() {
+    var creation = cluster.creation("s", 2);
+    ControlReply first = cluster.ask(creation);
+    cluster.ask(new ControlRequest.DropSpace(cluster.token(), 1));
+    assertThat(cluster.ask(creation)).usingRecursiveComparison().isEqualTo(first);
+    assertThat(cluster.map().spaces()).isEmpty();
+  }
+
+  @Test
+  void anUpgradeCheckedAgainstAnOldRevisionIsRefused() {
+    cluster.create("s", 2);
+    cluster.ask(new ControlRequest.PauseRule(cluster.token(), 1, "pay", true));
+    assertThat(why(cluster.ask(upgrade(1, 2)))).isEqualTo(Why.CONFLICT);
+    SpaceSpec spec = ((ControlReply.Deployed) cluster.ask(upgrade(2, 2))).spec();
+    assertThat(spec.revision()).isEqualTo(3);
+    assertThat(spec.pausedRules()).containsExactly("pay");
+  }
+
+  @Test
+  void onlyTheLastProgramsAreKept() {
+    cluster.create("s", 2);
+    for (int revision = 1; revision < 50; revision++) {
+      cluster.ask(upgrade(revision, revision + 1));
+    }
+    var history = (ControlReply.History) cluster.ask(new ControlRequest.GetHistory(1));
+    assertThat(history.revisions()).hasSize(10);
+    var oldest = new ControlRequest.GetJar(history.revisions().getFirst().program());
+    assertThat(((ControlReply.Jar) cluster.ask(oldest)).bytes()).containsExactly(41);
+    var dropped = new ControlRequest.GetJar(Changes.nameOf(new byte[] {40}));
+    assertThat(why(cluster.ask(dropped))).isEqualTo(Why.NOT_FOUND);
+  }
+
+  @Test
+  void badRequestsChangeNothing() {
+    cluster.create("s", 2);
+    long version = cluster.map().version();
+    assertThat(why(cluster.ask(cluster.creation("s", 2)))).isEqualTo(Why.CONFLICT);
+    assertThat(why(cluster.ask(cluster.creation("../s", 2)))).isEqualTo(Why.INVALID);
+    assertThat(why(cluster.ask(cluster.creation("t", 1 << 20)))).isEqualTo(Why.INVALID);
+    var drainAll = new ControlRequest.Drain(cluster.token(), List.of(1, 2, 3), true);
+    assertThat(why(cluster.ask(drainAll))).isEqualTo(Why.INVALID);
+    assertThat(why(join(5, 4, cluster.profile(4)))).isEqualTo(Why.INVALID);
+    assertThat(cluster.map().version()).isEqualTo(version);
+  }
+
+  @Test
+  void aWipedNodeGetsItsOldIdAndAMovedOneItsNewAddress() {
+    assertThat(((ControlReply.Joined) join(0, 0, cluster.profile(2))).node()).isEqualTo(2);
+    assertThat(why(join(0, 3, cluster.profile(9)))).isEqualTo(Why.NOT_YET);
+    cluster.dead.add(3);
+    cluster.pass(10);
+    cluster.dead.clear();
+    var joined = (ControlReply.Joined) join(0, 3, cluster.profile(9));
+    assertThat(joined.map().member(3).orElseThrow().address()).isEqualTo("n9:1");
+  }
+
+  @Test
+  void theLogAndAnImageBothRebuildTheLeadersState() {
+    cluster.create("s", 4);
+    cluster.ask(upgrade(1, 2));
+    cluster.grow(5);
+    Machine follower = new ControlMachine(PaperCluster.TUNING, () -> 0, Optional.empty());
+    cluster.log.forEach(follower::apply);
+    Machine learner = new ControlMachine(PaperCluster.TUNING, () -> 0, Optional.empty());
+    Machine.Restore restore = learner.restore();
+    pieces(follower).forEach(restore::add);
+    restore.finish();
+    assertThat(pieces(learner)).hasSize(3).containsExactlyElementsOf(pieces(cluster.machine));
+  }
+
+  private static List<byte[]> pieces(Machine machine) {
+    List<byte[]> pieces = new ArrayList<>();
+    machine.image().pieces().forEachRemaining(pieces::add);
+    return pieces;
+  }
+}

@@ -1,0 +1,169 @@
+package blackboard.core.control;
+
+import blackboard.core.machine.Caller;
+import blackboard.core.machine.Leadership;
+import blackboard.wire.Group;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.ControlReply;
+import blackboard.wire.control.ControlRequest;
+import blackboard.wire.control.Member;
+import blackboard.wire.control.NodeRequest;
+import blackboard.wire.control.Placement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.function.Function;
+
+/** The control machine among nodes that exist only on paper: they report, and moves just finish. */
+final class PaperCluster implements Leadership {
+  static final Tuning TUNING = Tuning.DEFAULT;
+  private static final long CLUSTER = 77;
+
+  final List<byte[]> log = new ArrayList<>();
+  final TreeSet<Integer> dead = new TreeSet<>();
+  final ControlMachine machine;
+  boolean movesFinish = true;
+  int finishedMoves;
+
+  private final Function<Integer, String> hostOf;
+  private final Function<Integer, String> zoneOf;
+  private int committed;
+  private long nanos;
+  private long lastToken;
+
+  PaperCluster(int nodes) {
+    this(nodes, _ -> "here", _ -> "");
+  }
+
+  PaperCluster(int nodes, Function<Integer, String> hostOf, Function<Integer, String> zoneOf) {
+    this.hostOf = hostOf;
+    this.zoneOf = zoneOf;
+    var first = new Member(1, profile(1), 1, true, false);
+    var control = new Placement(1, List.of(1), List.of(), 0, List.of(new Placement.Founder(1, 1)));
+    var genesis = new ClusterMap(CLUSTER, 1, 0, List.of(first), control, List.of(), 0);
+    machine = new ControlMachine(TUNING, () -> nanos, Optional.of(genesis));
+    machine.lead(this);
+    grow(nodes);
+  }
+
+  Member.Profile profile(int node) {
+    return new Member.Profile("n" + node + ":1", "", hostOf.apply(node), zoneOf.apply(node), 4, 1);
+  }
+
+  void grow(int nodes) {
+    for (int node = map().members().getLast().id() + 1; node <= nodes; node++) {
+      send(new ControlRequest.Join(0, node, profile(node)));
+    }
+    pass(20);
+  }
+
+  /** The replies so far; one that has to wait is added later. */
+  List<ControlReply> send(ControlRequest request) {
+    List<ControlReply> replies = new ArrayList<>();
+    machine.call(
+        body -> replies.add(Codec.of(ControlReply.class).decode(body)),
+        Codec.of(ControlRequest.class).encode(request));
+    commit();
+    return replies;
+  }
+
+  ControlReply ask(ControlRequest request) {
+    return send(request).getFirst();
+  }
+
+  long token() {
+    return ++lastToken;
+  }
+
+  ClusterMap map() {
+    return ((ControlReply.Current) ask(new ControlRequest.GetMap())).map();
+  }
+
+  ControlRequest.CreateSpace creation(String name, int partitions) {
+    return new ControlRequest.CreateSpace(
+        token(), name, partitions, false, 0, new byte[] {1}, new byte[0], List.of());
+  }
+
+  void create(String name, int partitions) {
+    ask(creation(name, partitions));
+    pass(2);
+    finishedMoves = 0;
+  }
+
+  List<Placement> partitions() {
+    return map().spaces().stream().flatMap(space -> space.partitions().stream()).toList();
+  }
+
+  void pass(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      ClusterMap map = map();
+      for (int node : new Tree(map).children(Tree.ROOT)) {
+        if (!dead.contains(node)) {
+          var follow =
+              new NodeRequest.Follow(CLUSTER, node, profile(node).address(), map.version());
+          send(new ControlRequest.Follow(follow));
+        }
+      }
+      send(new ControlRequest.Suspect(List.copyOf(dead)));
+      if (movesFinish) {
+        finishMoves(map);
+      }
+      nanos += 1_000_000_000;
+      machine.step();
+      commit();
+    }
+  }
+
+  private void finishMoves(ClusterMap map) {
+    List<ControlRequest.GroupEpoch> done = new ArrayList<>();
+    map.forEachGroup((group, placement) -> {
+      boolean targetsLive = placement.replicas().stream().noneMatch(dead::contains);
+      long alive = placement.replicas().stream().filter(n -> !dead.contains(n)).count();
+      if (!placement.settled()
+          && (targetsLive
+              || (placement.leaving().stream().anyMatch(dead::contains) && alive > 1))) {
+        done.add(new ControlRequest.GroupEpoch(group, placement.epoch()));
+        finishedMoves += group.equals(Group.CONTROL) ? 0 : 1;
+      }
+    });
+    send(new ControlRequest.Settled(done));
+  }
+
+  private void commit() {
+    for (; committed < log.size(); committed++) {
+      machine.committed();
+    }
+  }
+
+  @Override
+  public long term() {
+    return 1;
+  }
+
+  @Override
+  public void propose(byte[] entry) {
+    log.add(entry);
+  }
+
+  @Override
+  public void send(Group to, byte[] body) {
+    throw new AssertionError("the control group has nothing to tell " + to);
+  }
+
+  @Override
+  public void sendAfterCommit(Group to, byte[] body) {
+    send(to, body);
+  }
+
+  @Override
+  public void answerAfterCommit(Caller caller, byte[] body) {
+    caller.answer(body);
+  }
+
+  @Override
+  public void answerConfirmed(Caller caller, byte[] body) {
+    caller.answer(body);
+  }
+}

@@ -1,0 +1,218 @@
+package blackboard.core.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.wire.Group;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.ControlRequest;
+import blackboard.wire.control.Member;
+import blackboard.wire.control.NodeLoad;
+import blackboard.wire.control.Placement;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PlacementTest {
+  private static Map<Integer, Integer> count(
+      PaperCluster cluster, Function<Placement, Collection<Integer>> nodes) {
+    Map<Integer, Integer> counts = new TreeMap<>();
+    cluster.map().members().stream().filter(Member::up).forEach(m -> counts.put(m.id(), 0));
+    cluster
+        .partitions()
+        .forEach(p -> nodes.apply(p).forEach(n -> counts.merge(n, 1, Integer::sum)));
+    return counts;
+  }
+
+  private static int spread(Map<Integer, Integer> counts) {
+    IntSummaryStatistics all = counts.values().stream().mapToInt(n -> n).summaryStatistics();
+    return all.getMax() - all.getMin();
+  }
+
+  private static void assertEvenAndSettled(PaperCluster cluster) {
+    assertThat(cluster.partitions()).allMatch(p -> p.settled() && p.replicas().size() == 3);
+    assertThat(spread(count(cluster, Placement::replicas))).isLessThanOrEqualTo(1);
+    assertThat(spread(count(cluster, p -> List.of(p.leader())))).isLessThanOrEqualTo(1);
+  }
+
+  private static long distinctSets(PaperCluster cluster) {
+    return cluster.partitions().stream().map(p -> Set.copyOf(p.replicas())).distinct().count();
+  }
+
+  private static void drain(PaperCluster cluster, int from, int to) {
+    List<Integer> nodes = IntStream.rangeClosed(from, to).boxed().toList();
+    cluster.ask(new ControlRequest.Drain(cluster.token(), nodes, true));
+  }
+
+  @Test
+  void newSpacesAreEvenWithoutAnyMoveAndShareTheirSets() {
+    var cluster = new PaperCluster(7);
+    for (int partitions : new int[] {1, 3, 0, 12, 5}) {
+      cluster.create("s" + partitions, partitions);
+      cluster.pass(10);
+      assertThat(spread(count(cluster, p -> List.of(p.leader())))).isLessThanOrEqualTo(1);
+    }
+    assertEvenAndSettled(cluster);
+    assertThat(distinctSets(cluster)).isLessThanOrEqualTo(7);
+    assertThat(cluster.map().control().replicas()).hasSize(5);
+  }
+
+  @Test
+  void oneNodeGrowsToThreeReplicas() {
+    var cluster = new PaperCluster(1);
+    cluster.create("s", 0);
+    assertThat(cluster.partitions()).hasSize(12).allMatch(p -> p.replicas().equals(List.of(1)));
+    cluster.grow(3);
+    cluster.pass(30);
+    assertEvenAndSettled(cluster);
+    assertThat(cluster.map().control().replicas()).hasSize(3);
+  }
+
+  @Test
+  void threeToTwelveToFourMovesLittleMoreThanItMust() {
+    var cluster = new PaperCluster(3);
+    cluster.create("s", 24);
+    cluster.grow(12);
+    cluster.pass(60);
+    assertEvenAndSettled(cluster);
+    assertThat(cluster.finishedMoves).isBetween(54, 60);
+    drain(cluster, 5, 12);
+    cluster.pass(90);
+    assertEvenAndSettled(cluster);
+    assertThat(cluster.map().members()).extracting(Member::id).containsExactly(1, 2, 3, 4);
+    assertThat(cluster.map().control().replicas()).hasSize(3);
+  }
+
+  @Test
+  void movesAreThrottledAtEveryNode() {
+    var cluster = new PaperCluster(3);
+    cluster.create("s", 60);
+    cluster.movesFinish = false;
+    cluster.grow(6);
+    assertThat(count(cluster, p -> p.settled() ? List.of() : p.holders()).values())
+        .allMatch(moves -> moves <= PaperCluster.TUNING.movesPerNode())
+        .anyMatch(moves -> moves > 0);
+  }
+
+  @Test
+  void aDeadNodesReplicasAreRebuiltOnlyAfterTheDelay() {
+    var cluster = new PaperCluster(5);
+    cluster.create("s", 20);
+    cluster.dead.add(2);
+    cluster.pass(25);
+    assertThat(cluster.map().isUp(2)).isFalse();
+    assertThat(cluster.finishedMoves).isZero();
+    cluster.pass(40);
+    assertEvenAndSettled(cluster);
+    assertThat(cluster.map().control().holders()).hasSize(3).doesNotContain(2);
+    cluster.pass(3600);
+    assertThat(cluster.map().member(2)).isEmpty();
+  }
+
+  @Test
+  void aDeadNodeKeepsItsReplicasWhileThereIsNowhereElse() {
+    var cluster = new PaperCluster(3);
+    cluster.create("s", 6);
+    cluster.dead.add(3);
+    cluster.pass(4000);
+    assertThat(cluster.partitions()).allMatch(p -> p.replicas().contains(3));
+  }
+
+  @Test
+  void aMoveWhoseTargetDiesIsTurned() {
+    var cluster = new PaperCluster(3);
+    cluster.create("s", 12);
+    cluster.movesFinish = false;
+    cluster.grow(4);
+    assertThat(cluster.partitions()).anyMatch(p -> p.holds(4));
+    cluster.dead.add(4);
+    cluster.movesFinish = true;
+    cluster.pass(60);
+    assertEvenAndSettled(cluster);
+    assertThat(cluster.partitions()).noneMatch(p -> p.holds(4));
+  }
+
+  @Test
+  void replicasMoveApartWhenHostsAndZonesAppear() {
+    var cluster = new PaperCluster(4, n -> "h" + (n - 1) / 2, n -> "z" + (n - 1) / 4);
+    cluster.create("s", 24);
+    cluster.grow(12);
+    cluster.pass(120);
+    assertEvenAndSettled(cluster);
+    assertThat(cluster.partitions())
+        .allMatch(p -> p.replicas().stream().map(n -> (n - 1) / 4).distinct().count() == 3);
+  }
+
+  @Test
+  void aThousandNodesOutliveTheLossOfWholeHosts() {
+    var cluster = new PaperCluster(1000, n -> "h" + n % 30, _ -> "");
+    cluster.create("s", 2000);
+    assertThat(distinctSets(cluster)).isLessThanOrEqualTo(1000);
+    ClusterMap map = cluster.map();
+    Tree tree = new Tree(map);
+    assertThat(map.members()).allMatch(member -> tree.children(member.id()).size() <= 8);
+    IntStream.rangeClosed(1, 1000).filter(n -> n % 30 == 7).forEach(cluster.dead::add);
+    cluster.pass(60);
+    cluster.grow(1050);
+    cluster.pass(30);
+    assertThat(cluster.partitions())
+        .allMatch(p -> p.settled() && p.replicas().stream().noneMatch(cluster.dead::contains))
+        .allMatch(p -> p.replicas().stream().map(n -> n % 30).distinct().count() == 3);
+    assertThat(spread(count(cluster, Placement::replicas))).isLessThanOrEqualTo(1);
+    int entries = cluster.log.size();
+    cluster.pass(30);
+    assertThat(cluster.log).hasSize(entries);
+  }
+
+  /** Reports each partition's work from whichever node should lead it, for a while. */
+  private static Map<Integer, Integer> work(
+      PaperCluster cluster, int seconds, IntUnaryOperator of) {
+    Map<Integer, Integer> byNode = new TreeMap<>();
+    for (int second = 0; second < seconds; second += 5) {
+      Map<Integer, List<NodeLoad.GroupLoad>> leading = new TreeMap<>();
+      byNode.clear();
+      List<Placement> partitions = cluster.partitions();
+      for (int i = 0; i < partitions.size(); i++) {
+        var load = new NodeLoad.GroupLoad(new Group(1, i), of.applyAsInt(i));
+        leading.computeIfAbsent(partitions.get(i).leader(), _ -> new ArrayList<>()).add(load);
+        byNode.merge(partitions.get(i).leader(), load.work(), Integer::sum);
+      }
+      leading.forEach((n, loads) ->
+          cluster.send(new ControlRequest.ReportLoad(new NodeLoad(n, 4, 0, 0, loads))));
+      cluster.pass(5);
+    }
+    return byNode;
+  }
+
+  @Test
+  void busyPartitionsSpreadOutEvenFromOneSetOfReplicas() {
+    var cluster = new PaperCluster(6);
+    cluster.create("s", 36);
+    IntUnaryOperator hotOnOneNode = partition -> partition % 6 == 0 ? 900 : 0;
+    assertThat(work(cluster, 600, hotOnOneNode).values()).allMatch(work -> work <= 900);
+    assertThat(spread(count(cluster, Placement::replicas))).isLessThanOrEqualTo(1);
+    int entries = cluster.log.size();
+    work(cluster, 600, hotOnOneNode);
+    assertThat(cluster.log).hasSize(entries);
+  }
+
+  @Test
+  void neitherABurstNorNoiseMovesAnything() {
+    var cluster = new PaperCluster(3);
+    cluster.create("s", 12);
+    int entries = cluster.log.size();
+    work(cluster, 10, partition -> partition % 3 == 0 ? 900 : 0);
+    work(cluster, 30, _ -> 0);
+    Random random = new Random(1);
+    work(cluster, 1800, _ -> 400 + random.nextInt(200));
+    assertThat(cluster.log).hasSize(entries);
+  }
+}
