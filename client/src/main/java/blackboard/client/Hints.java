@@ -75,7 +75,9 @@ final class Hints {
     return result;
   }
 
-  /** One match, looking again at each hint until the wait is over. */
+  /**
+   * One match. While it waits, a free-running space is only peeked at; "none" takes a full read.
+   */
   CompletableFuture<List<Found>> read(
       Search search,
       boolean inRuns,
@@ -84,21 +86,36 @@ final class Hints {
       BooleanSupplier abandoned) {
     long endMillis = partitions.millis() + waitMillis;
     var result = new CompletableFuture<List<Found>>();
-    new Runnable() {
-      @Override
-      public void run() {
-        Futures.then(reads.one(search, inRuns, timeoutMillis), result, this::settle);
-      }
-
-      private void settle(List<Found> found) {
+    new Object() {
+      void look(OptionalInt hint) {
         long left = endMillis - partitions.millis();
-        if (!found.isEmpty() || left <= 0 || abandoned.getAsBoolean()) {
-          result.complete(found);
+        if (abandoned.getAsBoolean()) {
+          result.complete(List.of());
+        } else if (left <= 0) {
+          Futures.pipe(reads.one(search, inRuns, timeoutMillis), result);
+        } else if (inRuns) {
+          Futures.then(reads.one(search, true, timeoutMillis), result, this::settle);
+        } else if (hint.isPresent()) {
+          Futures.then(
+              reads.peek(hint.getAsInt(), search.filter(), 1, false, 0, timeoutMillis),
+              result,
+              this::settle);
         } else {
-          Futures.then(await(search, false, left), result, _ -> run());
+          settle(List.of());
         }
       }
-    }.run();
+
+      void settle(List<Found> found) {
+        if (found.isEmpty()) {
+          Futures.then(
+              await(search, false, Math.max(0, endMillis - partitions.millis())),
+              result,
+              this::look);
+        } else {
+          result.complete(found);
+        }
+      }
+    }.look(OptionalInt.empty());
     return result;
   }
 

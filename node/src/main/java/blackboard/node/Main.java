@@ -2,7 +2,10 @@ package blackboard.node;
 
 import blackboard.client.BlackboardException;
 import blackboard.net.Address;
+import blackboard.node.bench.BenchCommand;
 import blackboard.node.cluster.ClusterCommand;
+import blackboard.node.data.DataCommands;
+import blackboard.node.data.ExplainCommand;
 import blackboard.node.program.DeployCommand;
 import blackboard.node.program.DropCommand;
 import blackboard.node.program.NewCommand;
@@ -49,6 +52,19 @@ public final class Main {
           RuleCommand.Pause.class,
           RuleCommand.Resume.class,
           DropCommand.class,
+          DataCommands.Write.class,
+          DataCommands.Read.class,
+          DataCommands.Count.class,
+          DataCommands.Take.class,
+          DataCommands.Complete.class,
+          DataCommands.Renew.class,
+          DataCommands.Remove.class,
+          DataCommands.Watch.class,
+          DataCommands.Await.class,
+          DataCommands.Query.class,
+          DataCommands.ParkedTasks.class,
+          ExplainCommand.class,
+          BenchCommand.class,
           CredentialsCommand.class);
 
   private Main() {}

@@ -7,28 +7,42 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /** One request, with its whole body. Accessors throw {@link HttpError} for a malformed value. */
 public final class Call {
   private static final int MAX_KEY_LENGTH = 255;
 
+  /** The connection that a request came on. */
+  record Caller(boolean secure, Executor thread, CompletableFuture<Void> abandoned) {}
+
   private final HttpRequest request;
   private final QueryStringDecoder target;
   private final Map<String, String> pathValues;
   private final byte[] body;
-  private final CompletableFuture<Void> abandoned;
+  private final Caller caller;
 
   Call(
       HttpRequest request,
       QueryStringDecoder target,
       Map<String, String> pathValues,
       byte[] body,
-      CompletableFuture<Void> abandoned) {
+      Caller caller) {
     this.request = request;
     this.target = target;
     this.pathValues = pathValues;
     this.body = body;
-    this.abandoned = abandoned;
+    this.caller = caller;
+  }
+
+  /** The scheme and host by which the client reached this server, or nothing if it named none. */
+  public String origin() {
+    return header("host").map(host -> (caller.secure() ? "https://" : "http://") + host).orElse("");
+  }
+
+  /** The thread that serves this request's connection. */
+  public Executor executor() {
+    return caller.thread();
   }
 
   /** The path as it was sent, without the query. */
@@ -101,6 +115,6 @@ public final class Call {
 
   /** Runs an action if the client hangs up before it has its reply. */
   public void onAbandoned(Runnable action) {
-    var _ = abandoned.thenRun(action);
+    var _ = caller.abandoned().thenRun(action);
   }
 }

@@ -40,6 +40,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
 
   private final Routes routes;
   private final Guard guard;
+  private final boolean secure;
   private final int maxBodyBytes;
 
   /** How many more bytes of bodies all connections together may hold. */
@@ -56,6 +57,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     this.routes = routes;
     this.guard = new Guard(options.security());
     this.maxBodyBytes = options.maxBodyBytes();
+    this.secure = options.security().isPresent();
     this.room = room;
   }
 
@@ -111,7 +113,8 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     if (!(content instanceof LastHttpContent)) return;
     byte[] whole = takeBody();
     var abandoned = new CompletableFuture<Void>();
-    CompletableFuture<Response> reply = routes.answer(head, whole, abandoned);
+    CompletableFuture<Response> reply =
+        routes.answer(head, whole, new Call.Caller(secure, context.executor(), abandoned));
     int held = whole.length;
     if (held > 0) {
       var _ = reply.thenRun(() -> room.addAndGet(held));

@@ -60,23 +60,22 @@ public final class Routes {
     return this;
   }
 
-  CompletableFuture<Response> answer(
-      HttpRequest request, byte[] body, CompletableFuture<Void> abandoned) {
+  CompletableFuture<Response> answer(HttpRequest request, byte[] body, Call.Caller caller) {
     try {
-      return dispatch(request, body, abandoned).exceptionally(this::failure);
+      return dispatch(request, body, caller).exceptionally(this::failure);
     } catch (RuntimeException e) {
       return failure(e).now();
     }
   }
 
   private CompletableFuture<Response> dispatch(
-      HttpRequest request, byte[] body, CompletableFuture<Void> abandoned) {
+      HttpRequest request, byte[] body, Call.Caller caller) {
     var target = new QueryStringDecoder(request.uri());
     String path = target.rawPath();
     HttpMethod method =
         request.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : request.method();
     Handler plain = method.equals(HttpMethod.GET) ? plainGets.get(path) : null;
-    if (plain != null) return plain.handle(new Call(request, target, Map.of(), body, abandoned));
+    if (plain != null) return plain.handle(new Call(request, target, Map.of(), body, caller));
 
     String[] segments = path.split("/", -1);
     List<String> allowed = new ArrayList<>();
@@ -84,7 +83,7 @@ public final class Routes {
       Map<String, String> values = match(route.segments(), segments);
       if (values == null) continue;
       if (route.method().equals(method)) {
-        return route.handler().handle(new Call(request, target, values, body, abandoned));
+        return route.handler().handle(new Call(request, target, values, body, caller));
       }
       allowed.add(route.method().name());
     }

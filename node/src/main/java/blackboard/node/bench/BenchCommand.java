@@ -1,0 +1,10 @@
+package blackboard.node.bench;
+
+import picocli.CommandLine.Command;
+
+/** {@code blackboard bench}. */
+@Command(
+    name = "bench",
+    description = "Measures a cluster with a workload whose every result is checked.",
+    subcommands = {RelayBench.Spread.class, RelayBench.Hot.class, BankBench.class})
+public final class BenchCommand {}

@@ -1,0 +1,128 @@
+package blackboard.node.bench;
+
+import blackboard.api.Program;
+import blackboard.client.Match;
+import blackboard.client.Space;
+import blackboard.node.CommandException;
+import blackboard.node.data.Documents;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/**
+ * Times tiny tasks, from before the first token is written until the last is known to be committed.
+ */
+abstract class RelayBench extends Bench {
+  private static final int WARM_TOKENS = 200_000;
+  private static final int WARM_HOPS = 20;
+
+  @Command(
+      name = "relay",
+      description = "Tokens hop among 100,000 counters; the busiest gets 7.8%% of the tasks.")
+  static final class Spread extends RelayBench {
+    Spread() {
+      super(false);
+    }
+  }
+
+  @Command(name = "hot", description = "As relay, but one counter gets 54%% of the tasks.")
+  static final class Hot extends RelayBench {
+    Hot() {
+      super(true);
+    }
+  }
+
+  @Option(names = "--tokens", paramLabel = "T", description = "Default: ${DEFAULT-VALUE}.")
+  private int tokens = 1_000_000;
+
+  @Option(
+      names = "--hops",
+      paramLabel = "H",
+      description = "Tasks for each token. Default: ${DEFAULT-VALUE}.")
+  private int hopCount = 100;
+
+  private final boolean hot;
+
+  RelayBench(boolean hot) {
+    this.hot = hot;
+  }
+
+  @Override
+  Program program() {
+    return new Relay();
+  }
+
+  @Override
+  void validate() {
+    if (tokens < 1 || hopCount < 1)
+      throw new CommandException("--tokens and --hops must be positive");
+  }
+
+  @Override
+  void prepare(Space space) {
+    writeAll(space, Relay.Hops.KEYS, key -> new Relay.Counter(key, 0));
+  }
+
+  @Override
+  void warm(Space space) {
+    run(
+        space,
+        new Relay.Hops(),
+        Math.min(tokens, WARM_TOKENS),
+        Math.min(hopCount, WARM_HOPS * Math.max(1, 50 / tokens)));
+  }
+
+  private void run(Space space, Relay.Hops hops, int count, int left) {
+    writeAll(space, count, id -> hops.token(id, left, hot));
+    finish(space);
+  }
+
+  @Override
+  Map<String, Object> measure(Space space) {
+    long tasks = (long) tokens * hopCount;
+    var hops = new Relay.Hops();
+    note("Running " + tasks + " tasks on " + space.spec().partitions() + " partitions.");
+    long start = System.nanoTime();
+    run(space, hops, tokens, hopCount);
+    double seconds = secondsSince(start);
+
+    long[] stored = new long[Relay.Hops.KEYS];
+    space
+        .scan(Match.of(Relay.Counter.class))
+        .forEach(counter -> stored[(int) counter.key()] = counter.count());
+    long[] expected = expected(hops);
+    int wrong = Arrays.mismatch(stored, expected);
+    if (wrong >= 0) {
+      throw new CommandException(
+          "counter %d is %d, but should be %d".formatted(wrong, stored[wrong], expected[wrong]));
+    }
+    return Documents.object(
+        "tasks_per_s",
+        Math.round(tasks / seconds),
+        "seconds",
+        seconds,
+        "counter0",
+        stored[0],
+        "weighted_sum",
+        IntStream.range(0, stored.length).mapToLong(key -> key * stored[key]).sum(),
+        "tasks",
+        tasks,
+        "partitions",
+        space.spec().partitions(),
+        "counters_checked",
+        stored.length);
+  }
+
+  private long[] expected(Relay.Hops hops) {
+    return IntStream.range(0, tokens)
+        .parallel()
+        .collect(
+            () -> new long[Relay.Hops.KEYS],
+            (counts, id) -> {
+              for (int left = hopCount; left > 0; left--) counts[hops.key(id, left, hot)]++;
+            },
+            (counts, more) -> Arrays.setAll(counts, key -> counts[key] + more[key]));
+  }
+}

@@ -1,0 +1,359 @@
+package blackboard.node.data;
+
+import static blackboard.node.data.Documents.object;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import blackboard.client.BlackboardException;
+import blackboard.client.Events;
+import blackboard.client.Match;
+import blackboard.client.Page;
+import blackboard.client.Parked;
+import blackboard.client.Space;
+import blackboard.node.CommandException;
+import blackboard.wire.space.Reply;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The verbs of a space on the command line. */
+@SuppressWarnings("NullAway.Init")
+public final class DataCommands {
+  private static final int PAGE = 10_000;
+  private static final String WAIT = "How long to wait for a match. Default: ${DEFAULT-VALUE}.";
+  private static final String EXIT = "Exits with 3 if there is none.";
+
+  private DataCommands() {}
+
+  /** {@code blackboard write}. */
+  @Command(name = "write", description = "Writes tuples, given as a JSON array or as JSON lines.")
+  public static final class Write extends SpaceCommand {
+    private static final int PART_TUPLES = 100_000;
+
+    @Parameters(index = "0", paramLabel = "TYPE", description = "The tuple type.")
+    private String type;
+
+    @Parameters(
+        index = "1",
+        arity = "0..1",
+        paramLabel = "JSON",
+        description = "Default: standard input.")
+    private Optional<String> text = Optional.empty();
+
+    @Mixin private Once once;
+
+    private long saved;
+    private long version;
+
+    @Override
+    boolean run(Space space) throws IOException {
+      if (text.isPresent()) {
+        save(space, json.tuples(type, text.get().getBytes(UTF_8)));
+      } else {
+        saveInput(space);
+      }
+      print(List.of(object("saved", saved, "version", version)));
+      return true;
+    }
+
+    /** The input is read twice, so that a mistake anywhere in it writes nothing. */
+    private void saveInput(Space space) throws IOException {
+      Path copy = Files.createTempFile("blackboard-write", ".json");
+      try {
+        try (OutputStream out = Files.newOutputStream(copy)) {
+          System.in.transferTo(out);
+        }
+        json.tuples(type, Files.newInputStream(copy), _ -> {});
+        List<Record> part = new ArrayList<>();
+        json.tuples(
+            type,
+            Files.newInputStream(copy),
+            tuple -> {
+              part.add(tuple);
+              if (part.size() == PART_TUPLES) save(space, part);
+            });
+        save(space, part);
+      } finally {
+        Files.delete(copy);
+      }
+    }
+
+    private void save(Space space, List<Record> part) {
+      try {
+        version =
+            Math.max(
+                version, once.apply(space, saved == 0 ? "" : "/" + saved).write(part).version());
+      } catch (BlackboardException e) {
+        if (saved > 0) note("The first " + saved + " tuples were saved.");
+        throw e;
+      }
+      saved += part.size();
+      part.clear();
+    }
+  }
+
+  /** {@code blackboard read}. */
+  @Command(
+      name = "read",
+      description = {"Prints the matching tuples of one consistent state.", EXIT})
+  public static final class Read extends SpaceCommand {
+    @Mixin private Where where;
+
+    @Option(names = "--limit", paramLabel = "N", description = "Prints at most this many.")
+    private long limit = Long.MAX_VALUE;
+
+    @Option(
+        names = "--wait",
+        paramLabel = "SECONDS",
+        defaultValue = "0",
+        converter = Seconds.class,
+        description = WAIT)
+    private Duration wait;
+
+    @Override
+    boolean run(Space space) {
+      if (limit < 1) throw new CommandException("--limit must be positive");
+      Match<Record> match = where.match(json);
+      Optional<Record> awaited = wait.isZero() ? Optional.empty() : space.read(match, wait);
+      long left = limit;
+      var coming = space.async().page(match, Math.clamp(left, 1, PAGE), Optional.empty());
+      while (coming != null) {
+        Page<Record> page = coming.join();
+        left -= page.tuples().size();
+        coming =
+            left > 0 && page.next().isPresent()
+                ? space.async().page(match, Math.clamp(left, 1, PAGE), page.next())
+                : null;
+        if (!print(page.tuples())) break;
+      }
+      if (left == limit) print(awaited.stream().toList());
+      return left < limit || awaited.isPresent();
+    }
+  }
+
+  /** {@code blackboard count}. */
+  @Command(name = "count", description = "Counts the matching tuples.")
+  public static final class Count extends SpaceCommand {
+    @Mixin private Where where;
+
+    @Override
+    boolean run(Space space) {
+      print(List.of(space.count(where.match(json))));
+      return true;
+    }
+  }
+
+  /** {@code blackboard take}. */
+  @Command(
+      name = "take",
+      description = {"Consumes a matching tuple and prints it.", EXIT})
+  public static final class Take extends SpaceCommand {
+    @Mixin private Where where;
+    @Mixin private Once once;
+
+    @Option(
+        names = "--wait",
+        paramLabel = "SECONDS",
+        defaultValue = "0",
+        converter = Seconds.class,
+        description = WAIT)
+    private Duration wait;
+
+    @Option(
+        names = "--lease",
+        paramLabel = "SECONDS",
+        converter = Seconds.class,
+        description =
+            "Only sets it aside, and prints a lease with it. It returns unless 'complete' comes in time.")
+    private Optional<Duration> lease = Optional.empty();
+
+    @Override
+    boolean run(Space space) {
+      Space keyed = once.apply(space, "");
+      Match<Record> match = where.match(json);
+      Optional<?> taken =
+          lease.isPresent() ? keyed.lease(match, lease.get(), wait) : keyed.take(match, wait);
+      print(taken.stream().toList());
+      return taken.isPresent();
+    }
+  }
+
+  /** {@code blackboard complete}. */
+  @Command(
+      name = "complete",
+      description = "Consumes a leased tuple and writes its outputs, all or nothing.")
+  public static final class Complete extends SpaceCommand {
+    @Parameters(index = "0", paramLabel = "LEASE", description = "From 'take --lease'.")
+    private String lease;
+
+    @Parameters(
+        index = "1",
+        arity = "0..1",
+        paramLabel = "JSON",
+        description = "Outputs, as {\"Type\": [{...}]}.")
+    private String outputs = "{}";
+
+    @Override
+    boolean run(Space space) {
+      space.complete(lease, json.tuplesByType(outputs.getBytes(UTF_8)));
+      return true;
+    }
+  }
+
+  /** {@code blackboard renew}. */
+  @Command(name = "renew", description = "Extends a lease, or gives its tuple back.")
+  public static final class Renew extends SpaceCommand {
+    @Parameters(index = "0", paramLabel = "LEASE", description = "From 'take --lease'.")
+    private String lease;
+
+    @Parameters(
+        index = "1",
+        paramLabel = "SECONDS",
+        converter = Seconds.class,
+        description = "From now; 0 gives it back.")
+    private Duration more;
+
+    @Override
+    boolean run(Space space) {
+      space.renew(lease, more);
+      return true;
+    }
+  }
+
+  /** {@code blackboard remove}. */
+  @Command(name = "remove", description = "Removes the row at a key of a table.")
+  public static final class Remove extends SpaceCommand {
+    @Mixin private Where where;
+
+    @Option(
+        names = "--row",
+        paramLabel = "N",
+        description = "Which row, in a table with many at each key.")
+    private long row;
+
+    @Override
+    boolean run(Space space) {
+      print(List.of(object("version", space.remove(where.match(json), row))));
+      return true;
+    }
+  }
+
+  /** {@code blackboard watch}. */
+  @Command(
+      name = "watch",
+      description = "Prints each matching tuple that arrives, until it is stopped.")
+  public static final class Watch extends SpaceCommand {
+    private static final Duration POLL = Duration.ofSeconds(20);
+
+    @Mixin private Where where;
+
+    @Option(names = "--limit", paramLabel = "N", description = "Stops after this many.")
+    private long limit = Long.MAX_VALUE;
+
+    @Override
+    boolean run(Space space) {
+      String first = space.watch(where.match(json));
+      var stop = new Thread(() -> space.within(Duration.ofSeconds(2)).unwatch(first));
+      Runtime.getRuntime().addShutdownHook(stop);
+      note("Watching.");
+      try {
+        String cursor = first;
+        for (long left = limit; left > 0; ) {
+          Events<Record> events = space.poll(cursor, Record.class, POLL);
+          if (!print(events.tuples().stream().limit(left).toList())) break;
+          left -= events.tuples().size();
+          cursor = events.cursor();
+        }
+      } finally {
+        Runtime.getRuntime().removeShutdownHook(stop);
+      }
+      space.unwatch(first);
+      return true;
+    }
+  }
+
+  /** {@code blackboard await}. */
+  @Command(
+      name = "await",
+      description = {"Waits until no task can fire.", "Exits with 3 if some still can."})
+  public static final class Await extends SpaceCommand {
+    @Option(
+        names = "--wait",
+        paramLabel = "SECONDS",
+        defaultValue = "60",
+        converter = Seconds.class,
+        description = "How long to wait. Default: ${DEFAULT-VALUE}.")
+    private Duration wait;
+
+    @Override
+    boolean run(Space space) {
+      Reply.Progress progress = space.await(wait);
+      print(List.of(Documents.progress(progress)));
+      return progress.finished();
+    }
+  }
+
+  /** {@code blackboard query}. */
+  @Command(name = "query", description = "Runs one of the program's queries on a fresh snapshot.")
+  public static final class Query extends SpaceCommand {
+    @Parameters(
+        index = "0",
+        paramLabel = "QUESTION",
+        description = "The name of the question's record.")
+    private String question;
+
+    @Parameters(index = "1", arity = "0..1", paramLabel = "JSON", description = "Its fields.")
+    private String fields = "{}";
+
+    @Override
+    boolean run(Space space) {
+      print(List.of(space.query(json.question(question, fields.getBytes(UTF_8)), Object.class)));
+      return true;
+    }
+  }
+
+  /** {@code blackboard parked}. */
+  @Command(name = "parked", description = "Lists the tasks that failed, or retries or drops them.")
+  public static final class ParkedTasks extends SpaceCommand {
+    @Option(names = "--retry", paramLabel = "ID|all", description = "Tries a task again.")
+    private Optional<String> retry = Optional.empty();
+
+    @Option(
+        names = "--drop",
+        paramLabel = "ID|all",
+        description = "Removes a task's trigger for good.")
+    private Optional<String> drop = Optional.empty();
+
+    @Option(
+        names = "--limit",
+        paramLabel = "N",
+        description = "Lists at most this many. Default: ${DEFAULT-VALUE}.")
+    private int limit = 100;
+
+    @Override
+    boolean run(Space space) {
+      if (retry.isPresent() && drop.isPresent())
+        throw new CommandException("give --retry or --drop, not both");
+      Optional<String> task = retry.or(() -> drop);
+      if (task.isPresent()) {
+        long count =
+            space.async().unpark(task.filter(id -> !id.equals("all")), drop.isPresent()).join();
+        print(List.of(object(drop.isPresent() ? "dropped" : "retried", count)));
+        return true;
+      }
+      Parked parked = space.parked(limit);
+      print(parked.tasks());
+      if (parked.total() > parked.tasks().size())
+        note("These are " + parked.tasks().size() + " of " + parked.total() + ".");
+      return true;
+    }
+  }
+}

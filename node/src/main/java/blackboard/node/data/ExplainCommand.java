@@ -1,0 +1,86 @@
+package blackboard.node.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import blackboard.client.Explanation;
+import blackboard.client.Match;
+import blackboard.client.Space;
+import blackboard.wire.space.Reply;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code blackboard explain}, which answers in words rather than JSON. */
+@Command(
+    name = "explain",
+    description =
+        "Says why the space has not finished or, given a type, why its tuples have not fired.")
+public final class ExplainCommand extends SpaceCommand {
+  private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+  @Parameters(index = "0", arity = "0..1", paramLabel = "TYPE", description = "A tuple type.")
+  private Optional<String> type = Optional.empty();
+
+  @Parameters(
+      index = "1..*",
+      paramLabel = "FIELD=VALUE",
+      description = "Only tuples with this value.")
+  private Map<String, String> fields = new LinkedHashMap<>();
+
+  @Option(
+      names = "--limit",
+      paramLabel = "N",
+      description = "At most this many tuples or partitions. Default: ${DEFAULT-VALUE}.")
+  private int limit = 20;
+
+  @Override
+  boolean run(Space space) {
+    if (type.isEmpty()) {
+      explainSpace(space);
+      return true;
+    }
+    Match<Record> match = json.match(type.get(), fields, Optional.empty());
+    List<Explanation<Record>> explanations = space.explain(match, limit);
+    for (Explanation<Record> each : explanations) {
+      say(
+          "%s %s in partition %d"
+              .formatted(
+                  type.get(), new String(json.write(each.tuple()), UTF_8), each.partition()));
+      each.reasons().forEach(reason -> say("  " + reason));
+      if (each.reasons().isEmpty()) say("  no rule has it as its trigger");
+    }
+    if (explanations.isEmpty())
+      say("No tuple matches " + match + ": it has fired or been taken, or has not arrived.");
+    return true;
+  }
+
+  private void explainSpace(Space space) {
+    Reply.Progress progress = space.await(PATIENCE);
+    String name = space.spec().name();
+    say(
+        progress.finished()
+            ? name + " has finished: no task can fire."
+            : name + " has not finished: " + progress.reason());
+    SpaceFigures figures = SpaceFigures.gather(space.async().within(PATIENCE)).join();
+    figures.partitions().stream()
+        .filter(partition -> !partition.waitsFor().isEmpty())
+        .limit(limit)
+        .forEach(
+            partition -> say("  partition " + partition.partition() + ": " + partition.waitsFor()));
+    for (SpaceFigures.RuleFigures rule : figures.rules()) {
+      if (rule.blocked() > 0) {
+        say(
+            "%d triggers of '%s' wait for an input, a guard or a timer."
+                .formatted(rule.blocked(), rule.name()));
+      }
+    }
+    space.spec().pausedRules().forEach(rule -> say("The rule '" + rule + "' is paused."));
+    if (figures.parked() > 0)
+      say(figures.parked() + " tasks failed; 'blackboard parked' lists them.");
+  }
+}

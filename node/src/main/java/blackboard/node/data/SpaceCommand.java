@@ -1,0 +1,128 @@
+package blackboard.node.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import blackboard.client.Blackboard;
+import blackboard.client.Match;
+import blackboard.client.Space;
+import blackboard.node.ClusterOption;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import picocli.CommandLine.TypeConversionException;
+
+/** What the commands on one space share. Each result is one line of JSON. */
+@SuppressWarnings("NullAway.Init")
+abstract class SpaceCommand implements Callable<Integer> {
+  /** The exit code of a command that worked and found nothing, or a space that has not finished. */
+  static final int NOTHING = 3;
+
+  @Mixin private ClusterOption cluster;
+
+  @Option(
+      names = "--space",
+      required = true,
+      defaultValue = "${env:BLACKBOARD_SPACE}",
+      paramLabel = "NAME",
+      description = "Default: $BLACKBOARD_SPACE.")
+  private String name;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      defaultValue = "30",
+      converter = Seconds.class,
+      description = "How long to retry while the cluster cannot answer. Default: ${DEFAULT-VALUE}.")
+  private Duration timeout;
+
+  @Spec private CommandSpec command;
+
+  TupleJson json;
+
+  /** Reads a number of seconds, which may have a fraction. */
+  static final class Seconds implements ITypeConverter<Duration> {
+    @Override
+    public Duration convert(String text) {
+      if (!text.matches("\\d{1,9}(\\.\\d+)?")) {
+        throw new TypeConversionException("'" + text + "' is not a number of seconds");
+      }
+      return Duration.ofMillis(Math.round(Double.parseDouble(text) * 1000));
+    }
+  }
+
+  /** A tuple type and the fields that narrow it. */
+  @SuppressWarnings("NullAway.Init")
+  static final class Where {
+    @Parameters(index = "0", paramLabel = "TYPE", description = "The tuple type.")
+    private String type;
+
+    @Parameters(
+        index = "1..*",
+        paramLabel = "FIELD=VALUE",
+        description = "Only tuples with this value.")
+    private Map<String, String> fields = new LinkedHashMap<>();
+
+    @Option(
+        names = "--key",
+        paramLabel = "VALUE",
+        description = "Only this key, for a type that computes it.")
+    private Optional<String> key = Optional.empty();
+
+    Match<Record> match(TupleJson json) {
+      return json.match(type, fields, key);
+    }
+  }
+
+  /** An idempotency key. */
+  static final class Once {
+    @Option(
+        names = "--once",
+        paramLabel = "KEY",
+        description = "Repeated with the same key within 10 minutes, it applies once in all.")
+    private Optional<String> key = Optional.empty();
+
+    Space apply(Space space, String part) {
+      return key.map(given -> space.once(given + part)).orElse(space);
+    }
+  }
+
+  /** Returns whether it found what it was asked for. */
+  abstract boolean run(Space space) throws IOException;
+
+  @Override
+  public final Integer call() throws IOException {
+    try (Blackboard connection = cluster.connect()) {
+      Space space = connection.space(name).within(timeout);
+      json = new TupleJson(space.async());
+      return run(space) ? 0 : NOTHING;
+    }
+  }
+
+  /** Prints values, and returns whether anybody still reads them. */
+  final boolean print(List<?> values) {
+    var lines = new StringBuilder();
+    for (Object value : values) lines.append(new String(json.write(value), UTF_8)).append('\n');
+    PrintWriter out = command.commandLine().getOut();
+    out.print(lines);
+    return !out.checkError();
+  }
+
+  final void say(String line) {
+    command.commandLine().getOut().println(line);
+  }
+
+  final void note(String message) {
+    command.commandLine().getErr().println(message);
+  }
+}

@@ -1,0 +1,128 @@
+package blackboard.node.data;
+
+import blackboard.client.AsyncSpace;
+import blackboard.wire.space.Reply;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A space's figures, summed over the partitions that answered. They are for watching, and do not
+ * come from one snapshot.
+ *
+ * @param tuples by type
+ */
+public record SpaceFigures(
+    long version,
+    long sizeBytes,
+    long backlog,
+    long oldestWaitMs,
+    long parked,
+    Map<String, Long> tuples,
+    List<RuleFigures> rules,
+    List<HotKey> hotKeys,
+    List<PartitionFigures> partitions) {
+  private static final int HOT_KEYS = 10;
+
+  /**
+   * One rule.
+   *
+   * @param fired tasks since each partition's leader was elected
+   * @param backlog tasks that can fire
+   * @param blocked triggers that wait for something
+   */
+  public record RuleFigures(
+      String name, long fired, long backlog, long blocked, List<String> emits) {
+    RuleFigures plus(RuleFigures other) {
+      List<String> both =
+          Stream.concat(emits.stream(), other.emits.stream()).distinct().sorted().toList();
+      return new RuleFigures(
+          name, fired + other.fired, backlog + other.backlog, blocked + other.blocked, both);
+    }
+  }
+
+  /** A key and its share of its partition's recent tasks. */
+  public record HotKey(String type, String key, int partition, double share) {}
+
+  /** One partition. If it did not answer, {@code waitsFor} says why and the figures are zero. */
+  public record PartitionFigures(
+      int partition,
+      boolean answered,
+      long term,
+      int stage,
+      long sizeBytes,
+      long busyNanos,
+      long fired,
+      long backlog,
+      String waitsFor) {}
+
+  public static CompletableFuture<SpaceFigures> gather(AsyncSpace space) {
+    return gather(space, IntStream.range(0, space.spec().partitions()).boxed().toList());
+  }
+
+  public static CompletableFuture<SpaceFigures> gather(AsyncSpace space, List<Integer> partitions) {
+    List<CompletableFuture<Reply.Stats>> calls = partitions.stream().map(space::stats).toList();
+    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+        .handle((_, _) -> sum(partitions, calls));
+  }
+
+  private static SpaceFigures sum(
+      List<Integer> numbers, List<CompletableFuture<Reply.Stats>> calls) {
+    List<Reply.Stats> answers = new ArrayList<>();
+    List<PartitionFigures> partitions = new ArrayList<>();
+    Map<String, Long> tuples = new LinkedHashMap<>();
+    Map<String, RuleFigures> rules = new LinkedHashMap<>();
+    List<HotKey> hotKeys = new ArrayList<>();
+    for (int i = 0; i < calls.size(); i++) {
+      int number = numbers.get(i);
+      if (calls.get(i).isCompletedExceptionally()) {
+        String why = String.valueOf(calls.get(i).exceptionNow().getMessage());
+        partitions.add(new PartitionFigures(number, false, 0, 0, 0, 0, 0, 0, why));
+        continue;
+      }
+      Reply.Stats stats = calls.get(i).join();
+      answers.add(stats);
+      long fired = stats.rules().stream().mapToLong(Reply.RuleStats::fired).sum();
+      partitions.add(
+          new PartitionFigures(
+              number,
+              true,
+              stats.term(),
+              stats.stage(),
+              stats.sizeBytes(),
+              stats.busyNanos(),
+              fired,
+              stats.backlog(),
+              stats.waitsFor()));
+      stats.types().forEach(type -> tuples.merge(type.type(), type.tuples(), Long::sum));
+      for (Reply.RuleStats rule : stats.rules()) {
+        rules.merge(
+            rule.rule(),
+            new RuleFigures(
+                rule.rule(), rule.fired(), rule.backlog(), rule.blocked(), rule.emits()),
+            RuleFigures::plus);
+      }
+      stats
+          .hotKeys()
+          .forEach(hot -> hotKeys.add(new HotKey(hot.type(), hot.key(), number, hot.share())));
+    }
+    return new SpaceFigures(
+        answers.stream().mapToLong(Reply.Stats::version).max().orElse(0),
+        answers.stream().mapToLong(Reply.Stats::sizeBytes).sum(),
+        answers.stream().mapToLong(Reply.Stats::backlog).sum(),
+        answers.stream().mapToLong(Reply.Stats::oldestWaitMillis).max().orElse(0),
+        answers.stream().mapToLong(Reply.Stats::parked).sum(),
+        tuples,
+        List.copyOf(rules.values()),
+        hotKeys.stream()
+            .sorted(Comparator.comparingDouble(HotKey::share).reversed())
+            .limit(HOT_KEYS)
+            .toList(),
+        partitions);
+  }
+}

@@ -1,0 +1,168 @@
+package blackboard.node.http;
+
+import blackboard.client.Blackboard;
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.client.BlackboardException.Unknown;
+import blackboard.client.Client;
+import blackboard.net.Address;
+import blackboard.net.Credentials;
+import blackboard.node.data.Documents;
+import blackboard.node.data.TupleJson;
+import blackboard.web.HttpError;
+import blackboard.web.Response;
+import blackboard.web.Routes;
+import blackboard.web.WebServer;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A node's HTTP service: every route, and how the client's failures become replies. */
+public final class NodeHttp implements AutoCloseable {
+  /** How long a request is retried before it gets 503, which is less than most callers wait. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(8);
+
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+  /** Parsed, a body takes several times its size, and a small node's heap has little to spare. */
+  private static final int MAX_BODY_BYTES = Math.clamp(HEAP_BYTES / 64, 1 << 20, 16 << 20);
+
+  private static final int MAX_OPEN_REQUESTS = 20_000;
+  private static final int BLOCKING_THREADS = 8;
+  private static final String SPACE = "/v1/spaces/{space}";
+  private static final String TUPLES = SPACE + "/tuples/{type}";
+
+  private final int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+  private final ExecutorService workers = pool("http-json", threads);
+  private final ExecutorService mayBlock = pool("http-wait", BLOCKING_THREADS);
+  private final Semaphore openRequests = new Semaphore(MAX_OPEN_REQUESTS);
+  private final Blackboard cluster;
+  private final WebServer server;
+
+  private NodeHttp(Address listen, String node, Optional<Credentials> credentials)
+      throws IOException {
+    var usual = Client.Settings.DEFAULT;
+    var settings =
+        new Client.Settings(
+            TIMEOUT.toMillis(),
+            usual.silenceMillis(),
+            Math.min(usual.pendingBytes(), HEAP_BYTES / 16));
+    cluster = Blackboard.open(node, credentials, settings);
+    var security =
+        credentials.map(given -> new WebServer.Security(given.sslContext(), given.token()));
+    try {
+      server =
+          WebServer.start(
+              new WebServer.Options(
+                  listen.host(), listen.port(), threads, MAX_BODY_BYTES, security),
+              routes());
+    } catch (IOException e) {
+      cluster.close();
+      throw e;
+    }
+  }
+
+  /** Starts to serve, as a client of the node at {@code nodeAddress}, which need not be up yet. */
+  public static NodeHttp start(
+      Address listen, String nodeAddress, Optional<Credentials> credentials) throws IOException {
+    return new NodeHttp(listen, nodeAddress, credentials);
+  }
+
+  private static ExecutorService pool(String name, int threads) {
+    return Executors.newFixedThreadPool(
+        threads, Thread.ofPlatform().name(name + "-", 0).daemon().factory());
+  }
+
+  private Routes routes() {
+    var admin = new SpaceAdmin(cluster, mayBlock);
+    return new Routes()
+        .translating(NodeHttp::translate)
+        .post(TUPLES, inSpace(TupleVerbs::write))
+        .get(TUPLES, inSpace(TupleVerbs::read))
+        .delete(TUPLES, inSpace(TupleVerbs::remove))
+        .post(TUPLES + "/take", inSpace(TupleVerbs::take))
+        .get(TUPLES + "/count", inSpace(TupleVerbs::count))
+        .get(TUPLES + "/explain", inSpace(TupleVerbs::explain))
+        .post(TUPLES + "/lease", inSpace(TupleVerbs::lease))
+        .post(SPACE + "/leases/{lease}/complete", inSpace(TupleVerbs::complete))
+        .post(SPACE + "/leases/{lease}/renew", inSpace(TupleVerbs::renew))
+        .post(SPACE + "/leases/{lease}/release", inSpace(TupleVerbs::release))
+        .post(TUPLES + "/watch", inSpace(TupleVerbs::watch))
+        .get(SPACE + "/watches/{cursor}", inSpace(TupleVerbs::poll))
+        .delete(SPACE + "/watches/{cursor}", inSpace(TupleVerbs::unwatch))
+        .post(SPACE + "/await", inSpace(TupleVerbs::await))
+        .post(SPACE + "/queries/{query}", inSpace(to -> TupleVerbs.query(to, mayBlock)))
+        .get(SPACE + "/parked", inSpace(TupleVerbs::parked))
+        .post(SPACE + "/parked/{task}/retry", inSpace(to -> TupleVerbs.unpark(to, false)))
+        .post(SPACE + "/parked/{task}/drop", inSpace(to -> TupleVerbs.unpark(to, true)))
+        .get("/v1/spaces", admin::list)
+        .get(SPACE, inSpace(to -> to.reply(Documents.program(to.space())).now()))
+        .put(SPACE, admin::deploy)
+        .delete(SPACE, admin::drop)
+        .post(SPACE + "/rollback", admin::rollback)
+        .post(SPACE + "/rules/{rule}/pause", call -> admin.pause(call, true))
+        .post(SPACE + "/rules/{rule}/resume", call -> admin.pause(call, false));
+  }
+
+  private Routes.Handler inSpace(Function<SpaceCall, CompletableFuture<Response>> verb) {
+    return call -> {
+      if (!openRequests.tryAcquire()) {
+        throw HttpError.busy("this node has " + MAX_OPEN_REQUESTS + " requests open; retry soon");
+      }
+      return cluster
+          .client()
+          .space(call.path("space"))
+          // Reading a tuple runs the program's code, which must not hold up the client's one
+          // thread.
+          .thenComposeAsync(
+              space -> verb.apply(new SpaceCall(call, space, new TupleJson(space), workers)),
+              call.executor())
+          .whenComplete((_, _) -> openRequests.release());
+    };
+  }
+
+  private static @Nullable HttpError translate(Throwable failure) {
+    return switch (failure) {
+      case Refused refused -> refusal(refused.reason(), refused.getMessage());
+      case Unknown unknown ->
+          new HttpError(
+              unknown.reason() == Reason.BUSY ? 429 : 503,
+              "outcome_unknown",
+              unknown.getMessage()
+                  + "; it may or may not have happened, so repeat it with the same Idempotency-Key");
+      case CancellationException _ -> HttpError.unavailable("the client hung up");
+      default -> null;
+    };
+  }
+
+  private static HttpError refusal(Reason reason, String message) {
+    return switch (reason) {
+      case INVALID -> HttpError.badRequest(message);
+      case NOT_FOUND -> HttpError.notFound(message);
+      case EXPIRED -> new HttpError(404, "expired", message);
+      case TOO_LARGE -> HttpError.tooLarge(message);
+      case BUSY -> HttpError.busy(message);
+      case FULL -> new HttpError(503, "full", message);
+      case UNAVAILABLE -> HttpError.unavailable(message);
+    };
+  }
+
+  public String url() {
+    return server.url();
+  }
+
+  @Override
+  public void close() {
+    server.close();
+    cluster.close();
+    workers.shutdown();
+    mayBlock.shutdown();
+  }
+}

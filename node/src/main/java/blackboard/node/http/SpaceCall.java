@@ -1,0 +1,79 @@
+package blackboard.node.http;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import blackboard.client.AsyncSpace;
+import blackboard.client.Match;
+import blackboard.node.data.Documents;
+import blackboard.node.data.TupleJson;
+import blackboard.web.Call;
+import blackboard.web.Response;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
+/** A request about one space, with what it takes to read its parameters and write its reply. */
+record SpaceCall(Call call, AsyncSpace space, TupleJson json, Executor workers) {
+  static final long MAX_WAIT_MILLIS = 600_000;
+
+  /** Past these, JSON is read or written by a worker, so that other connections are not held up. */
+  private static final int FEW_BYTES = 8 << 10;
+
+  private static final int FEW_TUPLES = 64;
+
+  /** Names a computed key. It has an underscore, like every parameter that is not a field. */
+  private static final String KEY = "at_key";
+
+  /** The template in the query: every parameter but the named ones is a field. */
+  Match<Record> match(String... options) {
+    Map<String, String> fields = new LinkedHashMap<>();
+    for (String name : call.parameters().keySet()) {
+      if (!name.equals(KEY) && !Arrays.asList(options).contains(name))
+        fields.put(name, call.query(name).orElseThrow());
+    }
+    return json.match(call.path("type"), fields, call.query(KEY));
+  }
+
+  Duration waiting(long defaultMillis) {
+    return Duration.ofMillis(call.number("wait_ms", 0, MAX_WAIT_MILLIS).orElse(defaultMillis));
+  }
+
+  int count(String name, int byDefault) {
+    return (int) call.number(name, 1, AsyncSpace.MAX_PAGE).orElse(byDefault);
+  }
+
+  /** The space, under the request's idempotency key if it has one. */
+  AsyncSpace once() {
+    return call.idempotencyKey().map(space::once).orElse(space);
+  }
+
+  /** Stops a wait when its client hangs up, so that a dead waiter takes nothing. */
+  <T> CompletableFuture<T> whileConnected(CompletableFuture<T> wait) {
+    call.onAbandoned(() -> wait.cancel(false));
+    return wait;
+  }
+
+  <T> CompletableFuture<T> withBody(Function<byte[], CompletableFuture<T>> use) {
+    return call.body().length <= FEW_BYTES
+        ? use.apply(call.body())
+        : completedFuture(call.body()).thenComposeAsync(use, workers);
+  }
+
+  Response reply(Object document) {
+    return Response.encodedJson(json.write(document));
+  }
+
+  /** Replies with {@code tuples} and some more fields. */
+  CompletableFuture<Response> tuples(List<?> tuples, Map<String, ?> more) {
+    Map<String, Object> document = Documents.object("tuples", tuples);
+    document.putAll(more);
+    return tuples.size() <= FEW_TUPLES
+        ? reply(document).now()
+        : CompletableFuture.supplyAsync(() -> reply(document), workers);
+  }
+}

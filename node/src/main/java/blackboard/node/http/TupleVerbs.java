@@ -1,0 +1,165 @@
+package blackboard.node.http;
+
+import static blackboard.node.data.Documents.object;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import blackboard.client.Leased;
+import blackboard.client.Match;
+import blackboard.node.data.Documents;
+import blackboard.web.Call;
+import blackboard.web.Response;
+import java.net.URLEncoder;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** The handlers of the verbs on a space. */
+final class TupleVerbs {
+  private static final int DEFAULT_PAGE = 10_000;
+  private static final int DEFAULT_LISTING = 100;
+  private static final long DEFAULT_AWAIT_MILLIS = 10_000;
+  private static final long DEFAULT_LEASE_MILLIS = 30_000;
+  private static final long MAX_LEASE_MILLIS = Duration.ofDays(7).toMillis();
+  private static final String CURSOR = "page_cursor";
+
+  private TupleVerbs() {}
+
+  static CompletableFuture<Response> write(SpaceCall to) {
+    return to.withBody(body -> to.once().write(to.json().tuples(to.call().path("type"), body)))
+        .thenApply(saved ->
+            to.reply(object("saved", saved.versions().length, "version", saved.version())));
+  }
+
+  static CompletableFuture<Response> read(SpaceCall to) {
+    Match<Record> match = to.match("wait_ms", "page_size", CURSOR);
+    int size = to.count("page_size", DEFAULT_PAGE);
+    Optional<String> cursor = to.call().query(CURSOR);
+    Duration wait = to.waiting(0);
+    CompletableFuture<Optional<Record>> awaited =
+        wait.isZero() || cursor.isPresent()
+            ? completedFuture(Optional.empty())
+            : to.whileConnected(to.space().read(match, wait));
+    return awaited.thenCompose(seen ->
+        to.space()
+            .page(match, size, cursor)
+            .thenCompose(page ->
+                to.tuples(
+                    page.tuples().isEmpty() ? seen.stream().toList() : page.tuples(),
+                    page.next()
+                        .map(next -> Map.of("next", nextUrl(to.call(), next)))
+                        .orElse(Map.of()))));
+  }
+
+  private static String nextUrl(Call call, String cursor) {
+    var url = new StringBuilder(call.origin()).append(call.rawPath()).append('?');
+    call.parameters()
+        .forEach((name, values) -> {
+          if (name.equals(CURSOR)) return;
+          url.append(URLEncoder.encode(name, UTF_8))
+              .append('=')
+              .append(URLEncoder.encode(values.getFirst(), UTF_8))
+              .append('&');
+        });
+    return url.append(CURSOR).append('=').append(cursor).toString();
+  }
+
+  static CompletableFuture<Response> count(SpaceCall to) {
+    return to.space().count(to.match()).thenApply(count -> to.reply(object("count", count)));
+  }
+
+  static CompletableFuture<Response> remove(SpaceCall to) {
+    long row = to.call().number("at_row", Long.MIN_VALUE, Long.MAX_VALUE).orElse(0);
+    return to.once()
+        .remove(to.match("at_row"), row)
+        .thenApply(version -> to.reply(object("version", version)));
+  }
+
+  static CompletableFuture<Response> take(SpaceCall to) {
+    return to.whileConnected(
+            to.once()
+                .take(to.match("wait_ms", "max_tuples"), to.count("max_tuples", 1), to.waiting(0)))
+        .thenCompose(taken -> to.tuples(taken, Map.of()));
+  }
+
+  static CompletableFuture<Response> lease(SpaceCall to) {
+    return to.whileConnected(
+            to.once().lease(to.match("wait_ms", "lease_ms"), leaseTime(to), to.waiting(0)))
+        .thenCompose(leased ->
+            to.tuples(
+                leased.map(Leased::tuple).stream().toList(),
+                leased.map(held -> Map.of("lease", held.lease())).orElse(Map.of())));
+  }
+
+  private static Duration leaseTime(SpaceCall to) {
+    return Duration.ofMillis(
+        to.call().number("lease_ms", 1, MAX_LEASE_MILLIS).orElse(DEFAULT_LEASE_MILLIS));
+  }
+
+  static CompletableFuture<Response> complete(SpaceCall to) {
+    return done(
+        to,
+        to.withBody(
+            body -> to.space().complete(to.call().path("lease"), to.json().tuplesByType(body))));
+  }
+
+  static CompletableFuture<Response> renew(SpaceCall to) {
+    return done(to, to.once().renew(to.call().path("lease"), leaseTime(to)));
+  }
+
+  static CompletableFuture<Response> release(SpaceCall to) {
+    return done(to, to.once().renew(to.call().path("lease"), Duration.ZERO));
+  }
+
+  static CompletableFuture<Response> watch(SpaceCall to) {
+    return to.space().watch(to.match()).thenApply(cursor -> to.reply(object("cursor", cursor)));
+  }
+
+  static CompletableFuture<Response> poll(SpaceCall to) {
+    return to.space()
+        .poll(to.call().path("cursor"), Record.class, to.waiting(0))
+        .thenCompose(events -> to.tuples(events.tuples(), Map.of("cursor", events.cursor())));
+  }
+
+  static CompletableFuture<Response> unwatch(SpaceCall to) {
+    return done(to, to.space().unwatch(to.call().path("cursor")));
+  }
+
+  static CompletableFuture<Response> await(SpaceCall to) {
+    return to.space()
+        .await(to.waiting(DEFAULT_AWAIT_MILLIS))
+        .thenApply(progress -> to.reply(Documents.progress(progress)));
+  }
+
+  static CompletableFuture<Response> query(SpaceCall to, Executor mayBlock) {
+    return to.withBody(body ->
+            to.space()
+                .query(to.json().question(to.call().path("query"), body), Object.class, mayBlock))
+        .thenApplyAsync(answer -> to.reply(object("answer", answer)), to.workers());
+  }
+
+  static CompletableFuture<Response> explain(SpaceCall to) {
+    return to.space()
+        .explain(to.match("max_tuples"), to.count("max_tuples", DEFAULT_LISTING))
+        .thenCompose(explanations -> to.tuples(explanations, Map.of()));
+  }
+
+  static CompletableFuture<Response> parked(SpaceCall to) {
+    return to.space()
+        .parked(to.count("max_tasks", DEFAULT_LISTING))
+        .thenApplyAsync(to::reply, to.workers());
+  }
+
+  static CompletableFuture<Response> unpark(SpaceCall to, boolean drop) {
+    Optional<String> task = Optional.of(to.call().path("task")).filter(id -> !id.equals("all"));
+    return to.space()
+        .unpark(task, drop)
+        .thenApply(count -> to.reply(object(drop ? "dropped" : "retried", count)));
+  }
+
+  private static CompletableFuture<Response> done(SpaceCall to, CompletableFuture<?> change) {
+    return change.thenApply(_ -> to.reply(Map.of()));
+  }
+}
