@@ -1,0 +1,114 @@
+package blackboard.core.store;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** An inner page. Key {@code i} is a lower bound of child {@code i}; key 0 is not consulted. */
+final class Branch extends Page {
+  private static final int ROOM = MOST_ENTRIES + 1;
+
+  final Page[] children;
+
+  /** Most copies only swap a child, so they share the keys until one is added or removed. */
+  private boolean sharesKeys;
+
+  private Branch(Object owner, int height, long[] keys, Page[] children, int count) {
+    super(owner, height, keys, count);
+    this.children = children;
+  }
+
+  /** A new root over a page and the sibling that split from it. */
+  static Branch over(Page left, Page right) {
+    var root =
+        new Branch(left.owner, left.height + 1, new long[ROOM * KEY_LONGS], new Page[ROOM], 0);
+    root.insert(0, left);
+    root.insert(1, right);
+    return root;
+  }
+
+  int childIndex(long high, long low, long row) {
+    int index = find(1, high, low, row);
+    return index >= 0 ? index : ~index - 1;
+  }
+
+  @Override
+  Page ownedBy(Object store) {
+    if (owner == store) {
+      return this;
+    }
+    var copy = new Branch(store, height, keys, children.clone(), count);
+    copy.sharesKeys = true;
+    return copy;
+  }
+
+  @Override
+  @Nullable Page put(long high, long low, long row, byte[] bytes, Change change) {
+    int index = childIndex(high, low, row);
+    Page sibling = ownChild(index).put(high, low, row, bytes, change);
+    if (sibling == null) {
+      return null;
+    }
+    insert(index + 1, sibling);
+    return count > MOST_ENTRIES ? split(splitIndex(index + 1)) : null;
+  }
+
+  @Override
+  void remove(long high, long low, long row, Change change) {
+    int index = childIndex(high, low, row);
+    Page child = ownChild(index);
+    child.remove(high, low, row, change);
+    if (child.count == 0) {
+      ownKeys();
+      removeKey(index);
+      System.arraycopy(children, index + 1, children, index, count - index);
+      count--;
+    }
+  }
+
+  @Override
+  boolean scan(long high, long low, long row, Store.Visitor visitor) {
+    for (int i = childIndex(high, low, row); i < count; i++) {
+      if (!children[i].scan(high, low, row, visitor)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private Page ownChild(int index) {
+    Page child = children[index];
+    if (child.owner != owner) {
+      child = child.ownedBy(owner);
+      children[index] = child;
+    }
+    return child;
+  }
+
+  private void ownKeys() {
+    if (sharesKeys) {
+      keys = keys.clone();
+      sharesKeys = false;
+    }
+  }
+
+  private void insert(int index, Page child) {
+    ownKeys();
+    insertKey(index, child.high(0), child.low(0), child.row(0));
+    System.arraycopy(children, index, children, index + 1, count - index);
+    children[index] = child;
+    count++;
+  }
+
+  private Branch split(int from) {
+    var right =
+        new Branch(
+            owner,
+            height,
+            Arrays.copyOfRange(keys, from * KEY_LONGS, (from + ROOM) * KEY_LONGS),
+            Arrays.copyOfRange(children, from, from + ROOM),
+            count - from);
+    Arrays.fill(children, from, count, null);
+    count = from;
+    return right;
+  }
+}

@@ -1,0 +1,137 @@
+package blackboard.core.store;
+
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the rows in which two trees differ. It passes over the pages that they share, so its cost
+ * follows the size of the change and not of the trees.
+ */
+public final class Difference {
+  private Difference() {}
+
+  /** Sees one row that was added (no {@code before}), removed (no {@code after}) or changed. */
+  public interface Visitor {
+    void visit(long high, long low, long row, byte @Nullable [] before, byte @Nullable [] after);
+  }
+
+  static void between(@Nullable Page olderRoot, @Nullable Page newerRoot, Visitor visitor) {
+    if (olderRoot == newerRoot) {
+      return;
+    }
+    var older = new Walk(olderRoot);
+    var newer = new Walk(newerRoot);
+    while (true) {
+      if (older.leaf == null && newer.leaf == null && !align(older, newer)) {
+        return;
+      }
+      Leaf before = older.enterLeaf();
+      Leaf after = newer.enterLeaf();
+      if (before != null && after != null) {
+        compareLeaves(before, older, after, newer, visitor);
+      } else if (before != null) {
+        removed(before, older.index++, visitor);
+      } else if (after != null) {
+        added(after, newer.index++, visitor);
+      }
+      older.leaveSpentLeaf();
+      newer.leaveSpentLeaf();
+    }
+  }
+
+  /** Drops shared pages until the two walks part; false if both have ended. */
+  private static boolean align(Walk older, Walk newer) {
+    while (true) {
+      Page before = older.pages.peek();
+      Page after = newer.pages.peek();
+      if (before == null || after == null) {
+        return before != after;
+      }
+      if (before == after) {
+        older.pages.pop();
+        newer.pages.pop();
+      } else if (before.height == 0 && after.height == 0) {
+        return true;
+      } else {
+        (before.height >= after.height ? older : newer).open();
+      }
+    }
+  }
+
+  /** Goes on until either leaf is spent. */
+  private static void compareLeaves(
+      Leaf before, Walk older, Leaf after, Walk newer, Visitor visitor) {
+    int i = older.index;
+    int j = newer.index;
+    if (i == j && before.hasShapeOf(after)) {
+      for (i = before.nextDifference(after, i); i < before.count; ) {
+        compareRows(before, i, after, i, visitor);
+        i = before.nextDifference(after, i + 1);
+      }
+      j = i;
+    }
+    while (i < before.count && j < after.count) {
+      int order = before.compare(i, after.high(j), after.low(j), after.row(j));
+      if (order < 0) {
+        removed(before, i++, visitor);
+      } else if (order > 0) {
+        added(after, j++, visitor);
+      } else {
+        compareRows(before, i++, after, j++, visitor);
+      }
+    }
+    older.index = i;
+    newer.index = j;
+  }
+
+  private static void compareRows(Leaf before, int i, Leaf after, int j, Visitor visitor) {
+    if (!before.hasBytesOf(i, after, j)) {
+      visitor.visit(after.high(j), after.low(j), after.row(j), before.bytes(i), after.bytes(j));
+    }
+  }
+
+  private static void removed(Leaf leaf, int index, Visitor visitor) {
+    visitor.visit(leaf.high(index), leaf.low(index), leaf.row(index), leaf.bytes(index), null);
+  }
+
+  private static void added(Leaf leaf, int index, Visitor visitor) {
+    visitor.visit(leaf.high(index), leaf.low(index), leaf.row(index), null, leaf.bytes(index));
+  }
+
+  /** What is left of one tree: the rest of a leaf, then whole pages from left to right. */
+  private static final class Walk {
+    final ArrayDeque<Page> pages = new ArrayDeque<>();
+    @Nullable Leaf leaf;
+    int index;
+
+    Walk(@Nullable Page root) {
+      if (root != null) {
+        pages.push(root);
+      }
+    }
+
+    void open() {
+      var branch = (Branch) pages.pop();
+      for (int i = branch.count - 1; i >= 0; i--) {
+        pages.push(branch.children[i]);
+      }
+    }
+
+    @Nullable Leaf enterLeaf() {
+      if (leaf == null) {
+        while (pages.peek() instanceof Branch) {
+          open();
+        }
+        leaf = (Leaf) pages.poll();
+        index = 0;
+      }
+      return leaf;
+    }
+
+    void leaveSpentLeaf() {
+      if (leaf != null && index == leaf.count) {
+        leaf = null;
+      }
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package blackboard.core.store;
+
+import blackboard.wire.codec.Output;
+import java.util.Iterator;
+import java.util.NoSuchElementException;
+import org.jspecify.annotations.Nullable;
+
+/** A frozen store as deltas of bounded size which, applied to an empty store, give it back. */
+public final class Pieces implements Iterator<byte[]> {
+  private final Store store;
+  private final int pieceBytes;
+  private int tree;
+
+  /** The row of {@link #tree} that starts the next piece, or none for its first. */
+  private @Nullable Row next;
+
+  public Pieces(Store store, int pieceBytes) {
+    this.store = store;
+    this.pieceBytes = pieceBytes;
+  }
+
+  @Override
+  public boolean hasNext() {
+    while (tree < store.treeCount() && store.isEmpty(tree)) {
+      tree++;
+    }
+    return tree < store.treeCount();
+  }
+
+  @Override
+  public byte[] next() {
+    if (!hasNext()) {
+      throw new NoSuchElementException();
+    }
+    var out = new Output();
+    var delta = new Delta(out);
+    Store.Visitor fill =
+        row -> {
+          if (out.size() >= pieceBytes) {
+            next = row;
+            return false;
+          }
+          delta.add(tree, row);
+          return true;
+        };
+    while (hasNext()
+        && (next == null
+            ? store.scan(tree, fill)
+            : store.scan(tree, next.high(), next.low(), next.row(), fill))) {
+      tree++;
+      next = null;
+    }
+    return out.toArray();
+  }
+}

@@ -1,0 +1,184 @@
+package blackboard.core.store;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Numbered trees of rows, each ordered by a key of three longs. {@link #fork} costs the same
+ * whatever the store holds, and a fork that nobody changes is a frozen state that any thread may
+ * read: a snapshot, a checkpoint, or the state to return to.
+ *
+ * <p>Arrays that go in or come out must not be changed afterwards.
+ */
+public final class Store {
+  /** Roughly what a row costs besides its bytes. */
+  private static final int ROW_OVERHEAD_BYTES = 40;
+
+  private final Page.Change change = new Page.Change();
+  private Object owner = new Object();
+  private @Nullable Page[] roots;
+  private long[] rowCounts;
+  private long[] byteCounts;
+
+  public Store() {
+    this(new Page[0], new long[0], new long[0]);
+  }
+
+  private Store(@Nullable Page[] roots, long[] rowCounts, long[] byteCounts) {
+    this.roots = roots;
+    this.rowCounts = rowCounts;
+    this.byteCounts = byteCounts;
+  }
+
+  /** Sees rows in order. It must not change the store that it scans. */
+  public interface Visitor {
+    /** Returns whether to go on. */
+    boolean visit(Row row);
+  }
+
+  /** A copy. From now on neither store sees the other's changes. */
+  public Store fork() {
+    owner = new Object();
+    return new Store(roots.clone(), rowCounts.clone(), byteCounts.clone());
+  }
+
+  public byte @Nullable [] get(int tree, long high, long low, long row) {
+    Leaf leaf = leaf(tree, high, low, row);
+    if (leaf == null) {
+      return null;
+    }
+    int index = leaf.find(0, high, low, row);
+    return index < 0 ? null : leaf.bytes(index);
+  }
+
+  public boolean contains(int tree, long high, long low, long row) {
+    Leaf leaf = leaf(tree, high, low, row);
+    return leaf != null && leaf.find(0, high, low, row) >= 0;
+  }
+
+  public void put(int tree, long high, long low, long row, byte[] bytes) {
+    if (tree >= roots.length) {
+      roots = Arrays.copyOf(roots, tree + 1);
+      rowCounts = Arrays.copyOf(rowCounts, tree + 1);
+      byteCounts = Arrays.copyOf(byteCounts, tree + 1);
+    }
+    Page old = roots[tree];
+    Page root = old == null ? new Leaf(owner) : old.ownedBy(owner);
+    Page sibling = root.put(high, low, row, bytes, change);
+    changed(tree, sibling == null ? root : Branch.over(root, sibling));
+  }
+
+  /** Returns whether the row was there. */
+  public boolean remove(int tree, long high, long low, long row) {
+    Page old = root(tree);
+    if (old == null || !contains(tree, high, low, row)) {
+      return false;
+    }
+    Page root = old.ownedBy(owner);
+    root.remove(high, low, row, change);
+    while (root.count == 1 && root instanceof Branch branch) {
+      root = branch.children[0];
+    }
+    changed(tree, root.count == 0 ? null : root);
+    return true;
+  }
+
+  public void clear(int tree) {
+    if (tree < roots.length) {
+      roots[tree] = null;
+      rowCounts[tree] = 0;
+      byteCounts[tree] = 0;
+    }
+  }
+
+  /** Visits the rows from a key on, and returns whether it reached the end. */
+  public boolean scan(int tree, long high, long low, long row, Visitor visitor) {
+    Page root = root(tree);
+    return root == null || root.scan(high, low, row, visitor);
+  }
+
+  public boolean scan(int tree, Visitor visitor) {
+    return scan(tree, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, visitor);
+  }
+
+  /** Visits the rows that share the first two parts of a key, from {@code row} on. */
+  public void scanAt(int tree, long high, long low, long row, Visitor visitor) {
+    scan(tree, high, low, row, r -> r.high() == high && r.low() == low && visitor.visit(r));
+  }
+
+  /** The first row from {@code row} on that shares the first two parts of a key. */
+  public @Nullable Row firstAt(int tree, long high, long low, long row) {
+    @Nullable Row[] first = new Row[1];
+    scanAt(
+        tree,
+        high,
+        low,
+        row,
+        found -> {
+          first[0] = found;
+          return false;
+        });
+    return first[0];
+  }
+
+  public boolean isEmpty(int tree) {
+    return root(tree) == null;
+  }
+
+  public long rowCount(int tree) {
+    return tree < roots.length ? rowCounts[tree] : 0;
+  }
+
+  /** Roughly the heap that a tree takes. */
+  public long sizeBytes(int tree) {
+    return tree < roots.length ? byteCounts[tree] + rowCounts[tree] * ROW_OVERHEAD_BYTES : 0;
+  }
+
+  public long sizeBytes() {
+    long bytes = 0;
+    for (int tree = 0; tree < roots.length; tree++) {
+      bytes += sizeBytes(tree);
+    }
+    return bytes;
+  }
+
+  /** One more than the highest tree that was ever used. */
+  public int treeCount() {
+    return roots.length;
+  }
+
+  /** Whether nothing was stored or removed since one of the two was forked from the other. */
+  public boolean isUntouchedSince(Store fork) {
+    for (int tree = Math.max(roots.length, fork.roots.length) - 1; tree >= 0; tree--) {
+      if (root(tree) != fork.root(tree)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Visits, in order, the rows of a tree that differ from an older store's. */
+  public void differences(int tree, Store older, Difference.Visitor visitor) {
+    Difference.between(older.root(tree), root(tree), visitor);
+  }
+
+  private @Nullable Page root(int tree) {
+    return tree < roots.length ? roots[tree] : null;
+  }
+
+  private @Nullable Leaf leaf(int tree, long high, long low, long row) {
+    Page page = root(tree);
+    while (page instanceof Branch branch) {
+      page = branch.children[branch.childIndex(high, low, row)];
+    }
+    return (Leaf) page;
+  }
+
+  private void changed(int tree, @Nullable Page root) {
+    if (roots[tree] != root) {
+      roots[tree] = root;
+    }
+    rowCounts[tree] += change.rows;
+    byteCounts[tree] += change.bytes;
+  }
+}
