@@ -1,0 +1,309 @@
+package blackboard.core.engine;
+
+import blackboard.api.Bag;
+import blackboard.api.Out;
+import blackboard.core.engine.Letter.Wanted;
+import blackboard.core.store.Row;
+import blackboard.core.store.Store;
+import blackboard.wire.codec.Output;
+import blackboard.wire.program.InputDef;
+import blackboard.wire.program.TupleType;
+import blackboard.wire.space.Key;
+import blackboard.wire.space.Request;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One try at running a task: it names the keys, binds the inputs, runs the body and collects the
+ * effects. It only reads the stores. Its methods run user code and may throw anything.
+ */
+final class Attempt implements Out {
+  static final int MOST_OUTPUTS = 1_000_000;
+  static final int MOST_OUTPUT_BYTES = 64 << 20;
+  static final int MOST_KEYS = 1000;
+
+  /** A bag tuple with the partition that it comes from or goes to. */
+  record Placed(Parcel parcel, int partition) {}
+
+  final Task task;
+  final List<Need> needs = new ArrayList<>(2);
+  final List<TableAccess> tables = new ArrayList<>(2);
+  final List<Placed> taken = new ArrayList<>(0);
+  final List<Placed> emitted = new ArrayList<>(2);
+
+  /** For the trace: the bag tuples that each input saw. */
+  final List<List<byte[]>> chosen;
+
+  private final Context context;
+  private final @Nullable Round round;
+  private final Output scratch;
+  private final int stage;
+  private int outputs;
+  private long outputBytes;
+
+  Attempt(Context context, Task task, @Nullable Round round, int stage, Output scratch) {
+    this.context = context;
+    this.task = task;
+    this.round = round;
+    this.stage = stage;
+    this.scratch = scratch;
+    this.chosen = context.traced ? new ArrayList<>() : List.of();
+  }
+
+  /** Works out every key of the task from its trigger. */
+  void nameKeys(Object trigger, boolean triggerIsShared) {
+    List<InputDef> inputs = task.rule.inputs();
+    for (int i = 0; i < inputs.size(); i++) {
+      InputDef input = inputs.get(i);
+      int most =
+          switch (input.kind()) {
+            case TAKE, TAKE_ANY, READ -> input.suits() == null ? 1 : Wanted.ALL;
+            case GATHER, ALL, ROWS, EXISTING, SLOT -> Wanted.ALL;
+          };
+      if (input.key() == null) {
+        var spot = new Spot(input.type().id(), task.high, task.low);
+        needs.add(new Need(spot, context.partition, i, most));
+      } else if (input.kind() == InputDef.Kind.TAKE_ANY) {
+        List<?> keys = (List<?>) input.key().apply(trigger);
+        if (keys.size() > MOST_KEYS) {
+          throw new IllegalArgumentException(
+              "takeAny named %d keys; the limit is %d".formatted(keys.size(), MOST_KEYS));
+        }
+        for (Object key : keys) {
+          need(input.type(), key, i, most);
+        }
+      } else {
+        need(input.type(), input.key().apply(trigger), i, most);
+      }
+    }
+    if (triggerIsShared) {
+      needs.add(new Need(new Spot(task.type(), task.high, task.low), context.partition, -1, 0));
+    }
+  }
+
+  private void need(TupleType type, Object rawKey, int input, int most) {
+    Key key = type.key(rawKey);
+    var spot = new Spot(type.id(), key.high(), key.low());
+    needs.add(new Need(spot, type.partitionOf(key, context.partitions), input, most));
+  }
+
+  /** Runs the body and returns true, or notes on the task what it waits for and returns false. */
+  boolean fire(Object trigger) {
+    List<InputDef> inputs = task.rule.inputs();
+    Object[] arguments = new Object[inputs.size()];
+    int from = 0;
+    for (int i = 0; i < arguments.length; i++) {
+      int to = from;
+      while (to < needs.size() && needs.get(to).input() == i) {
+        to++;
+      }
+      if (context.traced) {
+        chosen.add(new ArrayList<>());
+      }
+      Object argument = bind(inputs.get(i), trigger, from, to);
+      if (argument == null) {
+        // An earlier take may have had the tuple that this one lacks, and could choose another.
+        return waitFor(i, needs.subList(taken.isEmpty() ? from : 0, to));
+      }
+      arguments[i] = argument;
+      from = to;
+    }
+    if (task.rule.inputGuard() != null && !task.rule.inputGuard().test(trigger, arguments)) {
+      return waitFor(-1, needs.subList(0, from));
+    }
+    task.rule.body().run(trigger, arguments, this);
+    return true;
+  }
+
+  private boolean waitFor(int input, List<Need> keys) {
+    task.missingInput = input;
+    task.keys = List.copyOf(keys);
+    return false;
+  }
+
+  private @Nullable Object bind(InputDef input, Object trigger, int from, int to) {
+    TupleType type = input.type();
+    return switch (input.kind()) {
+      case SLOT, ROWS -> table(type, needs.get(from));
+      case EXISTING -> {
+        TableAccess table = table(type, needs.get(from));
+        yield table.exists() ? table : null;
+      }
+      case TAKE, TAKE_ANY, READ -> {
+        Object tuple = null;
+        for (int i = from; i < to && tuple == null; i++) {
+          tuple = first(input, trigger, needs.get(i));
+        }
+        yield tuple;
+      }
+      case GATHER -> gather(type, needs.get(from));
+      case ALL -> all(type, needs.get(from));
+    };
+  }
+
+  private TableAccess table(TupleType type, Need need) {
+    for (int i = 0; i < tables.size(); i++) {
+      if (tables.get(i).need.spot().equals(need.spot())) {
+        return tables.get(i);
+      }
+    }
+    var table = new TableAccess(this, storeOf(need.partition()), type, need);
+    tables.add(table);
+    return table;
+  }
+
+  private @Nullable Object first(InputDef input, Object trigger, Need need) {
+    BiPredicate<Object, Object> suits = input.suits();
+    @Nullable Object[] found = new Object[1];
+    scan(
+        need,
+        row -> {
+          if (isTrigger(need, row) || !isFree(need, row, taken.size())) {
+            return true;
+          }
+          Object tuple = input.type().codec().decode(row.bytes());
+          if (suits != null && !suits.test(trigger, tuple)) {
+            return true;
+          }
+          choose(need, row, input.kind() != InputDef.Kind.READ);
+          found[0] = tuple;
+          return false;
+        });
+    return found[0];
+  }
+
+  private List<Object> gather(TupleType type, Need need) {
+    var tuples = new ArrayList<>();
+    int takenBefore = taken.size();
+    scan(
+        need,
+        row -> {
+          if (isFree(need, row, takenBefore)) {
+            choose(need, row, !isTrigger(need, row));
+            tuples.add(type.codec().decode(row.bytes()));
+          }
+          return true;
+        });
+    return Collections.unmodifiableList(tuples);
+  }
+
+  private StoredView all(TupleType type, Need need) {
+    if (context.traced) {
+      scan(need, row -> chosen.getLast().add(row.bytes()));
+    }
+    return new StoredView(storeOf(need.partition()), type, need);
+  }
+
+  private void scan(Need need, Store.Visitor visitor) {
+    Spot spot = need.spot();
+    storeOf(need.partition())
+        .scanAt(Trees.tuples(spot.type()), spot.high(), spot.low(), Long.MIN_VALUE, visitor);
+  }
+
+  private boolean isTrigger(Need need, Row row) {
+    return row.row() == task.row
+        && need.spot().type() == task.type()
+        && row.high() == task.high
+        && row.low() == task.low;
+  }
+
+  /** Whether a tuple is neither set aside nor among the first so many that this task took. */
+  private boolean isFree(Need need, Row row, int takenCount) {
+    for (int i = 0; i < takenCount; i++) {
+      Parcel other = taken.get(i).parcel();
+      if (other.row() == row.row() && other.spot().equals(need.spot())) {
+        return false;
+      }
+    }
+    Store store = storeOf(need.partition());
+    return !Tuples.isAside(store, need.spot().type(), row.high(), row.low(), row.row());
+  }
+
+  private void choose(Need need, Row row, boolean take) {
+    if (take) {
+      taken.add(new Placed(Parcel.of(need.spot().type(), row), need.partition()));
+    }
+    if (context.traced) {
+      chosen.getLast().add(row.bytes());
+    }
+  }
+
+  /** The live store for this partition's keys, and the lent rows for another's. */
+  Store storeOf(int partition) {
+    return partition == context.partition
+        ? context.store
+        : Objects.requireNonNull(round).loan(partition).rows;
+  }
+
+  @Override
+  public <B> void emit(Bag<?, B> bag, B tuple) {
+    var type = (TupleType) bag;
+    Parcel parcel = pack(type, Objects.requireNonNull(tuple, "a task emitted null"));
+    if (type.guarded() && !seesAll(parcel.spot())) {
+      throw new IllegalStateException(
+          "%s is read with all(), so a rule that emits one must name its key, %s, with all() too"
+              .formatted(type.name(), type.rawKeyOf(tuple)));
+    }
+    emitted.add(new Placed(parcel, type.partitionOf(parcel.key(), context.partitions)));
+  }
+
+  private boolean seesAll(Spot spot) {
+    return needs.stream()
+        .anyMatch(
+            need ->
+                need.spot().equals(spot)
+                    && need.input() >= 0
+                    && task.rule.inputs().get(need.input()).kind() == InputDef.Kind.ALL);
+  }
+
+  @Override
+  public int stage() {
+    return stage;
+  }
+
+  /** Encodes an output at once, so that later changes to its arrays do not reach it. */
+  Parcel pack(TupleType type, Object tuple) {
+    scratch.reset();
+    type.codec().write(tuple, scratch);
+    if (scratch.size() > Request.MAX_TUPLE_BYTES) {
+      throw new IllegalArgumentException(
+          "a %s has %d bytes; the limit is %d"
+              .formatted(type.name(), scratch.size(), Request.MAX_TUPLE_BYTES));
+    }
+    spend(scratch.size());
+    return Parcel.of(type, tuple, scratch.toArray());
+  }
+
+  void spend(int bytes) {
+    outputs++;
+    outputBytes += bytes;
+    checkLimits();
+  }
+
+  /** Called again after the body, which may have caught the first complaint. */
+  void checkLimits() {
+    if (outputs > MOST_OUTPUTS || outputBytes > MOST_OUTPUT_BYTES) {
+      throw new IllegalStateException(
+          "a task may write %d tuples and %d bytes at most; go on in another task"
+              .formatted(MOST_OUTPUTS, MOST_OUTPUT_BYTES));
+    }
+  }
+
+  /** Whether the task leaves more tuples than it found. */
+  boolean grows() {
+    int[] growth = {emitted.size() - taken.size() - 1};
+    for (TableAccess access : tables) {
+      Spot spot = access.need.spot();
+      access.forEachChange(
+          (table, row, bytes) -> {
+            boolean was = table.store.contains(Trees.tuples(spot.type()), spot.high(), spot.low(), row);
+            growth[0] += (bytes == TableAccess.REMOVED ? 0 : 1) - (was ? 1 : 0);
+          });
+    }
+    return growth[0] > 0;
+  }
+}

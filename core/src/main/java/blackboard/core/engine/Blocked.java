@@ -1,0 +1,93 @@
+package blackboard.core.engine;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** The tasks that cannot fire until some key changes. They cost nothing until it does. */
+final class Blocked {
+  private record Trigger(int type, long high, long low, long row) {
+    static Trigger of(Task task) {
+      return new Trigger(task.type(), task.high, task.low, task.row);
+    }
+  }
+
+  private final Map<Spot, Set<Task>> bySpot = new HashMap<>();
+  private final Map<Trigger, List<Task>> byTrigger = new HashMap<>();
+  private final long[] countByRule;
+  private final Consumer<Need> abandoned;
+
+  /** {@code abandoned} hears of each key whose last task left for another reason than its change. */
+  Blocked(int ruleCount, Consumer<Need> abandoned) {
+    this.countByRule = new long[ruleCount];
+    this.abandoned = abandoned;
+  }
+
+  boolean isEmpty() {
+    return byTrigger.isEmpty();
+  }
+
+  boolean waitsOn(Spot spot) {
+    return !isEmpty() && bySpot.containsKey(spot);
+  }
+
+  long count(int rule) {
+    return countByRule[rule];
+  }
+
+  List<Task> of(int type, long high, long low, long row) {
+    return byTrigger.getOrDefault(new Trigger(type, high, low, row), List.of());
+  }
+
+  /** Blocks a task on its {@link Task#keys}, in place of any repeat of it that was blocked. */
+  void add(Task task) {
+    for (Need need : task.keys) {
+      bySpot.computeIfAbsent(need.spot(), _ -> new LinkedHashSet<>(2)).add(task);
+    }
+    for (Task other : List.copyOf(of(task.type(), task.high, task.low, task.row))) {
+      if (other.rule == task.rule) {
+        remove(other);
+      }
+    }
+    byTrigger.computeIfAbsent(Trigger.of(task), _ -> new ArrayList<>(1)).add(task);
+    countByRule[task.rule.index()]++;
+  }
+
+  /** Frees the tasks that wait on a key, longest waiting first. */
+  void wake(Spot spot, Consumer<Task> woken) {
+    Set<Task> tasks = bySpot.remove(spot);
+    if (tasks != null) {
+      for (Task task : tasks) {
+        remove(task);
+        woken.accept(task);
+      }
+    }
+  }
+
+  /** Forgets the tasks of a trigger that is gone or has changed; returns whether it had any. */
+  boolean drop(int type, long high, long low, long row) {
+    if (isEmpty()) {
+      return false;
+    }
+    List<Task> tasks = List.copyOf(of(type, high, low, row));
+    tasks.forEach(this::remove);
+    return !tasks.isEmpty();
+  }
+
+  private void remove(Task task) {
+    byTrigger.computeIfPresent(
+        Trigger.of(task), (_, tasks) -> tasks.remove(task) && tasks.isEmpty() ? null : tasks);
+    countByRule[task.rule.index()]--;
+    for (Need need : task.keys) {
+      Set<Task> tasks = bySpot.get(need.spot());
+      if (tasks != null && tasks.remove(task) && tasks.isEmpty()) {
+        bySpot.remove(need.spot());
+        abandoned.accept(need);
+      }
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package blackboard.core.engine;
+
+import blackboard.core.store.Store;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.space.TraceEvent;
+import java.util.function.LongFunction;
+
+/** What all parts of one leader share: its store, its place in the space and its counters. */
+public final class Context {
+  private static final Codec<TraceEvent> EVENTS = Codec.of(TraceEvent.class);
+
+  public final Store store;
+  public final int partition;
+  public final int partitions;
+  public final boolean traced;
+
+  /** The next of the numbers that name bag rows, rounds, leases and waiting writes. */
+  public long nextNumber;
+
+  /** The logical clock of the trace. It is ahead of that of every chunk accepted so far. */
+  public long logicalTime;
+
+  /**
+   * The time for which this partition has had a leader. It never runs ahead of real time, whatever
+   * any wall clock does, so nothing is ever early.
+   */
+  public long clockMillis;
+
+  public Context(Store store, int partition, int partitions, boolean traced) {
+    this.store = store;
+    this.partition = partition;
+    this.partitions = partitions;
+    this.traced = traced;
+  }
+
+  public long newNumber() {
+    return nextNumber++;
+  }
+
+  /** Records an event, given its time, if the space keeps a trace. */
+  public void trace(LongFunction<TraceEvent> event) {
+    if (traced) {
+      logicalTime++;
+      store.put(Trees.TRACE, 0, 0, logicalTime, EVENTS.encode(event.apply(logicalTime)));
+    }
+  }
+}

@@ -1,0 +1,260 @@
+package blackboard.core.engine;
+
+import blackboard.wire.program.Schema;
+import blackboard.wire.space.Reply;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * One leader's tasks under one revision of the program. They run one after another, so rivals for a
+ * hot tuple queue and nothing aborts. Its owner feeds it arrivals, calls {@link #work} as long as it
+ * likes, and then {@link #endBatch}, after which the store holds everything.
+ */
+public final class Engine {
+  public static final int NO_STAGE = Agenda.NO_STAGE;
+
+  /** With this many tasks ready, further arrivals are cheaper left on their channels. */
+  private static final int ENOUGH_READY = 64;
+
+  private final Context context;
+  private final Post post;
+  private final Plan plan;
+  private final Locks locks = new Locks();
+  private final Agenda agenda;
+  private final Blocked blocked;
+  private final Reservations reservations;
+  private final Rounds rounds;
+  private final Matcher matcher;
+  private final Runner runner;
+  private final Tally tally;
+  private boolean mayStartTasks;
+  private long version;
+
+  /** What keeps a partition from being quiet. */
+  public enum Activity {
+    NONE,
+    TASKS,
+    RESERVATIONS,
+    CHANNEL_FULL,
+    NODE_FULL
+  }
+
+  /** {@code onArrival} hears of each tuple that enters a bag and each row that is stored. */
+  public Engine(
+      Context context,
+      Post post,
+      Schema schema,
+      List<String> pausedRules,
+      Consumer<Parcel> onArrival) {
+    this.context = context;
+    this.post = post;
+    plan = new Plan(schema, pausedRules);
+    agenda = new Agenda(schema.rules().size());
+    blocked = new Blocked(schema.rules().size(), this::noLongerWaitedOn);
+    reservations = new Reservations(context, locks, post);
+    rounds = new Rounds(context, locks, post, this::decide);
+    tally = new Tally(schema);
+    matcher = new Matcher(context, plan, agenda, blocked, locks, reservations, onArrival);
+    runner = new Runner(context, plan, agenda, blocked, locks, matcher, post, tally);
+  }
+
+  public Schema schema() {
+    return plan.schema;
+  }
+
+  /**
+   * Sets the conditions of a batch.
+   *
+   * @param stage the highest open stage, or -1 between runs
+   * @param timerMillis timers up to this time are due
+   */
+  public void beginBatch(
+      long version, int stage, long timerMillis, boolean mayStartTasks, boolean nodeIsFull) {
+    this.version = version;
+    this.mayStartTasks = mayStartTasks;
+    runner.nodeIsFull = nodeIsFull;
+    agenda.open(stage, timerMillis);
+    agenda.releaseHeld(to -> to == Agenda.THIS_NODE ? !nodeIsFull : !post.isFull(to));
+  }
+
+  /** Adds a tuple to its bag or stores a row, at a key of this partition. */
+  public void add(Parcel parcel) {
+    matcher.add(parcel);
+  }
+
+  /** Sends a tuple to its bag, wherever that is. */
+  public void emit(Parcel parcel, int partition) {
+    if (partition == context.partition) {
+      add(parcel);
+    } else {
+      post.send(partition, parcel);
+    }
+  }
+
+  public void remove(Spot spot, long row) {
+    matcher.remove(spot.type(), spot.high(), spot.low(), row);
+  }
+
+  /** Tells the engine that a tuple is no longer parked or leased. */
+  public void returned(Spot spot, long row) {
+    matcher.returned(spot.type(), spot.high(), spot.low(), row);
+  }
+
+  public boolean isReserved(Spot spot) {
+    return locks.isHeld(spot);
+  }
+
+  public boolean anyReserved() {
+    return !locks.isEmpty();
+  }
+
+  /** Queues for some distinct keys, and runs a job while it holds them. */
+  public void whenHolding(Collection<Spot> spots, Runnable job) {
+    Locks.Claim[] claim = new Locks.Claim[1];
+    claim[0] =
+        locks.claim(
+            spots,
+            () -> {
+              job.run();
+              locks.release(claim[0]);
+            });
+  }
+
+  public void receive(int from, Letter letter) {
+    switch (letter) {
+      case Letter.Reserve reserve -> reservations.reserve(from, reserve);
+      case Letter.Grant grant -> rounds.granted(from, grant);
+      case Letter.Release release -> {
+        List<Spot> touched = release.wakeFor().stream().filter(locks::wasTouched).toList();
+        Tuples.readRelease(context.store, release, this::add, p -> remove(p.spot(), p.row()));
+        reservations.release(from, release, touched);
+      }
+      case Letter.Wake(Spot spot) -> matcher.wake(spot);
+      case Letter.NoWake(Spot spot) -> reservations.noWake(from, spot);
+      case Letter.Forget() -> reservations.forget(from);
+    }
+  }
+
+  /** Whether it is time to hand over more arrivals, before running more tasks. */
+  public boolean wantsArrivals() {
+    return plan.ordersTasks || !mayStartTasks || agenda.readyCount() < ENOUGH_READY;
+  }
+
+  /** Does the next small thing; false if there is none. */
+  public boolean work() {
+    if (locks.runGranted()) {
+      return true;
+    }
+    if (!mayStartTasks) {
+      return false;
+    }
+    if (matcher.isRebuilding() && (plan.ordersTasks || agenda.readyCount() == 0)) {
+      matcher.rebuildSome();
+      return true;
+    }
+    Task task = agenda.poll();
+    if (task != null && runner.run(task, null) == Runner.Outcome.NEEDS_ROUND) {
+      rounds.add(task);
+    }
+    return task != null;
+  }
+
+  public boolean hasWork() {
+    return locks.hasGranted()
+        || (mayStartTasks && (matcher.isRebuilding() || agenda.readyCount() > 0));
+  }
+
+  public void endBatch() {
+    startRounds();
+    while (locks.runGranted()) {
+      // Rounds that begin with keys of this partition send their next request in this batch.
+    }
+    startRounds();
+    matcher.storeFresh();
+  }
+
+  private void startRounds() {
+    if (mayStartTasks && agenda.openStage() >= 0) {
+      rounds.start(version);
+    }
+  }
+
+  private void decide(Round round) {
+    // Keys lent in an earlier run may lack writes that were admitted since.
+    boolean current = !plan.schema.inRuns() || round.version == version;
+    for (Task task : round.tasks) {
+      if (!current
+          || !agenda.isEnabled(task)
+          || runner.run(task, round) == Runner.Outcome.NEEDS_ROUND) {
+        agenda.add(task);
+      }
+    }
+    rounds.release(round, blocked::waitsOn);
+  }
+
+  private void noLongerWaitedOn(Need need) {
+    if (need.partition() != context.partition) {
+      post.send(need.partition(), new Letter.NoWake(need.spot()));
+    }
+  }
+
+  /** What is going on. While tasks may not start, only the rounds under way count. */
+  public Activity activity() {
+    if (rounds.anyUnderWay() || locks.hasGranted()) {
+      return Activity.RESERVATIONS;
+    }
+    if (!mayStartTasks) {
+      return Activity.NONE;
+    }
+    if (hasWork() || rounds.taskCount() > 0) {
+      return Activity.TASKS;
+    }
+    Integer heldFor = agenda.heldFor();
+    if (heldFor == null) {
+      return Activity.NONE;
+    }
+    return heldFor == Agenda.THIS_NODE ? Activity.NODE_FULL : Activity.CHANNEL_FULL;
+  }
+
+  /** The other partition that the present activity waits for, if there is one. */
+  public Optional<Integer> awaitedPartition() {
+    return Optional.ofNullable(
+            rounds.anyUnderWay() ? Integer.valueOf(rounds.awaitedPartition()) : agenda.heldFor())
+        .filter(partition -> partition >= 0 && partition != context.partition);
+  }
+
+  /** The lowest stage that is not open and has tasks, or {@link #NO_STAGE}. */
+  public int nextStage() {
+    return agenda.nextStage();
+  }
+
+  public long nextTimerMillis() {
+    return agenda.nextTimerMillis();
+  }
+
+  public long backlog() {
+    return agenda.readyCount() + agenda.heldCount() + rounds.taskCount();
+  }
+
+  public long oldestWaitMillis() {
+    long oldest = Math.min(agenda.oldestMillis(), rounds.oldestMillis());
+    return oldest == Long.MAX_VALUE ? 0 : context.clockMillis - oldest;
+  }
+
+  public List<Reply.RuleStats> ruleStats() {
+    return plan.schema.rules().stream()
+        .map(rule -> tally.of(rule, agenda.readyCount(rule.index()), blocked.count(rule.index())))
+        .toList();
+  }
+
+  public List<Reply.HotKey> hotKeys() {
+    return tally.hotKeys();
+  }
+
+  /** Why a stored tuple has not fired; {@code otherwise} is what holds up an enabled task. */
+  public List<String> explain(Parcel tuple, String otherwise) {
+    return new Explainer(context, plan, agenda, blocked, matcher).explain(tuple, otherwise);
+  }
+}

@@ -1,0 +1,28 @@
+package blackboard.core.engine;
+
+import java.util.List;
+
+/** What engines tell each other over the channels, besides tuples: exactly once, and in order. */
+public sealed interface Letter {
+  /** Asks for keys. The answer is a {@link Grant}, once all earlier holders have released them. */
+  record Reserve(long round, List<Wanted> keys) implements Letter {}
+
+  /** A key, and how many of its tuples the round can use. */
+  record Wanted(Spot spot, int most) {
+    static final int ALL = Integer.MAX_VALUE;
+  }
+
+  /** The rows at the reserved keys, as a delta from nothing. */
+  record Grant(long round, byte[] rows) implements Letter {}
+
+  /** Applies a delta to the granted rows, asks for a {@link Wake} for some keys, and frees all. */
+  record Release(long round, byte[] changes, List<Spot> wakeFor) implements Letter {}
+
+  record Wake(Spot spot) implements Letter {}
+
+  /** No task of the sender waits on this key any longer. */
+  record NoWake(Spot spot) implements Letter {}
+
+  /** The sender starts afresh: all its reservations and wishes to be woken are void. */
+  record Forget() implements Letter {}
+}

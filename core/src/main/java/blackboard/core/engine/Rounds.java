@@ -1,0 +1,156 @@
+package blackboard.core.engine;
+
+import blackboard.core.store.Delta;
+import blackboard.core.store.Row;
+import blackboard.wire.codec.Input;
+import blackboard.wire.codec.Output;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * The trigger's side of tasks whose keys are on other partitions or reserved. A round takes its
+ * partitions' keys in ascending order of partition, its own included, so rounds never deadlock. The
+ * log entry in which its tasks run also holds its releases, and is the decision.
+ *
+ * <p>Rounds are not stored. One that has not been decided has changed nothing, so a new leader tells
+ * every partition that it had dealings with to forget them, and starts again from the tuples.
+ */
+final class Rounds {
+  private static final int MOST_TASKS = 8192;
+
+  private final Context context;
+  private final Locks locks;
+  private final Post post;
+  private final Consumer<Round> decide;
+
+  /** Each set of partitions has one round under way; the tasks that come meanwhile form the next. */
+  private final Map<List<Integer>, ArrayDeque<Task>> gathering = new LinkedHashMap<>();
+
+  private final Map<List<Integer>, Round> underWay = new LinkedHashMap<>();
+  private final Map<Long, Round> byNumber = new LinkedHashMap<>();
+  private long taskCount;
+
+  Rounds(Context context, Locks locks, Post post, Consumer<Round> decide) {
+    this.context = context;
+    this.locks = locks;
+    this.post = post;
+    this.decide = decide;
+    var engaged = new ArrayList<Row>();
+    context.store.scan(Trees.ENGAGED, engaged::add);
+    engaged.forEach(row -> post.send((int) row.high(), new Letter.Forget()));
+    context.store.clear(Trees.ENGAGED);
+  }
+
+  /** Adds a task that needs its {@link Task#keys}. */
+  void add(Task task) {
+    var partitions = new ArrayList<Integer>(2);
+    for (Need need : task.keys) {
+      if (!partitions.contains(need.partition())) {
+        partitions.add(need.partition());
+      }
+    }
+    partitions.sort(null);
+    gathering.computeIfAbsent(partitions, _ -> new ArrayDeque<>()).add(task);
+    taskCount++;
+  }
+
+  /** Starts a round for each set of partitions that has tasks and none under way. */
+  void start(long version) {
+    for (var entries = gathering.entrySet().iterator(); entries.hasNext(); ) {
+      var entry = entries.next();
+      if (underWay.containsKey(entry.getKey())) {
+        continue;
+      }
+      ArrayDeque<Task> waiting = entry.getValue();
+      var tasks = new ArrayList<Task>();
+      while (!waiting.isEmpty() && tasks.size() < MOST_TASKS) {
+        tasks.add(waiting.remove());
+      }
+      var round = new Round(context.newNumber(), version, entry.getKey(), tasks);
+      if (waiting.isEmpty()) {
+        entries.remove();
+      }
+      underWay.put(round.partitions, round);
+      byNumber.put(round.number, round);
+      reserveNext(round);
+    }
+  }
+
+  void granted(int from, Letter.Grant grant) {
+    Round round = byNumber.get(grant.round());
+    if (round == null) {
+      // An earlier leader asked for it, and our Forget is on its way.
+      return;
+    }
+    Round.Loan loan = round.loan(from);
+    Delta.apply(new Input(grant.rows()), loan.rows);
+    loan.rowsAsLent = loan.rows.fork();
+    round.loansGranted++;
+    reserveNext(round);
+  }
+
+  /** Returns a round's keys with its changes, asking to be woken for those that tasks wait on. */
+  void release(Round round, Predicate<Spot> isWaitedOn) {
+    for (Round.Loan loan : round.loans) {
+      if (loan.partition != context.partition) {
+        var changes = new Output();
+        new Delta(changes).addDifferences(loan.rowsAsLent, loan.rows);
+        List<Spot> wakeFor = loan.most.keySet().stream().filter(isWaitedOn).toList();
+        post.send(loan.partition, new Letter.Release(round.number, changes.toArray(), wakeFor));
+      }
+    }
+    if (round.localClaim != null) {
+      locks.release(round.localClaim);
+    }
+    underWay.remove(round.partitions);
+    byNumber.remove(round.number);
+    taskCount -= round.tasks.size();
+  }
+
+  boolean anyUnderWay() {
+    return !underWay.isEmpty();
+  }
+
+  /** The partition that the oldest round under way waits for. */
+  int awaitedPartition() {
+    Round oldest = byNumber.values().iterator().next();
+    return oldest.loans.get(Math.min(oldest.loansGranted, oldest.loans.size() - 1)).partition;
+  }
+
+  long taskCount() {
+    return taskCount;
+  }
+
+  long oldestMillis() {
+    long oldest = Long.MAX_VALUE;
+    for (Round round : byNumber.values()) {
+      oldest = Math.min(oldest, round.tasks.getFirst().createdMillis);
+    }
+    return oldest;
+  }
+
+  private void reserveNext(Round round) {
+    if (round.loansGranted == round.loans.size()) {
+      decide.accept(round);
+      return;
+    }
+    Round.Loan loan = round.loans.get(round.loansGranted);
+    if (loan.partition == context.partition) {
+      round.localClaim =
+          locks.claim(
+              loan.most.keySet(),
+              () -> {
+                round.loansGranted++;
+                reserveNext(round);
+              });
+    } else {
+      context.store.put(Trees.ENGAGED, loan.partition, 0, 0, new byte[0]);
+      post.send(loan.partition, new Letter.Reserve(round.number, loan.wanted()));
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package blackboard.core.engine;
+
+import blackboard.wire.program.RuleDef;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A rule that a tuple may trigger. It is a reminder to look, not a promise: the tuple is read again
+ * when the task runs, so a task that is out of date or repeated does no harm.
+ */
+final class Task {
+  final RuleDef rule;
+  final long high;
+  final long low;
+  final long row;
+  final long createdMillis;
+
+  /** The trigger while it exists only here: from its arrival until it is consumed or stored. */
+  byte @Nullable [] unstored;
+
+  int stage;
+  long priority;
+  long dueMillis;
+
+  /** While it is blocked, the keys that it waits on; while in a round, those that it needs. */
+  List<Need> keys = List.of();
+
+  /** While it is blocked, the input that is missing, or -1 if its guard said no. */
+  int missingInput;
+
+  Task(RuleDef rule, long high, long low, long row, long createdMillis) {
+    this.rule = rule;
+    this.high = high;
+    this.low = low;
+    this.row = row;
+    this.createdMillis = createdMillis;
+  }
+
+  int type() {
+    return rule.trigger().id();
+  }
+}

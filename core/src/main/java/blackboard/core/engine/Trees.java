@@ -1,0 +1,70 @@
+package blackboard.core.engine;
+
+/** Which tree of a partition's store holds what. These numbers are part of the disk format. */
+public final class Trees {
+  /** One row: the partition's phase, clock and counters. */
+  public static final int META = 0;
+
+  /** (partition, 0, sequence): chunks that were sent and are not yet acknowledged. */
+  public static final int OUTBOX = 1;
+
+  /** (partition, 0, direction): how many chunks were sent to it, and accepted from it. */
+  public static final int POSITIONS = 2;
+
+  /** (0, 0, number): chunks of the previous version that arrived after it was left. */
+  public static final int LATE = 3;
+
+  /** (0, 0, number): writes that wait for a run. */
+  public static final int INBOX = 4;
+
+  /** (session, sequence): the replies to clients' changes. */
+  public static final int SESSIONS = 5;
+
+  /** (partition, 0, round): keys that another partition holds or waits for. */
+  public static final int RESERVATIONS = 6;
+
+  /** (key, type and partition): another partition wants to hear when this key changes. */
+  public static final int WAKES = 7;
+
+  /** (partition, 0, 0): it may hold reservations or wakes for this one. */
+  public static final int ENGAGED = 8;
+
+  /** (watch, 0, 0): clients' watches. */
+  public static final int WATCHES = 9;
+
+  /** (watch, 0, number): what a watch has seen and its client has not. */
+  public static final int EVENTS = 10;
+
+  /** (0, 0, logical time): the trace. */
+  public static final int TRACE = 11;
+
+  private static final int FIRST_OF_TYPES = 12;
+  private static final int PER_TYPE = 4;
+
+  private Trees() {}
+
+  /** (key, row): the tuples of a type. The three trees below say more about some of them. */
+  public static int tuples(int type) {
+    return FIRST_OF_TYPES + type * PER_TYPE;
+  }
+
+  /** The failure of the task that a tuple triggered. */
+  public static int parked(int type) {
+    return tuples(type) + 1;
+  }
+
+  /** The lease under which a client has a tuple. */
+  public static int leased(int type) {
+    return tuples(type) + 2;
+  }
+
+  /** When a tuple arrived, if a rule waits for its age. */
+  public static int arrived(int type) {
+    return tuples(type) + 3;
+  }
+
+  /** The type that a tree belongs to; for a count of trees, how many types they cover. */
+  public static int typeOf(int tree) {
+    return Math.floorDiv(tree - FIRST_OF_TYPES, PER_TYPE);
+  }
+}

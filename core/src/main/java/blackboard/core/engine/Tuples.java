@@ -1,0 +1,121 @@
+package blackboard.core.engine;
+
+import blackboard.core.store.Delta;
+import blackboard.core.store.Store;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.Input;
+import blackboard.wire.program.Budget;
+import blackboard.wire.program.Schema;
+import blackboard.wire.program.TupleType;
+import java.util.Objects;
+import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * How tuples enter and leave a store, with no thought of the tasks that follow. The leader uses it
+ * on its live store, and any replica to complete a snapshot with what arrived late.
+ */
+public final class Tuples {
+  public static final Codec<Failure> FAILURES = Codec.of(Failure.class);
+
+  private Tuples() {}
+
+  /**
+   * Stores a table's row or a bag's new tuple, and returns it as it now lies. A tuple of a type that
+   * the program has dropped is kept too, for a rollback to find.
+   */
+  public static Parcel add(Store store, Schema schema, Parcel parcel, LongSupplier numbers) {
+    TupleType type = schema.type(parcel.type());
+    BinaryOperator<Object> merge = type == null ? null : type.merge();
+    int tree = Trees.tuples(parcel.type());
+    Parcel placed = parcel;
+    if (type != null && merge != null) {
+      byte[] waiting = store.get(tree, parcel.high(), parcel.low(), parcel.row());
+      if (waiting != null) {
+        placed = merged(store, type, merge, waiting, parcel, numbers);
+      }
+    } else if (type != null ? type.isBag() : schema.layout().types().get(parcel.type()).bag()) {
+      placed = parcel.atRow(numbers.getAsLong());
+    }
+    store.put(tree, placed.high(), placed.low(), placed.row(), placed.bytes());
+    return placed;
+  }
+
+  /** If the merge fails, the new tuple is parked in a row of its own and nothing is lost. */
+  private static Parcel merged(
+      Store store,
+      TupleType type,
+      BinaryOperator<Object> merge,
+      byte[] waiting,
+      Parcel parcel,
+      LongSupplier numbers) {
+    Budget budget = Budget.current();
+    Failure failure;
+    budget.begin();
+    try {
+      Codec<Object> codec = type.codec();
+      Object result = merge.apply(codec.decode(waiting), codec.decode(parcel.bytes()));
+      Parcel folded = Parcel.of(type, result, codec.encode(result));
+      if (folded.spot().equals(parcel.spot()) && folded.row() == parcel.row()) {
+        failure = null;
+        parcel = folded;
+      } else {
+        failure = new Failure("merge " + type.name(), "the merge changed the key or the row");
+      }
+    } catch (Throwable thrown) {
+      failure = Failure.of("merge " + type.name(), thrown);
+    } finally {
+      budget.end();
+    }
+    if (failure == null) {
+      // The tuple that failed a task is no more, so the merged one gets a chance of its own.
+      store.remove(Trees.parked(type.id()), parcel.high(), parcel.low(), parcel.row());
+      return parcel;
+    }
+    long row;
+    do {
+      row = Long.MIN_VALUE + numbers.getAsLong();
+    } while (store.contains(Trees.tuples(type.id()), parcel.high(), parcel.low(), row));
+    store.put(Trees.parked(type.id()), parcel.high(), parcel.low(), row, FAILURES.encode(failure));
+    return parcel.atRow(row);
+  }
+
+  /** Removes a tuple and all that is noted about it; returns whether it was there. */
+  public static boolean remove(Store store, int type, long high, long low, long row) {
+    store.remove(Trees.parked(type), high, low, row);
+    store.remove(Trees.leased(type), high, low, row);
+    store.remove(Trees.arrived(type), high, low, row);
+    return store.remove(Trees.tuples(type), high, low, row);
+  }
+
+  /** Whether a tuple is parked or leased: readers see it, but nothing may take it. */
+  public static boolean isAside(Store store, int type, long high, long low, long row) {
+    return store.contains(Trees.parked(type), high, low, row)
+        || store.contains(Trees.leased(type), high, low, row);
+  }
+
+  public static long parkedCount(Store store) {
+    long count = 0;
+    for (int type = Trees.typeOf(store.treeCount()); type >= 0; type--) {
+      count += store.rowCount(Trees.parked(type));
+    }
+    return count;
+  }
+
+  /** Reads what a round did to the rows that it was lent. A removed parcel has no bytes. */
+  public static void readRelease(
+      Store store, Letter.Release release, Consumer<Parcel> added, Consumer<Parcel> removed) {
+    Delta.read(
+        new Input(release.changes()),
+        store,
+        (tree, high, low, row, bytes) -> {
+          int type = Trees.typeOf(tree);
+          if (bytes == null) {
+            removed.accept(new Parcel(type, high, low, row, new byte[0]));
+          } else {
+            added.accept(new Parcel(type, high, low, row, bytes));
+          }
+        });
+  }
+}
