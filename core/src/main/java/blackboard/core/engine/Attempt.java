@@ -36,12 +36,13 @@ final class Attempt implements Out {
   final List<Placed> emitted = new ArrayList<>(2);
 
   /** For the trace: the bag tuples that each input saw. */
-  final List<List<byte[]>> chosen;
+  List<List<byte[]>> chosen = List.of();
 
   private final Context context;
   private final @Nullable Round round;
   private final Output scratch;
   private final int stage;
+  private boolean inBody;
   private int outputs;
   private long outputBytes;
 
@@ -51,7 +52,6 @@ final class Attempt implements Out {
     this.round = round;
     this.stage = stage;
     this.scratch = scratch;
-    this.chosen = context.traced ? new ArrayList<>() : List.of();
   }
 
   /** Works out every key of the task from its trigger. */
@@ -61,7 +61,7 @@ final class Attempt implements Out {
       InputDef input = inputs.get(i);
       int most =
           switch (input.kind()) {
-            case TAKE, TAKE_ANY, READ -> input.suits() == null ? 1 : Wanted.ALL;
+            case TAKE, TAKE_ANY, READ -> input.suits() == null && task.rule.inputGuard() == null ? 1 : Wanted.ALL;
             case GATHER, ALL, ROWS, EXISTING, SLOT -> Wanted.ALL;
           };
       if (input.key() == null) {
@@ -93,59 +93,20 @@ final class Attempt implements Out {
 
   /** Runs the body and returns true, or notes on the task what it waits for and returns false. */
   boolean fire(Object trigger) {
-    List<InputDef> inputs = task.rule.inputs();
-    Object[] arguments = new Object[inputs.size()];
-    int from = 0;
-    for (int i = 0; i < arguments.length; i++) {
-      int to = from;
-      while (to < needs.size() && needs.get(to).input() == i) {
-        to++;
-      }
-      if (context.traced) {
-        chosen.add(new ArrayList<>());
-      }
-      Object argument = bind(inputs.get(i), trigger, from, to);
-      if (argument == null) {
-        // An earlier take may have had the tuple that this one lacks, and could choose another.
-        return waitFor(i, needs.subList(taken.isEmpty() ? from : 0, to));
-      }
-      arguments[i] = argument;
-      from = to;
+    var binding = new Binding(this, trigger, context.traced);
+    if (!binding.bindAll()) {
+      task.missingInput = binding.missingInput();
+      task.keys = binding.keysToWaitOn();
+      return false;
     }
-    if (task.rule.inputGuard() != null && !task.rule.inputGuard().test(trigger, arguments)) {
-      return waitFor(-1, needs.subList(0, from));
-    }
-    task.rule.body().run(trigger, arguments, this);
+    chosen = binding.chosen();
+    inBody = true;
+    task.rule.body().run(trigger, binding.arguments, this);
     return true;
   }
 
-  private boolean waitFor(int input, List<Need> keys) {
-    task.missingInput = input;
-    task.keys = List.copyOf(keys);
-    return false;
-  }
-
-  private @Nullable Object bind(InputDef input, Object trigger, int from, int to) {
-    TupleType type = input.type();
-    return switch (input.kind()) {
-      case SLOT, ROWS -> table(type, needs.get(from));
-      case EXISTING -> {
-        TableAccess table = table(type, needs.get(from));
-        yield table.exists() ? table : null;
-      }
-      case TAKE, TAKE_ANY, READ -> {
-        Object tuple = null;
-        for (int i = from; i < to && tuple == null; i++) {
-          tuple = first(input, trigger, needs.get(i));
-        }
-        yield tuple;
-      }
-      case GATHER -> gather(type, needs.get(from));
-      case ALL -> all(type, needs.get(from));
-    };
-  }
-
-  private TableAccess table(TupleType type, Need need) {
+  /** The one access to a key of a table, however many templates name it. */
+  TableAccess table(TupleType type, Need need) {
     for (int i = 0; i < tables.size(); i++) {
       if (tables.get(i).need.spot().equals(need.spot())) {
         return tables.get(i);
@@ -154,82 +115,6 @@ final class Attempt implements Out {
     var table = new TableAccess(this, storeOf(need.partition()), type, need);
     tables.add(table);
     return table;
-  }
-
-  private @Nullable Object first(InputDef input, Object trigger, Need need) {
-    BiPredicate<Object, Object> suits = input.suits();
-    @Nullable Object[] found = new Object[1];
-    scan(
-        need,
-        row -> {
-          if (isTrigger(need, row) || !isFree(need, row, taken.size())) {
-            return true;
-          }
-          Object tuple = input.type().codec().decode(row.bytes());
-          if (suits != null && !suits.test(trigger, tuple)) {
-            return true;
-          }
-          choose(need, row, input.kind() != InputDef.Kind.READ);
-          found[0] = tuple;
-          return false;
-        });
-    return found[0];
-  }
-
-  private List<Object> gather(TupleType type, Need need) {
-    var tuples = new ArrayList<>();
-    int takenBefore = taken.size();
-    scan(
-        need,
-        row -> {
-          if (isFree(need, row, takenBefore)) {
-            choose(need, row, !isTrigger(need, row));
-            tuples.add(type.codec().decode(row.bytes()));
-          }
-          return true;
-        });
-    return Collections.unmodifiableList(tuples);
-  }
-
-  private StoredView all(TupleType type, Need need) {
-    if (context.traced) {
-      scan(need, row -> chosen.getLast().add(row.bytes()));
-    }
-    return new StoredView(storeOf(need.partition()), type, need);
-  }
-
-  private void scan(Need need, Store.Visitor visitor) {
-    Spot spot = need.spot();
-    storeOf(need.partition())
-        .scanAt(Trees.tuples(spot.type()), spot.high(), spot.low(), Long.MIN_VALUE, visitor);
-  }
-
-  private boolean isTrigger(Need need, Row row) {
-    return row.row() == task.row
-        && need.spot().type() == task.type()
-        && row.high() == task.high
-        && row.low() == task.low;
-  }
-
-  /** Whether a tuple is neither set aside nor among the first so many that this task took. */
-  private boolean isFree(Need need, Row row, int takenCount) {
-    for (int i = 0; i < takenCount; i++) {
-      Parcel other = taken.get(i).parcel();
-      if (other.row() == row.row() && other.spot().equals(need.spot())) {
-        return false;
-      }
-    }
-    Store store = storeOf(need.partition());
-    return !Tuples.isAside(store, need.spot().type(), row.high(), row.low(), row.row());
-  }
-
-  private void choose(Need need, Row row, boolean take) {
-    if (take) {
-      taken.add(new Placed(Parcel.of(need.spot().type(), row), need.partition()));
-    }
-    if (context.traced) {
-      chosen.getLast().add(row.bytes());
-    }
   }
 
   /** The live store for this partition's keys, and the lent rows for another's. */
@@ -279,6 +164,9 @@ final class Attempt implements Out {
   }
 
   void spend(int bytes) {
+    if (!inBody) {
+      throw new IllegalStateException("when() may only look at its inputs; change them in fire()");
+    }
     outputs++;
     outputBytes += bytes;
     checkLimits();

@@ -3,18 +3,22 @@ package blackboard.core.store;
 import blackboard.wire.codec.Output;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A frozen store as deltas of bounded size which, applied to an empty store, give it back. */
 public final class Pieces implements Iterator<byte[]> {
   private final Store store;
   private final int pieceBytes;
+  private final Consumer<Output> header;
   private int tree;
 
   /** The row of {@link #tree} that starts the next piece, or none for its first. */
   private @Nullable Row next;
 
-  public Pieces(Store store, int pieceBytes) {
+  /** {@code header} writes what precedes each delta. */
+  public Pieces(Store store, int pieceBytes, Consumer<Output> header) {
+    this.header = header;
     this.store = store;
     this.pieceBytes = pieceBytes;
   }
@@ -33,10 +37,12 @@ public final class Pieces implements Iterator<byte[]> {
       throw new NoSuchElementException();
     }
     var out = new Output();
+    header.accept(out);
+    int start = out.size();
     var delta = new Delta(out);
     Store.Visitor fill =
         row -> {
-          if (out.size() >= pieceBytes) {
+          if (out.size() - start >= pieceBytes) {
             next = row;
             return false;
           }

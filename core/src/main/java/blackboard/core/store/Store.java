@@ -19,6 +19,7 @@ public final class Store {
   private @Nullable Page[] roots;
   private long[] rowCounts;
   private long[] byteCounts;
+  private long putBytes;
 
   public Store() {
     this(new Page[0], new long[0], new long[0]);
@@ -62,6 +63,7 @@ public final class Store {
       rowCounts = Arrays.copyOf(rowCounts, tree + 1);
       byteCounts = Arrays.copyOf(byteCounts, tree + 1);
     }
+    putBytes += bytes.length;
     Page old = roots[tree];
     Page root = old == null ? new Leaf(owner) : old.ownedBy(owner);
     Page sibling = root.put(high, low, row, bytes, change);
@@ -140,6 +142,11 @@ public final class Store {
       bytes += sizeBytes(tree);
     }
     return bytes;
+  }
+
+  /** The bytes put since this store was made, which bound the size of a delta. */
+  public long putBytes() {
+    return putBytes;
   }
 
   /** One more than the highest tree that was ever used. */

@@ -1,0 +1,80 @@
+package blackboard.core.partition;
+
+import blackboard.core.engine.Engine;
+import blackboard.core.store.Store;
+
+/**
+ * Decides how much goes into one log entry. A batch ends as soon as there is nothing to do, so a
+ * lone tuple never waits for company; under load it grows until its time or its bytes are spent.
+ */
+final class Batch {
+  /** After this no more arrivals are taken in, so that their tasks can finish unwritten. */
+  private static final long INTAKE_NANOS = 1_500_000;
+
+  private static final long MOST_NANOS = 4_000_000;
+
+  /** So much is taken in even behind a backlog, since it may be what another partition waits for. */
+  private static final int LEAST_INTAKE_BYTES = 32 << 10;
+
+  /** Reading the clock costs a fifth of a tiny task, so it is read about this often. */
+  private static final long CLOCK_NANOS = 20_000;
+
+  private static final int MOST_STRIDE = 64;
+
+  final long mostBytes;
+  private final Surroundings surroundings;
+  private final Store store;
+  private final long startNanos;
+  private final long startBytes;
+  private long stepsLeft;
+  private long nowNanos;
+  private int stride = 1;
+  private int untilClock = 1;
+
+  Batch(Surroundings surroundings, Store store, long startNanos) {
+    this.surroundings = surroundings;
+    this.store = store;
+    this.startNanos = startNanos;
+    nowNanos = startNanos;
+    startBytes = store.putBytes();
+    mostBytes = Math.min(4 << 20, surroundings.queueBytes() / 4 + 1);
+    // A simulated clock stands still within a step, so steps are counted too.
+    stepsLeft = 4 + surroundings.queueBytes() / 256;
+  }
+
+  boolean hasRoom() {
+    return stepsLeft > 0
+        && nowNanos - startNanos < MOST_NANOS
+        && store.putBytes() - startBytes < mostBytes;
+  }
+
+  /** Accepts chunks and runs tasks, at least one of each if there is any. */
+  void run(Engine engine, Receivers receivers) {
+    long intakeBytes = 0;
+    long leastBytes = Math.min(LEAST_INTAKE_BYTES, mostBytes);
+    while (intakeBytes < leastBytes && receivers.hasArrivals()) {
+      intakeBytes += receivers.acceptNext(engine);
+    }
+    do {
+      if (receivers.hasArrivals()
+          && engine.wantsArrivals()
+          && intakeBytes < mostBytes
+          && nowNanos - startNanos < INTAKE_NANOS) {
+        intakeBytes += receivers.acceptNext(engine);
+      } else if (!engine.work()) {
+        return;
+      }
+      step();
+    } while (hasRoom());
+  }
+
+  void step() {
+    stepsLeft--;
+    if (--untilClock == 0) {
+      long before = nowNanos;
+      nowNanos = surroundings.nanos();
+      stride = nowNanos - before < CLOCK_NANOS ? Math.min(MOST_STRIDE, stride * 2) : 1;
+      untilClock = stride;
+    }
+  }
+}

@@ -1,0 +1,279 @@
+package blackboard.core.partition;
+
+import blackboard.core.engine.Context;
+import blackboard.core.engine.Engine;
+import blackboard.core.engine.Parcel;
+import blackboard.core.engine.Spot;
+import blackboard.core.engine.Trees;
+import blackboard.core.engine.UserCode;
+import blackboard.core.store.Row;
+import blackboard.wire.program.TupleType;
+import blackboard.wire.space.Lease;
+import blackboard.wire.space.Position;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.TraceEvent;
+import blackboard.wire.space.Tuple;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+
+/** Carries out clients' changes. Each checks all that it needs first, so it happens whole or not. */
+record Changes(
+    Context context,
+    Ledger ledger,
+    Surroundings surroundings,
+    Leases leases,
+    Watches watches,
+    Peeks peeks,
+    BooleanSupplier isBacklogged) {
+  /** The inbox may hold this many times what any other queue may, so that a run can fold work. */
+  private static final int INBOX_QUEUES = 4;
+
+  /** Whether a change depends on the tuples, so that in runs it must wait for a finished state. */
+  static boolean needsFinishedRun(Request.Change change) {
+    return switch (change) {
+      case Request.Take _, Request.Complete _, Request.Renew _, Request.Unpark _ -> true;
+      case Request.Write _, Request.Remove _, Request.Remember _ -> false;
+      case Request.StartWatch _, Request.StopWatch _ -> false;
+    };
+  }
+
+  Reply make(Request.Change change, Turn turn) {
+    return switch (change) {
+      case Request.Write write -> write(write, turn);
+      case Request.Remove remove -> remove(remove, turn);
+      case Request.Take take -> take(take, turn);
+      case Request.Complete complete -> complete(complete, turn);
+      case Request.Renew renew -> renew(renew, turn.engine());
+      case Request.Unpark unpark -> unpark(unpark, turn);
+      case Request.Remember remember -> new Reply.Remembered(remember.value());
+      case Request.StartWatch start -> {
+        watches.start(start.watch(), start.filter(), turn.engine().schema());
+        yield saved();
+      }
+      case Request.StopWatch stop -> {
+        watches.stop(stop.watch());
+        yield saved();
+      }
+    };
+  }
+
+  void expireLeases(Engine engine) {
+    leases.expire(held -> returned(engine, held.spot(), held.row()));
+  }
+
+  private Reply write(Request.Write write, Turn turn) {
+    Engine engine = turn.engine();
+    refuseIfFull();
+    boolean busy =
+        engine.schema().inRuns()
+            ? context.store.sizeBytes(Trees.INBOX) > INBOX_QUEUES * surroundings.queueBytes()
+            : isBacklogged.getAsBoolean() && triggersRule(engine, write.tuples());
+    if (busy) {
+      throw new Refusal(
+          Reply.Why.BUSY,
+          "partition %d has too much work waiting; try again".formatted(context.partition));
+    }
+    List<Parcel> parcels = write.tuples().stream().map(tuple -> parcel(engine, tuple)).toList();
+    for (Parcel parcel : parcels) {
+      if (partitionOf(engine, parcel) != context.partition) {
+        throw Refusal.invalid("a tuple's key does not belong to partition %d", context.partition);
+      }
+    }
+    if (turn.mayMeetReservations()) {
+      turn.need(
+          parcels.stream()
+              .filter(parcel -> isSeenWhole(Search.type(engine.schema(), parcel.type())))
+              .map(Parcel::spot)
+              .collect(Collectors.toCollection(LinkedHashSet::new)));
+    }
+    return edit(new Edit.Add(parcels), engine);
+  }
+
+  private Reply remove(Request.Remove remove, Turn turn) {
+    TupleType type = Search.type(turn.engine().schema(), remove.type());
+    if (type.isBag()) {
+      throw Refusal.invalid("%s is a bag; take its tuples instead", type.name());
+    }
+    Spot spot = spot(type, remove.position());
+    turn.need(Set.of(spot));
+    return edit(new Edit.Remove(spot, remove.position().row()), turn.engine());
+  }
+
+  private Reply edit(Edit edit, Engine engine) {
+    if (engine.schema().inRuns()) {
+      context.store.put(Trees.INBOX, 0, 0, context.newNumber(), Edit.CODEC.encode(edit));
+      return new Reply.Saved(ledger.phase().nextRun());
+    }
+    edit.make(context, engine);
+    return saved();
+  }
+
+  private Reply take(Request.Take take, Turn turn) {
+    var search = new Search(turn.engine().schema(), take.filter(), true);
+    TupleType type = search.type;
+    if (take.leaseMillis() > 0 && (!type.isBag() || type.merge() != null)) {
+      throw Refusal.invalid("only a bag without a merge can be leased, and %s is none", type.name());
+    }
+    var tuples = new ArrayList<byte[]>();
+    var granted = new ArrayList<Lease>();
+    for (Row row : turn.matches(search, context.store, take.most())) {
+      var spot = new Spot(type.id(), row.high(), row.low());
+      tuples.add(row.bytes());
+      if (take.leaseMillis() > 0) {
+        granted.add(leases.grant(spot, row.row(), take.leaseMillis()));
+      } else {
+        new Edit.Remove(spot, row.row()).make(context, turn.engine());
+      }
+    }
+    return new Reply.Taken(tuples, granted);
+  }
+
+  private Reply complete(Request.Complete complete, Turn turn) {
+    Engine engine = turn.engine();
+    if (ledger.phase().paused()) {
+      // Its outputs could still be in flight when the next revision starts.
+      throw new Refusal(Reply.Why.BUSY, "the space is changing its program; try again");
+    }
+    Leases.Held held = held(engine, complete.lease());
+    List<Parcel> outputs = complete.outputs().stream().map(tuple -> parcel(engine, tuple)).toList();
+    var partitions = new ArrayList<Integer>();
+    for (Parcel output : outputs) {
+      TupleType type = Search.type(engine.schema(), output.type());
+      if (isSeenWhole(type)) {
+        throw Refusal.invalid(
+            "a lease's outputs must go to bags that no rule reads with all(), unlike %s", type.name());
+      }
+      partitions.add(partitionOf(engine, output));
+    }
+    turn.need(Set.of(held.spot()));
+    leases.end(held);
+    new Edit.Remove(held.spot(), held.row()).make(context, engine);
+    for (int i = 0; i < outputs.size(); i++) {
+      Parcel output = outputs.get(i);
+      context.trace(time -> new TraceEvent.Wrote(time, output.tuple()));
+      engine.emit(output, partitions.get(i));
+    }
+    return saved();
+  }
+
+  private Reply renew(Request.Renew renew, Engine engine) {
+    Leases.Held held = held(engine, renew.lease());
+    if (renew.leaseMillis() > 0) {
+      leases.renew(held, renew.leaseMillis());
+    } else {
+      leases.end(held);
+      returned(engine, held.spot(), held.row());
+    }
+    return saved();
+  }
+
+  private Reply unpark(Request.Unpark unpark, Turn turn) {
+    Engine engine = turn.engine();
+    TupleType type = Search.type(engine.schema(), unpark.type());
+    var rows = new ArrayList<Row>();
+    context.store.scan(
+        Trees.parked(type.id()),
+        row -> !unpark.position().map(Search.position(row)::equals).orElse(true) || rows.add(row));
+    turn.need(
+        rows.stream()
+            .map(row -> new Spot(type.id(), row.high(), row.low()))
+            .collect(Collectors.toCollection(LinkedHashSet::new)));
+    for (Row row : rows) {
+      var spot = new Spot(type.id(), row.high(), row.low());
+      if (unpark.drop()) {
+        new Edit.Remove(spot, row.row()).make(context, engine);
+      } else {
+        retry(engine, type, spot, row.row());
+      }
+    }
+    return new Reply.Counted(rows.size());
+  }
+
+  private void retry(Engine engine, TupleType type, Spot spot, long row) {
+    byte[] bytes = context.store.get(Trees.tuples(type.id()), spot.high(), spot.low(), row);
+    if (bytes == null) {
+      return;
+    }
+    long home =
+        type.merge() == null
+            ? row
+            : UserCode.orElse(() -> type.rowOf(type.codec().decode(bytes)), _ -> row);
+    if (home == row) {
+      context.store.remove(Trees.parked(type.id()), spot.high(), spot.low(), row);
+      returned(engine, spot, row);
+    } else {
+      // Its merge failed, so it must arrive again.
+      new Edit.Remove(spot, row).make(context, engine);
+      new Edit.Add(List.of(new Parcel(type.id(), spot.high(), spot.low(), home, bytes)))
+          .make(context, engine);
+    }
+  }
+
+  private void returned(Engine engine, Spot spot, long row) {
+    engine.returned(spot, row);
+    byte[] bytes = context.store.get(Trees.tuples(spot.type()), spot.high(), spot.low(), row);
+    if (bytes != null) {
+      peeks.arrived(new Parcel(spot.type(), spot.high(), spot.low(), row, bytes));
+    }
+  }
+
+  private Leases.Held held(Engine engine, Lease lease) {
+    return leases.check(lease, spot(Search.type(engine.schema(), lease.type()), lease.position()));
+  }
+
+  private void refuseIfFull() {
+    surroundings
+        .full()
+        .ifPresent(
+            reason -> {
+              throw new Refusal(
+                  Reply.Why.FULL, "partition %d has no room: %s".formatted(context.partition, reason));
+            });
+  }
+
+  private Reply saved() {
+    return new Reply.Saved(ledger.version());
+  }
+
+  private int partitionOf(Engine engine, Parcel parcel) {
+    TupleType type = Search.type(engine.schema(), parcel.type());
+    try {
+      return type.partitionOf(parcel.high(), context.partitions);
+    } catch (IllegalArgumentException outOfRange) {
+      throw Refusal.invalid("%s", outOfRange.getMessage());
+    }
+  }
+
+  private static Parcel parcel(Engine engine, Tuple tuple) {
+    TupleType type = Search.type(engine.schema(), tuple.type());
+    if (tuple.bytes().length > Request.MAX_TUPLE_BYTES) {
+      throw Refusal.invalid(
+          "a %s has %d bytes; the limit is %d",
+          type.name(), tuple.bytes().length, Request.MAX_TUPLE_BYTES);
+    }
+    return UserCode.orElse(
+        () -> Parcel.of(type, type.codec().decode(tuple.bytes()), tuple.bytes()),
+        error -> {
+          throw Refusal.invalid("the program does not accept this %s: %s", type.name(), error);
+        });
+  }
+
+  private static boolean triggersRule(Engine engine, List<Tuple> tuples) {
+    return engine.schema().rules().stream()
+        .anyMatch(rule -> tuples.stream().anyMatch(tuple -> tuple.type() == rule.trigger().id()));
+  }
+
+  /** Whether tasks rely on seeing all there is at a key, so that it cannot change under them. */
+  private static boolean isSeenWhole(TupleType type) {
+    return !type.isBag() || type.guarded();
+  }
+
+  private static Spot spot(TupleType type, Position position) {
+    return new Spot(type.id(), position.key().high(), position.key().low());
+  }
+}

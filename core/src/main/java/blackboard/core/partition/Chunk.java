@@ -1,0 +1,42 @@
+package blackboard.core.partition;
+
+import blackboard.core.engine.Letter;
+import blackboard.core.engine.Parcel;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.Input;
+import blackboard.wire.codec.Output;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * What one batch sent on one channel, or part of it: a header, then parcels to its end. The receiver
+ * takes the parcels first and then the letters.
+ */
+final class Chunk {
+  /** The version and logical time of the batch that sent it, and its letters. */
+  record Header(long version, long logicalTime, List<Letter> letters) {}
+
+  private static final Codec<Header> HEADERS = Codec.of(Header.class);
+
+  final Header header;
+  private final Input parcels;
+
+  Chunk(byte[] bytes) {
+    parcels = new Input(bytes);
+    header = HEADERS.read(parcels);
+  }
+
+  static byte[] encode(Header header, Output parcels) {
+    var out = new Output(parcels.size() + 32);
+    HEADERS.write(header, out);
+    out.raw(parcels.array(), 0, parcels.size());
+    return out.toArray();
+  }
+
+  /** Can be called once. */
+  void readParcels(Consumer<Parcel> reader) {
+    while (parcels.hasRemaining()) {
+      reader.accept(Parcel.read(parcels));
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package blackboard.core.partition;
+
+import blackboard.core.engine.Context;
+import blackboard.core.engine.Engine;
+import blackboard.core.engine.Parcel;
+import blackboard.core.engine.Spot;
+import blackboard.core.engine.Trees;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.space.Key;
+import blackboard.wire.space.Position;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.RequestId;
+import blackboard.wire.space.TraceEvent;
+import blackboard.wire.space.Tuple;
+import java.util.List;
+
+/** A client's checked change of tuples: made at once, or kept in the inbox until its run. */
+sealed interface Edit {
+  Codec<Edit> CODEC = Codec.of(Edit.class);
+
+  /** Stands for the id of the request that an inbox row came from, which is not kept. */
+  RequestId NO_ID = new RequestId(new Key(0, 0), 0, 0, 0);
+
+  void make(Context context, Engine engine);
+
+  /** The request that would make this change, for a backup. */
+  Request asRequest();
+
+  record Add(List<Parcel> parcels) implements Edit {
+    @Override
+    public void make(Context context, Engine engine) {
+      for (Parcel parcel : parcels) {
+        if (context.traced) {
+          context.trace(time -> new TraceEvent.Wrote(time, parcel.tuple()));
+        }
+        engine.add(parcel);
+      }
+    }
+
+    @Override
+    public Request asRequest() {
+      return new Request.Write(NO_ID, parcels.stream().map(Parcel::tuple).toList());
+    }
+  }
+
+  record Remove(Spot spot, long row) implements Edit {
+    @Override
+    public void make(Context context, Engine engine) {
+      byte[] bytes = context.store.get(Trees.tuples(spot.type()), spot.high(), spot.low(), row);
+      if (bytes != null) {
+        context.trace(time -> new TraceEvent.Removed(time, new Tuple(spot.type(), bytes)));
+        engine.remove(spot, row);
+      }
+    }
+
+    @Override
+    public Request asRequest() {
+      var position = new Position(new Key(spot.high(), spot.low()), row);
+      return new Request.Remove(NO_ID, spot.type(), position);
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package blackboard.core.partition;
+
+import blackboard.wire.codec.Input;
+import blackboard.wire.codec.MalformedException;
+import blackboard.wire.codec.Output;
+
+/**
+ * What starts a partition's log entry, before its delta: the format, and the version and closed
+ * version that the entry is in. A follower needs them first, to freeze the state that it leaves.
+ */
+record EntryHeader(long version, long closed) {
+  /** Covers deltas, the numbering of trees, and the rows of the runtime's own trees. */
+  private static final int FORMAT = 1;
+
+  EntryHeader(Phase phase) {
+    this(phase.version(), phase.closed());
+  }
+
+  static EntryHeader read(Input in) {
+    readFormat(in);
+    return new EntryHeader(in.varLong(), in.varLong());
+  }
+
+  static void readFormat(Input in) {
+    int format = in.fixedByte();
+    if (format != FORMAT) {
+      throw new MalformedException(
+          "a partition's data has format %d, and this version reads %d".formatted(format, FORMAT));
+    }
+  }
+
+  static void writeFormat(Output out) {
+    out.fixedByte(FORMAT);
+  }
+
+  void write(Output out) {
+    writeFormat(out);
+    out.varLong(version);
+    out.varLong(closed);
+  }
+}

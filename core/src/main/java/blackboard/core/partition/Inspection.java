@@ -1,0 +1,78 @@
+package blackboard.core.partition;
+
+import blackboard.core.engine.Context;
+import blackboard.core.engine.Engine;
+import blackboard.core.engine.Failure;
+import blackboard.core.engine.Parcel;
+import blackboard.core.engine.Trees;
+import blackboard.core.engine.Tuples;
+import blackboard.core.store.Store;
+import blackboard.wire.program.TupleType;
+import blackboard.wire.space.Found;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A leader's answers to those who want to see into it, between two batches. */
+record Inspection(Context context, Engine engine, Phase phase, String waitsFor) {
+  private static final int MOST_LISTED = 1000;
+
+  Reply stats(long term, long busyNanos, long loggedBytes) {
+    Store store = context.store;
+    return new Reply.Stats(
+        term,
+        phase.version(),
+        engine.schema().inRuns() ? phase.stage() : 0,
+        phase.revision(),
+        store.sizeBytes(),
+        busyNanos,
+        loggedBytes,
+        engine.backlog(),
+        engine.oldestWaitMillis(),
+        store.sizeBytes(Trees.OUTBOX),
+        Tuples.parkedCount(store),
+        waitsFor,
+        engine.schema().types().stream()
+            .map(type -> new Reply.TypeStats(type.name(), store.rowCount(Trees.tuples(type.id()))))
+            .toList(),
+        engine.ruleStats(),
+        engine.hotKeys());
+  }
+
+  Reply explain(Request.Explain explain) {
+    var search = new Search(engine.schema(), explain.filter(), false);
+    String otherwise = waitsFor.isEmpty() ? "it is about to run" : waitsFor;
+    return new Reply.Explained(
+        search.first(context.store, Math.min(explain.most(), MOST_LISTED), _ -> true).stream()
+            .map(
+                row ->
+                    new Reply.Explanation(
+                        Search.found(row), engine.explain(Parcel.of(search.type.id(), row), otherwise)))
+            .toList());
+  }
+
+  Reply parked(int most) {
+    List<Reply.ParkedTask> tasks = new ArrayList<>();
+    long[] bytes = {0};
+    for (TupleType type : engine.schema().types()) {
+      context.store.scan(
+          Trees.parked(type.id()),
+          row -> {
+            byte[] tuple =
+                context.store.get(Trees.tuples(type.id()), row.high(), row.low(), row.row());
+            if (tuple == null
+                || tasks.size() >= Math.min(most, MOST_LISTED)
+                || bytes[0] > Search.MOST_BYTES) {
+              return false;
+            }
+            bytes[0] += tuple.length;
+            Failure failure = Tuples.FAILURES.decode(row.bytes());
+            var trigger = new Found(Search.position(row), tuple);
+            return tasks.add(
+                new Reply.ParkedTask(failure.rule(), type.id(), trigger, failure.error()));
+          });
+    }
+    return new Reply.ParkedTasks(tasks, Tuples.parkedCount(context.store));
+  }
+}

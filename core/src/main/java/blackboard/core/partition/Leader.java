@@ -1,0 +1,335 @@
+package blackboard.core.partition;
+
+import blackboard.core.engine.Context;
+import blackboard.core.engine.Engine;
+import blackboard.core.engine.Trees;
+import blackboard.core.engine.Tuples;
+import blackboard.core.machine.Caller;
+import blackboard.core.machine.Leadership;
+import blackboard.core.partition.Message.Report;
+import blackboard.core.partition.Surroundings.Loaded;
+import blackboard.core.store.Row;
+import blackboard.core.store.Store;
+import blackboard.wire.Group;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.SpaceSpec;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One term of leading a partition. Each {@link #step} is a batch: it enters any later phase, serves
+ * calls, accepts chunks, runs tasks, and proposes the net effect as one entry. All here but the store
+ * is thrown away when the term ends.
+ */
+final class Leader {
+  /** How long bookkeeping, and a clock that timers depend on, may go unwritten. */
+  private static final long HOUSEKEEPING_MILLIS = 1000;
+
+  /** How often to look whether a full node has room again. */
+  private static final long FULL_MILLIS = 100;
+
+  /** What a waiting task is taken to cost in memory. */
+  private static final int TASK_BYTES = 64;
+
+  private final Surroundings surroundings;
+  private final long term;
+  private final Log log;
+  private final Context context;
+  private final Ledger ledger;
+  private final Outgoing outgoing;
+  private final Senders senders;
+  private final Receivers receivers;
+  private final Calls calls;
+  private final Reporter reporter;
+  private final @Nullable Coordinator coordinator;
+  private final long zeroNanos;
+  private @Nullable Engine engine;
+  private int engineRevision;
+  private Phase heard;
+  private long loggedMillis;
+  private long busyNanos;
+
+  Leader(Group group, SpaceSpec spec, Surroundings surroundings, Leadership leadership, Log log) {
+    this.surroundings = surroundings;
+    this.term = leadership.term();
+    this.log = log;
+    Store store = log.newest().fork();
+    context = new Context(store, group.partition(), spec.partitions(), spec.traced());
+    ledger = new Ledger(context, Meta.of(store, spec.firstVersion()));
+    zeroNanos = surroundings.nanos() - context.clockMillis * 1_000_000;
+    loggedMillis = context.clockMillis;
+    heard = ledger.phase();
+    outgoing = new Outgoing(leadership, group.space());
+    long channelBytes = surroundings.queueBytes() / 2;
+    senders = new Senders(context, ledger, outgoing, channelBytes);
+    receivers = new Receivers(context, ledger, outgoing, channelBytes / 16);
+    calls = new Calls(context, ledger, outgoing, surroundings, this::isBacklogged);
+    reporter = new Reporter(context, outgoing);
+    coordinator =
+        group.partition() == 0
+            ? new Coordinator(context, outgoing, reporter, heard, spec.firstVersion())
+            : null;
+  }
+
+  void receive(int from, Message.Mail mail) {
+    heard = heard.orLater(mail.phase());
+    switch (mail.message()) {
+      case Message.Data data -> receivers.arrived(from, data);
+      case Message.Poke poke -> receivers.poked(from, poke);
+      case Message.Ack ack -> senders.acknowledged(from, ack);
+      case Message.Probe probe -> reporter.probed(probe);
+      case Report report -> reporter.heard(from, mail.phase(), report, heard);
+    }
+  }
+
+  /** Takes a call, or throws its {@link Refusal}. */
+  void call(Caller caller, Request request, int sizeBytes) {
+    readClock();
+    switch (request) {
+      case Request.Change _ -> calls.add(caller, request, sizeBytes, 0);
+      case Request.Peek peek -> calls.add(caller, peek, sizeBytes, peek.waitMillis());
+      case Request.PollWatch poll -> calls.add(caller, poll, sizeBytes, poll.waitMillis());
+      case Request.LatestVersion latest -> coordinator().waitFor(caller, latest);
+      case Request.FreshVersion(long waitMillis) -> waitForVersion(caller, request, waitMillis);
+      case Request.Await(long waitMillis) -> waitForVersion(caller, request, waitMillis);
+      case Request.Explain explain -> outgoing.answer(caller, inspection().explain(explain));
+      case Request.ListParked(int most) ->
+          outgoing.answerIfLeading(caller, inspection().parked(most));
+      case Request.GetStats() ->
+          outgoing.answer(caller, inspection().stats(term, busyNanos, log.proposedBytes()));
+      case Request.Read _ -> throw Refusal.invalid("a snapshot is read at a replica");
+    }
+  }
+
+  /** Runs one batch, and returns the milliseconds until the next is due. */
+  long step() {
+    if (!log.hasRoom(surroundings.queueBytes())) {
+      return Long.MAX_VALUE;
+    }
+    long startNanos = readClock();
+    Phase before = ledger.phase();
+    boolean admits = !heard.equals(before) && ledger.enter(heard);
+    Phase phase = ledger.phase();
+    Optional<Loaded> loaded = surroundings.program();
+    loaded.ifPresent(this::follow);
+    long dueMillis = Long.MAX_VALUE;
+    Engine current = currentEngine();
+    if (current != null) {
+      runBatch(current, new Batch(surroundings, context.store, startNanos), admits);
+      dueMillis = calls.endBatch(current);
+      senders.endBatch();
+    }
+    dueMillis = Math.min(dueMillis, Math.min(senders.poke(), receivers.acknowledge()));
+    dueMillis = Math.min(dueMillis, report(phase, loaded));
+    boolean hasWork = current != null && hasWork(current);
+    dueMillis = Math.min(dueMillis, write(before.mustLog(phase), hasWork));
+    outgoing.flush(phase);
+    busyNanos += surroundings.nanos() - startNanos;
+    if (hasWork || !heard.equals(phase)) {
+      return 0;
+    }
+    dueMillis = Math.min(dueMillis, nextTimeToAct());
+    return dueMillis == Long.MAX_VALUE ? dueMillis : Math.max(1, dueMillis - context.clockMillis);
+  }
+
+  long busyNanos() {
+    return busyNanos;
+  }
+
+  long backlog() {
+    return (engine == null ? 0 : engine.backlog()) + receivers.arrivalBytes() / TASK_BYTES;
+  }
+
+  private long readClock() {
+    long nanos = surroundings.nanos();
+    context.clockMillis = Math.max(context.clockMillis, (nanos - zeroNanos) / 1_000_000);
+    return nanos;
+  }
+
+  /**
+   * Keeps the engine of the revision that the phase names for as long as it does. After a restart
+   * only a newer one may be at hand: that can drain the channels, but starts no task before its time.
+   */
+  private void follow(Loaded loaded) {
+    int needed = Math.max(1, ledger.phase().revision());
+    if (engineRevision < needed && loaded.spec().revision() >= needed) {
+      var next =
+          new Engine(
+              context, senders, loaded.schema(), loaded.spec().pausedRules(), calls::tupleArrived);
+      engine = next;
+      engineRevision = loaded.spec().revision();
+      calls.use(next);
+    }
+  }
+
+  private @Nullable Engine currentEngine() {
+    return engineRevision >= ledger.phase().revision() ? engine : null;
+  }
+
+  private void runBatch(Engine engine, Batch batch, boolean admits) {
+    Phase phase = ledger.phase();
+    boolean inRuns = engine.schema().inRuns();
+    engine.beginBatch(
+        phase.version(),
+        inRuns ? phase.stage() : 0,
+        inRuns ? ledger.admittedMillis() : context.clockMillis,
+        mayStartTasks(),
+        surroundings.full().isPresent());
+    if (admits && inRuns) {
+      calls.admitRun(engine);
+    }
+    calls.serve(engine, batch.mostBytes);
+    Row write;
+    while ((write = nextToAdmit()) != null) {
+      context.store.remove(Trees.INBOX, 0, 0, write.row());
+      Edit.CODEC.decode(write.bytes()).make(context, engine);
+      batch.step();
+      if (!batch.hasRoom()) {
+        break;
+      }
+    }
+    // No task, here or elsewhere, may see this partition with only some of its run's writes.
+    if (nextToAdmit() == null) {
+      batch.run(engine, receivers);
+    }
+    engine.endBatch();
+  }
+
+  private @Nullable Row nextToAdmit() {
+    Row first = context.store.isEmpty(Trees.INBOX) ? null : context.store.firstAt(Trees.INBOX, 0, 0, 0);
+    return first != null && first.row() < ledger.admitBelow() ? first : null;
+  }
+
+  private boolean mayStartTasks() {
+    return !ledger.phase().paused() && engineRevision == ledger.phase().revision();
+  }
+
+  private boolean hasWork(Engine engine) {
+    return engine.hasWork() || receivers.hasArrivals() || calls.hasArrivals() || nextToAdmit() != null;
+  }
+
+  private boolean isBacklogged() {
+    return backlog() * TASK_BYTES > surroundings.queueBytes();
+  }
+
+  /** Reports up the tree or, at its root, acts on the reports. Returns when to do so again. */
+  private long report(Phase phase, Optional<Loaded> loaded) {
+    boolean inRuns = loaded.isPresent() && loaded.get().schema().inRuns();
+    Report report = reporter.gather(phase, ownReport(phase, inRuns));
+    long dueMillis;
+    if (coordinator == null) {
+      dueMillis = reporter.reportUp(phase, report, inRuns);
+    } else if (loaded.isEmpty()) {
+      dueMillis = Long.MAX_VALUE;
+    } else {
+      heard = heard.orLater(coordinator.consider(phase, report, inRuns, loaded.get().spec().revision()));
+      dueMillis = coordinator.nextMillis(phase, report, inRuns);
+    }
+    reporter.probeChildren(phase);
+    return dueMillis;
+  }
+
+  private Report ownReport(Phase phase, boolean inRuns) {
+    Engine current = currentEngine();
+    boolean asked = inRuns || phase.paused() || reporter.wantsQuiet() || coordinator != null;
+    String waitsFor = asked ? waitsFor() : "";
+    boolean quiet = asked && waitsFor.isEmpty();
+    int nextStage = current == null ? Engine.NO_STAGE : current.nextStage();
+    boolean wantsRun =
+        inRuns
+            && (!context.store.isEmpty(Trees.INBOX)
+                || calls.wantsRun()
+                || nextTimerMillis() <= context.clockMillis
+                || (!phase.isAdmitted() && (nextStage != Engine.NO_STAGE || backlog() > 0)));
+    return new Report(
+        true,
+        inRuns ? Balance.ZERO : ledger.late(),
+        quiet,
+        quiet ? ledger.unsettled() : Balance.ZERO,
+        nextStage,
+        wantsRun,
+        Tuples.parkedCount(context.store),
+        waitsFor);
+  }
+
+  /** What keeps this partition from being quiet, or nothing. */
+  private String waitsFor() {
+    Engine current = currentEngine();
+    String what;
+    if (current == null || !(mayStartTasks() || ledger.phase().paused())) {
+      what = "waits for revision " + Math.max(1, ledger.phase().revision()) + " of the program";
+    } else if (nextToAdmit() != null) {
+      what = "is admitting the run's writes";
+    } else {
+      what =
+          switch (current.activity()) {
+            case NONE -> receivers.hasArrivals() ? "is taking in tuples" : "";
+            case TASKS -> "has tasks to run";
+            case RESERVATIONS -> "waits for a reservation" + of(current.awaitedPartition(), " at ");
+            case CHANNEL_FULL -> "has a full channel" + of(current.awaitedPartition(), " to ");
+            case NODE_FULL -> "has stopped for lack of room: " + surroundings.full().orElse("");
+          };
+    }
+    return what.isEmpty() ? "" : "partition " + context.partition + " " + what;
+  }
+
+  private static String of(Optional<Integer> partition, String preposition) {
+    return partition.map(number -> preposition + "partition " + number).orElse("");
+  }
+
+  /** Proposes the batch if it changed anything, and returns when bookkeeping alone is worth it. */
+  private long write(boolean phaseMustBeLogged, boolean hasWork) {
+    boolean timersRun = nextTimerMillis() != Long.MAX_VALUE;
+    boolean housekeeping = timersRun || senders.canTrim();
+    if (phaseMustBeLogged
+        || !context.store.isUntouchedSince(log.newest())
+        || (housekeeping && context.clockMillis - loggedMillis >= HOUSEKEEPING_MILLIS)) {
+      senders.trim();
+      calls.sweep();
+      ledger.save();
+      log.propose(context.store, ledger.phase(), hasWork);
+      loggedMillis = context.clockMillis;
+      housekeeping = timersRun;
+    }
+    return housekeeping ? loggedMillis + HOUSEKEEPING_MILLIS : Long.MAX_VALUE;
+  }
+
+  private long nextTimerMillis() {
+    return Math.min(
+        calls.nextLeaseEndMillis(), engine == null ? Long.MAX_VALUE : engine.nextTimerMillis());
+  }
+
+  private long nextTimeToAct() {
+    if (engine != null && engine.activity() == Engine.Activity.NODE_FULL) {
+      return context.clockMillis + FULL_MILLIS;
+    }
+    // A timer that is already due waits for a run or a program, and either will wake the partition.
+    long timer = nextTimerMillis();
+    return timer > context.clockMillis ? timer : Long.MAX_VALUE;
+  }
+
+  private void waitForVersion(Caller caller, Request request, long waitMillis) {
+    boolean inRuns = surroundings.program().orElseThrow(Leader::noProgram).schema().inRuns();
+    coordinator().waitFor(caller, request, waitMillis, ledger.phase(), inRuns);
+  }
+
+  private Coordinator coordinator() {
+    if (coordinator == null) {
+      throw Refusal.invalid("only partition 0 knows the versions of a space");
+    }
+    return coordinator;
+  }
+
+  private Inspection inspection() {
+    Engine current = currentEngine();
+    if (current == null) {
+      throw noProgram();
+    }
+    return new Inspection(context, current, ledger.phase(), waitsFor());
+  }
+
+  static Refusal noProgram() {
+    return new Refusal(Reply.Why.NOT_YET, "this node is still loading the space's program");
+  }
+}

@@ -1,0 +1,125 @@
+package blackboard.core.partition;
+
+import blackboard.core.engine.Context;
+import blackboard.core.engine.Trees;
+import blackboard.wire.codec.Codec;
+import java.util.function.IntConsumer;
+
+/** A leader's place in the life of its space: its phase, and what it has sent and accepted. */
+final class Ledger {
+  private static final Codec<Long> COUNTS = Codec.of(Long.class);
+  private static final long SENT = 0;
+  private static final long ACCEPTED = 1;
+
+  private final Context context;
+  private Phase phase;
+  private long admittedMillis;
+  private long admitBelow;
+  private Balance unsettled;
+  private Balance late;
+
+  Ledger(Context context, Meta meta) {
+    this.context = context;
+    phase = meta.phase();
+    admittedMillis = meta.admittedMillis();
+    admitBelow = meta.admitBelow();
+    unsettled = meta.unsettled();
+    late = meta.late();
+    context.clockMillis = meta.clockMillis();
+    context.nextNumber = meta.nextNumber();
+    context.logicalTime = meta.logicalTime();
+  }
+
+  void save() {
+    new Meta(
+            phase,
+            context.clockMillis,
+            admittedMillis,
+            admitBelow,
+            context.nextNumber,
+            context.logicalTime,
+            unsettled,
+            late)
+        .save(context.store);
+  }
+
+  /** Enters a later phase, at the start of a batch; returns whether that admits a run. */
+  boolean enter(Phase next) {
+    if (next.closed() > phase.closed()) {
+      context.store.clear(Trees.LATE);
+    }
+    if (next.version() > phase.version()) {
+      late = unsettled;
+    }
+    boolean admits = next.nextRun() > phase.nextRun();
+    if (admits) {
+      admittedMillis = context.clockMillis;
+      admitBelow = context.nextNumber;
+    }
+    phase = next;
+    return admits;
+  }
+
+  Phase phase() {
+    return phase;
+  }
+
+  long version() {
+    return phase.version();
+  }
+
+  long admittedMillis() {
+    return admittedMillis;
+  }
+
+  long admitBelow() {
+    return admitBelow;
+  }
+
+  Balance unsettled() {
+    return unsettled;
+  }
+
+  Balance late() {
+    return late;
+  }
+
+  long sent(int to) {
+    return count(to, SENT);
+  }
+
+  long accepted(int from) {
+    return count(from, ACCEPTED);
+  }
+
+  void noteSent(int to, long sequence) {
+    context.store.put(Trees.POSITIONS, to, 0, SENT, COUNTS.encode(sequence + 1));
+    unsettled = unsettled.plus(Balance.ofChunk(context.partition, to, sequence));
+  }
+
+  void noteAccepted(int from, long sequence, boolean isLate) {
+    context.store.put(Trees.POSITIONS, from, 0, ACCEPTED, COUNTS.encode(sequence + 1));
+    Balance chunk = Balance.ofChunk(from, context.partition, sequence);
+    unsettled = unsettled.minus(chunk);
+    if (isLate) {
+      late = late.minus(chunk);
+    }
+  }
+
+  /** Visits each partition from which a chunk was ever accepted. */
+  void forEachSource(IntConsumer visitor) {
+    context.store.scan(
+        Trees.POSITIONS,
+        row -> {
+          if (row.row() == ACCEPTED) {
+            visitor.accept((int) row.high());
+          }
+          return true;
+        });
+  }
+
+  private long count(int partition, long direction) {
+    byte[] bytes = context.store.get(Trees.POSITIONS, partition, 0, direction);
+    return bytes == null ? 0 : COUNTS.decode(bytes);
+  }
+}

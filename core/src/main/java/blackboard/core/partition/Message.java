@@ -1,0 +1,48 @@
+package blackboard.core.partition;
+
+/** What the leaders of a space's partitions tell each other. Any may be lost, late or repeated. */
+sealed interface Message {
+  /** A message as it travels, with its sender's phase. */
+  record Mail(Phase phase, Message message) {}
+
+  /** A channel's encoded {@link Chunk}, numbered from 0. */
+  record Data(long sequence, byte[] chunk) implements Message {}
+
+  /**
+   * How many chunks the receiver has committed, and how many it holds in all.
+   *
+   * @param resend whether the sender should go on from {@code held}, since later ones were lost
+   */
+  record Ack(long committed, long held, boolean resend) implements Message {}
+
+  /** Asks for an {@link Ack}, having sent this many chunks. */
+  record Poke(long sent) implements Message {}
+
+  /**
+   * Goes down the tree of partitions with a new phase or a new question.
+   *
+   * @param wantsQuiet whether somebody waits for a free-running space to finish
+   * @param again whether to report even if nothing has changed
+   */
+  record Probe(boolean wantsQuiet, boolean again) implements Message {}
+
+  /**
+   * Goes up the tree: committed facts about a partition and all below it.
+   *
+   * @param current whether all of them have reported the sender's phase
+   * @param quiet whether none of them had anything to do when it reported
+   * @param nextStage the lowest stage that is not open and has tasks
+   * @param wantsRun whether something waits for the next run
+   * @param waitsFor why they are not current or not quiet, in words for a user
+   */
+  record Report(
+      boolean current,
+      Balance late,
+      boolean quiet,
+      Balance unsettled,
+      int nextStage,
+      boolean wantsRun,
+      long parked,
+      String waitsFor)
+      implements Message {}
+}

@@ -1,0 +1,66 @@
+package blackboard.core.partition;
+
+import blackboard.core.machine.Caller;
+import blackboard.core.machine.Leadership;
+import blackboard.wire.Group;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.space.Reply;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * All that a batch says to others. It is kept until the batch's entry is proposed, and the host then
+ * keeps it until that entry commits: nothing uncommitted leaves a leader.
+ */
+final class Outgoing {
+  static final Codec<Message.Mail> MAIL = Codec.of(Message.Mail.class);
+  static final Codec<Reply> REPLIES = Codec.of(Reply.class);
+
+  private record Letter(int partition, Message message) {}
+
+  private record Answer(Caller caller, byte[] body, boolean confirmed) {}
+
+  private final Leadership leadership;
+  private final int space;
+  private final List<Letter> letters = new ArrayList<>();
+  private final List<Answer> answers = new ArrayList<>();
+
+  Outgoing(Leadership leadership, int space) {
+    this.leadership = leadership;
+    this.space = space;
+  }
+
+  void send(int partition, Message message) {
+    letters.add(new Letter(partition, message));
+  }
+
+  /** For what stays true whoever leads, such as the outcome of a logged change. */
+  void answer(Caller caller, Reply reply) {
+    answer(caller, REPLIES.encode(reply));
+  }
+
+  void answer(Caller caller, byte[] reply) {
+    answers.add(new Answer(caller, reply, false));
+  }
+
+  /** For what was read from the present state, which a deposed leader would have wrong. */
+  void answerIfLeading(Caller caller, Reply reply) {
+    answers.add(new Answer(caller, REPLIES.encode(reply), true));
+  }
+
+  void flush(Phase phase) {
+    for (Letter letter : letters) {
+      leadership.sendAfterCommit(
+          new Group(space, letter.partition), MAIL.encode(new Message.Mail(phase, letter.message)));
+    }
+    letters.clear();
+    for (Answer answer : answers) {
+      if (answer.confirmed) {
+        leadership.answerConfirmed(answer.caller, answer.body);
+      } else {
+        leadership.answerAfterCommit(answer.caller, answer.body);
+      }
+    }
+    answers.clear();
+  }
+}

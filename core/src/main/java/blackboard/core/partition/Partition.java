@@ -1,0 +1,203 @@
+package blackboard.core.partition;
+
+import blackboard.core.machine.Caller;
+import blackboard.core.machine.Image;
+import blackboard.core.machine.Leadership;
+import blackboard.core.machine.Machine;
+import blackboard.core.store.Delta;
+import blackboard.core.store.Pieces;
+import blackboard.core.store.Store;
+import blackboard.wire.Group;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.Input;
+import blackboard.wire.codec.MalformedException;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.SpaceSpec;
+import java.util.Iterator;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of a partition. Its whole state is one {@link Store}, and a log entry is a difference
+ * between two states of it, so a follower copies bytes and runs no user code. A {@link Leader} works
+ * on a fork, and losing the lead is just dropping that fork.
+ */
+public final class Partition implements Machine {
+  private static final Codec<Request> REQUESTS = Codec.of(Request.class);
+  private static final int MOST_PIECE_BYTES = 1 << 20;
+  private static final long TRIM_MILLIS = 1000;
+
+  /**
+   * Figures for balancing.
+   *
+   * @param busyNanos the time spent leading, in all terms
+   * @param backlog the tasks that wait for their turn, if this replica leads
+   */
+  public record Load(long busyNanos, long backlog, long sizeBytes) {}
+
+  private record Term(Leader leader, Log log) {}
+
+  private final Group group;
+  private final SpaceSpec spec;
+  private final Surroundings surroundings;
+  private final Snapshots snapshots;
+
+  /** Changed in place while following, and frozen while leading. */
+  private Store committed = new Store();
+
+  private EntryHeader position;
+  private @Nullable Term term;
+  private long earlierBusyNanos;
+  private long trimNanos;
+  private boolean mayTrimLater;
+  private volatile Load load = new Load(0, 0, 0);
+
+  /** Only the parts of {@code spec} that no revision changes are used. */
+  public Partition(Group group, SpaceSpec spec, Surroundings surroundings) {
+    this.group = group;
+    this.spec = spec;
+    this.surroundings = surroundings;
+    snapshots = new Snapshots(surroundings::nanos);
+    position = new EntryHeader(Phase.first(spec.firstVersion()));
+    trimNanos = surroundings.nanos();
+  }
+
+  /** Any thread may ask. */
+  public Load load() {
+    return load;
+  }
+
+  @Override
+  public void apply(byte[] entry) {
+    var in = new Input(entry);
+    moveTo(EntryHeader.read(in));
+    Delta.apply(in, committed);
+  }
+
+  @Override
+  public void lead(Leadership leadership) {
+    var log = new Log(leadership, committed);
+    term = new Term(new Leader(group, spec, surroundings, leadership, log), log);
+  }
+
+  @Override
+  public void committed() {
+    Log.Proposal proposal = Objects.requireNonNull(term).log.committed();
+    moveTo(new EntryHeader(proposal.phase()));
+    committed = proposal.state();
+  }
+
+  @Override
+  public void follow() {
+    if (term != null) {
+      earlierBusyNanos += term.leader.busyNanos();
+    }
+    term = null;
+    committed = committed.fork();
+  }
+
+  @Override
+  public void call(Caller caller, byte[] body) {
+    try {
+      Objects.requireNonNull(term).leader.call(caller, request(body), body.length);
+    } catch (Refusal refusal) {
+      caller.answer(Outgoing.REPLIES.encode(refusal.reply));
+    }
+  }
+
+  @Override
+  public void receive(Group from, byte[] body) {
+    if (term != null && from.space() == group.space()) {
+      term.leader.receive(from.partition(), Outgoing.MAIL.decode(body));
+    }
+  }
+
+  @Override
+  public long step() {
+    long dueMillis = term == null ? Long.MAX_VALUE : term.leader.step();
+    long now = surroundings.nanos();
+    if (now - trimNanos >= 0) {
+      trimNanos = now + TRIM_MILLIS * 1_000_000;
+      mayTrimLater = snapshots.trim();
+    }
+    load =
+        term == null
+            ? new Load(earlierBusyNanos, 0, committed.sizeBytes())
+            : new Load(
+                earlierBusyNanos + term.leader.busyNanos(),
+                term.leader.backlog(),
+                committed.sizeBytes());
+    return mayTrimLater ? Math.min(dueMillis, TRIM_MILLIS) : dueMillis;
+  }
+
+  @Override
+  public void read(Caller caller, byte[] body) {
+    Reply reply;
+    try {
+      if (!(request(body) instanceof Request.Read read)) {
+        throw Refusal.invalid("only a partition's leader answers this request");
+      }
+      reply =
+          new Reads(snapshots, surroundings.program().orElseThrow(Leader::noProgram)).answer(read);
+    } catch (Refusal refusal) {
+      reply = refusal.reply;
+    }
+    caller.answer(Outgoing.REPLIES.encode(reply));
+  }
+
+  @Override
+  public Image image() {
+    Store frozen = committed.fork();
+    int pieceBytes = (int) Math.min(MOST_PIECE_BYTES, surroundings.queueBytes() / 4 + 1);
+    return new Image() {
+      @Override
+      public Iterator<byte[]> pieces() {
+        return new Pieces(frozen, pieceBytes, EntryHeader::writeFormat);
+      }
+
+      @Override
+      public long sizeBytes() {
+        return frozen.sizeBytes();
+      }
+    };
+  }
+
+  @Override
+  public Restore restore() {
+    var restored = new Store();
+    return new Restore() {
+      @Override
+      public void add(byte[] piece) {
+        var in = new Input(piece);
+        EntryHeader.readFormat(in);
+        Delta.apply(in, restored);
+      }
+
+      @Override
+      public void finish() {
+        committed = restored;
+        Phase phase = Meta.of(restored, spec.firstVersion()).phase();
+        position = new EntryHeader(phase);
+        snapshots.restored(restored.fork(), phase, spec.firstVersion());
+      }
+    };
+  }
+
+  /** Called with the state just before an entry. */
+  private void moveTo(EntryHeader next) {
+    if (!next.equals(position)) {
+      snapshots.passed(committed.fork(), position, next);
+      position = next;
+      mayTrimLater = true;
+    }
+  }
+
+  private static Request request(byte[] body) {
+    try {
+      return REQUESTS.decode(body);
+    } catch (MalformedException malformed) {
+      throw Refusal.invalid("the request cannot be read: %s", malformed.getMessage());
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package blackboard.core.partition;
+
+/**
+ * How far a space has come. Partition 0 moves it on, and only once every partition has reported the
+ * present phase. Every message carries its sender's, and a receiver enters a later one before it
+ * acts on the message.
+ *
+ * @param version the version, or run, that commits belong to
+ * @param stage the highest open stage, or {@link #BETWEEN_RUNS}
+ * @param closed the newest version of which nothing is in flight, so that it can be read
+ * @param revision the revision of the program whose tasks may run, or 0 at first
+ * @param paused whether no task may start, so that the space can drain and change its revision
+ */
+record Phase(long version, int stage, long closed, int revision, boolean paused) {
+  /** The run has not been admitted: writes still join it, and no task runs. */
+  static final int BETWEEN_RUNS = -1;
+
+  static Phase first(long version) {
+    return new Phase(version, BETWEEN_RUNS, version - 1, 0, false);
+  }
+
+  Phase orLater(Phase other) {
+    if (equals(other)) {
+      return this;
+    }
+    Phase run = other.version > version || (other.version == version && other.stage > stage) ? other : this;
+    Phase program = other.revision > revision || (other.revision == revision && other.paused) ? other : this;
+    return new Phase(
+        run.version, run.stage, Math.max(closed, other.closed), program.revision, program.paused);
+  }
+
+  boolean isBehind(Phase other) {
+    return !orLater(other).equals(this);
+  }
+
+  boolean isAdmitted() {
+    return stage != BETWEEN_RUNS;
+  }
+
+  /** The run that a write saved in this phase belongs to. */
+  long nextRun() {
+    return isAdmitted() ? version + 1 : version;
+  }
+
+  Phase atStage(int newStage) {
+    return new Phase(version, newStage, closed, revision, paused);
+  }
+
+  Phase nextVersion(int newStage) {
+    return new Phase(version + 1, newStage, closed, revision, paused);
+  }
+
+  Phase closing(long newClosed) {
+    return new Phase(version, stage, newClosed, revision, paused);
+  }
+
+  Phase withProgram(int newRevision, boolean newPaused) {
+    return new Phase(version, stage, closed, newRevision, newPaused);
+  }
+
+  /**
+   * Whether a partition must log the step to another phase. A later stage need not be: whatever
+   * gives the partition work in it says again that it is open.
+   */
+  boolean mustLog(Phase next) {
+    return isAdmitted() != next.isAdmitted() || !atStage(next.stage).equals(next);
+  }
+}

@@ -1,0 +1,136 @@
+package blackboard.core.partition;
+
+import blackboard.core.engine.Context;
+import blackboard.core.engine.Engine;
+import blackboard.core.engine.Letter;
+import blackboard.core.engine.Trees;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The receiving ends of a partition's channels. A chunk is accepted only in its turn, and its
+ * channel's new position commits with its effects, so it counts once however often it is sent.
+ *
+ * <p>Every chunk is accepted sooner or later, whether or not its tasks can run. So a full channel
+ * always drains while its receiver lives, and no cycle of rules can deadlock.
+ */
+final class Receivers {
+  private static final long ACK_MILLIS = 40;
+  private static final long COMPLAINT_MILLIS = 20;
+
+  private record Arrival(Receiver receiver, long sequence, byte[] chunk) {}
+
+  private final Context context;
+  private final Ledger ledger;
+  private final Outgoing outgoing;
+  private final long ackBytes;
+  private final @Nullable Receiver[] receivers;
+  private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
+  private final Set<Receiver> owedAck = new LinkedHashSet<>();
+  private long arrivalBytes;
+  private long nextAckMillis = Long.MAX_VALUE;
+
+  private static final class Receiver {
+    final int from;
+    long accepted;
+    long held;
+    long unacknowledgedBytes;
+    long complainAfterMillis;
+
+    Receiver(int from, long accepted) {
+      this.from = from;
+      this.accepted = accepted;
+      this.held = accepted;
+    }
+  }
+
+  Receivers(Context context, Ledger ledger, Outgoing outgoing, long ackBytes) {
+    this.context = context;
+    this.ledger = ledger;
+    this.outgoing = outgoing;
+    this.ackBytes = ackBytes;
+    receivers = new Receiver[context.partitions];
+    // What the last leader held and had not accepted is lost; its senders need not wait to find out.
+    ledger.forEachSource(from -> acknowledge(receiver(from), true));
+  }
+
+  void arrived(int from, Message.Data data) {
+    Receiver receiver = receiver(from);
+    if (data.sequence() == receiver.held) {
+      arrivals.add(new Arrival(receiver, receiver.held++, data.chunk()));
+      arrivalBytes += data.chunk().length;
+    } else if (data.sequence() > receiver.held
+        && context.clockMillis >= receiver.complainAfterMillis) {
+      receiver.complainAfterMillis = context.clockMillis + COMPLAINT_MILLIS;
+      acknowledge(receiver, true);
+    }
+  }
+
+  void poked(int from, Message.Poke poke) {
+    Receiver receiver = receiver(from);
+    acknowledge(receiver, receiver.held < poke.sent());
+  }
+
+  boolean hasArrivals() {
+    return !arrivals.isEmpty();
+  }
+
+  long arrivalBytes() {
+    return arrivalBytes;
+  }
+
+  /** Hands the oldest chunk to the engine, and returns its size. */
+  int acceptNext(Engine engine) {
+    Arrival arrival = arrivals.remove();
+    Receiver receiver = arrival.receiver;
+    var chunk = new Chunk(arrival.chunk);
+    boolean late = chunk.header.version() < ledger.version();
+    ledger.noteAccepted(receiver.from, arrival.sequence, late);
+    if (late && !engine.schema().inRuns()) {
+      // The snapshot of the version that was left needs it, whatever happens to its tuples now.
+      context.store.put(Trees.LATE, 0, 0, context.newNumber(), arrival.chunk);
+    }
+    context.logicalTime = Math.max(context.logicalTime, chunk.header.logicalTime());
+    chunk.readParcels(engine::add);
+    for (Letter letter : chunk.header.letters()) {
+      engine.receive(receiver.from, letter);
+    }
+    receiver.accepted++;
+    arrivalBytes -= arrival.chunk.length;
+    receiver.unacknowledgedBytes += arrival.chunk.length;
+    if (receiver.unacknowledgedBytes >= ackBytes) {
+      acknowledge(receiver, false);
+    } else if (owedAck.add(receiver)) {
+      nextAckMillis = Math.min(nextAckMillis, context.clockMillis + ACK_MILLIS);
+    }
+    return arrival.chunk.length;
+  }
+
+  /** Sends the acknowledgements that are due, and returns when to do so next. */
+  long acknowledge() {
+    if (context.clockMillis >= nextAckMillis) {
+      while (!owedAck.isEmpty()) {
+        acknowledge(owedAck.iterator().next(), false);
+      }
+      nextAckMillis = Long.MAX_VALUE;
+    }
+    return nextAckMillis;
+  }
+
+  private void acknowledge(Receiver receiver, boolean resend) {
+    owedAck.remove(receiver);
+    receiver.unacknowledgedBytes = 0;
+    outgoing.send(receiver.from, new Message.Ack(receiver.accepted, receiver.held, resend));
+  }
+
+  private Receiver receiver(int partition) {
+    Receiver receiver = receivers[partition];
+    if (receiver == null) {
+      receiver = new Receiver(partition, ledger.accepted(partition));
+      receivers[partition] = receiver;
+    }
+    return receiver;
+  }
+}

@@ -1,0 +1,121 @@
+package blackboard.core.partition;
+
+import blackboard.core.engine.Parcel;
+import blackboard.core.engine.Trees;
+import blackboard.core.engine.Tuples;
+import blackboard.core.engine.UserCode;
+import blackboard.core.store.Row;
+import blackboard.core.store.Store;
+import blackboard.wire.program.Schema;
+import blackboard.wire.program.TupleType;
+import blackboard.wire.space.Filter;
+import blackboard.wire.space.Found;
+import blackboard.wire.space.Key;
+import blackboard.wire.space.Position;
+import blackboard.wire.space.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** A client's template, ready to be run against the live store or a snapshot. */
+final class Search {
+  static final int MOST_TUPLES = 100_000;
+  static final int MOST_BYTES = 4 << 20;
+
+  final TupleType type;
+  final Optional<Key> key;
+  private final boolean takeable;
+  private final Predicate<byte[]> fields;
+
+  /** With {@code takeable}, leased and parked tuples do not match. */
+  Search(Schema schema, Filter filter, boolean takeable) {
+    type = type(schema, filter.type());
+    key = filter.key();
+    this.takeable = takeable;
+    if (filter.fields().isEmpty()) {
+      fields = _ -> true;
+    } else {
+      Predicate<Object> matcher =
+          UserCode.orElse(
+              () -> type.matcher(filter),
+              error -> {
+                throw Refusal.invalid("the template does not fit %s: %s", type.name(), error);
+              });
+      // A tuple that the program can no longer decode matches no field.
+      fields = bytes -> UserCode.orElse(() -> matcher.test(type.codec().decode(bytes)), _ -> false);
+    }
+  }
+
+  static TupleType type(Schema schema, int id) {
+    TupleType type = id < 0 || id >= Schema.MAX_TYPES ? null : schema.type(id);
+    if (type != null) {
+      return type;
+    }
+    // The client may know a revision that has not reached this partition.
+    throw id >= schema.layout().types().size() && id < Schema.MAX_TYPES
+        ? new Refusal(Reply.Why.NOT_YET, "this partition does not know tuple type " + id + " yet")
+        : Refusal.invalid("the program has no tuple type %d", id);
+  }
+
+  static Position position(Row row) {
+    return new Position(new Key(row.high(), row.low()), row.row());
+  }
+
+  static Found found(Row row) {
+    return new Found(position(row), row.bytes());
+  }
+
+  /** Whether a tuple that is arriving matches. */
+  boolean matches(Parcel parcel) {
+    return parcel.type() == type.id()
+        && (key.isEmpty() || key.get().equals(parcel.key()))
+        && fields.test(parcel.bytes());
+  }
+
+  boolean matches(Store store, Row row) {
+    return !(takeable && Tuples.isAside(store, type.id(), row.high(), row.low(), row.row()))
+        && fields.test(row.bytes());
+  }
+
+  /** Visits the tuples that could match, from just after a position on. */
+  void candidates(Store store, Optional<Position> after, Store.Visitor visitor) {
+    Key first = key.orElse(new Key(Long.MIN_VALUE, Long.MIN_VALUE));
+    Position from = after.orElse(new Position(first, Long.MIN_VALUE));
+    store.scan(
+        Trees.tuples(type.id()),
+        from.key().high(),
+        from.key().low(),
+        from.row(),
+        row -> {
+          if (key.isPresent() && (row.high() != first.high() || row.low() != first.low())) {
+            return false;
+          }
+          return (after.isPresent() && isAt(row, from)) || visitor.visit(row);
+        });
+  }
+
+  /** The first matches that also pass a test, within the limits of one reply. */
+  List<Row> first(Store store, int most, Predicate<Row> allowed) {
+    var rows = new ArrayList<Row>();
+    int limit = Math.clamp(most, 1, MOST_TUPLES);
+    long[] bytes = {0};
+    candidates(
+        store,
+        Optional.empty(),
+        row -> {
+          if (matches(store, row) && allowed.test(row)) {
+            rows.add(row);
+            bytes[0] += row.bytes().length;
+          }
+          return rows.size() < limit && bytes[0] < MOST_BYTES;
+        });
+    return rows;
+  }
+
+  private static boolean isAt(Row row, Position position) {
+    return row.row() == position.row()
+        && row.high() == position.key().high()
+        && row.low() == position.key().low();
+  }
+}

@@ -1,0 +1,115 @@
+package blackboard.core.partition;
+
+import blackboard.core.engine.Context;
+import blackboard.core.engine.Trees;
+import blackboard.core.store.Row;
+import blackboard.core.store.Store;
+import blackboard.wire.codec.Input;
+import blackboard.wire.codec.Output;
+import blackboard.wire.space.Key;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.RequestId;
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replies to clients' changes, stored with their effects so that a repeat changes nothing. Each
+ * row starts with the time at which it was written. A session's row -1 says below which sequence
+ * number its client is done, and so stands for all those replies.
+ */
+final class Sessions {
+  private static final long FLOOR = -1;
+  private static final long KEEP_MILLIS = RequestId.MAX_AGE_MILLIS + 60_000;
+  private static final long SWEEP_MILLIS = 100;
+
+  /** Each sweep sees this share of the rows, so all are seen within about a minute. */
+  private static final int SWEEPS_PER_PASS = 600;
+
+  private static final int LEAST_ROWS_PER_SWEEP = 32;
+
+  private final Context context;
+  private final Store store;
+  private @Nullable Row sweepFrom;
+  private long sweptMillis;
+
+  Sessions(Context context) {
+    this.context = context;
+    this.store = context.store;
+  }
+
+  /** The reply that this request got before, or none if it is new. */
+  byte @Nullable [] replyTo(RequestId id) {
+    if (id.sequence() < 0 || id.doneBelow() > id.sequence()) {
+      throw Refusal.invalid("request %d cannot be done below %d", id.sequence(), id.doneBelow());
+    }
+    Input stored = read(id.session(), id.sequence());
+    if (stored != null) {
+      return stored.raw(stored.remaining());
+    }
+    if (id.sequence() < floor(id.session()) || id.ageMillis() > RequestId.MAX_AGE_MILLIS) {
+      throw new Refusal(
+          Reply.Why.EXPIRED, "the request is too old to tell whether it was applied before");
+    }
+    return null;
+  }
+
+  void record(RequestId id, byte[] reply) {
+    Key session = id.session();
+    Output row = stamped();
+    row.raw(reply);
+    store.put(Trees.SESSIONS, session.high(), session.low(), id.sequence(), row.toArray());
+    if (id.doneBelow() > 0 && id.doneBelow() > floor(session)) {
+      Row done;
+      while ((done = store.firstAt(Trees.SESSIONS, session.high(), session.low(), 0)) != null
+          && done.row() < id.doneBelow()) {
+        store.remove(Trees.SESSIONS, session.high(), session.low(), done.row());
+      }
+      Output floor = stamped();
+      floor.varLong(id.doneBelow());
+      store.put(Trees.SESSIONS, session.high(), session.low(), FLOOR, floor.toArray());
+    }
+  }
+
+  /** Removes some old rows. It waits for an entry that is being written anyway. */
+  void sweep() {
+    long sweeps = Math.min(SWEEPS_PER_PASS / 60, (context.clockMillis - sweptMillis) / SWEEP_MILLIS);
+    if (sweeps <= 0 || context.clockMillis < KEEP_MILLIS) {
+      return;
+    }
+    sweptMillis = context.clockMillis;
+    long most = sweeps * (LEAST_ROWS_PER_SWEEP + store.rowCount(Trees.SESSIONS) / SWEEPS_PER_PASS);
+    var rows = new ArrayList<Row>();
+    Store.Visitor collect = row -> rows.add(row) && rows.size() < most;
+    boolean ended =
+        sweepFrom == null
+            ? store.scan(Trees.SESSIONS, collect)
+            : store.scan(Trees.SESSIONS, sweepFrom.high(), sweepFrom.low(), sweepFrom.row(), collect);
+    sweepFrom = ended ? null : rows.getLast();
+    for (Row row : rows) {
+      if (new Input(row.bytes()).varLong() + KEEP_MILLIS < context.clockMillis) {
+        store.remove(Trees.SESSIONS, row.high(), row.low(), row.row());
+      }
+    }
+  }
+
+  private long floor(Key session) {
+    Input stored = read(session, FLOOR);
+    return stored == null ? 0 : stored.varLong();
+  }
+
+  private @Nullable Input read(Key session, long row) {
+    byte[] bytes = store.get(Trees.SESSIONS, session.high(), session.low(), row);
+    if (bytes == null) {
+      return null;
+    }
+    var in = new Input(bytes);
+    long _ = in.varLong();
+    return in;
+  }
+
+  private Output stamped() {
+    var out = new Output();
+    out.varLong(context.clockMillis);
+    return out;
+  }
+}

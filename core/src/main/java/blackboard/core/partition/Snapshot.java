@@ -1,0 +1,66 @@
+package blackboard.core.partition;
+
+import blackboard.core.engine.Letter;
+import blackboard.core.engine.Parcel;
+import blackboard.core.engine.Trees;
+import blackboard.core.engine.Tuples;
+import blackboard.core.store.Store;
+import blackboard.wire.program.Schema;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One closed version of a partition: its state on leaving that version, plus the chunks of the
+ * version that arrived afterwards. These are added when it is first read, since they may need the
+ * program's merges, and in the logged order, so that every replica comes to the same rows.
+ */
+final class Snapshot {
+  /** Late tuples are the newest at their keys. */
+  private static final long FIRST_LATE_ROW = 1L << 61;
+
+  final long version;
+  final long closedNanos;
+  private final int revision;
+  private Store state;
+  private @Nullable Store late;
+  private long nextRow = FIRST_LATE_ROW;
+
+  /** {@code late} is the state just before the version closed, if anything can have come late. */
+  Snapshot(long version, Store left, @Nullable Store late, long closedNanos) {
+    this.version = version;
+    this.closedNanos = closedNanos;
+    this.state = left;
+    this.late = late == null || late.isEmpty(Trees.LATE) ? null : late;
+    revision = Meta.of(left, 0).phase().revision();
+  }
+
+  synchronized Store state(Surroundings.Loaded program) {
+    if (program.spec().revision() < revision) {
+      throw Leader.noProgram();
+    }
+    if (late != null) {
+      state = withLateChunks(late, program.schema());
+      late = null;
+    }
+    return state;
+  }
+
+  private Store withLateChunks(Store chunks, Schema schema) {
+    Store whole = state.fork();
+    Consumer<Parcel> add = parcel -> Tuples.add(whole, schema, parcel, () -> nextRow++);
+    Consumer<Parcel> remove = p -> Tuples.remove(whole, p.type(), p.high(), p.low(), p.row());
+    chunks.scan(
+        Trees.LATE,
+        row -> {
+          var chunk = new Chunk(row.bytes());
+          chunk.readParcels(add);
+          for (Letter letter : chunk.header.letters()) {
+            if (letter instanceof Letter.Release release) {
+              Tuples.readRelease(whole, release, add, remove);
+            }
+          }
+          return true;
+        });
+    return whole;
+  }
+}

@@ -1,0 +1,113 @@
+package blackboard.core.partition;
+
+import blackboard.core.store.Store;
+import blackboard.wire.space.Reply;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The closed versions that one replica can serve. Readers' threads share it with the replica's. */
+final class Snapshots {
+  private static final int ALWAYS_KEPT = 3;
+  private static final int MOST_KEPT = 512;
+
+  /** Long enough for a reader who was told of a version to come and read or pin it. */
+  private static final long KEEP_NANOS = 1_500_000_000L;
+
+  private static final int MOST_PINS = 10_000;
+  private static final long MOST_PIN_MILLIS = 10 * 60_000;
+
+  private record Pin(Snapshot snapshot, long endNanos) {}
+
+  private final LongSupplier nanos;
+  private final TreeMap<Long, Snapshot> recent = new TreeMap<>();
+  private final Map<Long, Pin> pins = new HashMap<>();
+  private long newestClosed = -1;
+
+  /** The state on leaving the version that is not closed yet, if this replica saw that happen. */
+  private @Nullable Store left;
+
+  Snapshots(LongSupplier nanos) {
+    this.nanos = nanos;
+  }
+
+  /** Notes a committed entry that moves the replica on from a frozen state. */
+  synchronized void passed(Store before, EntryHeader from, EntryHeader to) {
+    if (to.closed() > from.closed() && from.closed() < from.version() - 1) {
+      if (left != null) {
+        add(from.version() - 1, left, before);
+      }
+      left = null;
+    }
+    if (to.closed() >= from.version()) {
+      add(from.version(), before, null);
+    } else if (to.version() > from.version()) {
+      left = before;
+    }
+    newestClosed = Math.max(newestClosed, to.closed());
+  }
+
+  /** Notes that the replica has a new state without having seen how it came about. */
+  synchronized void restored(Store frozen, Phase phase, long firstVersion) {
+    left = null;
+    newestClosed = Math.max(newestClosed, phase.closed());
+    if (!phase.isAdmitted() && phase.closed() >= firstVersion) {
+      // Between runs the tuples are just as the last run left them.
+      add(phase.closed(), frozen, null);
+    }
+  }
+
+  synchronized Snapshot get(long version) {
+    Snapshot snapshot = find(version);
+    if (snapshot != null) {
+      return snapshot;
+    }
+    throw version > newestClosed
+        ? new Refusal(Reply.Why.NOT_YET, "this replica has not reached version " + version)
+        : new Refusal(Reply.Why.DROPPED, "version " + version + " is no longer kept; read a newer one");
+  }
+
+  synchronized @Nullable Snapshot find(long version) {
+    Snapshot snapshot = recent.get(version);
+    if (snapshot != null) {
+      return snapshot;
+    }
+    for (Pin pin : pins.values()) {
+      if (pin.snapshot.version == version) {
+        return pin.snapshot;
+      }
+    }
+    return null;
+  }
+
+  synchronized void pin(long version, long holder, long millis) {
+    if (millis <= 0) {
+      pins.remove(holder);
+      return;
+    }
+    if (pins.size() >= MOST_PINS && !pins.containsKey(holder)) {
+      throw new Refusal(Reply.Why.BUSY, "too many snapshots are being read; try again");
+    }
+    long endNanos = nanos.getAsLong() + Math.min(millis, MOST_PIN_MILLIS) * 1_000_000;
+    pins.put(holder, new Pin(get(version), endNanos));
+  }
+
+  /** Lets go of what nobody should need, and returns whether more may be let go later. */
+  synchronized boolean trim() {
+    long now = nanos.getAsLong();
+    while (recent.size() > MOST_KEPT
+        || (recent.size() > ALWAYS_KEPT
+            && now - recent.firstEntry().getValue().closedNanos > KEEP_NANOS)) {
+      recent.pollFirstEntry();
+    }
+    pins.values().removeIf(pin -> now - pin.endNanos > 0);
+    return recent.size() > ALWAYS_KEPT || !pins.isEmpty();
+  }
+
+  private void add(long version, Store state, @Nullable Store late) {
+    recent.putIfAbsent(version, new Snapshot(version, state, late, nanos.getAsLong()));
+    trim();
+  }
+}

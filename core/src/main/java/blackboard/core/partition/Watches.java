@@ -1,0 +1,192 @@
+package blackboard.core.partition;
+
+import blackboard.core.engine.Context;
+import blackboard.core.engine.Parcel;
+import blackboard.core.engine.Trees;
+import blackboard.core.machine.Caller;
+import blackboard.core.store.Store;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.program.Schema;
+import blackboard.wire.space.Filter;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Clients' watches. Each matching arrival is numbered and stored in the entry that brings it, and is
+ * kept until the client asks for a later one, so no failover makes a gap or a repeat.
+ */
+final class Watches {
+  /** A stored watch: it holds the events from {@code first} up to {@code next}. */
+  record Stored(Filter filter, long first, long next, long polledMillis) {}
+
+  private record Poll(Caller caller, Watch watch, long from, long deadlineMillis) {}
+
+  private static final Codec<Stored> STORED = Codec.of(Stored.class);
+  private static final int MOST_WATCHES = 1000;
+  private static final long IDLE_MILLIS = 10 * 60_000;
+
+  /** A poll alone is worth an entry only this often. */
+  private static final long NOTE_POLL_MILLIS = 60_000;
+
+  private final Context context;
+  private final Store store;
+  private final Outgoing outgoing;
+  private final long mostBytes;
+  private final Map<Long, Watch> watches = new TreeMap<>();
+  private final List<Poll> polls = new ArrayList<>();
+
+  private static final class Watch {
+    final long id;
+    final Filter filter;
+    @Nullable Search search;
+    long first;
+    long next;
+    long polledMillis;
+    boolean changed;
+
+    Watch(long id, Stored stored) {
+      this.id = id;
+      filter = stored.filter;
+      first = stored.first;
+      next = stored.next;
+      polledMillis = stored.polledMillis;
+    }
+  }
+
+  Watches(Context context, Outgoing outgoing, long mostBytes) {
+    this.context = context;
+    this.store = context.store;
+    this.outgoing = outgoing;
+    this.mostBytes = mostBytes;
+    store.scan(
+        Trees.WATCHES,
+        row -> watches.put(row.high(), new Watch(row.high(), STORED.decode(row.bytes()))) == null);
+  }
+
+  /** Ends the watches that the new revision cannot serve. */
+  void use(Schema schema) {
+    for (Watch watch : List.copyOf(watches.values())) {
+      try {
+        watch.search = new Search(schema, watch.filter, false);
+      } catch (Refusal refusal) {
+        stop(watch.id);
+      }
+    }
+  }
+
+  void start(long id, Filter filter, Schema schema) {
+    var search = new Search(schema, filter, false);
+    if (watches.containsKey(id)) {
+      return;
+    }
+    if (watches.size() >= MOST_WATCHES) {
+      throw Refusal.invalid("a space may have %d watches at most; close some", MOST_WATCHES);
+    }
+    var watch = new Watch(id, new Stored(filter, 0, 0, context.clockMillis));
+    watch.search = search;
+    watch.changed = true;
+    watches.put(id, watch);
+  }
+
+  void stop(long id) {
+    Watch watch = watches.remove(id);
+    if (watch != null) {
+      dropBelow(watch, watch.next);
+      store.remove(Trees.WATCHES, id, 0, 0);
+    }
+  }
+
+  void arrived(Parcel parcel) {
+    if (watches.isEmpty()) {
+      return;
+    }
+    for (Watch watch : watches.values()) {
+      if (watch.search != null && watch.search.matches(parcel)) {
+        store.put(Trees.EVENTS, watch.id, 0, watch.next++, parcel.bytes());
+        watch.changed = true;
+      }
+    }
+  }
+
+  void poll(Caller caller, Request.PollWatch poll, long deadlineMillis) {
+    Watch watch = watches.get(poll.watch());
+    if (watch == null || poll.from() < watch.first) {
+      throw gone();
+    }
+    if (poll.from() > watch.next) {
+      throw Refusal.invalid("the watch has seen %d events, not %d", watch.next, poll.from());
+    }
+    if (poll.from() > watch.first || context.clockMillis - watch.polledMillis > NOTE_POLL_MILLIS) {
+      dropBelow(watch, poll.from());
+      watch.polledMillis = context.clockMillis;
+      watch.changed = true;
+    }
+    polls.add(new Poll(caller, watch, poll.from(), deadlineMillis));
+  }
+
+  /** Stores the watches and answers their polls; returns when a poll's wait next ends. */
+  long endBatch() {
+    if (watches.isEmpty() && polls.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    while (store.sizeBytes(Trees.EVENTS) > mostBytes) {
+      stop(watches.values().stream().max(Comparator.comparingLong(w -> w.next - w.first)).orElseThrow().id);
+    }
+    for (Watch watch : List.copyOf(watches.values())) {
+      if (context.clockMillis - watch.polledMillis > IDLE_MILLIS + NOTE_POLL_MILLIS
+          && polls.stream().noneMatch(poll -> poll.watch == watch)) {
+        stop(watch.id);
+      } else if (watch.changed) {
+        var stored = new Stored(watch.filter, watch.first, watch.next, watch.polledMillis);
+        store.put(Trees.WATCHES, watch.id, 0, 0, STORED.encode(stored));
+        watch.changed = false;
+      }
+    }
+    polls.removeIf(this::answer);
+    return polls.stream().mapToLong(Poll::deadlineMillis).min().orElse(Long.MAX_VALUE);
+  }
+
+  private boolean answer(Poll poll) {
+    Watch watch = poll.watch;
+    if (watches.get(watch.id) != watch || poll.from < watch.first) {
+      outgoing.answer(poll.caller, gone().reply);
+      return true;
+    }
+    if (poll.from == watch.next && context.clockMillis < poll.deadlineMillis) {
+      return false;
+    }
+    var events = new ArrayList<byte[]>();
+    long[] bytes = {0};
+    store.scanAt(
+        Trees.EVENTS,
+        watch.id,
+        0,
+        poll.from,
+        row -> {
+          events.add(row.bytes());
+          bytes[0] += row.bytes().length;
+          return events.size() < Search.MOST_TUPLES && bytes[0] < Search.MOST_BYTES;
+        });
+    outgoing.answerIfLeading(poll.caller, new Reply.Events(events));
+    return true;
+  }
+
+  private void dropBelow(Watch watch, long number) {
+    for (; watch.first < number; watch.first++) {
+      store.remove(Trees.EVENTS, watch.id, 0, watch.first);
+    }
+  }
+
+  private static Refusal gone() {
+    return new Refusal(
+        Reply.Why.EXPIRED,
+        "the watch was closed, fell too far behind, went unread for ten minutes, or was already read"
+            + " past this point; start a new one");
+  }
+}
