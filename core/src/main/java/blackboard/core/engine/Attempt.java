@@ -3,7 +3,6 @@ package blackboard.core.engine;
 import blackboard.api.Bag;
 import blackboard.api.Out;
 import blackboard.core.engine.Letter.Wanted;
-import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.wire.codec.Output;
 import blackboard.wire.program.InputDef;
@@ -11,10 +10,8 @@ import blackboard.wire.program.TupleType;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Request;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +58,8 @@ final class Attempt implements Out {
       InputDef input = inputs.get(i);
       int most =
           switch (input.kind()) {
-            case TAKE, TAKE_ANY, READ -> input.suits() == null && task.rule.inputGuard() == null ? 1 : Wanted.ALL;
+            case TAKE, TAKE_ANY, READ ->
+                input.suits() == null && task.rule.inputGuard() == null ? 1 : Wanted.ALL;
             case GATHER, ALL, ROWS, EXISTING, SLOT -> Wanted.ALL;
           };
       if (input.key() == null) {
@@ -138,11 +136,10 @@ final class Attempt implements Out {
 
   private boolean seesAll(Spot spot) {
     return needs.stream()
-        .anyMatch(
-            need ->
-                need.spot().equals(spot)
-                    && need.input() >= 0
-                    && task.rule.inputs().get(need.input()).kind() == InputDef.Kind.ALL);
+        .anyMatch(need ->
+            need.spot().equals(spot)
+                && need.input() >= 0
+                && task.rule.inputs().get(need.input()).kind() == InputDef.Kind.ALL);
   }
 
   @Override
@@ -186,11 +183,10 @@ final class Attempt implements Out {
     int[] growth = {emitted.size() - taken.size() - 1};
     for (TableAccess access : tables) {
       Spot spot = access.need.spot();
-      access.forEachChange(
-          (table, row, bytes) -> {
-            boolean was = table.store.contains(Trees.tuples(spot.type()), spot.high(), spot.low(), row);
-            growth[0] += (bytes == TableAccess.REMOVED ? 0 : 1) - (was ? 1 : 0);
-          });
+      access.forEachChange((table, row, bytes) -> {
+        boolean was = table.store.contains(Trees.tuples(spot.type()), spot.high(), spot.low(), row);
+        growth[0] += (bytes == TableAccess.REMOVED ? 0 : 1) - (was ? 1 : 0);
+      });
     }
     return growth[0] > 0;
   }

@@ -21,7 +21,9 @@ final class Blocked {
   private final long[] countByRule;
   private final Consumer<Need> abandoned;
 
-  /** {@code abandoned} hears of each key whose last task left for another reason than its change. */
+  /**
+   * {@code abandoned} hears of each key whose last task left for another reason than its change.
+   */
   Blocked(int ruleCount, Consumer<Need> abandoned) {
     this.countByRule = new long[ruleCount];
     this.abandoned = abandoned;

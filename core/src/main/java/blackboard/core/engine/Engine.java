@@ -9,8 +9,8 @@ import java.util.function.Consumer;
 
 /**
  * One leader's tasks under one revision of the program. They run one after another, so rivals for a
- * hot tuple queue and nothing aborts. Its owner feeds it arrivals, calls {@link #work} as long as it
- * likes, and then {@link #endBatch}, after which the store holds everything.
+ * hot tuple queue and nothing aborts. Its owner feeds it arrivals, calls {@link #work} as long as
+ * it likes, and then {@link #endBatch}, after which the store holds everything.
  */
 public final class Engine {
   public static final int NO_STAGE = Agenda.NO_STAGE;

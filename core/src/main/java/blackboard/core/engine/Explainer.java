@@ -20,12 +20,11 @@ record Explainer(Context context, Plan plan, Agenda agenda, Blocked blocked, Mat
     List<String> reasons =
         plan.schema.rules().stream()
             .filter(rule -> rule.trigger().id() == tuple.type())
-            .map(
-                rule ->
-                    rule.name()
-                        + ": "
-                        + UserCode.orElse(
-                            () -> reason(rule, tuple, otherwise), error -> "fails with " + error))
+            .map(rule ->
+                rule.name()
+                    + ": "
+                    + UserCode.orElse(
+                        () -> reason(rule, tuple, otherwise), error -> "fails with " + error))
             .toList();
     return reasons.isEmpty() ? List.of("no rule is triggered by this type") : reasons;
   }
@@ -59,7 +58,8 @@ record Explainer(Context context, Plan plan, Agenda agenda, Blocked blocked, Mat
   }
 
   private static String missing(InputDef input, RuleDef rule, Object trigger) {
-    Object key = input.key() == null ? rule.trigger().rawKeyOf(trigger) : input.key().apply(trigger);
+    Object key =
+        input.key() == null ? rule.trigger().rawKeyOf(trigger) : input.key().apply(trigger);
     return "missing input: it waits for %s %s at %s %s"
         .formatted(
             input.suits() == null ? "a" : "a suitable",

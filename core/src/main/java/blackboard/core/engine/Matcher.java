@@ -15,8 +15,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns changes of tuples into tasks. Every tuple that enters or leaves the live store passes through
- * here, so each stored trigger that could fire has a task: on the agenda, blocked, or in a round.
+ * Turns changes of tuples into tasks. Every tuple that enters or leaves the live store passes
+ * through here, so each stored trigger that could fire has a task: on the agenda, blocked, or in a
+ * round.
  */
 final class Matcher {
   private static final Codec<Long> MILLIS = Codec.of(Long.class);
@@ -189,7 +190,8 @@ final class Matcher {
 
   /** When a rule that waits may fire for a stored tuple. */
   long dueMillis(RuleDef rule, Parcel stored) {
-    byte[] arrived = store.get(Trees.arrived(stored.type()), stored.high(), stored.low(), stored.row());
+    byte[] arrived =
+        store.get(Trees.arrived(stored.type()), stored.high(), stored.low(), stored.row());
     return due(rule, arrived == null ? context.clockMillis : MILLIS.decode(arrived));
   }
 

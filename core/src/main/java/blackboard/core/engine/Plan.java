@@ -4,7 +4,6 @@ import blackboard.wire.program.InputDef;
 import blackboard.wire.program.RuleDef;
 import blackboard.wire.program.Schema;
 import blackboard.wire.program.TupleType;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

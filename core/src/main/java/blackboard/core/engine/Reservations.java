@@ -14,8 +14,8 @@ import java.util.Map;
 import java.util.Objects;
 
 /**
- * The owner's side of tasks that run elsewhere: it lends keys to other partitions' rounds, and tells
- * them when a key that they wait on changes. Both are stored, so they outlive any leader.
+ * The owner's side of tasks that run elsewhere: it lends keys to other partitions' rounds, and
+ * tells them when a key that they wait on changes. Both are stored, so they outlive any leader.
  */
 final class Reservations {
   /** A stored reservation. Its number gives the order of the lines. */
@@ -47,7 +47,8 @@ final class Reservations {
         Trees.RESERVATIONS,
         row ->
             row.low() != KEYS
-                || rows.add(Map.entry(new Name(row.high(), row.row()), STORED.decode(row.bytes()))));
+                || rows.add(
+                    Map.entry(new Name(row.high(), row.row()), STORED.decode(row.bytes()))));
     rows.sort(Comparator.comparingLong(row -> row.getValue().number()));
     for (var row : rows) {
       queue(row.getKey(), row.getValue().keys());

@@ -17,8 +17,8 @@ import java.util.function.Predicate;
  * partitions' keys in ascending order of partition, its own included, so rounds never deadlock. The
  * log entry in which its tasks run also holds its releases, and is the decision.
  *
- * <p>Rounds are not stored. One that has not been decided has changed nothing, so a new leader tells
- * every partition that it had dealings with to forget them, and starts again from the tuples.
+ * <p>Rounds are not stored. One that has not been decided has changed nothing, so a new leader
+ * tells every partition that it had dealings with to forget them, and starts again from the tuples.
  */
 final class Rounds {
   private static final int MOST_TASKS = 8192;
@@ -28,7 +28,9 @@ final class Rounds {
   private final Post post;
   private final Consumer<Round> decide;
 
-  /** Each set of partitions has one round under way; the tasks that come meanwhile form the next. */
+  /**
+   * Each set of partitions has one round under way; the tasks that come meanwhile form the next.
+   */
   private final Map<List<Integer>, ArrayDeque<Task>> gathering = new LinkedHashMap<>();
 
   private final Map<List<Integer>, Round> underWay = new LinkedHashMap<>();

@@ -148,10 +148,9 @@ final class Runner {
     Task task = attempt.task;
     if (context.traced) {
       var emitted = attempt.emitted.stream().map(placed -> placed.parcel().tuple()).toList();
-      context.trace(
-          time ->
-              new TraceEvent.Fired(
-                  time, task.rule.name(), attempt.stage(), trigger, attempt.chosen, emitted));
+      context.trace(time ->
+          new TraceEvent.Fired(
+              time, task.rule.name(), attempt.stage(), trigger, attempt.chosen, emitted));
     }
     matcher.consume(task);
     for (int i = 0; i < attempt.taken.size(); i++) {

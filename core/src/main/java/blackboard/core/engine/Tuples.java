@@ -7,7 +7,6 @@ import blackboard.wire.codec.Input;
 import blackboard.wire.program.Budget;
 import blackboard.wire.program.Schema;
 import blackboard.wire.program.TupleType;
-import java.util.Objects;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -22,8 +21,8 @@ public final class Tuples {
   private Tuples() {}
 
   /**
-   * Stores a table's row or a bag's new tuple, and returns it as it now lies. A tuple of a type that
-   * the program has dropped is kept too, for a rollback to find.
+   * Stores a table's row or a bag's new tuple, and returns it as it now lies. A tuple of a type
+   * that the program has dropped is kept too, for a rollback to find.
    */
   public static Parcel add(Store store, Schema schema, Parcel parcel, LongSupplier numbers) {
     TupleType type = schema.type(parcel.type());

@@ -1,10 +1,10 @@
 package blackboard.core.partition;
 
 /**
- * The chunks that some partitions sent, less those that they accepted, as a sum of 128-bit hashes of
- * (sender, receiver, sequence). Over all partitions it is zero when each channel's two counts agree,
- * and otherwise with a chance of 2^-128. Plain counts could cancel between channels; these do not,
- * and still add up a tree in constant space.
+ * The chunks that some partitions sent, less those that they accepted, as a sum of 128-bit hashes
+ * of (sender, receiver, sequence). Over all partitions it is zero when each channel's two counts
+ * agree, and otherwise with a chance of 2^-128. Plain counts could cancel between channels; these
+ * do not, and still add up a tree in constant space.
  */
 record Balance(long high, long low) {
   static final Balance ZERO = new Balance(0, 0);

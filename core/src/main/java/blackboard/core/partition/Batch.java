@@ -13,7 +13,9 @@ final class Batch {
 
   private static final long MOST_NANOS = 4_000_000;
 
-  /** So much is taken in even behind a backlog, since it may be what another partition waits for. */
+  /**
+   * So much is taken in even behind a backlog, since it may be what another partition waits for.
+   */
   private static final int LEAST_INTAKE_BYTES = 32 << 10;
 
   /** Reading the clock costs a fifth of a tiny task, so it is read about this often. */

@@ -21,7 +21,9 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
-/** Carries out clients' changes. Each checks all that it needs first, so it happens whole or not. */
+/**
+ * Carries out clients' changes. Each checks all that it needs first, so it happens whole or not.
+ */
 record Changes(
     Context context,
     Ledger ledger,
@@ -117,7 +119,8 @@ record Changes(
     var search = new Search(turn.engine().schema(), take.filter(), true);
     TupleType type = search.type;
     if (take.leaseMillis() > 0 && (!type.isBag() || type.merge() != null)) {
-      throw Refusal.invalid("only a bag without a merge can be leased, and %s is none", type.name());
+      throw Refusal.invalid(
+          "only a bag without a merge can be leased, and %s is none", type.name());
     }
     var tuples = new ArrayList<byte[]>();
     var granted = new ArrayList<Lease>();
@@ -146,7 +149,8 @@ record Changes(
       TupleType type = Search.type(engine.schema(), output.type());
       if (isSeenWhole(type)) {
         throw Refusal.invalid(
-            "a lease's outputs must go to bags that no rule reads with all(), unlike %s", type.name());
+            "a lease's outputs must go to bags that no rule reads with all(), unlike %s",
+            type.name());
       }
       partitions.add(partitionOf(engine, output));
     }
@@ -229,11 +233,10 @@ record Changes(
   private void refuseIfFull() {
     surroundings
         .full()
-        .ifPresent(
-            reason -> {
-              throw new Refusal(
-                  Reply.Why.FULL, "partition %d has no room: %s".formatted(context.partition, reason));
-            });
+        .ifPresent(reason -> {
+          throw new Refusal(
+              Reply.Why.FULL, "partition %d has no room: %s".formatted(context.partition, reason));
+        });
   }
 
   private Reply saved() {

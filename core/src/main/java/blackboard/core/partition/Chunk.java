@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * What one batch sent on one channel, or part of it: a header, then parcels to its end. The receiver
- * takes the parcels first and then the letters.
+ * What one batch sent on one channel, or part of it: a header, then parcels to its end. The
+ * receiver takes the parcels first and then the letters.
  */
 final class Chunk {
   /** The version and logical time of the batch that sent it, and its letters. */

@@ -10,9 +10,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The extra duty of partition 0's leader: to move the space from phase to phase, and to answer those
- * who wait for a version or for the end. It keeps nothing of its own, so a new leader just asks for
- * reports again.
+ * The extra duty of partition 0's leader: to move the space from phase to phase, and to answer
+ * those who wait for a version or for the end. It keeps nothing of its own, so a new leader just
+ * asks for reports again.
  */
 final class Coordinator {
   /** Even a space that has finished needs a moment to prove it. */
@@ -54,8 +54,8 @@ final class Coordinator {
   }
 
   /**
-   * For a fresh version or the end. Every write acknowledged so far is in the present version, or in
-   * runs at most in the next, and that version ends in an entry that is yet to be proposed. So a
+   * For a fresh version or the end. Every write acknowledged so far is in the present version, or
+   * in runs at most in the next, and that version ends in an entry that is yet to be proposed. So a
    * deposed leader cannot answer.
    */
   void waitFor(Caller caller, Request request, long waitMillis, Phase phase, boolean inRuns) {
@@ -98,7 +98,8 @@ final class Coordinator {
       probeMillis = context.clockMillis + Reporter.REPEAT_MILLIS;
     }
     lastPhase = phase;
-    reporter.probed(new Message.Probe(awaited && !inRuns, again && isUnfinished(phase, report, inRuns)));
+    reporter.probed(
+        new Message.Probe(awaited && !inRuns, again && isUnfinished(phase, report, inRuns)));
     if (phase.revision() == 0) {
       return newestRevision == 0 ? phase : phase.withProgram(newestRevision, false);
     }

@@ -45,10 +45,9 @@ record Inspection(Context context, Engine engine, Phase phase, String waitsFor) 
     String otherwise = waitsFor.isEmpty() ? "it is about to run" : waitsFor;
     return new Reply.Explained(
         search.first(context.store, Math.min(explain.most(), MOST_LISTED), _ -> true).stream()
-            .map(
-                row ->
-                    new Reply.Explanation(
-                        Search.found(row), engine.explain(Parcel.of(search.type.id(), row), otherwise)))
+            .map(row ->
+                new Reply.Explanation(
+                    Search.found(row), engine.explain(Parcel.of(search.type.id(), row), otherwise)))
             .toList());
   }
 

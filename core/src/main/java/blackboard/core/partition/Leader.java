@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One term of leading a partition. Each {@link #step} is a batch: it enters any later phase, serves
- * calls, accepts chunks, runs tasks, and proposes the net effect as one entry. All here but the store
- * is thrown away when the term ends.
+ * calls, accepts chunks, runs tasks, and proposes the net effect as one entry. All here but the
+ * store is thrown away when the term ends.
  */
 final class Leader {
   /** How long bookkeeping, and a clock that timers depend on, may go unwritten. */
@@ -149,7 +149,8 @@ final class Leader {
 
   /**
    * Keeps the engine of the revision that the phase names for as long as it does. After a restart
-   * only a newer one may be at hand: that can drain the channels, but starts no task before its time.
+   * only a newer one may be at hand: that can drain the channels, but starts no task before its
+   * time.
    */
   private void follow(Loaded loaded) {
     int needed = Math.max(1, ledger.phase().revision());
@@ -197,7 +198,8 @@ final class Leader {
   }
 
   private @Nullable Row nextToAdmit() {
-    Row first = context.store.isEmpty(Trees.INBOX) ? null : context.store.firstAt(Trees.INBOX, 0, 0, 0);
+    Row first =
+        context.store.isEmpty(Trees.INBOX) ? null : context.store.firstAt(Trees.INBOX, 0, 0, 0);
     return first != null && first.row() < ledger.admitBelow() ? first : null;
   }
 
@@ -206,7 +208,10 @@ final class Leader {
   }
 
   private boolean hasWork(Engine engine) {
-    return engine.hasWork() || receivers.hasArrivals() || calls.hasArrivals() || nextToAdmit() != null;
+    return engine.hasWork()
+        || receivers.hasArrivals()
+        || calls.hasArrivals()
+        || nextToAdmit() != null;
   }
 
   private boolean isBacklogged() {
@@ -223,7 +228,9 @@ final class Leader {
     } else if (loaded.isEmpty()) {
       dueMillis = Long.MAX_VALUE;
     } else {
-      heard = heard.orLater(coordinator.consider(phase, report, inRuns, loaded.get().spec().revision()));
+      heard =
+          heard.orLater(
+              coordinator.consider(phase, report, inRuns, loaded.get().spec().revision()));
       dueMillis = coordinator.nextMillis(phase, report, inRuns);
     }
     reporter.probeChildren(phase);

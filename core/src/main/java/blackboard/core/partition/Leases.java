@@ -69,7 +69,8 @@ final class Leases {
 
   void end(Held held) {
     byEnd.remove(held);
-    context.store.remove(Trees.leased(held.spot.type()), held.spot.high(), held.spot.low(), held.row);
+    context.store.remove(
+        Trees.leased(held.spot.type()), held.spot.high(), held.spot.low(), held.row);
   }
 
   /** Ends the leases that have run out, and tells of each. */

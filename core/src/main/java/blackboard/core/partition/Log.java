@@ -41,7 +41,8 @@ final class Log {
   }
 
   boolean hasRoom(long mostBytes) {
-    return proposals.size() < (workIsLeft ? FULL_ENTRIES : SMALL_ENTRIES) && bytesInFlight < mostBytes;
+    return proposals.size() < (workIsLeft ? FULL_ENTRIES : SMALL_ENTRIES)
+        && bytesInFlight < mostBytes;
   }
 
   void propose(Store live, Phase phase, boolean hasWorkLeft) {

@@ -9,8 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * All that a batch says to others. It is kept until the batch's entry is proposed, and the host then
- * keeps it until that entry commits: nothing uncommitted leaves a leader.
+ * All that a batch says to others. It is kept until the batch's entry is proposed, and the host
+ * then keeps it until that entry commits: nothing uncommitted leaves a leader.
  */
 final class Outgoing {
   static final Codec<Message.Mail> MAIL = Codec.of(Message.Mail.class);

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One replica of a partition. Its whole state is one {@link Store}, and a log entry is a difference
- * between two states of it, so a follower copies bytes and runs no user code. A {@link Leader} works
- * on a fork, and losing the lead is just dropping that fork.
+ * between two states of it, so a follower copies bytes and runs no user code. A {@link Leader}
+ * works on a fork, and losing the lead is just dropping that fork.
  */
 public final class Partition implements Machine {
   private static final Codec<Request> REQUESTS = Codec.of(Request.class);

@@ -66,7 +66,8 @@ final class Peeks {
   private void stir(Waiter waiter) {
     byDeadline.remove(waiter);
     bySpot.computeIfPresent(
-        spot(waiter.search), (_, waiters) -> waiters.remove(waiter) && waiters.isEmpty() ? null : waiters);
+        spot(waiter.search),
+        (_, waiters) -> waiters.remove(waiter) && waiters.isEmpty() ? null : waiters);
     stirred.add(waiter.call);
   }
 

@@ -23,8 +23,10 @@ record Phase(long version, int stage, long closed, int revision, boolean paused)
     if (equals(other)) {
       return this;
     }
-    Phase run = other.version > version || (other.version == version && other.stage > stage) ? other : this;
-    Phase program = other.revision > revision || (other.revision == revision && other.paused) ? other : this;
+    Phase run =
+        other.version > version || (other.version == version && other.stage > stage) ? other : this;
+    Phase program =
+        other.revision > revision || (other.revision == revision && other.paused) ? other : this;
     return new Phase(
         run.version, run.stage, Math.max(closed, other.closed), program.revision, program.paused);
   }

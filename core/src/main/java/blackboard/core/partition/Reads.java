@@ -55,12 +55,17 @@ final class Reads {
       case Request.ScanInbox inbox -> {
         var changes = new ArrayList<Request>();
         OptionalLong next =
-            page(state, Trees.INBOX, inbox.from(), b -> changes.add(Edit.CODEC.decode(b).asRequest()));
+            page(
+                state,
+                Trees.INBOX,
+                inbox.from(),
+                b -> changes.add(Edit.CODEC.decode(b).asRequest()));
         yield new Reply.Waiting(changes, next);
       }
       case Request.ScanTrace trace -> {
         var events = new ArrayList<TraceEvent>();
-        OptionalLong next = page(state, Trees.TRACE, trace.from(), b -> events.add(EVENTS.decode(b)));
+        OptionalLong next =
+            page(state, Trees.TRACE, trace.from(), b -> events.add(EVENTS.decode(b)));
         yield new Reply.Traced(events, next);
       }
     };
@@ -76,7 +81,9 @@ final class Reads {
         scan.after(),
         row -> {
           more[0] =
-              found.size() >= most || replyBytes >= Search.MOST_BYTES || examined++ >= MOST_EXAMINED;
+              found.size() >= most
+                  || replyBytes >= Search.MOST_BYTES
+                  || examined++ >= MOST_EXAMINED;
           if (!more[0]) {
             lastSeen = row;
             if (search.matches(state, row)) {

@@ -52,7 +52,8 @@ final class Receivers {
     this.outgoing = outgoing;
     this.ackBytes = ackBytes;
     receivers = new Receiver[context.partitions];
-    // What the last leader held and had not accepted is lost; its senders need not wait to find out.
+    // What the last leader held and had not accepted is lost; its senders need not wait to find
+    // out.
     ledger.forEachSource(from -> acknowledge(receiver(from), true));
   }
 

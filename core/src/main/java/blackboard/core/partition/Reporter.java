@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The end is found by channel counting. If every partition reports a committed state in which it
  * had nothing to do, and in those states each channel's sender has sent just what its receiver has
- * accepted, then they form one consistent state of the space in which nothing can happen. The reports
- * may be of any age and order, so none need be withdrawn, and a failover or a move changes nothing.
+ * accepted, then they form one consistent state of the space in which nothing can happen. The
+ * reports may be of any age and order, so none need be withdrawn, and a failover or a move changes
+ * nothing.
  */
 final class Reporter {
   static final long REPEAT_MILLIS = 200;
@@ -135,6 +136,8 @@ final class Reporter {
     reported = new Heard(phase, report);
     reportedMillis = context.clockMillis;
     reportAgain = false;
-    return report.wantsRun() && !phase.isAdmitted() ? reportedMillis + REPEAT_MILLIS : Long.MAX_VALUE;
+    return report.wantsRun() && !phase.isAdmitted()
+        ? reportedMillis + REPEAT_MILLIS
+        : Long.MAX_VALUE;
   }
 }

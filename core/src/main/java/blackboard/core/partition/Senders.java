@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The sending ends of a partition's channels. A chunk enters the outbox in the entry of the tasks
- * that made it, and stays there, to be sent again by any leader, until its receiver has committed it.
+ * that made it, and stays there, to be sent again by any leader, until its receiver has committed
+ * it.
  */
 final class Senders implements Post {
   /** Small enough that a receiver can run a whole chunk's tasks in the batch that accepts it. */
@@ -116,7 +117,10 @@ final class Senders implements Post {
       // Only a deposed leader can hear of chunks that it has not sent.
       long upTo = Math.min(ack.committed(), sender.sent);
       forEachChunk(
-          sender, sender.acknowledged, upTo, row -> sender.unacknowledgedBytes -= row.bytes().length);
+          sender,
+          sender.acknowledged,
+          upTo,
+          row -> sender.unacknowledgedBytes -= row.bytes().length);
       sender.acknowledged = upTo;
       sender.heardMillis = context.clockMillis;
       untrimmed.add(sender);
@@ -126,7 +130,8 @@ final class Senders implements Post {
     }
     long start = Math.max(ack.held(), sender.acknowledged);
     if (ack.resend()
-        && (start != sender.resentFrom || context.clockMillis - sender.resentMillis >= RESEND_MILLIS)) {
+        && (start != sender.resentFrom
+            || context.clockMillis - sender.resentMillis >= RESEND_MILLIS)) {
       sender.resentFrom = start;
       sender.resentMillis = context.clockMillis;
       forEachChunk(
@@ -203,8 +208,7 @@ final class Senders implements Post {
     }
   }
 
-  private void forEachChunk(
-      Sender sender, long from, long to, Consumer<Row> visitor) {
+  private void forEachChunk(Sender sender, long from, long to, Consumer<Row> visitor) {
     context.store.scanAt(
         Trees.OUTBOX,
         sender.to,

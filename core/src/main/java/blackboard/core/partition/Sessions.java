@@ -72,7 +72,8 @@ final class Sessions {
 
   /** Removes some old rows. It waits for an entry that is being written anyway. */
   void sweep() {
-    long sweeps = Math.min(SWEEPS_PER_PASS / 60, (context.clockMillis - sweptMillis) / SWEEP_MILLIS);
+    long sweeps =
+        Math.min(SWEEPS_PER_PASS / 60, (context.clockMillis - sweptMillis) / SWEEP_MILLIS);
     if (sweeps <= 0 || context.clockMillis < KEEP_MILLIS) {
       return;
     }
@@ -83,7 +84,8 @@ final class Sessions {
     boolean ended =
         sweepFrom == null
             ? store.scan(Trees.SESSIONS, collect)
-            : store.scan(Trees.SESSIONS, sweepFrom.high(), sweepFrom.low(), sweepFrom.row(), collect);
+            : store.scan(
+                Trees.SESSIONS, sweepFrom.high(), sweepFrom.low(), sweepFrom.row(), collect);
     sweepFrom = ended ? null : rows.getLast();
     for (Row row : rows) {
       if (new Input(row.bytes()).varLong() + KEEP_MILLIS < context.clockMillis) {

@@ -66,7 +66,8 @@ final class Snapshots {
     }
     throw version > newestClosed
         ? new Refusal(Reply.Why.NOT_YET, "this replica has not reached version " + version)
-        : new Refusal(Reply.Why.DROPPED, "version " + version + " is no longer kept; read a newer one");
+        : new Refusal(
+            Reply.Why.DROPPED, "version " + version + " is no longer kept; read a newer one");
   }
 
   synchronized @Nullable Snapshot find(long version) {

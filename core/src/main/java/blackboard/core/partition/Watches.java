@@ -18,8 +18,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Clients' watches. Each matching arrival is numbered and stored in the entry that brings it, and is
- * kept until the client asks for a later one, so no failover makes a gap or a repeat.
+ * Clients' watches. Each matching arrival is numbered and stored in the entry that brings it, and
+ * is kept until the client asks for a later one, so no failover makes a gap or a repeat.
  */
 final class Watches {
   /** A stored watch: it holds the events from {@code first} up to {@code next}. */
@@ -136,7 +136,11 @@ final class Watches {
       return Long.MAX_VALUE;
     }
     while (store.sizeBytes(Trees.EVENTS) > mostBytes) {
-      stop(watches.values().stream().max(Comparator.comparingLong(w -> w.next - w.first)).orElseThrow().id);
+      stop(
+          watches.values().stream()
+              .max(Comparator.comparingLong(w -> w.next - w.first))
+              .orElseThrow()
+              .id);
     }
     for (Watch watch : List.copyOf(watches.values())) {
       if (context.clockMillis - watch.polledMillis > IDLE_MILLIS + NOTE_POLL_MILLIS

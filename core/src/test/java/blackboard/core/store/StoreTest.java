@@ -45,7 +45,8 @@ class StoreTest {
         assertThat(follower.sizeBytes()).isEqualTo(leader.sizeBytes());
       }
       var restored = new Store();
-      new Pieces(leader, 500, _ -> {}).forEachRemaining(piece -> Delta.apply(new Input(piece), restored));
+      new Pieces(leader, 500, _ -> {})
+          .forEachRemaining(piece -> Delta.apply(new Input(piece), restored));
       assertThat(rows(restored)).isEqualTo(rows(model));
     }
   }
