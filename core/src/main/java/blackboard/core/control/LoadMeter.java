@@ -3,6 +3,7 @@ package blackboard.core.control;
 import blackboard.core.Node;
 import blackboard.core.host.GroupStatus;
 import blackboard.core.host.Host;
+import blackboard.core.partition.Partition;
 import blackboard.wire.Group;
 import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;

@@ -5,6 +5,7 @@ import blackboard.core.host.Founder;
 import blackboard.core.host.GroupStatus;
 import blackboard.core.host.Host;
 import blackboard.core.machine.Machine;
+import blackboard.core.partition.Partition;
 import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlRequest;

@@ -34,7 +34,9 @@ public final class Tuples {
       if (waiting != null) {
         placed = merged(store, type, merge, waiting, parcel, numbers);
       }
-    } else if (type != null ? type.isBag() : schema.layout().types().get(parcel.type()).isBag()) {
+    } else if (type != null
+        ? type.isBag()
+        : schema.layout().types().get(parcel.type()).kind().isBag()) {
       placed = parcel.atRow(numbers.getAsLong());
     }
     store.put(tree, placed.high(), placed.low(), placed.row(), placed.bytes());
