@@ -5,6 +5,7 @@ import blackboard.api.Slot;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.wire.program.TupleType;
+import java.util.NavigableMap;
 import java.util.NoSuchElementException;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -140,7 +141,7 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
     }
   }
 
-  private TreeMap<Long, byte[]> changeMap() {
+  private NavigableMap<Long, byte[]> changeMap() {
     if (changes == null) {
       var map = new TreeMap<Long, byte[]>();
       if (onlyChange != null) {

@@ -83,7 +83,8 @@ record Changes(
     List<Parcel> parcels = write.tuples().stream().map(tuple -> parcel(engine, tuple)).toList();
     for (Parcel parcel : parcels) {
       if (partitionOf(engine, parcel) != context.partition) {
-        throw Refusal.invalid("a tuple's key does not belong to partition %d", context.partition);
+        throw Refusal.invalid(
+            "a tuple's key does not belong to partition %d".formatted(context.partition));
       }
     }
     if (turn.mayMeetReservations()) {
@@ -99,7 +100,7 @@ record Changes(
   private Reply remove(Request.Remove remove, Turn turn) {
     TupleType type = Search.type(turn.engine().schema(), remove.type());
     if (type.isBag()) {
-      throw Refusal.invalid("%s is a bag; take its tuples instead", type.name());
+      throw Refusal.invalid("%s is a bag; take its tuples instead".formatted(type.name()));
     }
     Spot spot = spot(type, remove.position());
     turn.need(Set.of(spot));
@@ -120,7 +121,7 @@ record Changes(
     TupleType type = search.type;
     if (take.leaseMillis() > 0 && (!type.isBag() || type.merge() != null)) {
       throw Refusal.invalid(
-          "only a bag without a merge can be leased, and %s is none", type.name());
+          "only a bag without a merge can be leased, and %s is none".formatted(type.name()));
     }
     var tuples = new ArrayList<byte[]>();
     var granted = new ArrayList<Lease>();
@@ -149,8 +150,8 @@ record Changes(
       TupleType type = Search.type(engine.schema(), output.type());
       if (isSeenWhole(type)) {
         throw Refusal.invalid(
-            "a lease's outputs must go to bags that no rule reads with all(), unlike %s",
-            type.name());
+            "a lease's outputs must go to bags that no rule reads with all(), unlike %s"
+                .formatted(type.name()));
       }
       partitions.add(partitionOf(engine, output));
     }
@@ -248,7 +249,7 @@ record Changes(
     try {
       return type.partitionOf(parcel.high(), context.partitions);
     } catch (IllegalArgumentException outOfRange) {
-      throw Refusal.invalid("%s", outOfRange.getMessage());
+      throw Refusal.invalid(String.valueOf(outOfRange.getMessage()));
     }
   }
 
@@ -256,13 +257,14 @@ record Changes(
     TupleType type = Search.type(engine.schema(), tuple.type());
     if (tuple.bytes().length > Request.MAX_TUPLE_BYTES) {
       throw Refusal.invalid(
-          "a %s has %d bytes; the limit is %d",
-          type.name(), tuple.bytes().length, Request.MAX_TUPLE_BYTES);
+          "a %s has %d bytes; the limit is %d"
+              .formatted(type.name(), tuple.bytes().length, Request.MAX_TUPLE_BYTES));
     }
     return UserCode.orElse(
         () -> Parcel.of(type, type.codec().decode(tuple.bytes()), tuple.bytes()),
         error -> {
-          throw Refusal.invalid("the program does not accept this %s: %s", type.name(), error);
+          throw Refusal.invalid(
+              "the program does not accept this %s: %s".formatted(type.name(), error));
         });
   }
 

@@ -158,7 +158,7 @@ final class Coordinator {
     for (Waiter waiter : waiters) {
       boolean forEnd = waiter.request instanceof Request.Await;
       boolean met =
-          forEnd && !inRuns
+          (forEnd && !inRuns)
               ? finished && phase.version() > waiter.version
               : version.version() >= Math.max(0, waiter.version);
       if (met) {

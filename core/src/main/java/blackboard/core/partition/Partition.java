@@ -197,7 +197,7 @@ public final class Partition implements Machine {
     try {
       return REQUESTS.decode(body);
     } catch (MalformedException malformed) {
-      throw Refusal.invalid("the request cannot be read: %s", malformed.getMessage());
+      throw Refusal.invalid("the request cannot be read: %s".formatted(malformed.getMessage()));
     }
   }
 }

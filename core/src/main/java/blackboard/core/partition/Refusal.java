@@ -11,7 +11,7 @@ final class Refusal extends RuntimeException {
     reply = new Reply.Refused(why, message);
   }
 
-  static Refusal invalid(String format, Object... values) {
-    return new Refusal(Reply.Why.INVALID, String.format(format, values));
+  static Refusal invalid(String message) {
+    return new Refusal(Reply.Why.INVALID, message);
   }
 }

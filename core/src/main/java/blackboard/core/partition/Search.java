@@ -40,7 +40,8 @@ final class Search {
           UserCode.orElse(
               () -> type.matcher(filter),
               error -> {
-                throw Refusal.invalid("the template does not fit %s: %s", type.name(), error);
+                throw Refusal.invalid(
+                    "the template does not fit %s: %s".formatted(type.name(), error));
               });
       // A tuple that the program can no longer decode matches no field.
       fields = bytes -> UserCode.orElse(() -> matcher.test(type.codec().decode(bytes)), _ -> false);
@@ -55,7 +56,7 @@ final class Search {
     // The client may know a revision that has not reached this partition.
     throw id >= schema.layout().types().size() && id < Schema.MAX_TYPES
         ? new Refusal(Reply.Why.NOT_YET, "this partition does not know tuple type " + id + " yet")
-        : Refusal.invalid("the program has no tuple type %d", id);
+        : Refusal.invalid("the program has no tuple type %d".formatted(id));
   }
 
   static Position position(Row row) {

@@ -40,7 +40,8 @@ final class Sessions {
   /** The reply that this request got before, or none if it is new. */
   byte @Nullable [] replyTo(RequestId id) {
     if (id.sequence() < 0 || id.doneBelow() > id.sequence()) {
-      throw Refusal.invalid("request %d cannot be done below %d", id.sequence(), id.doneBelow());
+      throw Refusal.invalid(
+          "request %d cannot be done below %d".formatted(id.sequence(), id.doneBelow()));
     }
     Input stored = read(id.session(), id.sequence());
     if (stored != null) {

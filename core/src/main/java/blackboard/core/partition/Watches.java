@@ -86,7 +86,8 @@ final class Watches {
       return;
     }
     if (watches.size() >= MOST_WATCHES) {
-      throw Refusal.invalid("a space may have %d watches at most; close some", MOST_WATCHES);
+      throw Refusal.invalid(
+          "a space may have %d watches at most; close some".formatted(MOST_WATCHES));
     }
     var watch = new Watch(id, new Stored(filter, 0, 0, context.clockMillis));
     watch.search = search;
@@ -120,7 +121,8 @@ final class Watches {
       throw gone();
     }
     if (poll.from() > watch.next) {
-      throw Refusal.invalid("the watch has seen %d events, not %d", watch.next, poll.from());
+      throw Refusal.invalid(
+          "the watch has seen %d events, not %d".formatted(watch.next, poll.from()));
     }
     if (poll.from() > watch.first || context.clockMillis - watch.polledMillis > NOTE_POLL_MILLIS) {
       dropBelow(watch, poll.from());
