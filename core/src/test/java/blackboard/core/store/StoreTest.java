@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -99,7 +100,7 @@ class StoreTest {
       SplittableRandom random,
       int spread,
       double removals,
-      TreeMap<Place, byte[]> model,
+      NavigableMap<Place, byte[]> model,
       Store store) {
     var place =
         new Place(
