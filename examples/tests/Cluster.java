@@ -4,16 +4,12 @@ import blackboard.client.Blackboard;
 import blackboard.client.Space;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Random;
-import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -30,7 +26,7 @@ final class Cluster {
   private Cluster() throws IOException {
     folder = Files.createTempDirectory("blackboard-examples");
     Runtime.getRuntime().addShutdownHook(new Thread(this::remove));
-    ok("cluster", "up", "--nodes", "3", "--port", Integer.toString(freePorts()));
+    ok("cluster", "up", "--nodes", "3", "--port", "0", "--memory", "2500");
     client = Blackboard.connect(folder.toString());
   }
 
@@ -42,23 +38,6 @@ final class Cluster {
       return shared;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
-    }
-  }
-
-  /** The first of twelve free ports in a row. */
-  static int freePorts() {
-    return new Random()
-        .ints(16_000, 16_988)
-        .filter(first -> IntStream.range(first, first + 12).allMatch(Cluster::isFree))
-        .findFirst()
-        .orElseThrow();
-  }
-
-  private static boolean isFree(int port) {
-    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return true;
-    } catch (IOException e) {
-      return false;
     }
   }
 

@@ -38,4 +38,37 @@ class ManualTest {
         .extracting(RuleDef::name)
         .containsExactly("deposit", "withdraw", "lapse", "recompute", "expire Lapsed");
   }
+
+  @Test
+  void theTutorialsCommandsPrintWhatItShows() throws IOException {
+    for (String source : snippets("tutorial.md", "java")) {
+      String name = source.replaceAll("(?s).*public class (\\w+).*", "$1");
+      Files.writeString(folder.resolve(name + ".java"), source);
+    }
+    for (String name : List.of("blackboard", "target")) {
+      Files.createSymbolicLink(folder.resolve(name), Cluster.HOME.resolve(name));
+    }
+    var script = new StringBuilder("set -e; PATH=$JAVA_HOME/bin:$PATH\n");
+    var shown = new StringBuilder();
+    List<String> lines = String.join("", snippets("tutorial.md", "console")).lines().toList();
+    for (int i = 0; i < lines.size(); i++) {
+      if (lines.get(i).startsWith("$ ")) {
+        boolean showsOutput = i + 1 < lines.size() && !lines.get(i + 1).startsWith("$ ");
+        script.append(
+            lines.get(i).substring(2).replace("--nodes 3", "--nodes 3 --port 0 --memory 1500"));
+        script.append(showsOutput ? "\n" : " >&2\n");
+      } else {
+        shown.append(lines.get(i)).append('\n');
+      }
+    }
+    try {
+      assertThat(bash(script.toString()).ok()).isEqualTo(shown.toString());
+    } finally {
+      bash("./blackboard cluster down --cluster shop-cluster");
+    }
+  }
+
+  private Command.Result bash(String script) {
+    return Command.run(new ProcessBuilder("bash", "-c", script).directory(folder.toFile()));
+  }
 }

@@ -20,7 +20,12 @@ import picocli.CommandLine.Parameters;
 public final class DeployCommand implements Runnable {
   @Mixin private ClusterOption cluster = new ClusterOption();
 
-  @Option(names = "--space", required = true, paramLabel = "NAME", description = "The space.")
+  @Option(
+      names = "--space",
+      required = true,
+      defaultValue = "${env:BLACKBOARD_SPACE}",
+      paramLabel = "NAME",
+      description = "Default: $BLACKBOARD_SPACE.")
   private String space = "";
 
   @Option(

@@ -16,7 +16,12 @@ import picocli.CommandLine.Option;
 public final class RollbackCommand implements Runnable {
   @Mixin private ClusterOption cluster = new ClusterOption();
 
-  @Option(names = "--space", required = true, paramLabel = "NAME", description = "The space.")
+  @Option(
+      names = "--space",
+      required = true,
+      defaultValue = "${env:BLACKBOARD_SPACE}",
+      paramLabel = "NAME",
+      description = "Default: $BLACKBOARD_SPACE.")
   private String space = "";
 
   @Option(

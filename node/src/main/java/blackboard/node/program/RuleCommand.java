@@ -11,7 +11,12 @@ import picocli.CommandLine.Parameters;
 public abstract sealed class RuleCommand implements Runnable {
   @Mixin private ClusterOption cluster = new ClusterOption();
 
-  @Option(names = "--space", required = true, paramLabel = "NAME", description = "The space.")
+  @Option(
+      names = "--space",
+      required = true,
+      defaultValue = "${env:BLACKBOARD_SPACE}",
+      paramLabel = "NAME",
+      description = "Default: $BLACKBOARD_SPACE.")
   private String space = "";
 
   @Parameters(paramLabel = "RULE", description = "The rule's name.")

@@ -1,0 +1,61 @@
+#!/usr/bin/env python3
+"""A worker for Jobs.java, using only HTTP.
+
+    worker.py --space jobs http://127.0.0.1:7001 http://127.0.0.1:7005
+
+A job may be worked on twice, if a worker stalls for longer than its lease. Only one result counts.
+"""
+
+import argparse
+import hashlib
+import http.client
+import itertools
+import json
+import sys
+import time
+import urllib.error
+import urllib.request
+import uuid
+
+
+def post(spaces, path, body):
+    """Tries the nodes in turn. The one key makes all the attempts apply once."""
+    headers = {"Content-Type": "application/json", "Idempotency-Key": str(uuid.uuid4())}
+    for space in itertools.islice(itertools.cycle(spaces), 100):
+        request = urllib.request.Request(space + path, json.dumps(body).encode(), headers)
+        try:
+            with urllib.request.urlopen(request, timeout=60) as reply:
+                return json.load(reply)
+        except urllib.error.HTTPError as refusal:
+            if refusal.code not in (429, 503):
+                return json.load(refusal)
+        except (OSError, http.client.HTTPException):
+            pass
+        time.sleep(0.2)
+    sys.exit("worker: no node answers")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("nodes", nargs="+", help="the HTTP addresses of some nodes")
+    parser.add_argument("--space", default="jobs")
+    parser.add_argument("--drain", action="store_true", help="stop once no job is waiting")
+    options = parser.parse_args()
+    spaces = [f"{node}/v1/spaces/{options.space}" for node in options.nodes]
+
+    while True:
+        taken = post(spaces, "/tuples/Job/lease?lease_ms=30000&wait_ms=1000", {})
+        if "error" in taken:
+            sys.exit("worker: " + taken["message"])
+        if not taken["tuples"] and options.drain:
+            return
+        for job in taken["tuples"]:
+            digest = hashlib.sha256(job["text"].encode()).hexdigest()
+            result = {"id": job["id"], "batch": job["batch"], "sha256": digest}
+            done = post(spaces, f"/leases/{taken['lease']}/complete", {"Result": [result]})
+            if "error" in done:
+                print(f"job {job['id']}: {done['message']}", file=sys.stderr)
+
+
+if __name__ == "__main__":
+    main()
