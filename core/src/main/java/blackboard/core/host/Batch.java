@@ -81,9 +81,8 @@ final class Batch {
   }
 
   static List<PeerMessage> read(ByteBuffer frame) {
-    Input rest = Input.of(frame);
-    int headBytes = rest.fixedInt();
-    Input head = new Input(rest.array(), rest.skip(headBytes), headBytes);
+    ByteBuffer rest = frame.duplicate();
+    Input head = new Input(take(rest, new Input(take(rest, Integer.BYTES)).fixedInt()));
     List<PeerMessage> messages = new ArrayList<>();
     while (head.hasRemaining()) {
       int form = head.fixedByte();
@@ -129,7 +128,7 @@ final class Batch {
     head.bool(append.probe());
   }
 
-  private static Append readAppend(Input head, Input rest) {
+  private static Append readAppend(Input head, ByteBuffer rest) {
     int count = head.count();
     List<Entry> entries = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
@@ -157,8 +156,18 @@ final class Batch {
     }
   }
 
-  private static byte[] readBody(Input head, Input rest) {
+  private static byte[] readBody(Input head, ByteBuffer rest) {
     int length = head.varInt();
-    return (length < LARGE_BYTES ? head : rest).raw(length);
+    return length < LARGE_BYTES ? head.raw(length) : take(rest, length);
+  }
+
+  private static byte[] take(ByteBuffer from, int length) {
+    if (length < 0 || length > from.remaining()) {
+      throw new MalformedException(
+          "a frame claims " + length + " more bytes and has " + from.remaining());
+    }
+    byte[] bytes = new byte[length];
+    from.get(bytes);
+    return bytes;
   }
 }

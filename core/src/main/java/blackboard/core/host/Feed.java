@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Feed {
   private static final int MOST_PORTION_BYTES = 1 << 20;
+
+  /** Entries may have to be read from disk, and the loop thread has beats to send. */
+  private static final int MOST_TURN_BYTES = 8 << 20;
+
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
   /** The machine's committed state as of an entry. */
@@ -57,6 +61,10 @@ final class Feed {
       restore();
     }
     while (index < commitIndex && portionsInMailbox < 2) {
+      if (host.fedThisTurnBytes > MOST_TURN_BYTES) {
+        host.execute(replica::flushSoon);
+        return;
+      }
       if (log.kind(++index) == Raft.DATA) {
         apply(log.entry(index));
       }
@@ -78,7 +86,9 @@ final class Feed {
 
   private void apply(Entry entry) {
     actor.tell(() -> machine.apply(entry.body()));
-    portionBytes += entry.body().length + ENTRY_OVERHEAD_BYTES;
+    int bytes = entry.body().length + ENTRY_OVERHEAD_BYTES;
+    host.fedThisTurnBytes += bytes;
+    portionBytes += bytes;
     if (portionBytes >= Math.min(MOST_PORTION_BYTES, host.limits.windowBytes() / 2)) {
       portionBytes = 0;
       portionsInMailbox++;

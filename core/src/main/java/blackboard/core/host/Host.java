@@ -66,6 +66,10 @@ public final class Host implements Network.Receiver {
   /** The bytes of committed entries that stay in memory for a slow reader. */
   long retainedBytes;
 
+  /** The bytes of entries given to machines in this turn of the loop. */
+  long fedThisTurnBytes;
+
+  final SnapshotQueue snapshots = new SnapshotQueue();
   private final Clients clients;
   private final NodeCalls calls;
   private final Founding founding;
@@ -346,6 +350,7 @@ public final class Host implements Network.Receiver {
       }
     }
     turnEndScheduled = false;
+    fedThisTurnBytes = 0;
   }
 
   private void tick() {

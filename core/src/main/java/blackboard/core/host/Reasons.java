@@ -18,13 +18,14 @@ final class Reasons {
     if (voterCount == 0) {
       return "this node's replica is empty and has not yet heard from a leader";
     }
-    if (missing.isEmpty()) {
-      return raft.lacksCommitted()
-          ? "this node's replica has lost saved data and waits for another to lead"
-          : "its replicas are choosing a leader";
-    }
-    if (2 * (voterCount - missing.size()) <= voterCount) {
+    if (2 * (voterCount - missing.size()) <= voterCount && !missing.isEmpty()) {
       return unreachable(voterCount, missing);
+    }
+    if (raft.lacksCommitted()) {
+      return "this node's replica lacks saved data and waits for another to lead";
+    }
+    if (missing.isEmpty() || !raft.isElectionStuck()) {
+      return "its replicas are choosing a leader";
     }
     return ("it has no leader, and needs every replica while one is new or has been through a power"
             + " cut, a restore or damage; restart %s, or use `cluster remove` if gone for good")

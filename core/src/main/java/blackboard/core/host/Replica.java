@@ -162,7 +162,8 @@ final class Replica implements Environment {
     for (Raft.Peer peer : raft.peers()) {
       SnapshotSender sender = senders.get(peer.node());
       if (peer.answering()) {
-        needed = Math.min(needed, 1 + (sender != null ? sender.index() : peer.matchIndex()));
+        needed =
+            Math.min(needed, sender != null ? sender.firstIndexNeeded() : peer.matchIndex() + 1);
       }
     }
     log.log().retainFrom(needed);
@@ -282,9 +283,9 @@ final class Replica implements Environment {
 
   @Override
   public void startSnapshot(int node) {
-    SnapshotSender sender = new SnapshotSender(host, this, node);
+    SnapshotSender sender = new SnapshotSender(host, this, feed, node);
     senders.put(node, sender);
-    sender.start(feed);
+    host.snapshots.add(sender);
   }
 
   @Override
@@ -292,6 +293,7 @@ final class Replica implements Environment {
     SnapshotSender sender = senders.remove(node);
     if (sender != null) {
       sender.stop();
+      host.snapshots.remove(sender);
     }
   }
 

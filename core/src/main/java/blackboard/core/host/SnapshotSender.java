@@ -16,6 +16,7 @@ final class SnapshotSender {
 
   private final Host host;
   private final Replica replica;
+  private final Feed feed;
   private final int node;
   final long stream;
   private long index;
@@ -25,19 +26,20 @@ final class SnapshotSender {
   private boolean cutting;
   private boolean stopped;
 
-  SnapshotSender(Host host, Replica replica, int node) {
+  SnapshotSender(Host host, Replica replica, Feed feed, int node) {
+    this.feed = feed;
     this.host = host;
     this.replica = replica;
     this.node = node;
     stream = host.random.nextLong();
   }
 
-  /** The entry that the image ends at. */
-  long index() {
-    return index;
+  /** Where the follower will go on from, once that is known. */
+  long firstIndexNeeded() {
+    return index == 0 ? Long.MAX_VALUE : index + 1;
   }
 
-  void start(Feed feed) {
+  void start() {
     feed.freeze(frozen -> {
       if (!stopped) {
         long term = replica.raft.term();

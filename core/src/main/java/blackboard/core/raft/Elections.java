@@ -41,6 +41,11 @@ final class Elections {
     return silent;
   }
 
+  /** Whether an election has gone on for longer than a healthy one takes. */
+  boolean isStuck() {
+    return attempts > MOST_DOUBLINGS;
+  }
+
   /** A new group's first voter stands at once. Any other replica first listens for a leader. */
   void start(boolean founding) {
     int rank = rank(raft.self, 0);

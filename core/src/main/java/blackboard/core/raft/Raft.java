@@ -151,6 +151,10 @@ public final class Raft {
     return elections.silentVoters();
   }
 
+  public boolean isElectionStuck() {
+    return elections.isStuck();
+  }
+
   public List<Peer> peers() {
     Leader leading = leader;
     return leading == null
