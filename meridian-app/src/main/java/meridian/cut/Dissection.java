@@ -41,7 +41,7 @@ public final class Dissection {
   }
 
   public Piece of(Graph graph) {
-    Region whole = Region.of(graph);
+    Region whole = Region.of(graph, HUB_DEGREE);
     int[] hubs =
         IntStream.range(0, whole.size())
             .filter(v -> whole.degree(v) >= HUB_DEGREE)
@@ -51,12 +51,20 @@ public final class Dissection {
             .mapToInt(Integer::intValue)
             .sorted()
             .toArray();
-    if (hubs.length == 0) {
-      return dissect(whole);
+    return divide(whole, new Cut(neighboursTogether(whole, hubs), hubs, new int[0]));
+  }
+
+  /** All but the hubs, breadth first: a file's own order may scatter neighbours over memory. */
+  private static int[] neighboursTogether(Region whole, int[] hubs) {
+    int[] hops = new int[whole.size()];
+    Arrays.stream(hubs).forEach(hub -> hops[hub] = 1);
+    int[] order = new int[whole.size() - hubs.length];
+    for (int v = 0, end = 0; v < hops.length; v++) {
+      if (hops[v] == 0) {
+        end = whole.flood(v, hops, order, end);
+      }
     }
-    int[] rest =
-        IntStream.range(0, whole.size()).filter(v -> Arrays.binarySearch(hubs, v) < 0).toArray();
-    return divide(whole, new Cut(rest, hubs, new int[0]));
+    return order;
   }
 
   private Piece dissect(Region region) {

@@ -1,6 +1,8 @@
 package meridian.cut;
 
+import com.carrotsearch.hppc.IntArrayDeque;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import meridian.graph.Graph;
 
@@ -10,9 +12,14 @@ import meridian.graph.Graph;
  * @param vertices each vertex's number in the whole graph
  * @param x longitudes, or empty
  * @param y latitudes, or empty
+ * @param stations without coordinates, 1 for each end of an unusually long edge; otherwise empty
  */
-record Region(int[] vertices, int[] first, int[] neighbours, int[] x, int[] y) {
-  static Region of(Graph graph) {
+record Region(int[] vertices, int[] first, int[] neighbours, int[] x, int[] y, int[] stations) {
+  /** One edge in this many counts as unusually long. */
+  private static final int LONG_EDGE_RARITY = 500;
+
+  /** The whole graph; a hub has at least {@code hubDegree} edges. */
+  static Region of(Graph graph, int hubDegree) {
     int size = graph.vertexCount();
     boolean[] oneWay = new boolean[graph.edgeCount()];
     IntStream.range(0, size)
@@ -45,7 +52,26 @@ record Region(int[] vertices, int[] first, int[] neighbours, int[] x, int[] y) {
         first,
         neighbours,
         at == null ? new int[0] : at.longitudes(),
-        at == null ? new int[0] : at.latitudes());
+        at == null ? new int[0] : at.latitudes(),
+        at == null ? stations(graph, v -> first[v + 1] - first[v] >= hubDegree) : new int[0]);
+  }
+
+  private static int[] stations(Graph graph, IntPredicate isHub) {
+    int[] longest = new int[graph.vertexCount()];
+    for (int v = 0; v < longest.length; v++) {
+      for (int e = graph.firstEdge()[v]; e < graph.firstEdge()[v + 1]; e++) {
+        int head = graph.heads()[e];
+        if (!isHub.test(v) && !isHub.test(head)) {
+          longest[v] = Math.max(longest[v], graph.weights()[e]);
+          longest[head] = Math.max(longest[head], graph.weights()[e]);
+        }
+      }
+    }
+    int[] sorted = longest.clone();
+    Arrays.parallelSort(sorted);
+    int usual =
+        sorted.length == 0 ? 0 : sorted[sorted.length - 1 - sorted.length / LONG_EDGE_RARITY];
+    return Arrays.stream(longest).map(weight -> weight > usual ? 1 : 0).toArray();
   }
 
   int size() {
@@ -81,7 +107,13 @@ record Region(int[] vertices, int[] first, int[] neighbours, int[] x, int[] y) {
       }
       keptFirst[i + 1] = count;
     }
-    return new Region(pick(vertices, members), keptFirst, kept, pick(x, members), pick(y, members));
+    return new Region(
+        pick(vertices, members),
+        keptFirst,
+        kept,
+        pick(x, members),
+        pick(y, members),
+        pick(stations, members));
   }
 
   /** The whole graph's numbers for some vertices. */
@@ -99,21 +131,34 @@ record Region(int[] vertices, int[] first, int[] neighbours, int[] x, int[] y) {
 
   /**
    * Visits, breadth first, the vertices connected to {@code start} whose {@code hops} are still 0.
-   * It gives them their distance plus one, and appends them to the queue from {@code end} on.
+   * It gives them their distance plus one, and appends them to the queue from {@code end} on. An
+   * edge between stations is a last resort, or railways would make distant places seem close.
    *
    * @return the new end of the queue
    */
   int flood(int start, int[] hops, int[] queue, int end) {
-    int next = end;
-    queue[end++] = start;
-    hops[start] = 1;
-    while (next < end) {
-      int vertex = queue[next++];
-      for (int e = first[vertex]; e < first[vertex + 1]; e++) {
-        int neighbour = neighbours[e];
-        if (hops[neighbour] == 0) {
-          hops[neighbour] = hops[vertex] + 1;
-          queue[end++] = neighbour;
+    IntArrayDeque deferred = new IntArrayDeque();
+    deferred.addLast(start, 1);
+    while (!deferred.isEmpty()) {
+      int entry = deferred.removeFirst();
+      int distance = deferred.removeFirst();
+      if (hops[entry] != 0) {
+        continue;
+      }
+      int next = end;
+      queue[end++] = entry;
+      hops[entry] = distance;
+      while (next < end) {
+        int vertex = queue[next++];
+        boolean station = stations.length > 0 && stations[vertex] == 1;
+        for (int e = first[vertex]; e < first[vertex + 1]; e++) {
+          int neighbour = neighbours[e];
+          if (station && stations[neighbour] == 1) {
+            deferred.addLast(neighbour, hops[vertex] + 1);
+          } else if (hops[neighbour] == 0) {
+            hops[neighbour] = hops[vertex] + 1;
+            queue[end++] = neighbour;
+          }
         }
       }
     }

@@ -21,11 +21,15 @@ final class Climb {
    */
   record Step(Shape shape, long[] labels, @Nullable Step below, int child) {}
 
+  /** Shorter rows gain nothing from vector instructions. */
+  private static final int LONG_ROW = 16;
+
   private final Tables tables;
   private final boolean forward;
   private final int start;
   private Step top;
   private long least;
+  private long[] lined = {};
 
   /** Starts at a vertex; {@code forward} finds times from it, and otherwise times to it. */
   Climb(Tables tables, long vertex, boolean forward) {
@@ -60,36 +64,66 @@ final class Climb {
     return least;
   }
 
-  /** The times on the top cell's arcs, in this climb's direction. */
-  Times times() {
-    return times(top.shape);
-  }
-
   private Times times(Shape shape) {
     Weights weights = tables.weights(shape.cell());
     return forward ? weights.up() : weights.down();
   }
 
-  /** Follows the arcs of one of the top cell's own vertices. */
-  void relax(int vertex, Times times) {
-    Shape.Arcs arcs = top.shape.arcs();
-    times.relax(
-        arcs.start()[vertex],
-        arcs.count(vertex),
-        top.labels[vertex],
-        arcs.heads(),
-        arcs.headAt()[vertex],
-        top.labels);
-  }
-
   /** Settles the top cell, as far as labels below a bound go. */
   void sweep(long bound) {
-    Times times = times();
+    Times times = times(top.shape);
+    Shape.Arcs arcs = top.shape.arcs();
     long[] labels = top.labels;
-    for (int vertex = 0, own = top.shape.own(); vertex < own; vertex++) {
+    int own = top.shape.own();
+    int vertex = 0;
+    while (vertex < own) {
+      int end = vertex + 1;
       if (labels[vertex] < bound) {
-        relax(vertex, times);
+        int count = arcs.count(vertex);
+        if (count >= LONG_ROW && arcs.joined()[end]) {
+          end += (arcs.groupEnd(vertex, own) - vertex) / 2 * 2 - 1;
+          sweepBlock(vertex, end, times, bound);
+        } else {
+          times.relax(
+              arcs.start()[vertex],
+              count,
+              labels[vertex],
+              arcs.heads(),
+              arcs.headAt()[vertex],
+              labels);
+        }
       }
+      vertex = end;
+    }
+  }
+
+  /**
+   * Follows the arcs of an even number of vertices in one group. Their heads' labels are first
+   * lined up as the rows are, which lets the rows be added in as vectors.
+   */
+  private void sweepBlock(int first, int end, Times times, long bound) {
+    Shape.Arcs arcs = top.shape.arcs();
+    long[] labels = top.labels;
+    int[] heads = arcs.heads();
+    int firstHead = arcs.headAt()[first];
+    int count = arcs.count(first);
+    if (lined.length < count) {
+      lined = new long[2 * count];
+    }
+    for (int j = 0; j < count; j++) {
+      lined[j] = labels[heads[firstHead + j]];
+    }
+    for (int j = 0; j < end - first; j += 2) {
+      int offset = arcs.start()[first + j + 1] - count;
+      long label = j == 0 ? labels[first] : lined[j - 1];
+      lined[j] = Math.min(lined[j], label + times.get(offset + j));
+      if (Math.min(label, lined[j]) < bound) {
+        times.fold(
+            offset, label, arcs.start()[first + j + 2] - count, lined[j], lined, j + 1, count);
+      }
+    }
+    for (int j = 0; j < count; j++) {
+      labels[heads[firstHead + j]] = lined[j];
     }
   }
 

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import meridian.rules.Shape;
-import meridian.rules.Times;
 
 /**
  * One lookup. Every shortest route goes up the hierarchy and then down, so the two ends climb until
@@ -74,24 +73,21 @@ final class Search {
   }
 
   private void sweepTogether(Climb out, Climb back) {
+    out.sweep(best - back.least());
+    back.sweep(best - out.least());
+    noteMeeting(out, back);
+  }
+
+  private void noteMeeting(Climb out, Climb back) {
     Climb.Step ahead = out.top();
     Climb.Step behind = back.top();
     long[] from = ahead.labels();
     long[] to = behind.labels();
-    Times up = out.times();
-    Times down = back.times();
-    int own = ahead.shape().own();
     int meeting = -1;
     for (int vertex = 0; vertex < from.length; vertex++) {
       if (from[vertex] + to[vertex] < best) {
         best = from[vertex] + to[vertex];
         meeting = vertex;
-      }
-      if (vertex < own && from[vertex] + back.least() < best) {
-        out.relax(vertex, up);
-      }
-      if (vertex < own && to[vertex] + out.least() < best) {
-        back.relax(vertex, down);
       }
     }
     if (meeting >= 0) {

@@ -134,7 +134,7 @@ final class Elimination {
     for (int middle = group; middle < end; middle += 2) {
       int first = start[middle + 1] - count;
       int second = start[Math.min(middle + 2, end)] - count;
-      far.fold(first, near.get(first - 1), second, near.get(second - 1), folded, count);
+      far.fold(first, near.get(first - 1), second, near.get(second - 1), folded, 0, count);
     }
     for (int j = 0; j < count; j++) {
       int head = heads[firstHead + j];

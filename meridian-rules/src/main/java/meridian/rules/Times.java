@@ -51,21 +51,24 @@ public record Times(int[] narrow, long[] wide) {
   }
 
   /**
-   * Lowers {@code least[j]} to {@code base + get(first + j)}, for two rows at once. Reading ints
-   * and writing longs tells the compiler that the arrays differ, so it uses vector instructions.
+   * Lowers {@code least[j]} to {@code base + get(offset + j)} for j in a range, for two rows at
+   * once. Reading ints and writing longs tells the compiler that the arrays differ, so it uses
+   * vector instructions.
    */
-  void fold(int first, long base, int otherFirst, long otherBase, long[] least, int count) {
+  public void fold(
+      int offset, long base, int otherOffset, long otherBase, long[] least, int from, int to) {
     if (wide.length > 0) {
-      for (int j = 0; j < count; j++) {
+      for (int j = from; j < to; j++) {
         least[j] =
-            Math.min(least[j], Math.min(base + wide[first + j], otherBase + wide[otherFirst + j]));
+            Math.min(
+                least[j], Math.min(base + wide[offset + j], otherBase + wide[otherOffset + j]));
       }
       return;
     }
     int[] times = narrow;
-    for (int j = 0; j < count; j++) {
-      long one = base + (times[first + j] & NEVER);
-      long other = otherBase + (times[otherFirst + j] & NEVER);
+    for (int j = from; j < to; j++) {
+      long one = base + (times[offset + j] & NEVER);
+      long other = otherBase + (times[otherOffset + j] & NEVER);
       least[j] = Math.min(least[j], Math.min(one, other));
     }
   }
