@@ -1,0 +1,95 @@
+package blackboard.node.process;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.attribute.UserPrincipal;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * A data folder's witness, in Linux's shared memory. The file is named after the folder's path, and
+ * its content is tied to the folder's lock file, which a copy or a restore makes anew.
+ */
+final class WitnessFile implements AutoCloseable {
+  private static final Path MEMORY = Path.of("/dev/shm");
+
+  /** One small write within one page, which a kill cannot cut in two. */
+  private static final int BYTES = 64;
+
+  private static final int HEAD_BYTES = Long.BYTES + 1;
+
+  private final FileChannel channel;
+  private final long folderKey;
+
+  private WitnessFile(FileChannel channel, long folderKey) {
+    this.channel = channel;
+    this.folderKey = folderKey;
+  }
+
+  /** Empty where there is no such memory, or none that is this user's own. */
+  static Optional<WitnessFile> open(Path lockFile) throws IOException {
+    if (!Files.isWritable(MEMORY) || !Files.getFileStore(MEMORY).type().equals("tmpfs")) {
+      return Optional.empty();
+    }
+    UserPrincipal user = Files.getOwner(Path.of("/proc/self"));
+    Path folder = MEMORY.resolve("blackboard-" + user.getName());
+    Files.createDirectories(
+        folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    if (!Files.getOwner(folder, NOFOLLOW_LINKS).equals(user)) {
+      return Optional.empty();
+    }
+    BasicFileAttributes lock = Files.readAttributes(lockFile, BasicFileAttributes.class);
+    Path path = folder.resolve(HexFormat.of().toHexDigits(hash(lockFile.toString())));
+    long folderKey = hash(lock.fileKey() + " " + lock.creationTime());
+    return Optional.of(new WitnessFile(FileChannel.open(path, CREATE, READ, WRITE), folderKey));
+  }
+
+  byte[] read() {
+    ByteBuffer bytes = ByteBuffer.allocate(BYTES);
+    try {
+      if (channel.read(bytes, 0) < BYTES || bytes.getLong(0) != folderKey) {
+        return new byte[0];
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(new IOException("cannot read the witness: " + e, e));
+    }
+    int length = Byte.toUnsignedInt(bytes.get(Long.BYTES));
+    return Arrays.copyOfRange(bytes.array(), HEAD_BYTES, HEAD_BYTES + length);
+  }
+
+  void write(byte[] witness) {
+    ByteBuffer bytes = ByteBuffer.allocate(BYTES);
+    bytes.putLong(folderKey).put((byte) witness.length).put(witness).clear();
+    try {
+      if (channel.write(bytes, 0) != BYTES) {
+        throw new IOException("the write was cut short");
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          new IOException("cannot write the witness in " + MEMORY + ": " + e.getMessage(), e));
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+
+  private static long hash(String text) {
+    return UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).getLeastSignificantBits();
+  }
+}
