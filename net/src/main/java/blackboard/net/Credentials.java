@@ -85,7 +85,7 @@ public final class Credentials {
     return keys;
   }
 
-  private static TrustManagerFactory trust(Path folder)
+  static TrustManagerFactory trust(Path folder)
       throws IOException, GeneralSecurityException {
     KeyStore store = KeyStore.getInstance("PKCS12");
     store.load(null, null);

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -161,6 +162,7 @@ public final class RunningNode implements AutoCloseable {
             loader,
             (_, machine) -> machine,
             heap::full,
+            RunningNode::cpuNanos,
             events(bound.address()));
     node = new Node(config(settings.advertise().orElse(bound.address()), heapBytes), parts);
     bound.accept(node);
@@ -170,6 +172,10 @@ public final class RunningNode implements AutoCloseable {
   /** The default seed comes from the clock, which nodes started together may share. */
   private static long freshSeed() {
     return new SecureRandom().nextLong();
+  }
+
+  private static long cpuNanos() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
   }
 
   private Listener bind() {

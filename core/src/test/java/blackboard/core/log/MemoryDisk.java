@@ -1,0 +1,177 @@
+package blackboard.core.log;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/** A disk that can stop at any of its operations, lose power, fill up and be tampered with. */
+final class MemoryDisk implements Disk {
+  /** The process was killed. */
+  static final class Killed extends Error {}
+
+  private static final int SECTOR_BYTES = 64;
+
+  static final class Content {
+    byte[] bytes = {};
+    byte[] synced = {};
+  }
+
+  TreeMap<String, Content> files = new TreeMap<>();
+  private TreeMap<String, Content> syncedNames = new TreeMap<>();
+  byte[] witness = {};
+  long capacityBytes = 1L << 40;
+  long operationsLeft = Long.MAX_VALUE;
+  boolean failSyncs;
+  int syncs;
+
+  /** Keeps a random half of the unsynced sectors and names, and forgets the witness. */
+  void cutPower(RandomGenerator random) {
+    for (Map.Entry<String, Content> file : files.entrySet()) {
+      if (random.nextBoolean()) {
+        syncedNames.values().remove(file.getValue());
+        syncedNames.put(file.getKey(), file.getValue());
+      }
+    }
+    files = new TreeMap<>(syncedNames);
+    for (Content content : files.values()) {
+      int length = random.nextInt(content.synced.length, content.bytes.length + 1);
+      byte[] left = Arrays.copyOf(content.synced, length);
+      for (int at = 0; at < length; at += SECTOR_BYTES) {
+        if (random.nextBoolean()) {
+          System.arraycopy(content.bytes, at, left, at, Math.min(SECTOR_BYTES, length - at));
+        }
+      }
+      content.bytes = left;
+      content.synced = left.clone();
+    }
+    witness = new byte[0];
+  }
+
+  Map<String, byte[]> copy() {
+    Map<String, byte[]> copy = new TreeMap<>();
+    files.forEach((name, content) -> copy.put(name, content.bytes.clone()));
+    return copy;
+  }
+
+  /** Replaces the folder, leaving the witness as it is. */
+  void restore(Map<String, byte[]> copy) {
+    files = new TreeMap<>();
+    copy.forEach(
+        (name, bytes) -> {
+          Content content = new Content();
+          content.bytes = bytes.clone();
+          content.synced = bytes.clone();
+          files.put(name, content);
+        });
+    syncedNames = new TreeMap<>(files);
+  }
+
+  long usedBytes() {
+    return files.values().stream().mapToLong(content -> content.bytes.length).sum();
+  }
+
+  @Override
+  public List<String> list() {
+    return List.copyOf(files.keySet());
+  }
+
+  @Override
+  public File open(String name) {
+    operate();
+    return new Handle(files.computeIfAbsent(name, _ -> new Content()));
+  }
+
+  @Override
+  public void rename(String from, String to) {
+    operate();
+    files.put(to, files.remove(from));
+  }
+
+  @Override
+  public void delete(String name) {
+    operate();
+    files.remove(name);
+  }
+
+  @Override
+  public void syncNames() {
+    operate();
+    syncedNames = new TreeMap<>(files);
+  }
+
+  @Override
+  public long freeBytes() {
+    return Math.max(0, capacityBytes - usedBytes());
+  }
+
+  @Override
+  public byte[] readWitness() {
+    return witness;
+  }
+
+  @Override
+  public void writeWitness(byte[] bytes) {
+    operate();
+    witness = bytes;
+  }
+
+  private void operate() {
+    if (operationsLeft-- <= 0) {
+      throw new Killed();
+    }
+  }
+
+  private final class Handle implements File {
+    private final Content content;
+
+    Handle(Content content) {
+      this.content = content;
+    }
+
+    @Override
+    public long size() {
+      return content.bytes.length;
+    }
+
+    @Override
+    public void read(long position, ByteBuffer into) {
+      if (position < size()) {
+        into.put(content.bytes, (int) position, (int) Math.min(into.remaining(), size() - position));
+      }
+    }
+
+    @Override
+    public void write(long position, ByteBuffer from) {
+      int wanted = operationsLeft == 0 ? from.remaining() / 2 : from.remaining();
+      int count = Math.clamp(size() + freeBytes() - position, 0, wanted);
+      if (count > 0) {
+        if (position + count > size()) {
+          content.bytes = Arrays.copyOf(content.bytes, (int) position + count);
+        }
+        from.get(content.bytes, (int) position, count);
+      }
+      operate();
+      if (from.hasRemaining()) {
+        throw new FullException("no space left");
+      }
+    }
+
+    @Override
+    public void sync() {
+      operate();
+      if (failSyncs) {
+        throw new UncheckedIOException(new IOException("Input/output error"));
+      }
+      syncs++;
+      content.synced = content.bytes.clone();
+    }
+
+    @Override
+    public void close() {}
+  }
+}

@@ -1,0 +1,251 @@
+package blackboard.core.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import blackboard.wire.Group;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class StorageTest {
+  private static final Group A = new Group(1, 0);
+  private static final Group B = new Group(1, 1);
+  private static final byte[] META = {7};
+
+  private final Rig rig = new Rig(1);
+  private final MemoryDisk disk = rig.disk;
+
+  @Test
+  void manyGroupsShareOneSync() {
+    int before = disk.syncs;
+    List<Integer> order = new ArrayList<>();
+    for (int i = 0; i < 10; i++) {
+      int partition = i;
+      rig.storage.group(new Group(1, i)).append(new Entry(1, 0, new byte[10]));
+      rig.storage.sync(() -> order.add(partition));
+    }
+    assertThat(order).isEmpty();
+    assertThat(rig.storage.unsyncedBytes()).isPositive();
+    rig.settle();
+    assertThat(order).containsExactly(0, 1, 2, 3, 4, 5, 6, 7, 8, 9);
+    assertThat(disk.syncs - before).isEqualTo(1);
+    assertThat(rig.storage.unsyncedBytes()).isZero();
+  }
+
+  @Test
+  void aKilledNodeResumesAsItWas() {
+    rig.storage.setIdentity(new Identity(42, 3));
+    GroupLog before = sureGroup(A, 100);
+    long bootId = rig.storage.bootId();
+    Storage storage = rig.restart();
+    assertThat(storage.doubt()).isEmpty();
+    assertThat(storage.bootId()).isEqualTo(bootId);
+    assertThat(storage.identity()).contains(new Identity(42, 3));
+    GroupLog after = storage.group(A);
+    assertThat(after.record()).usingRecursiveComparison().isEqualTo(before.record());
+    assertThat(after.entry(77).body()).isEqualTo(body(77));
+  }
+
+  @Test
+  void aRebootMakesEveryReplicaUnsureAndLosesNothing() {
+    long bootId = sureGroup(A, 100).bootId();
+    disk.cutPower(rig.random);
+    GroupLog after = rig.restart().group(A);
+    assertThat(rig.storage.doubt().orElseThrow()).contains("machine has restarted");
+    assertThat(after.sure()).isFalse();
+    assertThat(after.bootId()).isNotEqualTo(bootId);
+    assertThat(after.lastIndex()).isEqualTo(100);
+  }
+
+  @Test
+  void anOldCopyStaysUnsureWhereverItsNextStartIsKilled() {
+    sureGroup(A, 5);
+    Map<String, byte[]> old = disk.copy();
+    append(rig.storage.group(A), 1);
+    byte[] witness = disk.witness;
+    for (int operations = 0; operations < 20; operations++) {
+      disk.restore(old);
+      disk.witness = witness;
+      disk.operationsLeft = operations;
+      try {
+        rig.restart();
+        rig.settle();
+      } catch (MemoryDisk.Killed _) {
+        // As planned.
+      }
+      disk.operationsLeft = Long.MAX_VALUE;
+      assertThat(rig.restart().group(A).sure()).as("killed after %d", operations).isFalse();
+    }
+  }
+
+  @Test
+  void aWipedFolderIsNotTrusted() {
+    long bootId = rig.storage.bootId();
+    sureGroup(A, 5);
+    disk.restore(Map.of());
+    assertThat(rig.restart().doubt()).isPresent();
+    assertThat(rig.storage.bootId()).isNotEqualTo(bootId);
+  }
+
+  @Test
+  void aReplicaThatIsRemovedAndAddedAgainStartsAfresh() {
+    long bootId = sureGroup(A, 5).bootId();
+    checkpoint(rig.storage.group(A));
+    rig.storage.remove(A);
+    rig.storage.group(A);
+    rig.settle();
+    GroupLog again = rig.restart().group(A);
+    assertThat(again.lastIndex()).isZero();
+    assertThat(again.sure()).isFalse();
+    assertThat(again.bootId()).isNotEqualTo(bootId);
+    assertThat(disk.list()).noneMatch(CheckpointReader::isName);
+  }
+
+  @Test
+  void aReceivedCheckpointKeepsLaterEntriesOnlyIfItMatchesTheLog() {
+    GroupLog log = sureGroup(A, 10);
+    log.receiveCheckpoint(4, 1, META).finish(adopted -> assertThat(adopted).isTrue());
+    rig.settle();
+    assertThat(log.lastIndex()).isEqualTo(10);
+    log.receiveCheckpoint(6, 2, META).finish(adopted -> assertThat(adopted).isTrue());
+    rig.settle();
+    for (GroupLog seen : List.of(log, rig.restart().group(A))) {
+      assertThat(List.of(seen.firstIndex(), seen.lastIndex(), seen.term(6)))
+          .containsExactly(7L, 6L, 2L);
+    }
+  }
+
+  @Test
+  void theLogStaysShortThoughOneGroupCannotCheckpoint() {
+    GroupLog stuck = sureGroup(A, 3);
+    GroupLog busy = sureGroup(B, 0);
+    long mostBytes = 0;
+    for (int round = 0; round < 1000; round++) {
+      append(busy, 3);
+      if (rig.storage.dueForCheckpoint().contains(busy)) {
+        checkpoint(busy);
+      }
+      mostBytes = Math.max(mostBytes, disk.usedBytes());
+    }
+    assertThat(mostBytes).isLessThan(3 * Rig.OPTIONS.leastLogBytes());
+    assertThat(stuck.entry(1).body()).isEqualTo(body(1));
+    assertThat(rig.restart().doubt()).isEmpty();
+    assertThat(rig.storage.group(A).entry(3).body()).isEqualTo(body(3));
+  }
+
+  @Test
+  void entriesAreKeptForALaggingFollowerButNotForever() {
+    GroupLog log = sureGroup(A, 0);
+    log.retainFrom(1);
+    while (log.firstIndex() == 1) {
+      append(log, 10);
+      checkpoint(log);
+      rig.storage.dueForCheckpoint();
+      assertThat(log.lastIndex()).isLessThan(1000);
+    }
+    assertThat(log.lastIndex() * body(1).length).isGreaterThan(Rig.OPTIONS.leastLogBytes());
+  }
+
+  @Test
+  void aFullDiskIsReportedEarlyAndAcknowledgesNothingUntilThereIsRoom() {
+    GroupLog log = sureGroup(A, 1);
+    disk.capacityBytes = disk.usedBytes() + Rig.SEGMENT_BYTES;
+    rig.storage.dueForCheckpoint();
+    assertThat(rig.storage.full().orElseThrow()).contains("free some space");
+    append(log, 100);
+    List<String> heard = new ArrayList<>();
+    rig.storage.sync(() -> heard.add("synced"));
+    log.writeCheckpoint(1, 1, META, Rig.image(body(1)), ok -> heard.add("checkpoint " + ok));
+    rig.settle();
+    rig.settle();
+    assertThat(heard).containsExactly("checkpoint false");
+
+    disk.capacityBytes *= 100;
+    rig.settle();
+    rig.storage.dueForCheckpoint();
+    assertThat(heard).endsWith("synced");
+    assertThat(rig.storage.full()).isEmpty();
+    assertThat(rig.restart().doubt()).isEmpty();
+    assertThat(rig.storage.group(A).entry(101).body()).isEqualTo(body(101));
+  }
+
+  @Test
+  void aFailedSyncStopsTheNodeAndItsNextStartIsUnsure() {
+    GroupLog log = sureGroup(A, 1);
+    disk.failSyncs = true;
+    log.append(new Entry(1, 0, body(2)));
+    List<String> heard = new ArrayList<>();
+    rig.storage.sync(() -> heard.add("synced"));
+    assertThatThrownBy(rig::settle).isInstanceOf(UncheckedIOException.class);
+    disk.failSyncs = false;
+    append(log, 1);
+    assertThat(heard).isEmpty();
+    assertThat(rig.restart().group(A).sure()).isFalse();
+  }
+
+  @Test
+  void anEntryDamagedWhileTheNodeRunsIsNeverReturned() {
+    GroupLog log = sureGroup(A, 100);
+    log.release(100);
+    disk.files.firstEntry().getValue().bytes[1000] ^= 1;
+    assertThatThrownBy(
+            () -> {
+              for (long index = 1; index <= 100; index++) {
+                assertThat(log.entry(index).body()).isEqualTo(body(index));
+              }
+            })
+        .isInstanceOf(DamagedException.class);
+  }
+
+  @Test
+  void anotherVersionsFolderIsRefusedAndLeftAlone() {
+    sureGroup(A, 1);
+    byte[] segment = disk.files.firstEntry().getValue().bytes;
+    ByteBuffer.wrap(segment).putInt(4, 2).putInt(16, Frames.checksum(segment, 16));
+    Map<String, byte[]> before = disk.copy();
+    assertThatThrownBy(rig::restart).hasMessageContaining("has format 2");
+    assertThat(disk.copy()).usingRecursiveComparison().isEqualTo(before);
+  }
+
+  @Test
+  void aBlobComesBackWholeOrNotAtAll() {
+    rig.storage.writeBlob("map", body(5), () -> {});
+    rig.settle();
+    disk.cutPower(rig.random);
+    assertThat(rig.restart().readBlob("map").orElseThrow()).isEqualTo(body(5));
+    byte[] file = disk.files.get("blob-map").bytes;
+    for (int at = 0; at < file.length; at++) {
+      file[at] ^= 0x40;
+      assertThat(rig.storage.readBlob("map")).isEmpty();
+      file[at] ^= 0x40;
+    }
+  }
+
+  private GroupLog sureGroup(Group group, int entries) {
+    GroupLog log = rig.storage.group(group);
+    log.markSure();
+    log.saveState(new byte[] {1, 2, 3});
+    append(log, entries);
+    return log;
+  }
+
+  private void append(GroupLog log, int entries) {
+    for (int i = 0; i < entries; i++) {
+      log.append(new Entry(1, 0, body(log.lastIndex() + 1)));
+    }
+    rig.settle();
+  }
+
+  private void checkpoint(GroupLog log) {
+    log.writeCheckpoint(log.lastIndex(), 1, META, Rig.image(body(0)), _ -> {});
+    rig.settle();
+  }
+
+  private static byte[] body(long index) {
+    return ByteBuffer.allocate(100).putLong(index).array();
+  }
+}
