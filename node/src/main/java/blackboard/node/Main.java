@@ -65,6 +65,7 @@ public final class Main {
           DataCommands.ParkedTasks.class,
           ExplainCommand.class,
           BenchCommand.class,
+          NodeCommand.class,
           CredentialsCommand.class);
 
   private Main() {}
