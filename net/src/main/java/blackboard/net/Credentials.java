@@ -85,8 +85,7 @@ public final class Credentials {
     return keys;
   }
 
-  static TrustManagerFactory trust(Path folder)
-      throws IOException, GeneralSecurityException {
+  static TrustManagerFactory trust(Path folder) throws IOException, GeneralSecurityException {
     KeyStore store = KeyStore.getInstance("PKCS12");
     store.load(null, null);
     try (InputStream in = Files.newInputStream(folder.resolve(AUTHORITY_FILE))) {

@@ -19,7 +19,9 @@ class FrameDecoderTest {
     for (int seed = 0; seed < 500; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
       List<byte[]> frames = frames(random);
-      assertThat(decode(stream(frames), random)).as("seed %d", seed).containsExactlyElementsOf(frames);
+      assertThat(decode(stream(frames), random))
+          .as("seed %d", seed)
+          .containsExactlyElementsOf(frames);
     }
   }
 
@@ -31,7 +33,8 @@ class FrameDecoderTest {
       SplittableRandom random = new SplittableRandom(seed);
       byte[] stream = stream(frames(random));
       for (int i = 0; i < 5; i++) {
-        stream[random.nextInt(Math.min(stream.length, 1 + random.nextInt(200)))] = (byte) random.nextInt();
+        stream[random.nextInt(Math.min(stream.length, 1 + random.nextInt(200)))] =
+            (byte) random.nextInt();
       }
       long before = threads.getCurrentThreadAllocatedBytes();
       try {

@@ -30,7 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-@Timeout(60)
+@Timeout(30)
 class NioNetworkTest {
   private static final Optional<Credentials> NONE = Optional.empty();
 
@@ -158,7 +158,8 @@ class NioNetworkTest {
   void addressesAreParsedStrictly() {
     assertThat(Address.parse("[::1]:70")).isEqualTo(new Address("[::1]", 70));
     assertThat(Address.parse("db_1.local:70")).isEqualTo(new Address("db_1.local", 70));
-    for (String bad : List.of("", "a", "a:", ":1", "a:70000", "http://a:1", "a:1/x", "u@a:1", "::1")) {
+    for (String bad :
+        List.of("", "a", "a:", ":1", "a:70000", "http://a:1", "a:1/x", "u@a:1", "::1")) {
       assertThatThrownBy(() -> Address.parse(bad), bad).hasMessageContaining("is not host:port");
     }
   }
@@ -167,10 +168,9 @@ class NioNetworkTest {
   void aJobThatThrowsEndsTheLoop() throws Exception {
     RuntimeException broken = new IllegalStateException("broken");
     start(NONE)
-        .execute(
-            () -> {
-              throw broken;
-            });
+        .execute(() -> {
+          throw broken;
+        });
     assertThat(failures.take()).isSameAs(broken);
   }
 
@@ -192,7 +192,7 @@ class NioNetworkTest {
   }
 
   private static <T> T on(NioNetwork network, Supplier<T> job) {
-    return CompletableFuture.supplyAsync(job, network).join();
+    return CompletableFuture.supplyAsync(job, network).orTimeout(10, SECONDS).join();
   }
 
   /** Collects frames, as buffers, and reasons for closing, as strings. */

@@ -4,6 +4,7 @@ import blackboard.core.control.Tuning;
 import blackboard.core.log.DamagedException;
 import blackboard.net.Address;
 import blackboard.net.Credentials;
+import blackboard.node.http.NodeHttp;
 import blackboard.node.process.RunningNode;
 import blackboard.wire.program.Programs;
 import java.io.IOException;
@@ -36,7 +37,8 @@ final class NodeCommand implements Callable<Integer> {
       names = "--listen",
       paramLabel = "HOST:PORT",
       defaultValue = "127.0.0.1:7100",
-      description = "For peers and clients. Beyond loopback it needs credentials. Default: ${DEFAULT-VALUE}.")
+      description =
+          "For peers and clients. Beyond loopback it needs credentials. Default: ${DEFAULT-VALUE}.")
   private Address listen;
 
   @Option(
@@ -67,7 +69,8 @@ final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--host",
       paramLabel = "LABEL",
-      description = "Its machine; replicas are kept on different ones. Default: the advertised host.")
+      description =
+          "Its machine; replicas are kept on different ones. Default: the advertised host.")
   private String host = "";
 
   @Option(
@@ -82,7 +85,8 @@ final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--rebuild-after",
       paramLabel = "SECONDS",
-      description = "How long a node may be down before its replicas are rebuilt. Default: ${DEFAULT-VALUE}.")
+      description =
+          "How long a node may be down before its replicas are rebuilt. Default: ${DEFAULT-VALUE}.")
   private int rebuildAfterSeconds = (int) (Tuning.DEFAULT.rebuildAfterMillis() / 1000);
 
   @Mixin private CredentialsOption credentialsOption;
@@ -91,14 +95,14 @@ final class NodeCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     checkOptions();
     Optional<Credentials> credentials = credentialsOption.load();
+    if (http != null) {
+      // It comes first, so that a node that serves at all serves HTTP too.
+      NodeHttp.start(http, (advertise == null ? listen : advertise).toString(), credentials);
+    }
     RunningNode node = RunningNode.start(settings(credentials), Programs::load, NodeCommand::log);
     // The process ends without closing the node, as in a crash: nothing acknowledged is at risk.
     Runtime.getRuntime().addShutdownHook(new Thread(() -> onShutdown(node)));
     try {
-      Address listening = node.serving().join();
-      if (http != null) {
-        serveHttp(http, listening, credentials);
-      }
       node.ended().join();
       return 0;
     } catch (CompletionException e) {
@@ -120,8 +124,8 @@ final class NodeCommand implements Callable<Integer> {
       throw new CommandException(
           "others cannot reach a node at " + listen + "; give its address with --advertise");
     }
-    if (http != null && http.port() == 0) {
-      throw new CommandException("--http needs a port other than 0");
+    if (http != null && (http.port() == 0 || listen.port() == 0)) {
+      throw new CommandException("with --http, neither port may be 0");
     }
   }
 
@@ -144,11 +148,6 @@ final class NodeCommand implements Callable<Integer> {
         cores,
         Tuning.DEFAULT.withRebuildAfter(rebuildAfterSeconds * 1000L),
         credentials);
-  }
-
-  private static void serveHttp(Address at, Address node, Optional<Credentials> credentials)
-      throws IOException {
-    log("HTTP " + at + " " + node + " " + credentials.isPresent() + " is not served by this build");
   }
 
   private static boolean isWildcard(Address address) throws IOException {

@@ -61,13 +61,12 @@ final class MemoryDisk implements Disk {
   /** Replaces the folder, leaving the witness as it is. */
   void restore(Map<String, byte[]> copy) {
     files = new TreeMap<>();
-    copy.forEach(
-        (name, bytes) -> {
-          Content content = new Content();
-          content.bytes = bytes.clone();
-          content.synced = bytes.clone();
-          files.put(name, content);
-        });
+    copy.forEach((name, bytes) -> {
+      Content content = new Content();
+      content.bytes = bytes.clone();
+      content.synced = bytes.clone();
+      files.put(name, content);
+    });
     syncedNames = new TreeMap<>(files);
   }
 
@@ -141,7 +140,8 @@ final class MemoryDisk implements Disk {
     @Override
     public void read(long position, ByteBuffer into) {
       if (position < size()) {
-        into.put(content.bytes, (int) position, (int) Math.min(into.remaining(), size() - position));
+        into.put(
+            content.bytes, (int) position, (int) Math.min(into.remaining(), size() - position));
       }
     }
 

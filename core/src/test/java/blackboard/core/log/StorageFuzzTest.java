@@ -16,8 +16,9 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Random work, cut short by a kill, a power cut or damage. After a kill or a power cut, the storage
- * must be exactly as it was at some moment no earlier than the last sync that it acknowledged. After
- * damage it must either be the same, or be unsure and hold a prefix of a log that it once had.
+ * must be exactly as it was at some moment no earlier than the last sync that it acknowledged.
+ * After damage it must either be the same, or be unsure and hold a prefix of a log that it once
+ * had.
  */
 class StorageFuzzTest {
   private static final int SEEDS = Integer.getInteger("storage.seeds", 150);
@@ -26,14 +27,13 @@ class StorageFuzzTest {
   void nothingAcknowledgedIsLostAndNothingDamagedIsTrusted() {
     LongStream.range(0, SEEDS)
         .parallel()
-        .forEach(
-            seed -> {
-              try {
-                new Trial(seed).run();
-              } catch (RuntimeException | AssertionError failure) {
-                throw new AssertionError("seed " + seed, failure);
-              }
-            });
+        .forEach(seed -> {
+          try {
+            new Trial(seed).run();
+          } catch (RuntimeException | AssertionError failure) {
+            throw new AssertionError("seed " + seed, failure);
+          }
+        });
   }
 
   /** An entry and all before it. Each has a term of its own, from which its body is drawn. */

@@ -26,7 +26,9 @@ public final class FolderDisk implements Disk, AutoCloseable {
   /** The JDK copies a heap buffer whole to native memory, which each thread then keeps. */
   private static final int TRANSFER_BYTES = 256 << 10;
 
-  /** Closing any channel to a file drops the process's lock on it, so none may try a second time. */
+  /**
+   * Closing any channel to a file drops the process's lock on it, so none may try a second time.
+   */
   private static final Set<Path> OPEN_HERE = ConcurrentHashMap.newKeySet();
 
   private final Path folder;
@@ -63,6 +65,17 @@ public final class FolderDisk implements Disk, AutoCloseable {
       OPEN_HERE.remove(folder);
       throw e;
     }
+  }
+
+  /** Deletes a data folder that no node is using, and its witness. */
+  public static void erase(Path path) throws IOException {
+    try (FolderDisk disk = lock(path)) {
+      if (disk.witness.isPresent()) {
+        disk.witness.get().delete();
+      }
+      disk.list().forEach(disk::delete);
+    }
+    Files.delete(path);
   }
 
   /** Whether a restart can be told from a restore. If not, each is treated as a restore. */

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Says when the heap has no room for more tuples, early enough that the node can still consume
- * them, follow its leaders and write checkpoints. Only a collection tells live data from garbage, so
- * it asks for one when the old generation looks full.
+ * them, follow its leaders and write checkpoints. Only a collection tells live data from garbage,
+ * so it asks for one when the old generation looks full.
  */
 final class HeapBudget {
   private static final double FULL_SHARE = 0.75;

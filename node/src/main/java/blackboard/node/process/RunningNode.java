@@ -24,7 +24,9 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link Node} on real threads, sockets and files. Whatever any of its threads throws ends it. */
+/**
+ * A {@link Node} on real threads, sockets and files. Whatever any of its threads throws ends it.
+ */
 public final class RunningNode implements AutoCloseable {
   /**
    * What the node is started with.
@@ -242,11 +244,10 @@ public final class RunningNode implements AutoCloseable {
   private void watchHeap() {
     Runnable again = () -> network.schedule(HEAP_CHECK_MILLIS, this::watchHeap);
     if (heap.worthChecking()) {
-      background.execute(
-          () -> {
-            heap.check();
-            network.execute(again);
-          });
+      background.execute(() -> {
+        heap.check();
+        network.execute(again);
+      });
     } else {
       again.run();
     }

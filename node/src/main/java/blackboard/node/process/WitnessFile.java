@@ -32,11 +32,13 @@ final class WitnessFile implements AutoCloseable {
 
   private static final int HEAD_BYTES = Long.BYTES + 1;
 
+  private final Path path;
   private final FileChannel channel;
   private final long folderKey;
 
-  private WitnessFile(FileChannel channel, long folderKey) {
-    this.channel = channel;
+  private WitnessFile(Path path, long folderKey) throws IOException {
+    this.path = path;
+    this.channel = FileChannel.open(path, CREATE, READ, WRITE);
     this.folderKey = folderKey;
   }
 
@@ -55,7 +57,7 @@ final class WitnessFile implements AutoCloseable {
     BasicFileAttributes lock = Files.readAttributes(lockFile, BasicFileAttributes.class);
     Path path = folder.resolve(HexFormat.of().toHexDigits(hash(lockFile.toString())));
     long folderKey = hash(lock.fileKey() + " " + lock.creationTime());
-    return Optional.of(new WitnessFile(FileChannel.open(path, CREATE, READ, WRITE), folderKey));
+    return Optional.of(new WitnessFile(path, folderKey));
   }
 
   byte[] read() {
@@ -82,6 +84,10 @@ final class WitnessFile implements AutoCloseable {
       throw new UncheckedIOException(
           new IOException("cannot write the witness in " + MEMORY + ": " + e.getMessage(), e));
     }
+  }
+
+  void delete() throws IOException {
+    Files.deleteIfExists(path);
   }
 
   @Override
