@@ -16,7 +16,7 @@ import meridian.graph.Graph;
 
 /** The properties of a graph that decide how hard it is to keep routes in it fresh. */
 public final class Statistics {
-  private static final int SAMPLED_TRIPS = 60;
+  private static final int SAMPLED_TRIPS = 200;
   private static final int LEAST_CUT_VERTICES = 181;
 
   private final Graph graph;
