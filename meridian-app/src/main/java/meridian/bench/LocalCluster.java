@@ -4,36 +4,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
 import meridian.graph.BadInputException;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A cluster in a folder of this machine, driven through the {@code blackboard} command. */
 public record LocalCluster(Path folder) {
-  private static final int PORTS_PER_NODE = 4;
-
   /** A node, and its process unless it is stopped. */
   public record Node(int id, Optional<ProcessHandle> process) {}
 
   /** Starts a new cluster on ports that are free. */
   public void create(int nodeCount) {
-    int ports = nodeCount * PORTS_PER_NODE;
-    // Below the range from which the system picks ports for outgoing connections.
-    int first =
-        ThreadLocalRandom.current()
-            .ints(100, 21_000, 32_000)
-            .filter(port -> IntStream.range(port, port + ports).allMatch(LocalCluster::isFree))
-            .findFirst()
-            .orElseThrow(() -> new BadInputException("there are no free ports on 127.0.0.1"));
-    run("up", "--nodes", Integer.toString(nodeCount), "--port", Integer.toString(first));
+    run("up", "--nodes", Integer.toString(nodeCount), "--port", "0");
   }
 
   public void restart(int node) {
@@ -60,14 +46,6 @@ public record LocalCluster(Path folder) {
 
   void scale(int nodeCount) {
     run("scale", "--nodes", Integer.toString(nodeCount));
-  }
-
-  private static boolean isFree(int port) {
-    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return true;
-    } catch (IOException _) {
-      return false;
-    }
   }
 
   private String run(String verb, String... options) {

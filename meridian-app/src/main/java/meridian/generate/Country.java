@@ -19,7 +19,7 @@ public final class Country {
 
   private static final int CITY_SIDE = 80;
   private static final int EDGES_PER_TILE = 6_500;
-  private static final double MOTORWAY_KMH = 112;
+  private static final double MOTORWAY_KMH = 95;
   private static final double RAMP_KMH = 45;
   private static final int BOARDING_MILLIS = 8 * 60_000;
   private static final int ALIGHTING_MILLIS = 2 * 60_000;

@@ -14,9 +14,9 @@ final class Tile {
   /** Measured, and used to plan a graph of a given size. */
   static final double EDGES_PER_VERTEX = 2.88;
 
-  private static final double STREET_KMH = 32;
-  private static final double MAIN_STREET_KMH = 46;
-  private static final double COUNTRY_ROAD_KMH = 72;
+  private static final double STREET_KMH = 33;
+  private static final double MAIN_STREET_KMH = 45;
+  private static final double COUNTRY_ROAD_KMH = 62;
   private static final int LEAST_BARRIER_SPAN = 11;
 
   final int side;
@@ -55,8 +55,8 @@ final class Tile {
   private void placeVertices(int column, int row, Sketch sketch, Dice dice) {
     for (int y = 0; y < side; y++) {
       for (int x = 0; x < side; x++) {
-        double east = offset(x + dice.between(-0.25, 0.25));
-        double north = offset(y + dice.between(-0.25, 0.25));
+        double east = offset(x + dice.between(-0.12, 0.12));
+        double north = offset(y + dice.between(-0.12, 0.12));
         double pull = pull(east, north);
         place(sketch, column + 0.5 + east * pull / 2, row + 0.5 + north * pull / 2);
       }
@@ -100,7 +100,7 @@ final class Tile {
             Math.max(
                 Math.abs(offset(coordinate(point, 0))), Math.abs(offset(coordinate(point, 1))));
         double speed = city || out < 0.75 ? MAIN_STREET_KMH : COUNTRY_ROAD_KMH;
-        sketch.twoWay(tail(segment), head(segment), speed * dice.between(0.95, 1.05));
+        sketch.twoWay(tail(segment), head(segment), speed * dice.between(0.98, 1.02));
       } else {
         (barred[segment] ? lastResorts : streets).add(segment);
       }
@@ -118,7 +118,7 @@ final class Tile {
         lastResorts.add(segment);
         continue;
       }
-      double speed = STREET_KMH * dice.between(0.92, 1.08);
+      double speed = STREET_KMH * dice.between(0.97, 1.03);
       boolean needed = join(roots, segment);
       if (!needed && !dice.chance(loops)) {
         continue;
@@ -165,7 +165,7 @@ final class Tile {
     boolean river = dice.chance(0.3);
     int[] lines = mainLines[axis].clone();
     dice.shuffle(lines, lines.length);
-    int roads = river ? 1 : urban ? lines.length : 2 + dice.below(2);
+    int roads = river ? 1 : urban ? lines.length : 2 + dice.below(3);
     for (int i = 0; i < Math.min(roads, lines.length); i++) {
       int facing = nearest(next.mainLines[axis], (lines[i] + 0.5) / side * next.side);
       sketch.twoWay(
