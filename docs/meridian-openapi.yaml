@@ -1,0 +1,317 @@
+openapi: 3.1.0
+info:
+  title: Meridian
+  version: 0.1.0
+  description: Exact routes under live traffic. meridian.md explains runs, the CSV files and the limits.
+servers:
+  - url: http://127.0.0.1:7080
+security:
+  - {}
+  - token: []
+paths:
+  /v1/route:
+    get:
+      operationId: route
+      summary: The quickest route from a place or an origin. Give exactly one of from and origin.
+      parameters:
+        - { name: from, in: query, schema: { $ref: "#/components/schemas/Place" } }
+        - { name: origin, in: query, schema: { type: string } }
+        - { name: to, in: query, required: true, schema: { $ref: "#/components/schemas/Place" } }
+        - { name: path, in: query, schema: { type: boolean, default: false } }
+        - { name: geometry, in: query, schema: { type: boolean, default: false } }
+        - $ref: "#/components/parameters/stale"
+        - $ref: "#/components/parameters/min_run"
+        - $ref: "#/components/parameters/wait_ms"
+      responses:
+        "200":
+          description: The answer at one run.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [run, reachable, time]
+                properties:
+                  run: { $ref: "#/components/schemas/Whole" }
+                  reachable: { type: boolean }
+                  time: { $ref: "#/components/schemas/WholeOrNull" }
+                  from: { $ref: "#/components/schemas/Whole", description: Only if a place was a position. }
+                  to: { $ref: "#/components/schemas/Whole", description: Only if a place was a position. }
+                  path: { $ref: "#/components/schemas/Wholes" }
+                  geometry:
+                    description: The longitude and latitude of each vertex of the path.
+                    type: array
+                    items: { type: array, items: { type: number }, minItems: 2, maxItems: 2 }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/traffic:
+    post:
+      operationId: sendTraffic
+      summary: Set, close or reset edges, with rows of from,to,weight.
+      parameters: [{ $ref: "#/components/parameters/key" }]
+      requestBody: { $ref: "#/components/requestBodies/Csv" }
+      responses:
+        "200": { $ref: "#/components/responses/Receipt" }
+        default: { $ref: "#/components/responses/Error" }
+    get:
+      operationId: listTraffic
+      summary: The edges whose weight is not the loaded one.
+      parameters:
+        - $ref: "#/components/parameters/stale"
+        - $ref: "#/components/parameters/min_run"
+        - $ref: "#/components/parameters/wait_ms"
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [run, rows]
+                properties:
+                  run: { $ref: "#/components/schemas/Whole" }
+                  rows:
+                    description: Each is from, to, and a weight or "closed".
+                    type: array
+                    items: { type: array, items: { type: [integer, string] } }
+                  next: { $ref: "#/components/schemas/Next" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/speeds:
+    post:
+      operationId: sendSpeeds
+      summary: Set segments' speeds, with OSRM's rows of from_node,to_node,km/h.
+      parameters: [{ $ref: "#/components/parameters/key" }]
+      requestBody: { $ref: "#/components/requestBodies/Csv" }
+      responses:
+        "200": { $ref: "#/components/responses/Receipt" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/table:
+    get:
+      operationId: table
+      summary: The time from each place to each. Join ids with commas, and positions with bars.
+      parameters:
+        - { name: from, in: query, required: true, schema: { type: string }, example: "1,2" }
+        - { name: to, in: query, required: true, schema: { type: string }, example: "7.42,43.73|7.43,43.74" }
+        - $ref: "#/components/parameters/stale"
+        - $ref: "#/components/parameters/min_run"
+        - $ref: "#/components/parameters/wait_ms"
+      responses:
+        "200":
+          description: One row of times for each start; null is unreachable.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [run, from, to, times]
+                properties:
+                  run: { $ref: "#/components/schemas/Whole" }
+                  from: { $ref: "#/components/schemas/Wholes" }
+                  to: { $ref: "#/components/schemas/Wholes" }
+                  times:
+                    type: array
+                    items: { type: array, items: { $ref: "#/components/schemas/WholeOrNull" } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/reach:
+    get:
+      operationId: reach
+      summary: The vertices within an origin's limit.
+      parameters:
+        - { name: origin, in: query, required: true, schema: { type: string } }
+        - { name: page_size, in: query, schema: { type: integer, minimum: 1, maximum: 100000, default: 10000 } }
+        - $ref: "#/components/parameters/stale"
+        - $ref: "#/components/parameters/min_run"
+        - $ref: "#/components/parameters/wait_ms"
+      responses:
+        "200":
+          description: One page, with a time for each vertex.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [run, vertices, times]
+                properties:
+                  run: { $ref: "#/components/schemas/Whole" }
+                  vertices: { $ref: "#/components/schemas/Wholes" }
+                  times: { $ref: "#/components/schemas/Wholes" }
+                  next: { $ref: "#/components/schemas/Next" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/origins:
+    get:
+      operationId: listOrigins
+      summary: Every origin, by name.
+      responses:
+        "200":
+          description: The origins of a fresh run.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [origins]
+                properties:
+                  origins:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, vertices, limit]
+                      properties:
+                        name: { type: string }
+                        vertices: { $ref: "#/components/schemas/Wholes" }
+                        limit: { $ref: "#/components/schemas/WholeOrNull" }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: defineOrigins
+      summary: Add or replace origins, with rows of origin,vertex,limit.
+      parameters: [{ $ref: "#/components/parameters/key" }]
+      requestBody: { $ref: "#/components/requestBodies/Csv" }
+      responses:
+        "200": { $ref: "#/components/responses/Saved" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/origins/{name}:
+    delete:
+      operationId: removeOrigin
+      summary: Remove an origin, if it exists.
+      parameters:
+        - { name: name, in: path, required: true, schema: { type: string } }
+        - $ref: "#/components/parameters/key"
+      responses:
+        "200": { $ref: "#/components/responses/Saved" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/roads:
+    get:
+      operationId: roads
+      summary: The edges with an end in a box, fastest first.
+      parameters:
+        - { name: box, in: query, required: true, schema: { type: string }, example: "7.40,43.72,7.44,43.75" }
+        - { name: most, in: query, schema: { type: integer, minimum: 1, maximum: 100000, default: 10000 } }
+        - $ref: "#/components/parameters/stale"
+        - $ref: "#/components/parameters/min_run"
+        - $ref: "#/components/parameters/wait_ms"
+      responses:
+        "200":
+          description: >-
+            Each road is its two ids as strings, the longitude and latitude of each end, its weight
+            (-1 if closed) and its loaded weight (-1 if added since).
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [run, roads]
+                properties:
+                  run: { $ref: "#/components/schemas/Whole" }
+                  roads: { type: array, items: { type: array, items: { type: [string, number] } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/status:
+    get:
+      operationId: status
+      summary: The last finished run that this service knows, and what is loaded.
+      responses:
+        "200":
+          description: The status.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [run, parked_tasks, vertices, edges, warm, pid, cpu_seconds]
+                properties:
+                  run: { $ref: "#/components/schemas/Whole" }
+                  parked_tasks: { $ref: "#/components/schemas/Whole" }
+                  vertices: { $ref: "#/components/schemas/Whole" }
+                  edges: { $ref: "#/components/schemas/Whole" }
+                  bounds: { description: "West, south, east and north.", type: array, items: { type: number } }
+                  warm: { type: boolean }
+                  pid: { $ref: "#/components/schemas/Whole" }
+                  cpu_seconds: { type: number }
+        default: { $ref: "#/components/responses/Error" }
+  /health:
+    get:
+      operationId: health
+      summary: Whether the process runs.
+      responses:
+        "200": { description: It does. }
+  /ready:
+    get:
+      operationId: ready
+      summary: Whether a graph is loaded and the cache is warm.
+      responses:
+        "200": { description: Both are so. }
+        "503": { $ref: "#/components/responses/Error" }
+  /metrics:
+    get:
+      operationId: metrics
+      summary: Figures for Prometheus.
+      responses:
+        "200": { description: Prometheus text., content: { text/plain: { schema: { type: string } } } }
+components:
+  securitySchemes:
+    token: { type: http, scheme: bearer, description: Needed by a service that has credentials. }
+  parameters:
+    stale:
+      name: stale
+      in: query
+      description: Do not wait for the writes acknowledged before this request.
+      schema: { type: string, enum: [ok] }
+    min_run:
+      name: min_run
+      in: query
+      description: Wait for this run.
+      schema: { $ref: "#/components/schemas/Whole" }
+    wait_ms:
+      name: wait_ms
+      in: query
+      description: How long to wait for the run before replying 503.
+      schema: { type: integer, minimum: 0, maximum: 600000, default: 15000 }
+    key:
+      name: Idempotency-Key
+      in: header
+      description: A request repeated under one key within 10 minutes applies once.
+      schema: { type: string, minLength: 1, maxLength: 255 }
+  requestBodies:
+    Csv:
+      required: true
+      content: { text/csv: { schema: { type: string } } }
+  responses:
+    Receipt:
+      description: The rows are saved, except those rejected.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [runs, rejected]
+            properties:
+              runs:
+                description: For each row, the first run that includes it; null if it is rejected.
+                type: array
+                items: { $ref: "#/components/schemas/WholeOrNull" }
+              rejected:
+                type: array
+                items:
+                  type: object
+                  required: [row, reason]
+                  properties:
+                    row: { type: integer, minimum: 1 }
+                    reason: { type: string }
+    Saved:
+      description: The change is saved, and answers include it from this run.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [run]
+            properties: { run: { $ref: "#/components/schemas/Whole" } }
+    Error:
+      description: 400 malformed, 401 no token, 403 another site's page, 404 unknown, 413 too large, 429 busy, 503 unavailable.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [error, message]
+            properties:
+              error: { type: string }
+              message: { type: string }
+  schemas:
+    Whole: { type: integer, format: int64, minimum: 0 }
+    WholeOrNull: { type: [integer, "null"], format: int64, minimum: 0 }
+    Wholes: { type: array, items: { $ref: "#/components/schemas/Whole" } }
+    Next: { type: string, description: The URL of the next page; absent on the last. }
+    Place:
+      type: string
+      description: A vertex id, or longitude,latitude in degrees for the nearest vertex.
+      examples: ["42", "7.42,43.73"]
