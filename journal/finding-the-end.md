@@ -1,0 +1,43 @@
+# The end of a run is found with hashed channel counts
+
+## The problem
+
+A run must be reported finished only when nothing can fire and nothing is in flight, among 1,000 partitions
+that fail over and move. Meridian asks this once for each of five stages, several times a second, so the
+answer's latency is part of freshness.
+
+## Options
+
+| Method | Waves | Report size | Trouble |
+|---|---|---|---|
+| Summed sent and received counts, one wave | 1 | 2 numbers | Wrong: counts of different channels cancel while a tuple is in flight. |
+| Two waves that agree | 2 | 3 numbers | A second round trip through the tree per stage, and it must poll. |
+| Wait until every chunk is acknowledged | 2 | 2 numbers | Acknowledgements would have to be prompt, which doubles the messages. |
+| Each channel's two counts agree | 1 | up to 2,000 numbers a partition | The root would compare a million channels. |
+| **The same, hashed** | 1 | 128 bits | A false "equal" has a chance of 2^-128. |
+
+Channel counting has the property that matters: reports may be of any age and arrive in any order. If each
+describes a committed idle state and every channel's counts agree, those states form a consistent cut in
+which nothing can happen. So partitions push a report when they go quiet, nobody polls, a stale report from
+a deposed leader is as good as any, and nothing is ever withdrawn.
+
+Its only flaw was size. Adding a hash of (sender, receiver, sequence) for each chunk sent and subtracting it
+for each accepted gives a sum that is zero over the space just when the two sets of chunks are equal, and
+sums add up a tree.
+
+The same sum, restricted to chunks of older versions, closes a version for a snapshot, and the same "quiet"
+drains a space for an upgrade. One mechanism does all three.
+
+## What had to be ruled out
+
+The proof assumes that an idle partition wakes only by a message. Four things break that:
+
+- **Clients' writes.** In runs they wait in the inbox. Otherwise `await` opens a new version first, and counts
+  only reports from it.
+- **Timers, lease expiry, takes and retries of parked tasks.** In runs they all happen as a run is admitted.
+- **A new leader trying its blocked triggers again.** Those attempts cannot fire, since the state is the one
+  reported. But their reservations can straddle the end of the run, and a row lent before the next run's
+  writes were admitted would be stale. A round that started in an earlier run is therefore released unused.
+- **A stage passed without a log entry.** A new leader may think that an earlier stage is open. Every message
+  carries its sender's phase, so whatever brings it work also corrects it. Admission is different, because it
+  decides which run a write is stamped with, and is always logged.
