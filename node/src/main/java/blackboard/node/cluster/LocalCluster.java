@@ -203,15 +203,23 @@ public final class LocalCluster implements AutoCloseable {
     ArrayDeque<Integer> waiting = new ArrayDeque<>(nodes.stream().filter(folder::hasData).toList());
     nodes.stream().filter(node -> !folder.hasData(node)).forEach(waiting::add);
     Map<Integer, ProcessHandle> starting = new TreeMap<>();
-    Deadline report = Deadline.inSeconds(5);
+    Set<Integer> started = new TreeSet<>();
+Deadline report = Deadline.inSeconds(5);
     while (!waiting.isEmpty() || !starting.isEmpty()) {
       while (!waiting.isEmpty() && starting.size() < window) {
         int node = waiting.removeFirst();
-        folder.locked(() -> starting.put(node, startIfDown(settings, node)));
+        folder.locked(() -> {
+  ProcessHandle process = processes.find(node).orElse(null);
+  if (process == null) {
+    process = processes.start(settings, node);
+    started.add(node);
+  }
+  starting.put(node, process);
+});
       }
       Set<String> answered =
           probe.statuses(starting.keySet().stream().map(settings::address).toList()).keySet();
-      starting.keySet().removeIf(node -> answered.contains(settings.address(node)));
+      starting.keySet().removeIf(node -> answered.contains(settings.address(node)) && (!started.contains(node) || hasOpenedHttp(settings, node)));
       starting.forEach(this::checkAlive);
       if (report.hasPassed()) {
         report = Deadline.inSeconds(5);
@@ -228,13 +236,9 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private ProcessHandle startIfDown(Settings settings, int node) throws IOException {
-    Optional<ProcessHandle> running = processes.find(node);
-    if (running.isPresent()) {
-      return running.get();
-    }
-    Processes.checkPorts(settings, node);
-    return processes.start(settings, node);
+  /** A node opens its HTTP port last. */
+  private static boolean hasOpenedHttp(Settings settings, int node) {
+    return !Processes.servesHttp(settings, node) || Processes.accepts(settings.httpPort(node));
   }
 
   private void checkAlive(int node, ProcessHandle process) {

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -96,6 +97,15 @@ final class Processes {
     }
   }
 
+  static boolean accepts(int port) {
+    try (var socket = new Socket()) {
+      socket.connect(new Address(ClusterFolder.HOST, port).resolve(), 1000);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   /** Marks a node's command line, so that a reused process id is never taken for the node. */
   private String mark(int node) throws IOException {
     return "-Dblackboard.node=" + folder.path().toRealPath().resolve("node-" + node);
@@ -113,7 +123,8 @@ final class Processes {
 
   /** Starts a node in a session of its own, so that it outlives the terminal. */
   ProcessHandle start(Settings settings, int node) throws IOException {
-    List<String> command = new ArrayList<>();
+    checkPorts(settings, node);
+List<String> command = new ArrayList<>();
     command.add(Files.isExecutable(Path.of("/usr/bin/setsid")) ? "/usr/bin/setsid" : "nohup");
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(mark(node));

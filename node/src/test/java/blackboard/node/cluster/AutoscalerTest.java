@@ -1,0 +1,58 @@
+package blackboard.node.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.wire.control.NodeLoad;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class AutoscalerTest {
+  private final Autoscaler autoscaler = new Autoscaler(new Autoscaler.Policy(3, 12, 0.6, 1000));
+  private final List<Integer> sizes = new ArrayList<>(List.of(3));
+
+  /** Offers some cores' worth of work to one-core nodes, for a number of readings. */
+  private void offer(double cores, long backlog, int readings) {
+    for (int i = 0; i < readings; i++) {
+      int nodes = sizes.getLast();
+      int work = (int) (1000 * Math.min(1, cores / nodes));
+      List<NodeLoad> loads =
+          IntStream.range(0, nodes).mapToObj(n -> new NodeLoad(n, 1, work, backlog, List.of())).toList();
+      int wanted = autoscaler.read(nodes, 100, loads);
+      if (wanted != nodes) {
+        sizes.add(wanted);
+      }
+    }
+  }
+
+  @Test
+  void growsToFitTheWorkAndThenStays() {
+    offer(5, 0, 1000);
+    assertThat(sizes).containsExactly(3, 5, 9);
+  }
+
+  @Test
+  void aBacklogGrowsItToTheLimitAndIdlenessShrinksItBack() {
+    offer(0.1, 5000, 100);
+    assertThat(sizes).isSorted().endsWith(12);
+    offer(0.1, 0, 100);
+    assertThat(sizes).endsWith(12, 9, 6, 4, 3);
+  }
+
+  @Test
+  void shortBurstsChangeNothing() {
+    for (int i = 0; i < 20; i++) {
+      offer(9, 5000, 2);
+      offer(1, 0, 2);
+    }
+    assertThat(sizes).containsExactly(3);
+  }
+
+  @Test
+  void nodesThatHaveNotReportedAreNotTakenForIdle() {
+    for (int i = 0; i < 100; i++) {
+      assertThat(autoscaler.read(8, 100, List.of())).isEqualTo(8);
+    }
+  }
+}

@@ -1,0 +1,205 @@
+package blackboard.node.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.api.Program;
+import blackboard.api.Rules;
+import blackboard.client.Blackboard;
+import blackboard.client.Deployment;
+import blackboard.client.Match;
+import blackboard.client.Space;
+import blackboard.node.Main;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The operator's commands, on real processes. */
+@Timeout(300)
+class ClusterCommandTest {
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+  /** Each parcel crosses a few partitions and arrives once. */
+  public static class Post implements Program {
+    public record Parcel(long id, long at, int hopsLeft) {}
+
+    public record Arrived(long id) {}
+
+    @Override
+    public void define(Rules rules) {
+      var keys = rules.hashed(Long.class);
+      var parcels = rules.bag(Parcel.class, keys, Parcel::at);
+      var arrivals = rules.bag(Arrived.class, keys, Arrived::id);
+      rules
+          .rule("forward", parcels)
+          .fire(
+              (parcel, out) -> {
+                if (parcel.hopsLeft() == 0) {
+                  out.emit(arrivals, new Arrived(parcel.id()));
+                } else {
+                  out.emit(parcels, new Parcel(parcel.id(), parcel.at() + 1, parcel.hopsLeft() - 1));
+                }
+              });
+    }
+  }
+
+  private record Result(int status, String out, String err) {}
+
+  @TempDir Path folder;
+  private LocalCluster cluster;
+  private Blackboard client;
+  private Space space;
+  private long sent;
+
+  @AfterEach
+  void stop() {
+    if (client != null) {
+      client.close();
+    }
+    if (cluster != null) {
+      cluster.kill(cluster.nodes());
+      cluster.close();
+    }
+  }
+
+  private Result run(String... words) {
+    String[] args =
+        Stream.of(List.of("cluster"), List.of(words), List.of("--cluster", folder.toString()))
+            .flatMap(List::stream)
+            .toArray(String[]::new);
+    var out = new StringWriter();
+    var err = new StringWriter();
+    int status =
+        Main.commandLine(args)
+            .setOut(new PrintWriter(out, true))
+            .setErr(new PrintWriter(err, true))
+            .execute(args);
+    return new Result(status, out.toString(), err.toString());
+  }
+
+  private String succeed(String... words) {
+    Result result = run(words);
+    assertThat(result.status()).as(result.err()).isZero();
+    return result.out();
+  }
+
+  private String fail(String... words) {
+    Result result = run(words);
+    assertThat(result.status()).as(result.out()).isEqualTo(1);
+    return result.err();
+  }
+
+  private JsonNode status() {
+    return JsonMapper.shared().readTree(succeed("status", "--json"));
+  }
+
+  private void start(int nodes) {
+    cluster = LocalCluster.create(folder, LocalCluster.Options.small(nodes), _ -> {});
+    succeed("up");
+    client = Blackboard.connect(folder.toString());
+    client.deploy("post", Post.class, Deployment.withPartitions(6));
+    space = client.space("post", new Post()).within(PATIENCE);
+    send();
+  }
+
+  private void send() {
+    space.write(
+        LongStream.range(sent, sent + 200).mapToObj(id -> new Post.Parcel(id, id * 7, 10)).toList());
+    sent += 200;
+  }
+
+  private void assertEachArrivedOnce() {
+    assertThat(space.await(PATIENCE).finished()).isTrue();
+    assertThat(space.scan(Match.of(Post.Arrived.class)).mapToLong(Post.Arrived::id).sorted().toArray())
+        .isEqualTo(LongStream.range(0, sent).toArray());
+  }
+
+  private void scaleUnderLoad(int nodes, int killed) {
+    var scaling = CompletableFuture.runAsync(() -> succeed("scale", "--nodes", "" + nodes));
+    boolean hasKilled = false;
+    while (!scaling.isDone()) {
+      send();
+      if (!hasKilled && status().get("moves").asInt() > 0) {
+        hasKilled = true;
+        cluster.kill(killed);
+        send();
+        cluster.start(killed);
+      }
+    }
+    scaling.join();
+  }
+
+  @Test
+  void growsFromOneNodeAndShrinksAgainWhileNodesDie() {
+    start(1);
+    succeed("scale", "--nodes", "3");
+    scaleUnderLoad(5, 1);
+    cluster.awaitHealthy(PATIENCE);
+    assertThat(status().get("nodes")).hasSize(5).allMatch(n -> n.get("replicas").asInt() >= 3);
+    scaleUnderLoad(3, 2);
+    cluster.awaitHealthy(PATIENCE);
+    assertThat(status().get("nodes")).hasSize(3).allMatch(n -> n.get("replicas").asInt() == 6);
+    assertThat(cluster.data(5)).doesNotExist();
+    assertEachArrivedOnce();
+  }
+
+  @Test
+  void aWipedFirstNodeRejoinsInsteadOfStartingAnotherCluster() {
+    start(3);
+    succeed("down");
+    assertThat(status().get("nodes")).allMatch(node -> node.get("pid").isNull());
+    cluster.wipe(1);
+    succeed("up", "--only", "1");
+    assertThat(status().get("healthy").asBoolean()).isFalse();
+    succeed("up");
+    assertThat(status().get("healthy").asBoolean()).isTrue();
+    cluster.kill(2);
+    send();
+    assertEachArrivedOnce();
+  }
+
+  @Test
+  void statusNamesWhatIsMissingAndRemoveEndsTheWait() {
+    start(3);
+    cluster.awaitHealthy(PATIENCE);
+    succeed("can-stop", "2");
+    assertThat(fail("can-stop", "2,3")).contains("partitions 0-5 of post");
+    assertThat(fail("remove", "3")).contains("is running");
+    assertEachArrivedOnce();
+    cluster.awaitHealthy(PATIENCE);
+    cluster.wipe(2);
+    cluster.wipe(3);
+    assertThat(succeed("status")).contains("the control group", "waiting for nodes 2, 3");
+    assertThat(fail("remove", "2")).contains("also waits for node 3");
+    assertThat(fail("remove", "2,3")).contains("--accept-data-loss", "partitions 0-5 of post");
+    succeed("remove", "2,3", "--accept-data-loss");
+    succeed("scale", "--nodes", "3");
+    send();
+    assertEachArrivedOnce();
+  }
+
+  @Test
+  void mistakesAreNamedAndLeaveNothingBehind() throws IOException {
+    assertThat(fail("status")).contains("holds no cluster");
+    assertThat(fail("up", "--nodes", "0")).contains("at least 1 node");
+    assertThat(fail("up", "--nodes", "1000000")).contains("this machine has");
+    try (var taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      String port = "" + taken.getLocalPort();
+      assertThat(fail("up", "--port", port)).contains("port " + port, "in use");
+    }
+    assertThat(folder).isEmptyDirectory();
+  }
+}
