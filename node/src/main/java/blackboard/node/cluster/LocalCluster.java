@@ -204,22 +204,26 @@ public final class LocalCluster implements AutoCloseable {
     nodes.stream().filter(node -> !folder.hasData(node)).forEach(waiting::add);
     Map<Integer, ProcessHandle> starting = new TreeMap<>();
     Set<Integer> started = new TreeSet<>();
-Deadline report = Deadline.inSeconds(5);
+    Deadline report = Deadline.inSeconds(5);
     while (!waiting.isEmpty() || !starting.isEmpty()) {
       while (!waiting.isEmpty() && starting.size() < window) {
         int node = waiting.removeFirst();
         folder.locked(() -> {
-  ProcessHandle process = processes.find(node).orElse(null);
-  if (process == null) {
-    process = processes.start(settings, node);
-    started.add(node);
-  }
-  starting.put(node, process);
-});
+          ProcessHandle process = processes.find(node).orElse(null);
+          if (process == null) {
+            process = processes.start(settings, node);
+            started.add(node);
+          }
+          starting.put(node, process);
+        });
       }
       Set<String> answered =
           probe.statuses(starting.keySet().stream().map(settings::address).toList()).keySet();
-      starting.keySet().removeIf(node -> answered.contains(settings.address(node)) && (!started.contains(node) || hasOpenedHttp(settings, node)));
+      starting
+          .keySet()
+          .removeIf(node ->
+              answered.contains(settings.address(node))
+                  && (!started.contains(node) || hasOpenedHttp(settings, node)));
       starting.forEach(this::checkAlive);
       if (report.hasPassed()) {
         report = Deadline.inSeconds(5);

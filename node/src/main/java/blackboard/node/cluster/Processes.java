@@ -124,7 +124,7 @@ final class Processes {
   /** Starts a node in a session of its own, so that it outlives the terminal. */
   ProcessHandle start(Settings settings, int node) throws IOException {
     checkPorts(settings, node);
-List<String> command = new ArrayList<>();
+    List<String> command = new ArrayList<>();
     command.add(Files.isExecutable(Path.of("/usr/bin/setsid")) ? "/usr/bin/setsid" : "nohup");
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(mark(node));

@@ -18,7 +18,9 @@ class AutoscalerTest {
       int nodes = sizes.getLast();
       int work = (int) (1000 * Math.min(1, cores / nodes));
       List<NodeLoad> loads =
-          IntStream.range(0, nodes).mapToObj(n -> new NodeLoad(n, 1, work, backlog, List.of())).toList();
+          IntStream.range(0, nodes)
+              .mapToObj(n -> new NodeLoad(n, 1, work, backlog, List.of()))
+              .toList();
       int wanted = autoscaler.read(nodes, 100, loads);
       if (wanted != nodes) {
         sizes.add(wanted);

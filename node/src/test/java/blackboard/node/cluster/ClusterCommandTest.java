@@ -45,14 +45,13 @@ class ClusterCommandTest {
       var arrivals = rules.bag(Arrived.class, keys, Arrived::id);
       rules
           .rule("forward", parcels)
-          .fire(
-              (parcel, out) -> {
-                if (parcel.hopsLeft() == 0) {
-                  out.emit(arrivals, new Arrived(parcel.id()));
-                } else {
-                  out.emit(parcels, new Parcel(parcel.id(), parcel.at() + 1, parcel.hopsLeft() - 1));
-                }
-              });
+          .fire((parcel, out) -> {
+            if (parcel.hopsLeft() == 0) {
+              out.emit(arrivals, new Arrived(parcel.id()));
+            } else {
+              out.emit(parcels, new Parcel(parcel.id(), parcel.at() + 1, parcel.hopsLeft() - 1));
+            }
+          });
     }
   }
 
@@ -117,13 +116,16 @@ class ClusterCommandTest {
 
   private void send() {
     space.write(
-        LongStream.range(sent, sent + 200).mapToObj(id -> new Post.Parcel(id, id * 7, 10)).toList());
+        LongStream.range(sent, sent + 200)
+            .mapToObj(id -> new Post.Parcel(id, id * 7, 10))
+            .toList());
     sent += 200;
   }
 
   private void assertEachArrivedOnce() {
     assertThat(space.await(PATIENCE).finished()).isTrue();
-    assertThat(space.scan(Match.of(Post.Arrived.class)).mapToLong(Post.Arrived::id).sorted().toArray())
+    assertThat(
+            space.scan(Match.of(Post.Arrived.class)).mapToLong(Post.Arrived::id).sorted().toArray())
         .isEqualTo(LongStream.range(0, sent).toArray());
   }
 
