@@ -49,7 +49,7 @@ public final class NioNetwork implements Network, AutoCloseable {
   private final Queue<Timer> timers = new PriorityQueue<>();
   private final Queue<Runnable> endOfTurn = new ArrayDeque<>();
   private final Queue<NioConnection> unflushed = new ArrayDeque<>();
-  private final ByteBuffer readBuffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
+  private final ByteBuffer readBuffer = ByteBuffer.allocate(BUFFER_BYTES);
   private final ByteBuffer writeBuffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
   private long timerCount;
   private boolean running = true;

@@ -3,10 +3,13 @@ package blackboard.net;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
 import tlschannel.ClientTlsChannel;
 import tlschannel.NeedsReadException;
 import tlschannel.NeedsWriteException;
+import tlschannel.ServerTlsChannel;
 import tlschannel.TlsChannel;
 
 /**
@@ -18,12 +21,21 @@ final class TlsTransport implements Transport {
   private boolean wantsRoom;
 
   TlsTransport(SocketChannel socket, Credentials credentials, boolean accepted) {
-    SSLEngine engine = credentials.sslContext().createSSLEngine();
-    engine.setEnabledProtocols(new String[] {"TLSv1.3"});
+    SSLContext context = credentials.sslContext();
+    this.channel =
+        accepted
+            ? ServerTlsChannel.newBuilder(socket, context)
+                .withEngineFactory(_ -> engine(context, true))
+                .build()
+            : ClientTlsChannel.newBuilder(socket, engine(context, false)).build();
+  }
+
+  private static SSLEngine engine(SSLContext context, boolean accepted) {
+    SSLEngine engine = context.createSSLEngine();
     engine.setUseClientMode(!accepted);
     engine.setNeedClientAuth(accepted);
-    // Given an engine, this class serves either end; the server's class only adds choice by name.
-    this.channel = ClientTlsChannel.newBuilder(socket, engine).build();
+    engine.setEnabledProtocols(new String[] {"TLSv1.3"});
+    return engine;
   }
 
   @Override
@@ -37,6 +49,8 @@ final class TlsTransport implements Transport {
       }
     } catch (NeedsReadException | NeedsWriteException _) {
       // Only a handshake writes here, and then the greeting's write is unfinished and goes on too.
+    } catch (RuntimeException e) {
+      throw broken(e);
     }
     return into.position() - start;
   }
@@ -50,6 +64,8 @@ final class TlsTransport implements Transport {
       wantsRoom = false;
     } catch (NeedsWriteException _) {
       wantsRoom = true;
+    } catch (RuntimeException e) {
+      throw broken(e);
     }
     return false;
   }
@@ -57,5 +73,10 @@ final class TlsTransport implements Transport {
   @Override
   public boolean wantsRoom() {
     return wantsRoom;
+  }
+
+  /** Whatever a stranger's bytes make the library throw, it must cost only that connection. */
+  private static SSLException broken(RuntimeException cause) {
+    return new SSLException(cause.toString(), cause);
   }
 }
