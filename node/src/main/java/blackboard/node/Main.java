@@ -4,6 +4,7 @@ import blackboard.client.BlackboardException;
 import blackboard.net.Address;
 import blackboard.node.bench.BenchCommand;
 import blackboard.node.cluster.ClusterCommand;
+import blackboard.node.data.BackupCommands;
 import blackboard.node.data.DataCommands;
 import blackboard.node.data.ExplainCommand;
 import blackboard.node.program.DeployCommand;
@@ -64,6 +65,8 @@ public final class Main {
           DataCommands.Query.class,
           DataCommands.ParkedTasks.class,
           ExplainCommand.class,
+          BackupCommands.Save.class,
+          BackupCommands.Load.class,
           BenchCommand.class,
           NodeCommand.class,
           CredentialsCommand.class);

@@ -14,7 +14,10 @@ import blackboard.web.Response;
 import blackboard.web.Routes;
 import blackboard.web.WebServer;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -62,7 +65,7 @@ public final class NodeHttp implements AutoCloseable {
           WebServer.start(
               new WebServer.Options(
                   listen.host(), listen.port(), threads, MAX_BODY_BYTES, security),
-              routes());
+              routes(node));
     } catch (IOException e) {
       cluster.close();
       throw e;
@@ -80,7 +83,8 @@ public final class NodeHttp implements AutoCloseable {
         threads, Thread.ofPlatform().name(name + "-", 0).daemon().factory());
   }
 
-  private Routes routes() {
+  private Routes routes(String node) {
+    var monitoring = new Monitoring(cluster.client(), node, workers);
     var admin = new SpaceAdmin(cluster, mayBlock);
     return new Routes()
         .translating(NodeHttp::translate)
@@ -108,7 +112,31 @@ public final class NodeHttp implements AutoCloseable {
         .delete(SPACE, admin::drop)
         .post(SPACE + "/rollback", admin::rollback)
         .post(SPACE + "/rules/{rule}/pause", call -> admin.pause(call, true))
-        .post(SPACE + "/rules/{rule}/resume", call -> admin.pause(call, false));
+        .post(SPACE + "/rules/{rule}/resume", call -> admin.pause(call, false))
+        .get(SPACE + "/stats", inSpace(Monitoring::stats))
+        .get("/v1/cluster", monitoring::cluster)
+        .get("/healthz", monitoring::health)
+        .get("/readyz", monitoring::readiness)
+        .get("/metrics", monitoring::metrics)
+        .get("/", asset("dashboard.html", "text/html"))
+        .get("/dashboard.css", asset("dashboard.css", "text/css"))
+        .get("/dashboard.js", asset("dashboard.js", "text/javascript"))
+        .get("/graph.js", asset("graph.js", "text/javascript"))
+        .get("/page.js", asset("page.js", "text/javascript"));
+  }
+
+  private static Routes.Handler asset(String name, String type) {
+    return _ -> {
+      try (InputStream in = Objects.requireNonNull(NodeHttp.class.getResourceAsStream(name))) {
+        return Response.of(type + "; charset=utf-8", in.readAllBytes())
+            .with(
+                "content-security-policy",
+                "default-src 'self'; img-src data:; frame-ancestors 'none'")
+            .now();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    };
   }
 
   private Routes.Handler inSpace(Function<SpaceCall, CompletableFuture<Response>> verb) {

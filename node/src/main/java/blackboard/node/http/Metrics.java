@@ -1,0 +1,143 @@
+package blackboard.node.http;
+
+import blackboard.node.data.SpaceFigures;
+import blackboard.web.Response;
+import blackboard.wire.control.NodeStatus;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One node's figures in Prometheus's text format. */
+final class Metrics {
+  private static final String PREFIX = "blackboard_";
+
+  private final Map<String, GaugeSnapshot.Builder> gauges = new HashMap<>();
+  private final Map<String, CounterSnapshot.Builder> counters = new HashMap<>();
+
+  private Metrics() {}
+
+  static Response of(NodeStatus status, List<Map.Entry<String, SpaceFigures>> spaces) {
+    var metrics = new Metrics();
+    metrics.addNode(status);
+    spaces.forEach(space -> metrics.addSpace(Labels.of("space", space.getKey()), space.getValue()));
+    return metrics.response();
+  }
+
+  private void addNode(NodeStatus status) {
+    Labels none = Labels.EMPTY;
+    List<NodeStatus.Replica> replicas = status.replicas();
+    Runtime runtime = Runtime.getRuntime();
+    counter("cpu_seconds", "Processor time that the node has used.", none, status.cpuNanos() / 1e9);
+    gauge(
+        "heap_bytes",
+        "Heap in use, garbage included.",
+        none,
+        runtime.totalMemory() - runtime.freeMemory());
+    gauge("heap_limit_bytes", "The most heap that the node may use.", none, runtime.maxMemory());
+    gauge(
+        "problems",
+        "Things that are wrong at this node; /readyz names them.",
+        none,
+        status.problems().size());
+    gauge("replicas", "Replicas on this node.", none, replicas.size());
+    gauge(
+        "replicas_leading",
+        "Replicas that lead their group.",
+        none,
+        Monitoring.led(status).count());
+    gauge(
+        "replicas_leaderless",
+        "Replicas that know of no leader.",
+        none,
+        replicas.stream().filter(each -> each.leader() == 0).count());
+    gauge(
+        "replicas_unsure",
+        "Replicas that must catch up before they count.",
+        none,
+        replicas.stream().filter(each -> !each.sure()).count());
+    gauge(
+        "replicas_short",
+        "Groups led here that have a voter missing or behind.",
+        none,
+        replicas.stream()
+            .filter(each ->
+                each.leader() == status.node() && each.current().size() < each.voters().size())
+            .count());
+    gauge(
+        "stored_bytes",
+        "The size of all replicas here.",
+        none,
+        replicas.stream().mapToLong(NodeStatus.Replica::sizeBytes).sum());
+  }
+
+  private void addSpace(Labels space, SpaceFigures figures) {
+    gauge("version", "The space's version, or run.", space, figures.version());
+    gauge("space_bytes", "The size of the partitions led here.", space, figures.sizeBytes());
+    gauge("parked_tasks", "Tasks that failed and wait for an operator.", space, figures.parked());
+    gauge(
+        "oldest_wait_seconds",
+        "How long the oldest enabled task has waited.",
+        space,
+        figures.oldestWaitMs() / 1e3);
+    figures
+        .tuples()
+        .forEach((type, count) ->
+            gauge("tuples", "Tuples in the partitions led here.", space.add("type", type), count));
+    for (SpaceFigures.RuleFigures rule : figures.rules()) {
+      Labels labels = space.add("rule", rule.name());
+      gauge("backlog_tasks", "Tasks that can fire.", labels, rule.backlog());
+      gauge(
+          "blocked_triggers",
+          "Triggers that wait for an input, a guard or a timer.",
+          labels,
+          rule.blocked());
+    }
+    // A count starts again with its partition's leader, so a sum over partitions would be no
+    // counter.
+    for (SpaceFigures.PartitionFigures partition : figures.partitions()) {
+      if (!partition.answered()) continue;
+      Labels labels = space.add("partition", String.valueOf(partition.partition()));
+      counter("tasks", "Tasks committed under this leader.", labels, (double) partition.fired());
+      counter(
+          "busy_seconds", "Time that this leader has worked.", labels, partition.busyNanos() / 1e9);
+    }
+  }
+
+  private void gauge(String name, String help, Labels labels, Number value) {
+    gauges
+        .computeIfAbsent(name, _ -> GaugeSnapshot.builder().name(PREFIX + name).help(help))
+        .dataPoint(
+            GaugeDataPointSnapshot.builder().labels(labels).value(value.doubleValue()).build());
+  }
+
+  private void counter(String name, String help, Labels labels, double value) {
+    counters
+        .computeIfAbsent(name, _ -> CounterSnapshot.builder().name(PREFIX + name).help(help))
+        .dataPoint(CounterDataPointSnapshot.builder().labels(labels).value(value).build());
+  }
+
+  private Response response() {
+    List<MetricSnapshot> all = new ArrayList<>();
+    gauges.values().forEach(gauge -> all.add(gauge.build()));
+    counters.values().forEach(counter -> all.add(counter.build()));
+    var text = new ByteArrayOutputStream();
+    try {
+      PrometheusTextFormatWriter.create().write(text, new MetricSnapshots(all));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return Response.of(PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
+  }
+}

@@ -1,0 +1,221 @@
+package blackboard.node.http;
+
+import static blackboard.node.data.Documents.object;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import blackboard.client.Client;
+import blackboard.core.control.Health;
+import blackboard.node.data.SpaceFigures;
+import blackboard.web.Call;
+import blackboard.web.HttpError;
+import blackboard.web.Response;
+import blackboard.wire.Group;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.Member;
+import blackboard.wire.control.NodeReply;
+import blackboard.wire.control.NodeRequest;
+import blackboard.wire.control.NodeStatus;
+import blackboard.wire.space.SpaceSpec;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The handlers that say how this node and the cluster are. None of them needs a majority. */
+final class Monitoring {
+  /** How long a silent node or partition may hold up a report. */
+  private static final Duration PATIENCE = Duration.ofMillis(1500);
+
+  /** A survey calls every node, so those who ask within this long share one. */
+  private static final long SURVEY_NANOS = 500_000_000;
+
+  private final Client client;
+  private final String nodeAddress;
+  private final Executor workers;
+  private @Nullable CompletableFuture<Response> survey;
+  private long surveyNanos;
+
+  Monitoring(Client client, String nodeAddress, Executor workers) {
+    this.client = client;
+    this.nodeAddress = nodeAddress;
+    this.workers = workers;
+  }
+
+  /** Whether the node's own thread answers. */
+  CompletableFuture<Response> health(Call call) {
+    return ownStatus().thenApply(status -> Response.json(object("node", status.node())));
+  }
+
+  /** Whether the node has caught up, so that the next one can be restarted. */
+  CompletableFuture<Response> readiness(Call call) {
+    return ownStatus()
+        .thenApply(status -> {
+          long behind =
+              status.replicas().stream()
+                  .filter(replica -> !replica.sure() || !replica.ready() || replica.leader() == 0)
+                  .count();
+          List<String> problems = new ArrayList<>(status.problems());
+          if (behind > 0)
+            problems.add(behind + " of its replicas are catching up or have no leader");
+          if (!problems.isEmpty())
+            throw new HttpError(503, "not_ready", String.join("; ", problems));
+          return Response.json(object("node", status.node()));
+        });
+  }
+
+  private CompletableFuture<NodeStatus> ownStatus() {
+    return status(nodeAddress)
+        .thenApply(
+            status -> status.orElseThrow(() -> HttpError.unavailable("the node does not answer")));
+  }
+
+  private CompletableFuture<Optional<NodeStatus>> status(String address) {
+    return client
+        .node(address, new NodeRequest.GetStatus())
+        .orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+        .handle((reply, _) ->
+            reply instanceof NodeReply.Status(NodeStatus status)
+                ? Optional.of(status)
+                : Optional.empty());
+  }
+
+  synchronized CompletableFuture<Response> cluster(Call call) {
+    if (survey == null || (survey.isDone() && System.nanoTime() - surveyNanos > SURVEY_NANOS)) {
+      surveyNanos = System.nanoTime();
+      survey =
+          client
+              .map()
+              .thenCompose(map ->
+                  all(map.members().stream().map(member -> status(member.address())).toList())
+                      .thenApplyAsync(
+                          statuses ->
+                              describe(
+                                  Health.of(
+                                      map, statuses.stream().flatMap(Optional::stream).toList())),
+                          workers));
+    }
+    return survey;
+  }
+
+  private static Response describe(Health health) {
+    Map<Integer, List<Object>> partitions = new HashMap<>();
+    for (Health.GroupHealth group : health.groups()) {
+      partitions
+          .computeIfAbsent(group.group().space(), _ -> new ArrayList<>())
+          .add(
+              object(
+                  "leader",
+                  group.leader(),
+                  "replicas",
+                  group.voters(),
+                  "problem",
+                  group.problem()));
+    }
+    ClusterMap map = health.map();
+    return Response.json(
+        object(
+            "healthy", health.healthy(),
+            "available", health.available(),
+            "problems", health.problems(),
+            "nodes",
+                map.members().stream()
+                    .map(member -> describe(member, health.nodes().get(member.id())))
+                    .toList(),
+            "spaces",
+                map.spaces().stream()
+                    .map(space ->
+                        object(
+                            "name",
+                            space.spec().name(),
+                            "partitions",
+                            partitions.getOrDefault(space.spec().id(), List.of())))
+                    .toList()));
+  }
+
+  private static Map<String, Object> describe(Member member, @Nullable NodeStatus status) {
+    Member.Profile profile = member.profile();
+    Map<String, Object> node =
+        object(
+            "id", member.id(),
+            "state", status == null ? "down" : member.draining() ? "draining" : "up",
+            "address", profile.address(),
+            "http", profile.http(),
+            "zone", profile.zone(),
+            "cores", profile.cores());
+    if (status != null) {
+      node.putAll(
+          object(
+              "cpu_seconds", status.cpuNanos() / 1e9,
+              "backlog", status.load().backlog(),
+              "replicas", status.replicas().size(),
+              "leading", led(status).count(),
+              "size_bytes",
+                  status.replicas().stream().mapToLong(NodeStatus.Replica::sizeBytes).sum()));
+    }
+    return node;
+  }
+
+  static Stream<Group> led(NodeStatus status) {
+    return status.replicas().stream()
+        .filter(replica -> replica.leader() == status.node())
+        .map(NodeStatus.Replica::group);
+  }
+
+  static CompletableFuture<Response> stats(SpaceCall to) {
+    return SpaceFigures.gather(to.space().within(PATIENCE))
+        .thenApplyAsync(SnakeCase::reply, to.workers());
+  }
+
+  /** Each node reports only the partitions that it leads, so sums over nodes count each once. */
+  CompletableFuture<Response> metrics(Call call) {
+    return ownStatus()
+        .thenCompose(status ->
+            client
+                .map()
+                .thenCompose(map ->
+                    all(
+                        map.spaces().stream()
+                            .map(space -> ledFigures(status, space.spec()))
+                            .toList()))
+                .thenApplyAsync(
+                    spaces ->
+                        Metrics.of(status, spaces.stream().flatMap(Optional::stream).toList()),
+                    workers));
+  }
+
+  private CompletableFuture<Optional<Map.Entry<String, SpaceFigures>>> ledFigures(
+      NodeStatus status, SpaceSpec spec) {
+    List<Integer> partitions =
+        led(status).filter(group -> group.space() == spec.id()).map(Group::partition).toList();
+    if (partitions.isEmpty()) return completedFuture(Optional.empty());
+    return client
+        .space(spec.name())
+        .thenCompose(space -> SpaceFigures.gather(space.within(PATIENCE), partitions))
+        .handle((figures, _) ->
+            Optional.ofNullable(figures).map(known -> Map.entry(spec.name(), known)));
+  }
+
+  private static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> calls) {
+    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> calls.stream().map(CompletableFuture::join).toList());
+  }
+
+  /** Loaded when first needed, since a node that nobody watches should not pay for a mapper. */
+  private static final class SnakeCase {
+    private static final JsonMapper MAPPER =
+        JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
+
+    static Response reply(Object document) {
+      return Response.encodedJson(MAPPER.writeValueAsBytes(document));
+    }
+  }
+}

@@ -1,0 +1,85 @@
+// The graph of rules, in three columns: what is read, the rules, what is emitted. A type that is
+// both read and emitted appears twice, which keeps a cycle of rules from tangling the picture.
+import { count } from "./page.js";
+
+const WIDTH = 780;
+const ROW = 56;
+const BOX_HEIGHT = 44;
+const TYPE_WIDTH = 150;
+const RULE_WIDTH = 280;
+
+function shape(tag, attributes, text = "") {
+  const made = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  for (const [name, value] of Object.entries(attributes)) made.setAttribute(name, value);
+  made.textContent = text;
+  return made;
+}
+
+function box(x, y, width, title, detail, kind) {
+  const middle = x + width / 2;
+  return [
+    shape("rect", { x, y: y - BOX_HEIGHT / 2, width, height: BOX_HEIGHT, rx: 7, class: kind }),
+    shape("text", { x: middle, y: y - 3 }, title),
+    shape("text", { x: middle, y: y + 14, class: "quiet" }, detail),
+  ];
+}
+
+function edge(fromX, fromY, toX, toY, kind) {
+  const bend = (fromX + toX) / 2;
+  return shape("path", {
+    d: `M${fromX} ${fromY}C${bend} ${fromY} ${bend} ${toY} ${toX} ${toY}`,
+    class: kind,
+  });
+}
+
+export function drawRules(svg, types, tuples, rules) {
+  const emitted = [...new Set(rules.flatMap((rule) => rule.emits))];
+  const inputs = rules.flatMap((rule) => [rule.trigger, ...rule.inputs.map((input) => input.type)]);
+  const read = [
+    ...new Set([
+      ...inputs,
+      ...types.map((type) => type.name).filter((name) => !emitted.includes(name)),
+    ]),
+  ];
+  const height = ROW * Math.max(read.length, rules.length, emitted.length, 1);
+  const yOf = (column, item) => (height * (column.indexOf(item) + 0.5)) / column.length;
+  const ruleX = (WIDTH - RULE_WIDTH) / 2;
+  const rightX = WIDTH - TYPE_WIDTH - 1;
+  const typeBox = (x, column) => (name) => {
+    const kind = types.find((type) => type.name === name)?.kind.startsWith("table")
+      ? "table"
+      : "bag";
+    return box(
+      x,
+      yOf(column, name),
+      TYPE_WIDTH,
+      name,
+      `${kind} of ${count(tuples[name] ?? 0)}`,
+      "",
+    );
+  };
+  const ruleShapes = (rule) => {
+    const y = yOf(rules, rule);
+    const live = rule.rate > 0 ? "live" : "";
+    const pace = rule.paused ? "paused" : `${count(rule.rate)}/s`;
+    return [
+      edge(TYPE_WIDTH + 1, yOf(read, rule.trigger), ruleX, y, live),
+      ...rule.inputs.map((input) => edge(TYPE_WIDTH + 1, yOf(read, input.type), ruleX, y, "input")),
+      ...rule.emits.map((type) => edge(ruleX + RULE_WIDTH, y, rightX, yOf(emitted, type), live)),
+      ...box(
+        ruleX,
+        y,
+        RULE_WIDTH,
+        rule.name,
+        `${pace} · backlog ${count(rule.backlog)} · waiting ${count(rule.blocked)}`,
+        "rule",
+      ),
+    ];
+  };
+  svg.setAttribute("viewBox", `0 0 ${WIDTH} ${height}`);
+  svg.replaceChildren(
+    ...rules.flatMap(ruleShapes),
+    ...read.flatMap(typeBox(1, read)),
+    ...emitted.flatMap(typeBox(rightX, emitted)),
+  );
+}

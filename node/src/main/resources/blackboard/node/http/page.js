@@ -1,0 +1,46 @@
+// What the dashboard's parts share: requests, numbers and tables.
+const compact = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
+
+export const count = (value) => compact.format(Math.round(value));
+
+export function bytes(value) {
+  const power = Math.min(4, Math.floor(Math.log10(Math.max(1, value)) / 3));
+  return `${Number((value / 1000 ** power).toPrecision(3))} ${["B", "kB", "MB", "GB", "TB"][power]}`;
+}
+
+/** Keeps the digits of an integer that a JavaScript number cannot hold. */
+function exactly(_, value, context) {
+  const rounded = Number.isInteger(value) && !Number.isSafeInteger(value);
+  return rounded && context ? JSON.rawJSON(context.source) : value;
+}
+
+export async function ask(url, method = "GET") {
+  const response = await fetch(url, { method });
+  const reply = JSON.parse(await response.text(), exactly);
+  if (!response.ok) throw new Error(reply.message);
+  return reply;
+}
+
+export function element(tag, ...children) {
+  const made = document.createElement(tag);
+  made.append(...children);
+  return made;
+}
+
+/** Leaves what has not changed alone, so that a refresh does not swallow a click or a selection. */
+export function show(parent, children) {
+  const same =
+    children.length === parent.children.length &&
+    children.every((child, i) => child.isEqualNode(parent.children[i]));
+  if (!same) parent.replaceChildren(...children);
+}
+
+export function fillTable(table, headings, rows, ifEmpty = "") {
+  const row = (tag, cells) => element("tr", ...cells.map((cell) => element(tag, cell)));
+  show(
+    table,
+    rows.length
+      ? [row("th", headings), ...rows.map((cells) => row("td", cells))]
+      : [row("th", [ifEmpty])],
+  );
+}
