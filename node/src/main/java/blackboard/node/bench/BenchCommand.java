@@ -6,5 +6,10 @@ import picocli.CommandLine.Command;
 @Command(
     name = "bench",
     description = "Measures a cluster with a workload whose every result is checked.",
-    subcommands = {RelayBench.Spread.class, RelayBench.Hot.class, BankBench.class})
+    subcommands = {
+      RelayBench.Spread.class,
+      RelayBench.Hot.class,
+      RelayBench.Uniform.class,
+      BankBench.class
+    })
 public final class BenchCommand {}

@@ -5,14 +5,19 @@ import blackboard.api.Rules;
 
 /** Tokens hop from key to key, and each hop is one task that adds 1 to its key's counter. */
 public final class Relay implements Program {
-  /** With {@code hot}, every other hop goes to key 0. */
-  public record Token(long key, int id, int left, boolean hot) {}
+  /** How a token's keys are drawn. */
+  public enum Draw {
+    ZIPF,
+    /** As {@link #ZIPF}, but every other hop goes to key 0. */
+    HOT,
+    UNIFORM
+  }
+
+  public record Token(long key, int id, int left, Draw draw) {}
 
   public record Counter(long key, long count) {}
 
-  /**
-   * Where a token sits: a draw from a Zipf distribution that depends only on its id and hops left.
-   */
+  /** Where a token sits: a draw that depends only on its id and hops left. */
   static final class Hops {
     static final int KEYS = 100_000;
 
@@ -37,13 +42,14 @@ public final class Relay implements Program {
       }
     }
 
-    Token token(int id, int left, boolean hot) {
-      return new Token(key(id, left, hot), id, left, hot);
+    Token token(int id, int left, Draw draw) {
+      return new Token(key(id, left, draw), id, left, draw);
     }
 
-    int key(int id, int left, boolean hot) {
-      if (hot && left % 2 == 0) return 0;
+    int key(int id, int left, Draw draw) {
+      if (draw == Draw.HOT && left % 2 == 0) return 0;
       int hash = mix(mix(id) + left);
+      if (draw == Draw.UNIFORM) return Integer.remainderUnsigned(hash, KEYS);
       int key = firstKey[hash >>> BUCKET_SHIFT];
       while (bounds[key] <= Integer.toUnsignedLong(hash)) key++;
       return key;
@@ -68,7 +74,7 @@ public final class Relay implements Program {
         .fire((token, counter, out) -> {
           counter.set(new Counter(token.key(), counter.get().count() + 1));
           if (token.left() > 1)
-            out.emit(tokens, hops.token(token.id(), token.left() - 1, token.hot()));
+            out.emit(tokens, hops.token(token.id(), token.left() - 1, token.draw()));
         });
   }
 }

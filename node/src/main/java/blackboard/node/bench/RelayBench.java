@@ -23,14 +23,21 @@ abstract class RelayBench extends Bench {
       description = "Tokens hop among 100,000 counters; the busiest gets 7.8%% of the tasks.")
   static final class Spread extends RelayBench {
     Spread() {
-      super(false);
+      super(Relay.Draw.ZIPF);
     }
   }
 
   @Command(name = "hot", description = "As relay, but one counter gets 54%% of the tasks.")
   static final class Hot extends RelayBench {
     Hot() {
-      super(true);
+      super(Relay.Draw.HOT);
+    }
+  }
+
+  @Command(name = "uniform", description = "As relay, but every counter is equally likely.")
+  static final class Uniform extends RelayBench {
+    Uniform() {
+      super(Relay.Draw.UNIFORM);
     }
   }
 
@@ -43,10 +50,10 @@ abstract class RelayBench extends Bench {
       description = "Tasks for each token. Default: ${DEFAULT-VALUE}.")
   private int hopCount = 100;
 
-  private final boolean hot;
+  private final Relay.Draw draw;
 
-  RelayBench(boolean hot) {
-    this.hot = hot;
+  RelayBench(Relay.Draw draw) {
+    this.draw = draw;
   }
 
   @Override
@@ -75,7 +82,7 @@ abstract class RelayBench extends Bench {
   }
 
   private void run(Space space, Relay.Hops hops, int count, int left) {
-    writeAll(space, count, id -> hops.token(id, left, hot));
+    writeAll(space, count, id -> hops.token(id, left, draw));
     finish(space);
   }
 
@@ -121,7 +128,7 @@ abstract class RelayBench extends Bench {
         .collect(
             () -> new long[Relay.Hops.KEYS],
             (counts, id) -> {
-              for (int left = hopCount; left > 0; left--) counts[hops.key(id, left, hot)]++;
+              for (int left = hopCount; left > 0; left--) counts[hops.key(id, left, draw)]++;
             },
             (counts, more) -> Arrays.setAll(counts, key -> counts[key] + more[key]));
   }
