@@ -30,7 +30,8 @@ final class Csv {
   private final boolean extrasAllowed;
   private int[] places;
   private int width;
-  private boolean started;
+  private boolean headed;
+  private long rowsRead;
 
   private Csv(List<String> columns, boolean extrasAllowed) {
     this.columns = columns;
@@ -55,7 +56,8 @@ final class Csv {
         try {
           table.accept(record, rows);
         } catch (BadInputException e) {
-          throw new BadInputException(source, record.getStartingLineNumber(), e.reason());
+          String hint = table.rowsRead > 0 || table.headed || record.getFields().stream().anyMatch(f -> f.strip().matches("\\d+")) ? "" : "; only the header " + String.join(",", columns) + " may come before the rows";
+          throw new BadInputException(source, record.getStartingLineNumber(), e.reason() + hint);
         }
       }
     } catch (CsvParseException e) {
@@ -82,7 +84,7 @@ final class Csv {
     while (used > 0 && fields.get(used - 1).isEmpty()) {
       used--;
     }
-    if (used == 0 || (!started && takeHeader(fields))) {
+    if (used == 0 || (!headed && rowsRead == 0 && takeHeader(fields))) {
       return;
     }
     if (used > width && !extrasAllowed) {
@@ -100,15 +102,16 @@ final class Csv {
       values[i] = places[i] < used ? fields.get(places[i]) : "";
     }
     rows.accept(List.of(values), record.getStartingLineNumber());
+    rowsRead++;
   }
 
   private boolean takeHeader(List<String> fields) {
-    started = true;
     List<String> names = fields.stream().map(name -> name.toLowerCase(Locale.ROOT)).toList();
     long known = columns.stream().filter(names::contains).count();
     if (known < 2) {
       return false;
     }
+    headed = true;
     if (known < columns.size()) {
       throw new BadInputException("the header must name the columns " + String.join(",", columns));
     }
