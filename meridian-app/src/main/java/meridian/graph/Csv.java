@@ -56,7 +56,12 @@ final class Csv {
         try {
           table.accept(record, rows);
         } catch (BadInputException e) {
-          String hint = table.rowsRead > 0 || table.headed || record.getFields().stream().anyMatch(f -> f.strip().matches("\\d+")) ? "" : "; only the header " + String.join(",", columns) + " may come before the rows";
+          String hint =
+              table.rowsRead > 0
+                      || table.headed
+                      || record.getFields().stream().anyMatch(f -> f.strip().matches("\\d+"))
+                  ? ""
+                  : "; only the header " + String.join(",", columns) + " may come before the rows";
           throw new BadInputException(source, record.getStartingLineNumber(), e.reason() + hint);
         }
       }
