@@ -50,8 +50,7 @@ public final class Trial {
           for (Workload.Actor actor : workload.actors()) {
             repeat(actor, stopped, running);
           }
-          return stopped;
-        });
+          return stopped; }).thenCompose(_ -> workload.windDown(session));
   }
 
   public void stop() {

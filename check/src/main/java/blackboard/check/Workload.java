@@ -32,6 +32,11 @@ public interface Workload extends History.Lineage {
     return completedFuture(true);
   }
 
+  /** Runs once the actors have stopped. */
+  default CompletableFuture<?> windDown(Session session) {
+    return completedFuture(true);
+  }
+
   /** How long to wait at the end for every timer to fire; 0 leaves timers unchecked. */
   default long timerWaitMillis() {
     return 0;

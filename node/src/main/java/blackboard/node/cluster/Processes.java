@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -36,9 +37,14 @@ final class Processes {
   private static final int LEAST_HTTP_NODES = 3;
 
   private final ClusterFolder folder;
+  private Map<Integer, String> advertised = Map.of();
 
   Processes(ClusterFolder folder) {
     this.folder = folder;
+  }
+
+  void advertise(Map<Integer, String> addresses) {
+    advertised = Map.copyOf(addresses);
   }
 
   private static long machineBytes() {
@@ -137,6 +143,9 @@ final class Processes {
     command.addAll(List.of("-cp", classPath(), Main.class.getName(), "node"));
     command.addAll(List.of("--data", folder.data(node).toString(), "--id", "" + node));
     command.addAll(List.of("--listen", settings.address(node)));
+    if (advertised.containsKey(node)) {
+      command.addAll(List.of("--advertise", advertised.get(node)));
+    }
     if (servesHttp(settings, node)) {
       command.addAll(List.of("--http", ClusterFolder.HOST + ":" + settings.httpPort(node)));
     }
