@@ -88,7 +88,7 @@ public final class Session {
   /** Writes, and goes on until the tuples are saved. */
   public CompletableFuture<Saved> save(List<? extends Record> tuples) {
     long began = clock.getAsLong();
-    return change(space -> space.write(tuples))
+    return once(space -> space.write(tuples))
         .whenComplete((_, failure) ->
             noteWrite(began, tuples, failure == null ? Result.SAVED : Result.UNKNOWN));
   }
@@ -110,14 +110,14 @@ public final class Session {
   }
 
   /** Waits a while for the end; if it is reported, looks at once at the tuples of one type. */
-  public CompletableFuture<?> awaitThenRead(Class<? extends Record> type) {
+  public CompletableFuture<?> awaitThenRead(Class<? extends Record> type, Predicate<Record> scope) {
     long began = clock.getAsLong();
     return any()
         .await(Duration.ofMillis(random.nextLong(1000)))
         .thenCompose(progress -> {
           Span span = since(began);
           return progress.finished()
-              ? readAll(type)
+              ? read(Match.of(type), scope)
                   .thenApply(
                       seen -> history.finishes.add(new History.Finish(span, List.copyOf(seen))))
               : completedFuture(false);
@@ -169,14 +169,18 @@ public final class Session {
   /** Makes a change whose result must be known: in one patient call, or again under one key. */
   private <T> CompletableFuture<T> change(Function<AsyncSpace, CompletableFuture<T>> call) {
     if (random.nextBoolean()) {
-      String key = "change " + keyCount++;
-      return insist(space -> call.apply(space.once(key)));
+      return once(call);
     }
     return call.apply(any().within(UNTIL_KNOWN))
         .exceptionallyCompose(failure ->
             cause(failure) instanceof Refused && isSetback(failure)
                 ? sleep(RETRY_MILLIS).thenCompose(_ -> change(call))
                 : failedFuture(new IllegalStateException("a patient call failed", failure)));
+  }
+
+  private <T> CompletableFuture<T> once(Function<AsyncSpace, CompletableFuture<T>> call) {
+    String key = "change " + keyCount++;
+    return insist(space -> call.apply(space.once(key)));
   }
 
   /** Repeats a call until faults no longer stop it. */

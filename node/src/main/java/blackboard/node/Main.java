@@ -3,6 +3,7 @@ package blackboard.node;
 import blackboard.client.BlackboardException;
 import blackboard.net.Address;
 import blackboard.node.bench.BenchCommand;
+import blackboard.node.chaos.ChaosCommand;
 import blackboard.node.cluster.ClusterCommand;
 import blackboard.node.data.BackupCommands;
 import blackboard.node.data.DataCommands;
@@ -70,6 +71,8 @@ public final class Main {
           BenchCommand.class,
           NodeCommand.class,
           CredentialsCommand.class);
+          ChaosCommand.class,
+CredentialsCommand.class);
 
   private Main() {}
 

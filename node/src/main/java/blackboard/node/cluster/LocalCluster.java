@@ -163,6 +163,11 @@ public final class LocalCluster implements AutoCloseable {
     return probe.health();
   }
 
+  /** Has the nodes that this object starts from now on reached at other addresses, by id. */
+  public void advertise(Map<Integer, String> proxies) {
+    processes.advertise(proxies);
+  }
+
   /** Starts the nodes that are down, and returns once the cluster serves. */
   public void up() {
     Settings settings = folder.read();
