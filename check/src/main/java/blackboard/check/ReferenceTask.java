@@ -14,7 +14,8 @@ import java.util.Optional;
 
 /**
  * One rule applied to one trigger in a {@link ReferenceSpace}. Inputs are bound in order, and each
- * passes over the trigger and what earlier ones took; only {@code all} sees those too.
+ * passes over the trigger and what earlier ones took; only {@code all} sees those too. A tuple that
+ * is read is not also taken.
  */
 final class ReferenceTask {
   private final Schema schema;
@@ -22,6 +23,7 @@ final class ReferenceTask {
   private final Value trigger;
   private final ReferenceSpace space;
   private final List<Value> consumed = new ArrayList<>();
+  private final List<Value> read = new ArrayList<>();
 
   ReferenceTask(Schema schema, RuleDef rule, Value trigger, ReferenceSpace space) {
     this.schema = schema;
@@ -50,7 +52,7 @@ final class ReferenceTask {
                 .formatted(
                     input.kind(), input.type(), decode(chosen.get(i)), decode(there(input))));
       }
-      consumed.addAll(consumedBy(input, chosen.get(i)));
+      use(input, chosen.get(i));
     }
     return passesGuard(chosen) ? Optional.empty() : Optional.of("its guard is false");
   }
@@ -101,14 +103,16 @@ final class ReferenceTask {
     }
     InputDef input = rule.inputs().get(chosen.size());
     int consumedBefore = consumed.size();
+    int readBefore = read.size();
     for (List<Value> choice : choices(input)) {
       chosen.add(choice);
-      consumed.addAll(consumedBy(input, choice));
+      use(input, choice);
       if (canChoose(chosen)) {
         return true;
       }
       chosen.removeLast();
       consumed.subList(consumedBefore, consumed.size()).clear();
+      read.subList(readBefore, read.size()).clear();
     }
     return false;
   }
@@ -127,6 +131,13 @@ final class ReferenceTask {
       case EXISTING -> there(input).isEmpty() ? List.of() : List.of(List.of());
       case SLOT, ROWS -> List.of(List.of());
     };
+  }
+
+  private void use(InputDef input, List<Value> chosen) {
+    consumed.addAll(consumedBy(input, chosen));
+    if (input.kind() == Kind.READ && !read.containsAll(chosen)) {
+      read.addAll(chosen);
+    }
   }
 
   private List<Value> consumedBy(InputDef input, List<Value> chosen) {
@@ -158,7 +169,8 @@ final class ReferenceTask {
   }
 
   private List<Value> free(InputDef input) {
-    return Multiset.of(there(input)).without(consumed);
+    List<Value> left = Multiset.of(there(input)).without(consumed);
+    return input.kind() == Kind.READ ? left : Multiset.of(left).without(read);
   }
 
   private List<Value> there(InputDef input) {

@@ -168,7 +168,7 @@ final class SerialReplay {
   }
 
   private static String at(TraceEvent event) {
-    return "at step " + event.time() + " ";
+    return "at logical time " + event.time() + " ";
   }
 
   private String show(List<Value> values) {

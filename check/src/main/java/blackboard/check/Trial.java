@@ -50,7 +50,9 @@ public final class Trial {
           for (Workload.Actor actor : workload.actors()) {
             repeat(actor, stopped, running);
           }
-          return stopped; }).thenCompose(_ -> workload.windDown(session));
+          return stopped;
+        })
+        .thenCompose(_ -> workload.windDown(session));
   }
 
   public void stop() {

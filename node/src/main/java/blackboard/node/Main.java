@@ -70,9 +70,8 @@ public final class Main {
           BackupCommands.Load.class,
           BenchCommand.class,
           NodeCommand.class,
-          CredentialsCommand.class);
           ChaosCommand.class,
-CredentialsCommand.class);
+          CredentialsCommand.class);
 
   private Main() {}
 

@@ -9,6 +9,8 @@ final class Failure extends AssertionError {
   }
 
   Failure(String message, Throwable cause) {
-    super(message + ": " + (cause.getCause() == null ? cause : cause + ": " + cause.getCause()), cause);
+    super(
+        message + ": " + (cause.getCause() == null ? cause : cause + ": " + cause.getCause()),
+        cause);
   }
 }

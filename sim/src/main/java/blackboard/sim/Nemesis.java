@@ -6,6 +6,7 @@ import static blackboard.sim.Timeline.SECONDS;
 import blackboard.check.History.Span;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlRequest;
+import blackboard.wire.control.Member;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -96,6 +97,19 @@ final class Nemesis {
       node.start();
     }
     return CompletableFuture.allOf(drains.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /**
+   * A drained node that starts again before it has learnt of leaving joins anew, as is its right.
+   */
+  void drainReturners() {
+    for (Member member : cluster.map().orElseThrow().members()) {
+      boolean asking = !drains.stream().allMatch(CompletableFuture::isDone);
+      if (cluster.wasDrained(member.id()) && !member.draining() && !asking) {
+        world.coverage().count("control: a drained node came back");
+        drain(cluster.node(member.id()));
+      }
+    }
   }
 
   List<Span> outages() {

@@ -142,7 +142,7 @@ final class SimCluster {
     for (SimNode node : nodes) {
       Optional<Member> member = map.member(node.id());
       if (wasDrained(node.id()) ? member.isPresent() : !map.isUp(node.id()) || !isSound(node)) {
-        return Optional.of(node + " is " + member + " with " + node.status());
+        return Optional.of(node + " is not sound: " + member);
       }
     }
     List<String> reasons = new ArrayList<>();

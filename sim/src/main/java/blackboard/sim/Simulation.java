@@ -121,7 +121,13 @@ final class Simulation {
     count(running.session, verdict);
     if (verdict.passed()) {
       clients.await(drains, () -> "asking nodes to leave");
-      cluster.await("rest", PROGRESS_NANOS, cluster::unrest);
+      cluster.await(
+          "rest",
+          PROGRESS_NANOS,
+          () -> {
+            nemesis.drainReturners();
+            return cluster.unrest();
+          });
       cluster.checkReplicasAgree();
     }
     return verdict;

@@ -51,7 +51,8 @@ public final class Bank implements Workload {
     return List.of(
         this::transfer,
         this::transfer,
-        session -> transfer(session).thenCompose(_ -> session.awaitThenRead(Transfer.class, _ -> false)),
+        session ->
+            transfer(session).thenCompose(_ -> session.awaitThenRead(Transfer.class, _ -> false)),
         session -> session.readAll(Account.class).thenAccept(all -> checkTotal(session, all)),
         session -> readAccount(session, anyAccount(session)),
         this::readReceiptsThenAnAccount);

@@ -52,7 +52,9 @@ public final class Relay implements Workload {
   public List<Actor> actors() {
     List<Actor> actors = new ArrayList<>();
     actors.add(this::inject);
-    actors.add(session -> inject(session).thenCompose(_ -> session.awaitThenRead(Token.class, Token.class::isInstance)));
+    actors.add(session ->
+        inject(session)
+            .thenCompose(_ -> session.awaitThenRead(Token.class, Token.class::isInstance)));
     actors.add(session -> session.readAll(Token.class));
     for (int key = 0; key < REGISTERS; key++) {
       int own = key;

@@ -11,6 +11,9 @@ final class Ledger {
   private static final long SENT = 0;
   private static final long ACCEPTED = 1;
 
+  /** The low bits of a trace's time count steps, and the rest revisions. */
+  private static final int TIME_BITS = 36;
+
   private final Context context;
   private Phase phase;
   private long admittedMillis;
@@ -51,6 +54,9 @@ final class Ledger {
     if (next.version() > phase.version()) {
       late = unsettled;
     }
+    // A new revision may test for absence where the last did not, or the other way round, so no
+    // message orders their tasks. The trace must still put all of the last one's first.
+    context.logicalTime = Math.max(context.logicalTime, (long) next.revision() << TIME_BITS);
     boolean admits = next.nextRun() > phase.nextRun();
     if (admits) {
       admittedMillis = context.clockMillis;

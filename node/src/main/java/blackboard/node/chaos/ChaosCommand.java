@@ -118,7 +118,10 @@ public final class ChaosCommand implements Callable<Integer> {
   @Option(names = "--partitions", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   private int partitions = 8;
 
-  @Option(names = "--memory", paramLabel = "MB", description = "For each node. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--memory",
+      paramLabel = "MB",
+      description = "For each node. Default: ${DEFAULT-VALUE}.")
   private long memoryMegabytes = 1024;
 
   @Option(names = "--seed", paramLabel = "N", description = "Fixes the order of the faults.")
@@ -140,7 +143,11 @@ public final class ChaosCommand implements Callable<Integer> {
   private List<Round> rounds() throws IOException {
     if (program == null || input == null) {
       return kinds.stream()
-          .map(kind -> new Round(kind.toString(), kind::make, ProgramJar.of(kind.make().revisions().getFirst().getClass())))
+          .map(kind ->
+              new Round(
+                  kind.toString(),
+                  kind::make,
+                  ProgramJar.of(kind.make().revisions().getFirst().getClass())))
           .toList();
     }
     byte[] jar = ProgramJar.read(program);
@@ -172,7 +179,8 @@ public final class ChaosCommand implements Callable<Integer> {
   private int check(List<Round> rounds) throws IOException {
     requireThree(nodeCount);
     if (Credentials.find(null).isPresent()) {
-      throw new CommandException("chaos cannot see into TLS to cut links; unset BLACKBOARD_CREDENTIALS");
+      throw new CommandException(
+          "chaos cannot see into TLS to cut links; unset BLACKBOARD_CREDENTIALS");
     }
     Path folder = Files.createTempDirectory("blackboard-chaos-");
     var options = new LocalCluster.Options(nodeCount, 0, memoryMegabytes << 20, 2);

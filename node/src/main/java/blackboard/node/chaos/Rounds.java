@@ -54,7 +54,8 @@ final class Rounds implements AutoCloseable {
     for (int i = 0; i < CLIENT_COUNT; i++) {
       // The loop is their background too, so that every callback is on the one thread.
       clients.add(
-          new Client(loop, addresses, random.split(), loop, Programs::load, Client.Settings.DEFAULT));
+          new Client(
+              loop, addresses, random.split(), loop, Programs::load, Client.Settings.DEFAULT));
     }
   }
 

@@ -22,8 +22,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Injects faults on a thread of its own, and undoes each before the next. It deals the kinds like
- * a shuffled pack, so that even a short run meets many. It wipes a disk only in a healthy cluster,
+ * Injects faults on a thread of its own, and undoes each before the next. It deals the kinds like a
+ * shuffled pack, so that even a short run meets many. It wipes a disk only in a healthy cluster,
  * since the promises assume that most disks of each partition are good.
  */
 final class Saboteur {
@@ -56,7 +56,8 @@ final class Saboteur {
     this.random = new Random(seed);
     this.progress = progress;
     if (this.kinds.isEmpty()) {
-      throw new CommandException("links can be cut only in a cluster that chaos has started itself");
+      throw new CommandException(
+          "links can be cut only in a cluster that chaos has started itself");
     }
   }
 
@@ -156,7 +157,8 @@ final class Saboteur {
     meanwhile.run();
     // Each start waits for its node's first answer, so they go side by side.
     nodes.stream()
-        .map(node -> CompletableFuture.runAsync(() -> cluster.start(node), Thread::startVirtualThread))
+        .map(node ->
+            CompletableFuture.runAsync(() -> cluster.start(node), Thread::startVirtualThread))
         .toList()
         .forEach(CompletableFuture::join);
   }
@@ -175,10 +177,13 @@ final class Saboteur {
     int way = random.nextInt(3);
     progress.accept(
         "cutting off "
-            + List.of("what node %d sends", "what node %d hears", "node %d").get(way).formatted(node));
+            + List.of("what node %d sends", "what node %d hears", "node %d")
+                .get(way)
+                .formatted(node));
     whileCut(
         (from, to) ->
-            (way != 1 && from == node && to != CLIENT) || (way != 0 && to == node && from != CLIENT),
+            (way != 1 && from == node && to != CLIENT)
+                || (way != 0 && to == node && from != CLIENT),
         meanwhile);
   }
 
