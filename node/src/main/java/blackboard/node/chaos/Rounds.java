@@ -1,6 +1,6 @@
 package blackboard.node.chaos;
 
-import static java.util.concurrent.CompletableFuture.supplyAsync;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.check.History;
 import blackboard.check.Session;
@@ -24,7 +24,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -107,7 +106,7 @@ final class Rounds implements AutoCloseable {
   }
 
   private <T> CompletableFuture<T> onLoop(Supplier<? extends CompletableFuture<T>> call) {
-    return supplyAsync(call::get, loop).thenCompose(Function.identity());
+    return completedFuture(call).thenComposeAsync(Supplier::get, loop);
   }
 
   private <T> T insist(Supplier<CompletableFuture<T>> call) {

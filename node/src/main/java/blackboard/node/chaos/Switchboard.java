@@ -9,7 +9,7 @@ import blackboard.wire.Network.Receiver;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,7 +35,7 @@ final class Switchboard implements AutoCloseable {
 
   private final NioNetwork loop =
       NioNetwork.start("switchboard", Optional.empty(), Throwable::printStackTrace);
-  private final Map<Connection, Flow> flows = new IdentityHashMap<>();
+  private final Map<Connection, Flow> flows = new HashMap<>();
   private Cut cut = Cut.NONE;
 
   /** Opens a proxy for a node, on a free port, and returns its address. */
