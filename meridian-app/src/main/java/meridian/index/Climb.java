@@ -21,8 +21,7 @@ final class Climb {
    */
   record Step(Shape shape, long[] labels, @Nullable Step below, int child) {}
 
-  /** Shorter rows gain nothing from vector instructions. */
-  private static final int LONG_ROW = 16;
+  
 
   private final Tables tables;
   private final boolean forward;
@@ -80,8 +79,9 @@ final class Climb {
       int end = vertex + 1;
       if (labels[vertex] < bound) {
         int count = arcs.count(vertex);
-        if (count >= LONG_ROW && arcs.joined()[end]) {
-          end += (arcs.groupEnd(vertex, own) - vertex) / 2 * 2 - 1;
+        if (count > Times.LONG_ROW && arcs.joined()[end]) {
+          int limit = Math.min(own, vertex + count - Times.LONG_ROW + 1);
+ end = vertex + (arcs.groupEnd(vertex, limit) - vertex) / 2 * 2;
           sweepBlock(vertex, end, times, bound);
         } else {
           times.relax(

@@ -125,9 +125,11 @@ final class Elimination {
     int[] start = arcs.start();
     int[] heads = arcs.heads();
     int firstHead = arcs.headAt()[group] + arcs.count(group) - count;
-    if (end - group == 1) {
-      int first = start[end] - count;
-      far.relax(first, count, near.get(first - 1), heads, firstHead, row);
+    if (end - group == 1 || count < Times.LONG_ROW) {
+      for (int middle = group; middle < end; middle++) {
+        int first = start[middle + 1] - count;
+        far.relax(first, count, near.get(first - 1), heads, firstHead, row);
+      }
       return;
     }
     Arrays.fill(folded, 0, count, Times.NEVER);
