@@ -21,8 +21,6 @@ final class Climb {
    */
   record Step(Shape shape, long[] labels, @Nullable Step below, int child) {}
 
-  
-
   private final Tables tables;
   private final boolean forward;
   private final int start;
@@ -81,7 +79,7 @@ final class Climb {
         int count = arcs.count(vertex);
         if (count > Times.LONG_ROW && arcs.joined()[end]) {
           int limit = Math.min(own, vertex + count - Times.LONG_ROW + 1);
- end = vertex + (arcs.groupEnd(vertex, limit) - vertex) / 2 * 2;
+          end = vertex + (arcs.groupEnd(vertex, limit) - vertex) / 2 * 2;
           sweepBlock(vertex, end, times, bound);
         } else {
           times.relax(

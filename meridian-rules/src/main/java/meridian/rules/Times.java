@@ -14,8 +14,8 @@ public record Times(int[] narrow, long[] wide) {
   public static final long NEVER = (1L << 62) - 1;
 
   /**
-   * The shortest row to {@link #fold}. The compiler vectorizes a loop only if it has seen it run long,
-   * so short rows would slow the long ones down.
+   * The shortest row to {@link #fold}. The compiler vectorizes a loop only if it has seen it run
+   * long, so short rows would slow the long ones down.
    */
   public static final int LONG_ROW = 24;
 

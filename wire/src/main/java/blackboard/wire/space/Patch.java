@@ -9,15 +9,31 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
- * The byte ranges in which a row differs from an earlier one of the same length: for each range its
- * length, the gap before it and its bytes, then a length of zero.
+ * How a row differs from an earlier one of the same length. Large rows are arrays of numbers, and
+ * numbers that change together often change by the same amount. So a patch gives, for each changed
+ * word of four bytes, what was added to it, and names a recent amount instead of repeating it.
+ *
+ * <pre>
+ * | gap: 3 bits | amount: 5 bits | long gap, if any | new amount, if any |
+ * </pre>
+ *
+ * <p>The gap counts the unchanged words since the last step. {@code LONG_GAP} is followed by a
+ * count of bytes plus one, or by 0 to end the patch. The amount is a slot of the recent ones, or
+ * says that a new one follows, in two bytes or in four.
  */
 public final class Patch {
   /** Below this a patch saves too little to pay for finding it. */
   private static final int LEAST_BYTES = 256;
 
+  private static final int WORD = Integer.BYTES;
+  private static final int LONG_GAP = 7;
+  private static final int AMOUNT_BITS = 5;
+  private static final int SLOTS = 30;
+  private static final int NEW_SHORT = 30;
+  private static final int NEW_INT = 31;
+
   private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
   private Patch() {}
 
@@ -27,36 +43,55 @@ public final class Patch {
   }
 
   public static void write(byte[] before, byte[] after, Output out) {
-    int length = after.length;
+    int[] recent = new int[SLOTS];
     int done = 0;
-    while (done < length) {
-      int gap = Arrays.mismatch(before, done, length, after, done, length);
-      if (gap < 0) {
-        break;
+    int gap;
+    while ((gap = gap(before, after, done)) >= 0) {
+      int at = Math.min(done + gap, after.length - WORD);
+      int amount = word(after, at) - word(before, at);
+      int slot = slot(amount);
+      int code = recent[slot] == amount ? slot : amount == (short) amount ? NEW_SHORT : NEW_INT;
+      recent[slot] = amount;
+      if (gap % WORD == 0 && gap < LONG_GAP * WORD) {
+        out.fixedByte((gap / WORD) << AMOUNT_BITS | code);
+      } else {
+        out.fixedByte(LONG_GAP << AMOUNT_BITS | code);
+        out.unsigned(gap + 1L);
       }
-      int start = done + gap;
-      done = endOfRange(before, after, start);
-      out.unsigned(done - start);
-      out.unsigned(gap);
-      out.raw(after, start, done - start);
+      if (code == NEW_SHORT) {
+        out.fixedByte(amount);
+        out.fixedByte(amount >> Byte.SIZE);
+      } else if (code == NEW_INT) {
+        out.fixedInt(amount);
+      }
+      done = at + WORD;
     }
+    out.fixedByte(LONG_GAP << AMOUNT_BITS);
     out.unsigned(0);
   }
 
   /**
-   * A range goes on until two words in a row are unchanged, since short ranges are slow to copy.
+   * The bytes to pass over, or -1 if no difference is left. After a pause, words start afresh at
+   * the first byte that differs: most likely the low byte of a number, wherever its array began.
    */
-  private static int endOfRange(byte[] before, byte[] after, int start) {
-    int at = start + Long.BYTES;
-    for (; at + 2 * Long.BYTES <= after.length; at += 2 * Long.BYTES) {
-      long first = (long) WORDS.get(before, at) ^ (long) WORDS.get(after, at);
-      long second =
-          (long) WORDS.get(before, at + Long.BYTES) ^ (long) WORDS.get(after, at + Long.BYTES);
-      if ((first | second) == 0) {
-        return at;
+  private static int gap(byte[] before, byte[] after, int from) {
+    if (from + 2 * WORD <= after.length) {
+      if (word(before, from) != word(after, from)) {
+        return 0;
+      }
+      if (word(before, from + WORD) != word(after, from + WORD)) {
+        return WORD;
       }
     }
-    return after.length;
+    return Arrays.mismatch(before, from, after.length, after, from, after.length);
+  }
+
+  private static int word(byte[] bytes, int at) {
+    return (int) WORDS.get(bytes, at);
+  }
+
+  private static int slot(int amount) {
+    return (int) ((Integer.toUnsignedLong(amount * 0x9e3779b1) * SLOTS) >>> Integer.SIZE);
   }
 
   /** Returns the patched row and leaves {@code before} as it is. */
@@ -66,15 +101,32 @@ public final class Patch {
 
   public static byte[] apply(byte[] before, Input patch) {
     byte[] after = before.clone();
-    long at = 0;
-    for (int length = patch.count(); length != 0; length = patch.count()) {
-      long gap = patch.unsigned();
-      if (gap < 0 || gap > after.length - at - length) {
+    int[] recent = new int[SLOTS];
+    int done = 0;
+    while (true) {
+      int step = Byte.toUnsignedInt(patch.fixedByte());
+      int words = step >>> AMOUNT_BITS;
+      long gap = words == LONG_GAP ? patch.unsigned() - 1 : (long) words * WORD;
+      if (gap == -1) {
+        return after;
+      }
+      if (gap < 0 || gap >= after.length - done || after.length < WORD) {
         throw new MalformedException("a patch runs past its row of " + after.length + " bytes");
       }
-      System.arraycopy(patch.array(), patch.skip(length), after, (int) (at + gap), length);
-      at += gap + length;
+      int code = step & ((1 << AMOUNT_BITS) - 1);
+      int amount;
+      if (code < SLOTS) {
+        amount = recent[code];
+      } else {
+        amount =
+            code == NEW_INT
+                ? patch.fixedInt()
+                : Byte.toUnsignedInt(patch.fixedByte()) | (patch.fixedByte() << Byte.SIZE);
+        recent[slot(amount)] = amount;
+      }
+      int at = Math.min(done + (int) gap, after.length - WORD);
+      WORDS.set(after, at, word(before, at) + amount);
+      done = at + WORD;
     }
-    return after;
   }
 }
