@@ -160,7 +160,12 @@ public final class Raft {
     return leading == null
         ? List.of()
         : leading.followers().stream()
-            .map(each -> new Peer(each.node, leading.isAnswering(each), each.sure, each.matchIndex))
+            .map(each ->
+                new Peer(
+                    each.node,
+                    leading.isAnswering(each),
+                    each.sure && each.bootId != 0,
+                    each.matchIndex))
             .toList();
   }
 

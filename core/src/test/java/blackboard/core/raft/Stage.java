@@ -46,7 +46,7 @@ final class Stage {
   }
 
   void exchange(Predicate<Letter> passes) {
-    while (true) {
+    for (int round = 0; round < 10_000; round++) {
       nodes.values().forEach(Node::settle);
       List<Letter> due = take(passes);
       if (due.isEmpty()) {
@@ -54,6 +54,7 @@ final class Stage {
       }
       due.forEach(this::deliver);
     }
+    throw new AssertionError("the replicas never fall silent");
   }
 
   /** Removes messages from the network, to be lost or delivered later. */
