@@ -54,6 +54,10 @@ final class Agenda {
     return task;
   }
 
+  boolean nextIsUnstored() {
+    return !plain.isEmpty() && plain.element().unstored != null;
+  }
+
   boolean isEnabled(Task task) {
     return task.dueMillis <= timerMillis && task.stage <= openStage;
   }

@@ -26,7 +26,7 @@ final class Attempt implements Out {
   /** A bag tuple with the partition that it comes from or goes to. */
   record Placed(Parcel parcel, int partition) {}
 
-  final Task task;
+  Task task;
   final List<Need> needs = new ArrayList<>(2);
   final List<TableAccess> tables = new ArrayList<>(2);
   final List<Placed> taken = new ArrayList<>(0);
@@ -36,19 +36,33 @@ final class Attempt implements Out {
   List<List<byte[]>> chosen = List.of();
 
   private final Context context;
-  private final @Nullable Round round;
-  private final Output scratch;
-  private final int stage;
+  private final Output scratch = new Output();
+  private @Nullable Round round;
+  private int stage;
   private boolean inBody;
   private int outputs;
   private long outputBytes;
 
-  Attempt(Context context, Task task, @Nullable Round round, int stage, Output scratch) {
+  @SuppressWarnings("NullAway.Init") // The task is set by start(), before any other call.
+  Attempt(Context context) {
     this.context = context;
-    this.task = task;
-    this.round = round;
-    this.stage = stage;
-    this.scratch = scratch;
+  }
+
+  /**
+   * One object serves all of an engine's attempts, which would else spend a third of their time on
+   * its lists.
+   */
+  void start(Task newTask, @Nullable Round newRound, int openStage) {
+    task = newTask;
+    round = newRound;
+    stage = openStage;
+    needs.clear();
+    tables.clear();
+    taken.clear();
+    emitted.clear();
+    inBody = false;
+    outputs = 0;
+    outputBytes = 0;
   }
 
   /** Works out every key of the task from its trigger. */

@@ -142,6 +142,11 @@ public final class Engine {
     return plan.ordersTasks || !mayStartTasks || agenda.readyCount() < ENOUGH_READY;
   }
 
+  /** Whether the next task's trigger would have to be stored if the batch ended now. */
+  public boolean isRunningUnstoredTasks() {
+    return agenda.nextIsUnstored();
+  }
+
   /** Does the next small thing; false if there is none. */
   public boolean work() {
     if (locks.runGranted()) {

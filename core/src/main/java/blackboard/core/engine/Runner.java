@@ -2,7 +2,6 @@ package blackboard.core.engine;
 
 import blackboard.core.engine.Attempt.Placed;
 import blackboard.core.store.Store;
-import blackboard.wire.codec.Output;
 import blackboard.wire.program.Budget;
 import blackboard.wire.space.TraceEvent;
 import java.util.List;
@@ -19,7 +18,7 @@ final class Runner {
   private final Matcher matcher;
   private final Post post;
   private final Tally tally;
-  private final Output scratch = new Output();
+  private final Attempt attempt;
   private final TableAccess.Changes changeRow = this::changeRow;
 
   /** Whether this node has no room for tasks that leave more tuples than they find. */
@@ -57,6 +56,7 @@ final class Runner {
     this.matcher = matcher;
     this.post = post;
     this.tally = tally;
+    attempt = new Attempt(context);
   }
 
   /** Tries a task, with the keys of {@code round} if it has one. */
@@ -65,12 +65,12 @@ final class Runner {
     if (bytes == null) {
       return Outcome.SETTLED;
     }
-    var attempt = new Attempt(context, task, round, agenda.openStage(), scratch);
+    attempt.start(task, round, agenda.openStage());
     Step step;
     Budget budget = Budget.current();
     budget.begin();
     try {
-      step = tryTask(attempt, bytes, round);
+      step = tryTask(bytes, round);
     } catch (Throwable thrown) {
       matcher.park(task, Failure.of(task.rule.name(), thrown));
       return Outcome.SETTLED;
@@ -80,14 +80,14 @@ final class Runner {
     switch (step) {
       case STALE -> {}
       case RESERVE -> {
-        task.keys = attempt.needs;
+        task.keys = List.copyOf(attempt.needs);
         return Outcome.NEEDS_ROUND;
       }
       case BLOCKED -> blocked.add(task);
       case FIRED -> {
         // A round holds keys that others wait for, so it is never held back.
-        if (round != null || !holdForRoom(attempt)) {
-          commit(attempt, bytes, round);
+        if (round != null || !holdForRoom()) {
+          commit(bytes, round);
         }
       }
     }
@@ -100,7 +100,7 @@ final class Runner {
         : context.store.get(Trees.tuples(task.type()), task.high, task.low, task.row);
   }
 
-  private Step tryTask(Attempt attempt, byte[] bytes, @Nullable Round round) {
+  private Step tryTask(byte[] bytes, @Nullable Round round) {
     Task task = attempt.task;
     Plan.Role role = plan.role(task.rule.trigger());
     Object trigger = role.type().codec().decode(bytes);
@@ -129,7 +129,7 @@ final class Runner {
     return true;
   }
 
-  private boolean holdForRoom(Attempt attempt) {
+  private boolean holdForRoom() {
     for (int i = 0; i < attempt.emitted.size(); i++) {
       int partition = attempt.emitted.get(i).partition();
       if (partition != context.partition && post.isFull(partition)) {
@@ -144,7 +144,7 @@ final class Runner {
     return false;
   }
 
-  private void commit(Attempt attempt, byte[] trigger, @Nullable Round round) {
+  private void commit(byte[] trigger, @Nullable Round round) {
     Task task = attempt.task;
     if (context.traced) {
       var emitted = attempt.emitted.stream().map(placed -> placed.parcel().tuple()).toList();

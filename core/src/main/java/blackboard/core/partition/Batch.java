@@ -13,6 +13,9 @@ final class Batch {
 
   private static final long MOST_NANOS = 4_000_000;
 
+  /** Storing a small task's trigger for the next batch costs more than running it in this one. */
+  private static final long OVERTIME_NANOS = 12_000_000;
+
   /**
    * So much is taken in even behind a backlog, since it may be what another partition waits for.
    */
@@ -45,16 +48,20 @@ final class Batch {
   }
 
   boolean hasRoom() {
+    return hasRoom(MOST_NANOS);
+  }
+
+  private boolean hasRoom(long nanos) {
     return stepsLeft > 0
-        && nowNanos - startNanos < MOST_NANOS
+        && nowNanos - startNanos < nanos
         && store.putBytes() - startBytes < mostBytes;
   }
 
-  /** Accepts chunks and runs tasks, at least one of each if there is any. */
+  /** Accepts chunks and runs tasks. */
   void run(Engine engine, Receivers receivers) {
     long intakeBytes = 0;
     long leastBytes = Math.min(LEAST_INTAKE_BYTES, mostBytes);
-    while (intakeBytes < leastBytes && receivers.hasArrivals()) {
+    while (intakeBytes < leastBytes && receivers.hasUrgentArrivals()) {
       intakeBytes += receivers.acceptNext(engine);
     }
     do {
@@ -67,7 +74,7 @@ final class Batch {
         return;
       }
       step();
-    } while (hasRoom());
+    } while (hasRoom() || (engine.isRunningUnstoredTasks() && hasRoom(OVERTIME_NANOS)));
   }
 
   void step() {

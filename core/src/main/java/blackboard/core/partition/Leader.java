@@ -29,6 +29,9 @@ final class Leader {
   /** How often to look whether a full node has room again. */
   private static final long FULL_MILLIS = 100;
 
+  /** Where writes start tasks at once, a batch takes few enough to run them all unwritten. */
+  private static final int CALL_BYTES_PER_BATCH = 256 << 10;
+
   /** What a waiting task is taken to cost in memory. */
   private static final int TASK_BYTES = 64;
 
@@ -180,7 +183,7 @@ final class Leader {
     if (admits && inRuns) {
       calls.admitRun(engine);
     }
-    calls.serve(engine, batch.mostBytes);
+    calls.serve(engine, inRuns ? batch.mostBytes : Math.min(batch.mostBytes, CALL_BYTES_PER_BATCH));
     Row write;
     while ((write = nextToAdmit()) != null) {
       context.store.remove(Trees.INBOX, 0, 0, write.row());

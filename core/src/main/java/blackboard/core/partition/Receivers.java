@@ -20,7 +20,10 @@ final class Receivers {
   private static final long ACK_MILLIS = 40;
   private static final long COMPLAINT_MILLIS = 20;
 
-  private record Arrival(Receiver receiver, long sequence, byte[] chunk) {}
+  /** Behind a backlog chunks are cheapest left as they are, but some are taken this often. */
+  private static final long INTAKE_MILLIS = 100;
+
+  private record Arrival(Receiver receiver, long sequence, byte[] bytes, Chunk chunk) {}
 
   private final Context context;
   private final Ledger ledger;
@@ -30,6 +33,8 @@ final class Receivers {
   private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
   private final Set<Receiver> owedAck = new LinkedHashSet<>();
   private long arrivalBytes;
+  private int arrivalsWithLetters;
+  private long intakeMillis;
   private long nextAckMillis = Long.MAX_VALUE;
 
   private static final class Receiver {
@@ -60,7 +65,9 @@ final class Receivers {
   void arrived(int from, Message.Data data) {
     Receiver receiver = receiver(from);
     if (data.sequence() == receiver.held) {
-      arrivals.add(new Arrival(receiver, receiver.held++, data.chunk()));
+      var chunk = new Chunk(data.chunk());
+      arrivals.add(new Arrival(receiver, receiver.held++, data.chunk(), chunk));
+      arrivalsWithLetters += chunk.header.letters().isEmpty() ? 0 : 1;
       arrivalBytes += data.chunk().length;
     } else if (data.sequence() > receiver.held
         && context.clockMillis >= receiver.complainAfterMillis) {
@@ -78,6 +85,12 @@ final class Receivers {
     return !arrivals.isEmpty();
   }
 
+  /** Whether a chunk must be accepted even behind a backlog: others may be waiting for it. */
+  boolean hasUrgentArrivals() {
+    return arrivalsWithLetters > 0
+        || (hasArrivals() && context.clockMillis - intakeMillis >= INTAKE_MILLIS);
+  }
+
   long arrivalBytes() {
     return arrivalBytes;
   }
@@ -86,12 +99,14 @@ final class Receivers {
   int acceptNext(Engine engine) {
     Arrival arrival = arrivals.remove();
     Receiver receiver = arrival.receiver;
-    var chunk = new Chunk(arrival.chunk);
+    Chunk chunk = arrival.chunk;
+    arrivalsWithLetters -= chunk.header.letters().isEmpty() ? 0 : 1;
+    intakeMillis = context.clockMillis;
     boolean late = chunk.header.version() < ledger.version();
     ledger.noteAccepted(receiver.from, arrival.sequence, late);
     if (late && !engine.schema().inRuns()) {
       // The snapshot of the version that was left needs it, whatever happens to its tuples now.
-      context.store.put(Trees.LATE, 0, 0, context.newNumber(), arrival.chunk);
+      context.store.put(Trees.LATE, 0, 0, context.newNumber(), arrival.bytes);
     }
     context.logicalTime = Math.max(context.logicalTime, chunk.header.logicalTime());
     chunk.readParcels(engine::add);
@@ -99,14 +114,14 @@ final class Receivers {
       engine.receive(receiver.from, letter);
     }
     receiver.accepted++;
-    arrivalBytes -= arrival.chunk.length;
-    receiver.unacknowledgedBytes += arrival.chunk.length;
+    arrivalBytes -= arrival.bytes.length;
+    receiver.unacknowledgedBytes += arrival.bytes.length;
     if (receiver.unacknowledgedBytes >= ackBytes) {
       acknowledge(receiver, false);
     } else if (owedAck.add(receiver)) {
       nextAckMillis = Math.min(nextAckMillis, context.clockMillis + ACK_MILLIS);
     }
-    return arrival.chunk.length;
+    return arrival.bytes.length;
   }
 
   /** Sends the acknowledgements that are due, and returns when to do so next. */

@@ -19,6 +19,10 @@ public final class Delta {
   private static final int PUT = 1;
   private static final int PATCH = 2;
   private static final int REMOVE = 3;
+
+  /** Set in a tag if the second and third parts of the key follow; else they are as before. */
+  private static final int WIDE = 4;
+
   private static final int MOST_TREES = 1 << 16;
 
   private final Output out;
@@ -76,10 +80,13 @@ public final class Delta {
   }
 
   private void step(int tag, long high, long low, long row) {
-    out.fixedByte(tag);
+    boolean wide = low != lastLow || row != lastRow;
+    out.fixedByte(wide ? tag | WIDE : tag);
     out.varLong(high - lastHigh);
-    out.varLong(low - lastLow);
-    out.varLong(row - lastRow);
+    if (wide) {
+      out.varLong(low - lastLow);
+      out.varLong(row - lastRow);
+    }
     lastHigh = high;
     lastLow = low;
     lastRow = row;
@@ -118,10 +125,12 @@ public final class Delta {
         continue;
       }
       high += in.varLong();
-      low += in.varLong();
-      row += in.varLong();
+      if ((tag & WIDE) != 0) {
+        low += in.varLong();
+        row += in.varLong();
+      }
       byte[] bytes =
-          switch (tag) {
+          switch (tag & ~WIDE) {
             case PUT -> in.bytes();
             case REMOVE -> null;
             case PATCH -> {

@@ -19,10 +19,31 @@ public final class Difference {
     if (olderRoot == newerRoot) {
       return;
     }
+    if (olderRoot instanceof Branch before
+        && newerRoot instanceof Branch after
+        && before.keys == after.keys) {
+      // With the same bounds, each child can only differ from the one in its place.
+      for (int i = 0; i < after.count; i++) {
+        between(before.children[i], after.children[i], visitor);
+      }
+    } else if (olderRoot instanceof Leaf before
+        && newerRoot instanceof Leaf after
+        && before.hasShapeOf(after)) {
+      for (int i = before.nextDifference(after, 0);
+          i < before.count;
+          i = before.nextDifference(after, i + 1)) {
+        compareRows(before, i, after, i, visitor);
+      }
+    } else {
+      walk(olderRoot, newerRoot, visitor);
+    }
+  }
+
+  private static void walk(@Nullable Page olderRoot, @Nullable Page newerRoot, Visitor visitor) {
     var older = new Walk(olderRoot);
     var newer = new Walk(newerRoot);
     while (true) {
-      if (older.leaf == null && newer.leaf == null && !align(older, newer)) {
+      if (older.leaf == null && newer.leaf == null && !align(older, newer, visitor)) {
         return;
       }
       Leaf before = older.enterLeaf();
@@ -40,16 +61,16 @@ public final class Difference {
   }
 
   /** Drops shared pages until the two walks part; false if both have ended. */
-  private static boolean align(Walk older, Walk newer) {
+  private static boolean align(Walk older, Walk newer, Visitor visitor) {
     while (true) {
       Page before = older.pages.peek();
       Page after = newer.pages.peek();
       if (before == null || after == null) {
         return before != after;
       }
-      if (before == after) {
-        older.pages.pop();
-        newer.pages.pop();
+      if (before == after
+          || (before instanceof Leaf a && after instanceof Leaf b && a.hasShapeOf(b))) {
+        between(older.pages.pop(), newer.pages.pop(), visitor);
       } else if (before.height == 0 && after.height == 0) {
         return true;
       } else {
@@ -63,13 +84,6 @@ public final class Difference {
       Leaf before, Walk older, Leaf after, Walk newer, Visitor visitor) {
     int i = older.index;
     int j = newer.index;
-    if (i == j && before.hasShapeOf(after)) {
-      for (i = before.nextDifference(after, i); i < before.count; ) {
-        compareRows(before, i, after, i, visitor);
-        i = before.nextDifference(after, i + 1);
-      }
-      j = i;
-    }
     while (i < before.count && j < after.count) {
       int order = before.compare(i, after.high(j), after.low(j), after.row(j));
       if (order < 0) {

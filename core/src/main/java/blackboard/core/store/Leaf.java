@@ -42,6 +42,13 @@ final class Leaf extends Page {
     return own != null ? own : Arrays.copyOfRange(data, start(index), ends[index]);
   }
 
+  /** Replaces a row of this owned page, and returns by how much it grew. */
+  int overwrite(int index, byte[] bytes) {
+    int growth = bytes.length - length(index);
+    set(index, bytes);
+    return growth;
+  }
+
   /** Whether both leaves are known to hold the same keys at the same indexes. */
   boolean hasShapeOf(Leaf other) {
     return ends == other.ends;
@@ -102,8 +109,7 @@ final class Leaf extends Page {
     int index = find(0, high, low, row);
     if (index >= 0) {
       change.rows = 0;
-      change.bytes = bytes.length - length(index);
-      set(index, bytes);
+      change.bytes = overwrite(index, bytes);
       return null;
     }
     index = ~index;

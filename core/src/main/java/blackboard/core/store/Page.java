@@ -39,6 +39,30 @@ abstract sealed class Page permits Leaf, Branch {
 
   /** The index of a key, or the complement of the index where it would go. */
   final int find(int from, long high, long low, long row) {
+    // The first part of the key mostly decides. It is searched for with no branch on the data,
+    // since half of such branches would be mispredicted.
+    for (int left = count - from; left > 1; ) {
+      int half = left >>> 1;
+      from += half & isLess(keys[(from + half - 1) * KEY_LONGS], high);
+      left -= half;
+    }
+    if (from == count) {
+      return ~from;
+    }
+    int order = compare(from, high, low, row);
+    if (order >= 0) {
+      return order == 0 ? from : ~from;
+    }
+    return findFully(from + 1, high, low, row);
+  }
+
+  /** All ones if {@code a < b}, and otherwise zero. */
+  private static int isLess(long a, long b) {
+    long difference = a - b;
+    return (int) ((difference ^ ((a ^ b) & (difference ^ a))) >> (Long.SIZE - 1));
+  }
+
+  private int findFully(int from, long high, long low, long row) {
     int to = count - 1;
     while (from <= to) {
       int middle = (from + to) >>> 1;

@@ -21,6 +21,12 @@ public final class Store {
   private long[] byteCounts;
   private long putBytes;
 
+  /** The owned leaf that was last read, since a put is mostly of the row just read. */
+  private @Nullable Leaf lastLeaf;
+
+  private int lastTree;
+  private int lastIndex;
+
   public Store() {
     this(new Page[0], new long[0], new long[0]);
   }
@@ -40,6 +46,7 @@ public final class Store {
   /** A copy. From now on neither store sees the other's changes. */
   public Store fork() {
     owner = new Object();
+    lastLeaf = null;
     return new Store(roots.clone(), rowCounts.clone(), byteCounts.clone());
   }
 
@@ -49,7 +56,15 @@ public final class Store {
       return null;
     }
     int index = leaf.find(0, high, low, row);
-    return index < 0 ? null : leaf.bytes(index);
+    if (index < 0) {
+      return null;
+    }
+    if (leaf.owner == owner) {
+      lastLeaf = leaf;
+      lastTree = tree;
+      lastIndex = index;
+    }
+    return leaf.bytes(index);
   }
 
   public boolean contains(int tree, long high, long low, long row) {
@@ -58,12 +73,20 @@ public final class Store {
   }
 
   public void put(int tree, long high, long low, long row, byte[] bytes) {
+    putBytes += bytes.length;
+    Leaf last = lastLeaf;
+    if (last != null
+        && lastTree == tree
+        && lastIndex < last.count
+        && last.compare(lastIndex, high, low, row) == 0) {
+      byteCounts[tree] += last.overwrite(lastIndex, bytes);
+      return;
+    }
     if (tree >= roots.length) {
       roots = Arrays.copyOf(roots, tree + 1);
       rowCounts = Arrays.copyOf(rowCounts, tree + 1);
       byteCounts = Arrays.copyOf(byteCounts, tree + 1);
     }
-    putBytes += bytes.length;
     Page old = roots[tree];
     Page root = old == null ? new Leaf(owner) : old.ownedBy(owner);
     Page sibling = root.put(high, low, row, bytes, change);
@@ -86,6 +109,7 @@ public final class Store {
   }
 
   public void clear(int tree) {
+    lastLeaf = null;
     if (tree < roots.length) {
       roots[tree] = null;
       rowCounts[tree] = 0;
