@@ -1,6 +1,10 @@
 package blackboard.node;
 
 import blackboard.client.Blackboard;
+import blackboard.net.Credentials;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -18,6 +22,18 @@ public final class ClusterOption {
   @Mixin private CredentialsOption credentials = new CredentialsOption();
 
   public Blackboard connect() {
-    return Blackboard.connect(cluster, credentials.load());
+    return Blackboard.connect(cluster, credentials());
+  }
+
+  public Optional<Credentials> credentials() {
+    return credentials.load();
+  }
+
+  /** These options, for another command. */
+  public List<String> arguments() {
+    return Stream.concat(
+            Stream.of("--cluster=" + cluster),
+            credentials.folder().map(path -> "--credentials=" + path).stream())
+        .toList();
   }
 }

@@ -14,6 +14,10 @@ public final class CredentialsOption {
       description = "The cluster's credentials. Default: $" + Credentials.VARIABLE + ", or none.")
   private @Nullable Path folder;
 
+  Optional<Path> folder() {
+    return Optional.ofNullable(folder);
+  }
+
   public Optional<Credentials> load() {
     return Credentials.find(folder);
   }

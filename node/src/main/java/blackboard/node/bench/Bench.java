@@ -35,7 +35,9 @@ abstract class Bench implements Callable<Integer> {
   private static final int WRITE_TUPLES = 50_000;
   private static final Duration REPORT_EVERY = Duration.ofSeconds(10);
 
-  @Mixin private ClusterOption clusterOption;
+  @Mixin ClusterOption clusterOption;
+
+  Blackboard cluster;
 
   @Option(names = "--partitions", paramLabel = "N", description = "Default: the cluster's.")
   private @Nullable Integer partitions;
@@ -68,15 +70,16 @@ abstract class Bench implements Callable<Integer> {
   @Override
   public final Integer call() {
     validate();
-    try (Blackboard cluster = clusterOption.connect()) {
-      double warmed = warmUpSeconds <= 0 ? 0 : inNewSpace(cluster, this::warmUp);
-      Map<String, Object> result = inNewSpace(cluster, this::measure);
+    try (Blackboard connection = clusterOption.connect()) {
+      cluster = connection;
+      double warmed = warmUpSeconds <= 0 ? 0 : inNewSpace(this::warmUp);
+      Map<String, Object> result = inNewSpace(this::measure);
       result.put("warm_up_seconds", warmed);
       PrintWriter out = command.commandLine().getOut();
       if (json) {
         out.println(JsonMapper.shared().writeValueAsString(result));
       } else {
-        result.forEach((name, value) -> out.printf(Locale.ROOT, "%-20s %s%n", name, value));
+        result.forEach((name, value) -> out.printf(Locale.ROOT, "%-24s %s%n", name, value));
       }
     }
     return 0;
@@ -89,7 +92,7 @@ abstract class Bench implements Callable<Integer> {
     return secondsSince(start);
   }
 
-  private <T> T inNewSpace(Blackboard cluster, Function<Space, T> use) {
+  private <T> T inNewSpace(Function<Space, T> use) {
     String name = "bench-" + command.name() + "-" + UUID.randomUUID().toString().substring(0, 8);
     cluster.deploy(
         name,

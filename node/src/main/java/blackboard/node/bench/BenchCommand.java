@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
       RelayBench.Spread.class,
       RelayBench.Hot.class,
       RelayBench.Uniform.class,
-      BankBench.class
+      BankBench.class,
+      VerbsBench.class
     })
 public final class BenchCommand {}

@@ -1,0 +1,279 @@
+package blackboard.node.verbs;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.client.Match;
+import blackboard.client.Space;
+import blackboard.node.Main;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+class HttpAndCommandsTest extends OnCluster {
+  private static final HttpClient HTTP =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private static final String PART =
+      "{'name':'a b&c','colour':'RED','shape':{'@type':'Circle','radius':1.5},'sizes':[9007199254740993],'tags':['x'],'limit':4}";
+
+  private record Answer(int status, String body) {
+    JsonNode json() {
+      return JsonMapper.shared().readTree(body);
+    }
+
+    String ok() {
+      assertThat(status).as(body).isEqualTo(200);
+      return body.replace('"', '\'');
+    }
+  }
+
+  private static Answer send(String method, String url, String body, String... headers)
+      throws Exception {
+    var request =
+        HttpRequest.newBuilder(URI.create(url))
+            .method(method, HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')));
+    if (headers.length > 0) request.headers(headers);
+    HttpResponse<String> response =
+        HTTP.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    return new Answer(response.statusCode(), response.body());
+  }
+
+  private static Answer get(String url) throws Exception {
+    return send("GET", url, "");
+  }
+
+  private static Answer post(String url, String body, String... headers) throws Exception {
+    return send("POST", url, body, headers);
+  }
+
+  private static String url(int node, Space space) {
+    return nodes.http(node).orElseThrow() + "/v1/spaces/" + space.spec().name();
+  }
+
+  @Test
+  void everyKindOfFieldGoesInAndComesOutTheSame() throws Exception {
+    String parts = url(1, deploy(new Workshop())) + "/tuples/Part";
+    post(parts, "[" + PART + "]").ok();
+    assertThat(get(parts + "?name=a+b%26c&colour=RED&limit=4").ok())
+        .isEqualTo("{'tuples':[" + PART + "]}");
+    post(parts, "[" + PART.replace(",'limit':4", "") + "]").ok();
+    assertThat(get(parts).ok()).contains("'limit':null");
+    send("DELETE", parts + "?name=a+b%26c", "").ok();
+    assertThat(get(parts + "/count").ok()).isEqualTo("{'count':0}");
+  }
+
+  @Test
+  void aBodyWithOneMistakeIsRefusedWithItsPlaceAndWritesNothing() throws Exception {
+    String space = url(1, deploy(new Workshop()));
+    Map<String, String> mistakes =
+        Map.of(
+            "{'id':2}", "Note 2, field text.*missing",
+            "{'id':2,'text':'b','txet':1}", "Note 2, field txet.*no such field",
+            "{'id':'2','text':'b'}", "Note 2, field id.*long",
+            "{'id':2.5,'text':'b'}", "Note 2, field id.*long",
+            "{'id':2,'text':7}", "Note 2, field text.*String",
+            "{'id':2,'text':null}", "Note 2, field text.*null",
+            "{'id':2,'id':3,'text':'b'}", "Duplicate",
+            "{'id':99999999999999999999,'text':'b'}", "out of range",
+            "null", "array of Note objects",
+            "{'id':2,", "line 1");
+    for (var mistake : mistakes.entrySet()) {
+      Answer answer =
+          post(space + "/tuples/Note", "[{'id':1,'text':'a'}," + mistake.getKey() + "]");
+      assertThat(answer.status()).as(mistake.getKey()).isEqualTo(400);
+      assertThat(answer.json().get("message").asString()).containsPattern(mistake.getValue());
+    }
+    assertThat(get(space + "/tuples/Note").ok()).isEqualTo("{'tuples':[]}");
+    assertThat(get(space + "/tuples/Note?id=one").status()).isEqualTo(400);
+    assertThat(get(space + "/tuples/Note?di=1").body()).contains("no field di; it has id, text");
+    assertThat(get(space + "/tuples/Nope").status()).isEqualTo(404);
+    assertThat(get(space + "x/tuples/Note").status()).isEqualTo(404);
+  }
+
+  @Test
+  void nextLeadsThroughOneState() throws Exception {
+    Space space = deploy(new Workshop());
+    space.write(notes(0, 1000));
+    Set<Long> ids = new HashSet<>();
+    for (String next = url(2, space) + "/tuples/Note?text=note+3&page_size=7"; next != null; ) {
+      JsonNode page = get(next).json();
+      page.get("tuples").forEach(note -> assertThat(ids.add(note.get("id").asLong())).isTrue());
+      space.write(new Workshop.Note(5000 + ids.size(), "note 3"));
+      next = page.has("next") ? page.get("next").asString() : null;
+    }
+    assertThat(ids).hasSize(100).allMatch(id -> id < 1000);
+  }
+
+  @Test
+  void anIdempotencyKeyWorksAcrossServers() throws Exception {
+    Space space = deploy(new Workshop());
+    String two = "[{'id':1,'text':'a'},{'id':2,'text':'b'}]";
+    String saved = post(url(1, space) + "/tuples/Note", two, "Idempotency-Key", "w").ok();
+    assertThat(post(url(2, space) + "/tuples/Note", two, "Idempotency-Key", "w").ok())
+        .isEqualTo(saved);
+    String taken = post(url(1, space) + "/tuples/Note/take", "", "Idempotency-Key", "t").ok();
+    assertThat(post(url(3, space) + "/tuples/Note/take", "", "Idempotency-Key", "t").ok())
+        .isEqualTo(taken)
+        .contains("'id'");
+    assertThat(post(url(3, space) + "/tuples/Note", "[]", "Idempotency-Key", "w").status())
+        .isEqualTo(400);
+    assertThat(space.count(Match.of("Note"))).isEqualTo(1);
+  }
+
+  @Test
+  void aWaiterThatHangsUpTakesNothing() throws Exception {
+    Space space = deploy(new Workshop());
+    URI take = URI.create(url(1, space) + "/tuples/Note/take");
+    try (var socket = new Socket(take.getHost(), take.getPort())) {
+      socket
+          .getOutputStream()
+          .write(
+              "POST %s?wait_ms=60000 HTTP/1.1\r\nHost: localhost\r\n\r\n"
+                  .formatted(take.getPath())
+                  .getBytes(UTF_8));
+      assertThat(post(take + "?wait_ms=200", "").ok()).isEqualTo("{'tuples':[]}");
+      socket.shutdownOutput();
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+    space.write(notes(0, 5));
+    for (int i = 0; i < 5; i++) assertThat(post(take.toString(), "").ok()).contains("'id'");
+  }
+
+  @Test
+  void leasesWatchesQueriesAndFailedTasksAreServed() throws Exception {
+    String space = url(1, deploy(new Workshop()));
+    String cursor = post(space + "/tuples/Note/watch?id=2", "").json().get("cursor").asString();
+    post(space + "/tuples/Note", "[{'id':1,'text':'job'}]").ok();
+    String lease =
+        post(space + "/tuples/Note/lease?lease_ms=60000", "").json().get("lease").asString();
+    post(space + "/leases/" + lease + "/renew", "").ok();
+    post(
+            space + "/leases/" + lease + "/complete",
+            "{'Hop':[{'at':0,'id':2,'left':3}],'Divide':[{'id':3,'by':0}]}")
+        .ok();
+    assertThat(post(space + "/leases/" + lease + "/release", "").json().get("error").asString())
+        .isEqualTo("expired");
+    assertThat(get(space + "/watches/" + cursor + "?wait_ms=60000").ok())
+        .contains("{'id':2,'text':'arrived'}");
+    assertThat(post(space + "/await?wait_ms=60000", "").ok())
+        .isEqualTo("{'finished':true,'failed_tasks':1}");
+    assertThat(post(space + "/queries/Total", "{'from':0,'to':9}").ok()).isEqualTo("{'answer':3}");
+    assertThat(get(space + "/tuples/Divide/explain").ok()).contains("by zero");
+    assertThat(get(space + "/parked").ok()).contains("'trigger':{'id':3,'by':0}");
+    assertThat(post(space + "/parked/all/drop", "").ok()).isEqualTo("{'dropped':1}");
+  }
+
+  @Test
+  void anUpgradeOverHttpAddsAFieldThatOldWritersMayLeaveOut() throws Exception {
+    String source =
+        """
+        import blackboard.api.*;
+        public class Log implements Program {
+          public record Entry(long id) {}
+          public void define(Rules rules) { rules.bag(Entry.class, rules.hashed(Long.class), Entry::id); }
+        }\
+        """;
+    String space = nodes.http(1).orElseThrow() + "/v1/spaces/log";
+    String elsewhere = nodes.http(2).orElseThrow() + "/v1/spaces/log/tuples/Entry";
+    assertThat(send("PUT", space + "?source=Log.java", source.replace("long id", "lung id")).body())
+        .contains("Log.java:3");
+    send("PUT", space + "?source=Log.java&partitions=2", source).ok();
+    post(elsewhere, "[{'id':1}]", "Idempotency-Key", "before").ok();
+    send("PUT", space + "?source=Log.java", source.replace("long id", "long id, String text")).ok();
+    post(elsewhere, "[{'id':1}]", "Idempotency-Key", "before").ok();
+    post(elsewhere, "[{'id':1,'text':'new'}]").ok();
+    assertThat(get(elsewhere).ok())
+        .isEqualTo("{'tuples':[{'id':1,'text':''},{'id':1,'text':'new'}]}");
+    send("DELETE", space, "").ok();
+    assertThat(get(space).status()).isEqualTo(404);
+  }
+
+  @Test
+  void theNodesReportOnThemselves() throws Exception {
+    Space space = deploy(new Workshop());
+    space.write(notes(0, 100));
+    nodes.awaitHealthy(LONG);
+    double counted = 0;
+    for (int node : nodes.nodes()) {
+      String http = nodes.http(node).orElseThrow();
+      get(http + "/healthz").ok();
+      get(http + "/readyz").ok();
+      String series = "blackboard_tuples{space='%s',type='Note'} ".formatted(space.spec().name());
+      counted +=
+          get(http + "/metrics")
+              .ok()
+              .lines()
+              .filter(line -> line.startsWith(series))
+              .mapToDouble(line -> Double.parseDouble(line.substring(series.length())))
+              .sum();
+    }
+    assertThat(counted).isEqualTo(100);
+    assertThat(get(url(1, space) + "/stats").json().at("/tuples/Note").asLong()).isEqualTo(100);
+    assertThat(get(nodes.http(1).orElseThrow() + "/v1/cluster").json().get("nodes")).hasSize(3);
+    assertThat(get(nodes.http(1).orElseThrow() + "/").ok()).contains("dashboard.js");
+  }
+
+  private static String run(int exit, String... words) {
+    String[] args =
+        Stream.concat(Stream.of(words), Stream.of("--cluster", nodes.path().toString()))
+            .map(word -> word.replace('\'', '"'))
+            .toArray(String[]::new);
+    var out = new StringWriter();
+    var err = new StringWriter();
+    int code =
+        Main.commandLine(args)
+            .setOut(new PrintWriter(out, true))
+            .setErr(new PrintWriter(err, true))
+            .execute(args);
+    assertThat(code).as(err.toString()).isEqualTo(exit);
+    return (exit == 1 ? err : out).toString().strip().replace('"', '\'');
+  }
+
+  @Test
+  void theCommandsPrintJsonLinesAndSayWhenTheyFoundNothing() {
+    String space = "--space=" + deploy(new Workshop()).spec().name();
+    assertThat(run(0, "write", space, "Note", "{'id':1,'text':'a'} {'id':1,'text':'b'}"))
+        .contains("'saved':2");
+    assertThat(run(0, "read", space, "Note", "id=1"))
+        .isEqualTo("{'id':1,'text':'a'}\n{'id':1,'text':'b'}");
+    assertThat(run(0, "take", space, "Note", "text=b")).isEqualTo("{'id':1,'text':'b'}");
+    assertThat(run(3, "take", space, "Note", "text=b", "--wait=0.05")).isEmpty();
+    assertThat(run(0, "count", space, "Note")).isEqualTo("1");
+    assertThat(run(1, "count", space, "Note", "id=x"))
+        .isEqualTo("blackboard: Note.id must be of type long, not 'x'");
+    run(0, "write", space, "Divide", "[{'id':5,'by':0}]");
+    assertThat(run(0, "await", space)).isEqualTo("{'finished':true,'failed_tasks':1}");
+    assertThat(run(0, "explain", space, "Divide", "id=5")).contains("by zero");
+    assertThat(run(0, "parked", space, "--drop=all")).isEqualTo("{'dropped':1}");
+  }
+
+  @Test
+  void theBenchmarksGiveTheKnownSums() {
+    assertThat(run(0, "bench", "relay", "--tokens=1000", "--hops=100", "--warm-up=0", "--json"))
+        .contains("'counter0':7743,'weighted_sum':880235777");
+    assertThat(run(0, "bench", "hot", "--tokens=1000", "--hops=100", "--warm-up=0", "--json"))
+        .contains("'counter0':53841,'weighted_sum':437792903");
+    assertThat(
+            run(
+                0,
+                "bench",
+                "bank",
+                "--accounts=1000",
+                "--seconds=1",
+                "--clients=2",
+                "--warm-up=0",
+                "--json"))
+        .contains("'accounts_checked':1000");
+  }
+}

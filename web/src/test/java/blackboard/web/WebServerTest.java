@@ -1,0 +1,178 @@
+package blackboard.web;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import blackboard.net.Authority;
+import blackboard.net.Credentials;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class WebServerTest {
+  private static final int MAX_BODY = 1000;
+
+  private final CompletableFuture<Response> slow = new CompletableFuture<>();
+  private final AtomicInteger writes = new AtomicInteger();
+  private final Routes routes =
+      new Routes()
+          .get("/slow", _ -> slow)
+          .post("/slow", _ -> slow)
+          .get("/echo/{word}", call -> Response.json(call.path("word")).now())
+          .get("/release", _ -> Response.json(slow.complete(Response.json("first"))).now())
+          .post("/write", _ -> Response.json(writes.incrementAndGet()).now());
+  private WebServer server;
+
+  @BeforeEach
+  void start() throws IOException {
+    server =
+        WebServer.start(
+            new WebServer.Options("127.0.0.1", 0, 1, MAX_BODY, Optional.empty()), routes);
+  }
+
+  @AfterEach
+  void stop() {
+    server.close();
+  }
+
+  private static String request(String line, String body, String... headers) {
+    var all = new ArrayList<>(List.of(headers));
+    if (all.stream().noneMatch(header -> header.startsWith("Host")))
+      all.add("Host: 127.0.0.1:7101");
+    return "%s HTTP/1.1\r\n%s\r\nContent-Length: %d\r\n\r\n%s"
+        .formatted(line, String.join("\r\n", all), body.length(), body);
+  }
+
+  /** Sends requests on one connection without waiting, and returns all the replies. */
+  private String exchange(String... requests) throws IOException {
+    try (var socket = new Socket("127.0.0.1", server.port())) {
+      socket
+          .getOutputStream()
+          .write(
+              (String.join("", requests) + request("GET /echo/end", "", "Connection: close"))
+                  .getBytes(UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+
+  @Test
+  void pipelinedRepliesKeepTheRequestsOrder() throws IOException {
+    assertThat(
+            exchange(
+                request("GET /slow", ""),
+                request("GET /echo/a+b%20c", ""),
+                request("GET /release", "")))
+        .containsSubsequence("\"first\"", "\"a+b c\"", "true", "\"end\"");
+  }
+
+  @Test
+  void anotherSitesPageCannotWriteButCurlAndTheServersOwnPageCan() throws IOException {
+    assertThat(exchange(request("POST /write", "", "Origin: http://example.test")))
+        .startsWith("HTTP/1.1 403");
+    assertThat(exchange(request("POST /write", "", "Origin: null"))).startsWith("HTTP/1.1 403");
+    assertThat(exchange(request("POST /write", "", "Origin: http://127.0.0.1:8080")))
+        .startsWith("HTTP/1.1 403");
+    assertThat(
+            exchange(
+                request(
+                    "POST /write",
+                    "",
+                    "Host: 127.0.0.1.example.test",
+                    "Origin: http://127.0.0.1.example.test")))
+        .startsWith("HTTP/1.1 403");
+    assertThat(writes).hasValue(0);
+    assertThat(
+            exchange(
+                request("POST /write", ""),
+                request("POST /write", "", "Origin: http://127.0.0.1:7101")))
+        .doesNotContain("403");
+    assertThat(writes).hasValue(2);
+  }
+
+  @Test
+  void limitsAndMistakesGetJsonErrorsAndTheConnectionGoesOn() throws IOException {
+    assertThat(
+            exchange(
+                request("POST /write", "x".repeat(MAX_BODY + 1)),
+                request("GET /none", ""),
+                request("GET /write", ""),
+                request("GET /echo/%zz", "")))
+        .containsSubsequence(
+            "413",
+            "too_large",
+            "404",
+            "not_found",
+            "405",
+            "wrong_method",
+            "400",
+            "bad_request",
+            "\"end\"");
+    assertThat(writes).hasValue(0);
+  }
+
+  @Test
+  void tooManyBytesOfOpenRequestsGet429UntilSomeEnd() throws IOException {
+    String full = request("POST /slow", "x".repeat(MAX_BODY));
+    assertThat(exchange(full.repeat(9), request("GET /release", ""), full))
+        .containsOnlyOnce("429 Too Many")
+        .containsSubsequence("busy", "true", "\"first\"");
+  }
+
+  @Test
+  void beyondLoopbackItNeedsCredentials() {
+    var open = new WebServer.Options("0.0.0.0", 0, 1, MAX_BODY, Optional.empty());
+    assertThatThrownBy(() -> WebServer.start(open, routes))
+        .hasMessageContaining("needs credentials");
+  }
+
+  @Test
+  void withCredentialsOnlyTheTokenGetsIn(@TempDir Path folder) throws Exception {
+    Authority.issue(folder, List.of("127.0.0.1"));
+    Credentials credentials = Credentials.load(folder);
+    var security =
+        Optional.of(new WebServer.Security(credentials.sslContext(), credentials.token()));
+    String login =
+        "Basic "
+            + Base64.getEncoder().encodeToString(("any:" + credentials.token()).getBytes(UTF_8));
+    try (var secure =
+            WebServer.start(new WebServer.Options("127.0.0.1", 0, 1, MAX_BODY, security), routes);
+        var client = HttpClient.newBuilder().sslContext(credentials.sslContext()).build()) {
+      for (var attempt :
+          Map.of(
+                  "Bearer wrong",
+                  401,
+                  "Basic !",
+                  401,
+                  "Bearer " + credentials.token(),
+                  200,
+                  login,
+                  200)
+              .entrySet()) {
+        var request =
+            HttpRequest.newBuilder(URI.create(secure.url() + "/echo/x"))
+                .header("Authorization", attempt.getKey())
+                .build();
+        assertThat(client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode())
+            .isEqualTo(attempt.getValue());
+      }
+    }
+  }
+}
