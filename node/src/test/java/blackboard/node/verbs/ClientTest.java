@@ -250,10 +250,10 @@ class ClientTest extends OnCluster {
 
   @Test
   void aRecordThatOnlyLooksLikeTheProgramsIsRefused() {
-    record Stock(long count, long id) {}
+    record Part(long count, String name) {}
     Space space = deploy(new Workshop());
-    assertThatThrownBy(() -> space.write(new Stock(1, 2)))
+    assertThatThrownBy(() -> space.write(new Part(1, "a")))
         .isInstanceOf(Refused.class)
-        .hasMessageContaining("[long id, long count]");
+        .hasMessageContaining("has the fields [long count, String name]");
   }
 }

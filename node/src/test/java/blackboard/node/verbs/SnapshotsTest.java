@@ -76,7 +76,7 @@ class SnapshotsTest extends OnCluster {
   }
 
   private static long weight(long shelf, int slot) {
-    return (shelf * Shelves.SLOTS + slot + 1) * 0x9E3779B97F4A7C15L >>> 20;
+    return ((shelf * Shelves.SLOTS + slot + 1) * 0x9E3779B97F4A7C15L) >>> 20;
   }
 
   private static long digest(Shelves.Move move) {
