@@ -9,7 +9,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +33,7 @@ final class Auditor {
 
   private static final class Truth {
     final List<byte[]> entries = new ArrayList<>();
-    final Map<Long, Integer> leaders = new HashMap<>();
+    final TreeMap<Long, Integer> leaders = new TreeMap<>();
     final PriorityQueue<Late> late = new PriorityQueue<>();
   }
 
@@ -70,8 +69,9 @@ final class Auditor {
       this.truth = truth;
     }
 
+    /** Whether it began its group's latest term of leading, and has not been told of its end. */
     boolean leads() {
-      return leading;
+      return leading && truth.leaders.lastEntry().getValue() == node.id();
     }
 
     /** How many entries of this replica's group are committed. */

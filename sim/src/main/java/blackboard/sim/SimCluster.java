@@ -104,13 +104,10 @@ final class SimCluster {
     return newestMap;
   }
 
-  /** The running node that leads a group, if there is just one that thinks so. */
   Optional<SimNode> leader(Group group) {
-    List<SimNode> leaders =
-        nodes.stream()
+    return nodes.stream()
             .filter(node -> node.replica(group).map(Auditor.Replica::leads).orElse(false))
-            .toList();
-    return leaders.size() == 1 ? Optional.of(leaders.getFirst()) : Optional.empty();
+            .findFirst();
   }
 
   /** Whether a node holds every replica that it should, and is sure of each. */

@@ -1,5 +1,7 @@
 package blackboard.core.engine;
 
+import blackboard.wire.program.Lines;
+
 /** Why a tuple is parked. */
 public record Failure(String rule, String error) {
   private static final int MOST_CHARS = 1000;
@@ -16,11 +18,7 @@ public record Failure(String rule, String error) {
       if (message != null) {
         text.append(": ").append(message, 0, Math.min(message.length(), MOST_CHARS));
       }
-      for (StackTraceElement frame : thrown.getStackTrace()) {
-        if (frame.getModuleName() == null && !frame.getClassName().startsWith("blackboard.")) {
-          return text + " at " + frame.getFileName() + ":" + frame.getLineNumber();
-        }
-      }
+      text.append(" at ").append(Lines.of(thrown));
     } catch (RuntimeException | Error unreadable) {
       // A program's own exception class can override these methods with more faulty code.
       text.append(" (its message could not be read)");
