@@ -110,7 +110,9 @@ launch() {
   find_jdk
   find_jars
   read -ra options <<<"${BLACKBOARD_JAVA_OPTS:-}"
+  # JvmFlags says why allocation merges are left alone.
   exec "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED \
+    -XX:+UnlockDiagnosticVMOptions -XX:-ReduceAllocationMerges \
     --sun-misc-unsafe-memory-access=allow -Xlog:disable -Xlog:all=warning:stderr \
     -Dblackboard.home="$home" ${options[@]+"${options[@]}"} -cp "$lib/$product/*" "$main" "$@"
 }

@@ -36,6 +36,8 @@ public final class JvmFlags {
     flags.add("--sun-misc-unsafe-memory-access=allow");
     flags.add("-XX:+UseCompactObjectHeaders");
     flags.add("-XX:+ExitOnOutOfMemoryError");
+    // In JDK 25 this optimization can turn a live object into null, in a rule's code as in ours.
+    flags.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-ReduceAllocationMerges"));
     // Its counters are a mapped file, and a write to one can wait for a busy disk.
     flags.add("-XX:+PerfDisableSharedMem");
     flags.add("-XX:ActiveProcessorCount=" + Math.max(cores, 1));

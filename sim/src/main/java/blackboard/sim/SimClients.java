@@ -89,9 +89,9 @@ final class SimClients {
   }
 
   /** Opens a space in every client. */
-  CompletableFuture<Session> open(String name, Program program) {
+  CompletableFuture<Session> open(String name) {
     List<CompletableFuture<AsyncSpace>> opened =
-        clients.stream().map(client -> insist(() -> client.space(name, program))).toList();
+        clients.stream().map(client -> insist(() -> client.space(name))).toList();
     return CompletableFuture.allOf(opened.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ ->
             new Session(

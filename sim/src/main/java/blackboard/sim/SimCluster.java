@@ -13,7 +13,9 @@ import blackboard.wire.program.Layout;
 import blackboard.wire.program.Schema;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -23,11 +25,14 @@ import java.util.function.Supplier;
 final class SimCluster {
   private static final long LOOK_NANOS = 50 * MILLIS;
 
+  private record Loading(int program, Layout layout) {}
+
   private final World world;
   private final Sizes sizes;
   private final Auditor auditor;
   private final List<SimNode> nodes = new ArrayList<>();
   private final List<Program> programs = new ArrayList<>();
+  private final Map<Loading, Schema> schemas = new HashMap<>();
   private final Set<Integer> drained = new TreeSet<>();
   private Optional<ClusterMap> newestMap = Optional.empty();
   private boolean created;
@@ -93,7 +98,9 @@ final class SimCluster {
   }
 
   Schema load(byte[] jar, Layout layout) {
-    return Schema.of(programs.get(Integer.parseInt(new String(jar, UTF_8))), layout);
+    int number = Integer.parseInt(new String(jar, UTF_8));
+    return schemas.computeIfAbsent(
+        new Loading(number, layout), _ -> Schema.of(programs.get(number), layout));
   }
 
   /** The newest map that any node has been seen to hold. */
@@ -106,8 +113,8 @@ final class SimCluster {
 
   Optional<SimNode> leader(Group group) {
     return nodes.stream()
-            .filter(node -> node.replica(group).map(Auditor.Replica::leads).orElse(false))
-            .findFirst();
+        .filter(node -> node.replica(group).map(Auditor.Replica::leads).orElse(false))
+        .findFirst();
   }
 
   /** Whether a node holds every replica that it should, and is sure of each. */

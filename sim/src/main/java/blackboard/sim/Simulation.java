@@ -139,7 +139,7 @@ final class Simulation {
         .create(SPACE, programs.getFirst(), plan.partitions, plan.workload.traced())
         .thenCompose(spec ->
             clients
-                .open(SPACE, programs.getFirst())
+                .open(SPACE)
                 .thenApply(session -> {
                   Trial trial = new Trial(plan.workload, session, plan.pauseMillis);
                   var revised = revise(spec, new ArrayList<>(trial.revisions()));

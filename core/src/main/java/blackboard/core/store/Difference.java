@@ -73,8 +73,11 @@ public final class Difference {
         between(older.pages.pop(), newer.pages.pop(), visitor);
       } else if (before.height == 0 && after.height == 0) {
         return true;
+      } else if (before.height >= after.height) {
+        // Not one call on a choice of the two: JDK 25's compiler can then turn a walk into null.
+        older.open();
       } else {
-        (before.height >= after.height ? older : newer).open();
+        newer.open();
       }
     }
   }

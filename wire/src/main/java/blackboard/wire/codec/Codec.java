@@ -2,6 +2,8 @@ package blackboard.wire.codec;
 
 import java.lang.reflect.Type;
 import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Turns values of one type into bytes and back. It covers primitives and their boxes, strings,
@@ -15,6 +17,17 @@ import java.nio.ByteBuffer;
 public abstract class Codec<T> {
   /** How deep sealed interfaces and recursive records may nest. */
   public static final int MAX_DEPTH = 100;
+
+  private record TupleShape(boolean fixedWidth, int required) {}
+
+  /** A program is defined again for each revision and client, and each codec is a new class. */
+  private static final ClassValue<Map<TupleShape, Codec<Object>>> TUPLE_CODECS =
+      new ClassValue<>() {
+        @Override
+        protected Map<TupleShape, Codec<Object>> computeValue(Class<?> record) {
+          return new ConcurrentHashMap<>();
+        }
+      };
 
   protected Codec() {}
 
@@ -41,7 +54,11 @@ public abstract class Codec<T> {
    * @param fixedWidth whether the first version of the record held an array
    */
   public static Codec<Object> ofTuple(Class<?> record, boolean fixedWidth, int required) {
-    return RecordCompiler.compile(record, fixedWidth, required, true);
+    return TUPLE_CODECS
+        .get(record)
+        .computeIfAbsent(
+            new TupleShape(fixedWidth, required),
+            _ -> RecordCompiler.compile(record, fixedWidth, required, true));
   }
 
   /** Whether {@link #of} writes this record's integers at their full width. */
