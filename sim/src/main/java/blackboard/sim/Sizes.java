@@ -23,7 +23,12 @@ record Sizes(Storage.Options storage, Limits limits, Tuning tuning, long partiti
             dice.spread(4 << 10, 4 << 20),
             dice.spread(512, 1 << 20)),
         new Tuning(
-            dice.spread(200, 1000), dice.spread(1000, 30_000), 3_600_000, 1000, dice.nextInt(1, 4)),
+            dice.spread(200, 1000),
+            dice.spread(1000, 30_000),
+            3_600_000,
+            1000,
+            dice.nextInt(1, 4),
+            dice.nextBoolean() ? 2 : 80),
         dice.spread(512, 1 << 20));
   }
 }

@@ -44,6 +44,7 @@ public final class Agent implements Owner {
   /** Addresses that nodes have announced and the map lacks; it cannot change without a majority. */
   private final Map<Integer, String> announced = new HashMap<>();
 
+  private Grid grid;
   private ClusterMap saved;
   private boolean saving;
   private int beatsUnsaved;
@@ -58,6 +59,7 @@ public final class Agent implements Owner {
     this.parts = parts;
     saved = map;
     history = new MapHistory(map);
+    grid = new Grid(map, self);
     host =
         new Host(
             map.cluster(),
@@ -118,6 +120,7 @@ public final class Agent implements Owner {
 
   private void mapChanged() {
     ClusterMap map = map();
+    grid = new Grid(map, self);
     announced
         .entrySet()
         .removeIf(
@@ -242,6 +245,11 @@ public final class Agent implements Owner {
   @Override
   public List<Integer> replicas(Group group) {
     return map().placement(group).map(Placement::holders).orElse(List.of());
+  }
+
+  @Override
+  public int relay(int node) {
+    return map().members().size() > config.tuning().mostMeshedNodes() ? grid.relay(node) : node;
   }
 
   @Override

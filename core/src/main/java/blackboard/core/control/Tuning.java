@@ -8,17 +8,20 @@ package blackboard.core.control;
  * @param forgetAfterMillis how long a node that holds nothing may be down and stay a member
  * @param loadWindowMillis the time over which a node measures its load
  * @param movesPerNode the most moves that one node takes part in at once
+ * @param mostMeshedNodes in a larger cluster, partitions reach each other through relays
  */
 public record Tuning(
     long beatMillis,
     long rebuildAfterMillis,
     long forgetAfterMillis,
     long loadWindowMillis,
-    int movesPerNode) {
-  public static final Tuning DEFAULT = new Tuning(1_000, 30_000, 3_600_000, 5_000, 3);
+    int movesPerNode,
+    int mostMeshedNodes) {
+  public static final Tuning DEFAULT = new Tuning(1_000, 30_000, 3_600_000, 5_000, 3, 80);
 
   public Tuning withRebuildAfter(long millis) {
-    return new Tuning(beatMillis, millis, forgetAfterMillis, loadWindowMillis, movesPerNode);
+    return new Tuning(
+        beatMillis, millis, forgetAfterMillis, loadWindowMillis, movesPerNode, mostMeshedNodes);
   }
 
   /** Long enough for an answer that is held back for a whole beat. */

@@ -2,6 +2,7 @@ package blackboard.core.host;
 
 import blackboard.core.host.PeerMessage.ForReplica;
 import blackboard.core.host.PeerMessage.Post;
+import blackboard.core.host.PeerMessage.Relayed;
 import blackboard.core.log.Entry;
 import blackboard.core.raft.Message.Append;
 import blackboard.wire.Group;
@@ -26,6 +27,7 @@ final class Batch {
   private static final int PLAIN = 0;
   private static final int APPEND = 1;
   private static final int POST = 2;
+  private static final int RELAYED_POST = 3;
   private static final int LARGE_BYTES = 2048;
   private static final int KEPT_HEAD_BYTES = 64 << 10;
   private static final Codec<PeerMessage> CODEC = Codec.of(PeerMessage.class);
@@ -48,11 +50,11 @@ final class Batch {
       write(append);
     } else if (message instanceof Post post) {
       head.fixedByte(POST);
-      write(post.from());
-      write(post.to());
-      head.varInt(post.origin());
-      head.varInt(post.hops());
-      write(post.body());
+      write(post);
+    } else if (message instanceof Relayed(int node, Post post)) {
+      head.fixedByte(RELAYED_POST);
+      head.varInt(node);
+      write(post);
     } else {
       head.fixedByte(PLAIN);
       CODEC.write(message, head);
@@ -90,13 +92,8 @@ final class Batch {
           switch (form) {
             case PLAIN -> CODEC.read(head);
             case APPEND -> new ForReplica(readGroup(head), readAppend(head, rest));
-            case POST ->
-                new Post(
-                    readGroup(head),
-                    readGroup(head),
-                    head.varInt(),
-                    head.varInt(),
-                    readBody(head, rest));
+            case POST -> readPost(head, rest);
+            case RELAYED_POST -> new Relayed(head.varInt(), readPost(head, rest));
             default -> throw new MalformedException("no peer message has form " + form);
           });
     }
@@ -110,6 +107,19 @@ final class Batch {
 
   private static Group readGroup(Input head) {
     return new Group(head.varInt(), head.varInt());
+  }
+
+  private void write(Post post) {
+    write(post.from());
+    write(post.to());
+    head.varInt(post.origin());
+    head.varInt(post.hops());
+    write(post.body());
+  }
+
+  private static Post readPost(Input head, ByteBuffer rest) {
+    return new Post(
+        readGroup(head), readGroup(head), head.varInt(), head.varInt(), readBody(head, rest));
   }
 
   private void write(Append append) {

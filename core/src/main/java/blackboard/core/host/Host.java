@@ -5,6 +5,7 @@ import blackboard.core.host.PeerMessage.ForReplica;
 import blackboard.core.host.PeerMessage.Hint;
 import blackboard.core.host.PeerMessage.Post;
 import blackboard.core.host.PeerMessage.Reconnected;
+import blackboard.core.host.PeerMessage.Relayed;
 import blackboard.core.log.GroupLog;
 import blackboard.core.log.Storage;
 import blackboard.core.machine.Machine;
@@ -250,6 +251,7 @@ public final class Host implements Network.Receiver {
         }
       }
       case Post post -> router.receive(post);
+      case Relayed relayed -> router.passOn(relayed);
       case Hint(Group group, int leader) -> router.learn(group, leader);
       case Reconnected() -> {
         calls.peerLost(from);

@@ -14,8 +14,9 @@ public record Limits(
 
   /** Limits in proportion to a heap. */
   public static Limits forHeap(long heapBytes) {
+    // Nodes this small share a machine by the hundred, and each gets its turn less often.
     return new Limits(
-        200,
+        heapBytes < 128 << 20 ? 500 : 200,
         5,
         Math.clamp(heapBytes / 128, 256 << 10, 16 << 20),
         Math.clamp(heapBytes / 32, 1L << 20, 128L << 20),

@@ -4,6 +4,7 @@ import blackboard.core.host.Handshake.Beat;
 import blackboard.core.host.Handshake.Hello;
 import blackboard.core.host.Handshake.Refusal;
 import blackboard.core.host.PeerMessage.Post;
+import blackboard.core.host.PeerMessage.Relayed;
 import blackboard.wire.Network;
 import blackboard.wire.Network.Connection;
 import blackboard.wire.codec.MalformedException;
@@ -75,7 +76,8 @@ final class Link implements Network.Receiver {
 
   void send(PeerMessage message) {
     idleTicks = 0;
-    if (down || (message instanceof Post && queuedBytes() > 2 * limits.queueBytes())) {
+    boolean repeated = message instanceof Post || message instanceof Relayed;
+    if (down || (repeated && queuedBytes() > 2 * limits.queueBytes())) {
       return;
     }
     if (batch.sizeBytes() == 0) {

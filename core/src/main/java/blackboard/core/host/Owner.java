@@ -13,6 +13,11 @@ public interface Owner {
   /** The nodes thought to hold a group's replicas, the likeliest leader first. */
   List<Integer> replicas(Group group);
 
+  /** The node that should pass on posts for another, or that other itself to send them direct. */
+  default int relay(int node) {
+    return node;
+  }
+
   /** A call to the node itself, from a client or another node. */
   void call(Caller caller, byte[] body);
 

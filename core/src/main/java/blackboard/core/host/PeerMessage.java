@@ -20,6 +20,9 @@ public sealed interface PeerMessage {
   /** Where to send the next post for a group; 0 if the sender does not know either. */
   record Hint(Group group, int leader) implements PeerMessage {}
 
+  /** A post or a hint, to be passed on to another node. */
+  record Relayed(int node, PeerMessage message) implements PeerMessage {}
+
   /** The sender could not reach this node for a while, and may have dropped answers. */
   record Reconnected() implements PeerMessage {}
 

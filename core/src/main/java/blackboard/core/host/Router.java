@@ -2,6 +2,7 @@ package blackboard.core.host;
 
 import blackboard.core.host.PeerMessage.Hint;
 import blackboard.core.host.PeerMessage.Post;
+import blackboard.core.host.PeerMessage.Relayed;
 import blackboard.wire.Group;
 import java.util.HashMap;
 import java.util.List;
@@ -39,12 +40,35 @@ final class Router {
     }
     int leader = knownLeader(post.to());
     if (post.origin() != host.node) {
-      host.links.send(post.origin(), new Hint(post.to(), leader));
+      dispatch(post.origin(), new Hint(post.to(), leader));
     }
     int next = leader != 0 ? leader : otherReplica(post.to(), post.hops());
     if (next != 0 && post.hops() < MOST_HOPS) {
-      host.links.send(
-          next, new Post(post.from(), post.to(), post.origin(), post.hops() + 1, post.body()));
+      Post onward = new Post(post.from(), post.to(), post.origin(), post.hops() + 1, post.body());
+      // Only the first hop is relayed, so that a post can get round a link that is cut.
+      if (post.hops() == 0) {
+        dispatch(next, onward);
+      } else {
+        host.links.send(next, onward);
+      }
+    }
+  }
+
+  private void dispatch(int node, PeerMessage message) {
+    int relay = host.owner.relay(node);
+    if (relay != node && host.links.reachable(relay)) {
+      host.links.send(relay, new Relayed(node, message));
+    } else {
+      host.links.send(node, message);
+    }
+  }
+
+  /** The origin has no link on which to notice that a node is gone, so its relay finds another. */
+  void passOn(Relayed relayed) {
+    if (relayed.message() instanceof Post post && !host.links.reachable(relayed.node())) {
+      route(post);
+    } else if (relayed.node() != host.node) {
+      host.links.send(relayed.node(), relayed.message());
     }
   }
 

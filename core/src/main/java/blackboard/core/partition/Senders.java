@@ -25,6 +25,10 @@ final class Senders implements Post {
   private static final int CHUNK_BYTES = 32 << 10;
 
   private static final long POKE_MILLIS = 200;
+
+  /** With very many channels in use answers are slow, and asking after each would make it worse. */
+  private static final long POKE_MILLIS_PER_CHANNEL = 4;
+
   private static final long RESEND_MILLIS = 50;
 
   private final Context context;
@@ -145,8 +149,9 @@ final class Senders implements Post {
   /** Asks silent receivers where they stand, and returns when to do so next. */
   long poke() {
     if (context.clockMillis >= nextPokeMillis) {
+      long patienceMillis = Math.max(POKE_MILLIS, POKE_MILLIS_PER_CHANNEL * unacknowledged.size());
       for (Sender sender : unacknowledged) {
-        if (context.clockMillis - sender.heardMillis >= POKE_MILLIS) {
+        if (context.clockMillis - sender.heardMillis >= patienceMillis) {
           sender.heardMillis = context.clockMillis;
           outgoing.send(sender.to, new Message.Poke(sender.sent));
         }
