@@ -89,6 +89,11 @@ final class NodeCommand implements Callable<Integer> {
           "How long a node may be down before its replicas are rebuilt. Default: ${DEFAULT-VALUE}.")
   private int rebuildAfterSeconds = (int) (Tuning.DEFAULT.rebuildAfterMillis() / 1000);
 
+  @Option(
+      names = "--accept-loss",
+      description = "Lets a cluster's only node start though its data folder has lost data.")
+  private boolean acceptLoss;
+
   @Mixin private CredentialsOption credentialsOption;
 
   @Override
@@ -146,6 +151,8 @@ final class NodeCommand implements Callable<Integer> {
         host,
         zone,
         cores,
+        Runtime.getRuntime().maxMemory(),
+        acceptLoss,
         Tuning.DEFAULT.withRebuildAfter(rebuildAfterSeconds * 1000L),
         credentials);
   }

@@ -1,12 +1,13 @@
 package blackboard.core.control;
 
+import blackboard.core.log.Recovery;
 import blackboard.core.log.Storage;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.control.ClusterMap;
 import java.util.Optional;
 
 /** A node's copy of the map on disk, from which it restarts without the control group. */
-final class SavedMap {
+public final class SavedMap {
   private static final String NAME = "map";
 
   private SavedMap() {}
@@ -17,5 +18,14 @@ final class SavedMap {
 
   static void write(Storage storage, ClusterMap map, Runnable done) {
     storage.writeBlob(NAME, Codec.of(ClusterMap.class).encode(map), done);
+  }
+
+  /** Whether the folder is that of a cluster's only node, so that no peer could repair it. */
+  public static boolean showsLoneNode(Recovery folder) {
+    return folder
+        .readBlob(NAME)
+        .map(Codec.of(ClusterMap.class)::decode)
+        .filter(map -> map.members().size() == 1)
+        .isPresent();
   }
 }

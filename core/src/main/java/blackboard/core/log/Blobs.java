@@ -33,11 +33,16 @@ final class Blobs {
   }
 
   Optional<byte[]> read(String name) {
-    if (!names.contains(name)) {
-      return Optional.empty();
-    }
-    try (Disk.File file = disk.open(PREFIX + name)) {
-      if (!Frames.salt(PREFIX + name, file).equals(OptionalLong.of(salt(name)))) {
+    return names.contains(name) ? read(disk, name) : Optional.empty();
+  }
+
+  static String fileName(String name) {
+    return PREFIX + name;
+  }
+
+  static Optional<byte[]> read(Disk disk, String name) {
+    try (Disk.File file = disk.open(fileName(name))) {
+      if (!Frames.salt(fileName(name), file).equals(OptionalLong.of(salt(name)))) {
         return Optional.empty();
       }
       return Optional.ofNullable(
@@ -61,7 +66,7 @@ final class Blobs {
 
   void delete(String name) {
     names.remove(name);
-    chores.run(() -> disk.delete(PREFIX + name), _ -> names.remove(name));
+    chores.run(() -> disk.delete(fileName(name)), _ -> names.remove(name));
   }
 
   private void replace(String name, byte[] bytes) {
@@ -72,7 +77,7 @@ final class Blobs {
       frames.flush();
       file.sync();
     }
-    disk.rename(UNFINISHED, PREFIX + name);
+    disk.rename(UNFINISHED, fileName(name));
     disk.syncNames();
   }
 

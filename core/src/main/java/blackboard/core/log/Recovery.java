@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * had. The folder is trusted only if nothing that a group needs is missing, and the log reaches the
  * witness. Nothing past the witness was acknowledged, so a torn tail there does no harm.
  */
-final class Recovery {
+public final class Recovery {
   private static final int READ_AHEAD_BYTES = 64 << 10;
 
   /** One group as the log left it. */
@@ -46,7 +46,8 @@ final class Recovery {
   private Mark end = Mark.START;
   private boolean witnessed;
 
-  Recovery(Disk disk) {
+  /** Reads and checks the whole folder, blocking meanwhile. It changes nothing. */
+  public Recovery(Disk disk) {
     this.disk = disk;
     this.names = disk.list();
     this.witness = Mark.ofWitness(disk.readWitness());
@@ -54,6 +55,24 @@ final class Recovery {
       Segment.numberIn(name).ifPresent(number -> scan(name, number));
     }
     groups.values().forEach(this::checkWhole);
+  }
+
+  /** What the folder is known to have lost, as against what it merely may have. */
+  public Optional<String> loss() {
+    return damage.isEmpty() && witness.isEmpty() ? Optional.empty() : doubt();
+  }
+
+  /** As {@link Storage#readBlob}. */
+  public Optional<byte[]> readBlob(String name) {
+    return names.contains(Blobs.fileName(name)) ? Blobs.read(disk, name) : Optional.empty();
+  }
+
+  Disk disk() {
+    return disk;
+  }
+
+  /** Makes what was found the state to go on from. */
+  void accept() {
     disk.syncNames();
     // The groups may acknowledge any entry found here, so the witness must cover them all.
     disk.writeWitness(doubt().isEmpty() ? end.toWitness() : Frames.NO_BYTES);

@@ -97,7 +97,19 @@ public final class Storage implements AutoCloseable {
       Executor background,
       RandomGenerator random,
       Options options) {
-    Recovery recovered = new Recovery(disk);
+    return open(new Recovery(disk), loop, syncer, background, random, options);
+  }
+
+  /** Goes on from a folder that has just been read, giving up whatever it has lost. */
+  public static Storage open(
+      Recovery recovered,
+      Network loop,
+      Executor syncer,
+      Executor background,
+      RandomGenerator random,
+      Options options) {
+    recovered.accept();
+    Disk disk = recovered.disk();
     Storage storage = new Storage(disk, loop, syncer, background, random, options, recovered);
     storage.resume(recovered);
     return storage;

@@ -1,7 +1,9 @@
 package blackboard.node.process;
 
 import blackboard.core.Node;
+import blackboard.core.control.SavedMap;
 import blackboard.core.control.Tuning;
+import blackboard.core.log.Recovery;
 import blackboard.core.host.Limits;
 import blackboard.core.log.Storage;
 import blackboard.net.Address;
@@ -35,6 +37,8 @@ public final class RunningNode implements AutoCloseable {
    * @param advertise where others reach it, if not where it listens
    * @param http the URL of its HTTP service, or empty
    * @param host its machine's label; empty for the advertised host
+   * @param heapBytes the memory that its queues and its log are sized for
+   * @param acceptLoss whether a cluster's only node may start on a folder that has lost data
    */
   public record Settings(
       Path data,
@@ -47,6 +51,8 @@ public final class RunningNode implements AutoCloseable {
       String host,
       String zone,
       int cores,
+      long heapBytes,
+      boolean acceptLoss,
       Tuning tuning,
       Optional<Credentials> credentials) {}
 
@@ -143,11 +149,11 @@ public final class RunningNode implements AutoCloseable {
   }
 
   private void open() {
-    long heapBytes = Runtime.getRuntime().maxMemory();
+    long heapBytes = settings.heapBytes();
     RandomGenerator random = new SplittableRandom(freshSeed());
     boolean large = heapBytes >= LARGE_HEAP_BYTES && disk.freeBytes() >= LARGE_DISK_BYTES;
     Storage.Options sizes = large ? Storage.Options.large() : Storage.Options.small();
-    Storage opened = Storage.open(disk, network, syncer, checkpointer, random, sizes);
+    Storage opened = Storage.open(recover(), network, syncer, checkpointer, random, sizes);
     storage = opened;
     reportRecovery(opened);
     // Only now, so that callers are refused and go elsewhere while a long log is being read.
@@ -178,6 +184,20 @@ public final class RunningNode implements AutoCloseable {
 
   private static long cpuNanos() {
     return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
+  }
+
+  /** With peers, a damaged folder is repaired. With none, going on would hide the loss. */
+  private Recovery recover() {
+    Recovery found = new Recovery(disk);
+    if (found.loss().isPresent() && !settings.acceptLoss() && SavedMap.showsLoneNode(found)) {
+      throw new StoppedException(
+          settings.data()
+              + " has lost data, and there is no other node to repair it from: "
+              + found.loss().get()
+              + "; put back a good copy of the folder, or run 'blackboard node' with"
+              + " --accept-loss to go on with what is left");
+    }
+    return found;
   }
 
   private Listener bind() {

@@ -1,0 +1,66 @@
+package blackboard.node.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import blackboard.client.Blackboard;
+import blackboard.client.BlackboardException;
+import blackboard.client.Deployment;
+import blackboard.client.Match;
+import blackboard.client.Space;
+import blackboard.node.cluster.LocalCluster;
+import blackboard.node.process.Shelf.Box;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class FullHeapTest {
+  private long written;
+
+  @Test
+  void aFullHeapRefusesWritesAndRecoversWhenTuplesAreTaken(@TempDir Path folder) throws Exception {
+    var options = new LocalCluster.Options(3, 0, 160L << 20, 1);
+    try (LocalCluster cluster = LocalCluster.create(folder, options, _ -> {})) {
+      try {
+        cluster.up();
+        List<OptionalLong> pids = cluster.nodes().stream().map(cluster::pid).toList();
+        try (Blackboard client = Blackboard.connect(folder.toString())) {
+          client.deploy("shelf", Shelf.class, Deployment.withPartitions(1));
+          fillAndEmpty(client.space("shelf", new Shelf()));
+        }
+        assertThat(cluster.nodes().stream().map(cluster::pid)).isEqualTo(pids);
+      } finally {
+        cluster.kill(cluster.nodes());
+      }
+    }
+  }
+
+  private void fillAndEmpty(Space space) throws InterruptedException {
+    BlackboardException.Refused refusal =
+        catchThrowableOfType(
+            BlackboardException.Refused.class,
+            () -> {
+              for (; written < 100_000; written += 25) {
+                space.write(Shelf.boxes(written, written + 25));
+              }
+            });
+    assertThat(refusal).hasMessageContaining("memory is full");
+    assertThat(refusal.reason()).isEqualTo(BlackboardException.Reason.FULL);
+    assertThat(written * Shelf.BOX_BYTES).isGreaterThan(20 << 20);
+    assertThat(space.count(Match.of(Box.class))).isEqualTo(written);
+
+    long left = written;
+    while (left > written / 2) {
+      left -= space.take(Match.of(Box.class), 25, Duration.ZERO).size();
+    }
+    while (catchThrowableOfType(BlackboardException.class, () -> space.write(Box.of(-1))) != null) {
+      Thread.sleep(100);
+    }
+    assertThat(space.count(Match.of(Box.class))).isEqualTo(left + 1);
+  }
+}
