@@ -54,10 +54,13 @@ public final class JvmFlags {
   private static List<String> small(long heapBytes) {
     return List.of(
         "-XX:+UseSerialGC",
-        "-Xms16m",
+        "-Xms" + megabytes(heapBytes / 3),
         "-Xmx" + megabytes(heapBytes),
         "-Xmn" + megabytes(heapBytes / 6),
         "-Xss512k",
+        // Moved to a random address, the JDK's class archive could not be shared between nodes.
+        "-XX:+UnlockDiagnosticVMOptions",
+        "-XX:ArchiveRelocationMode=0",
         "-XX:TieredStopAtLevel=1",
         "-XX:CICompilerCount=1",
         "-XX:ReservedCodeCacheSize=24m",

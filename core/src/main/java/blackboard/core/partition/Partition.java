@@ -119,7 +119,7 @@ public final class Partition implements Machine {
     long now = surroundings.nanos();
     if (now - trimNanos >= 0) {
       trimNanos = now + TRIM_MILLIS * 1_000_000;
-      mayTrimLater = snapshots.trim();
+      mayTrimLater = snapshots.trim(versionsToKeep());
     }
     load =
         term == null
@@ -129,6 +129,17 @@ public final class Partition implements Machine {
                 term.leader.backlog(),
                 committed.sizeBytes());
     return mayTrimLater ? Math.min(dueMillis, TRIM_MILLIS) : dueMillis;
+  }
+
+  /**
+   * An old version holds on to tuples that have been taken since, and a full node needs that room.
+   * Only a space that works in runs is read at its last version.
+   */
+  private int versionsToKeep() {
+    if (surroundings.full().isEmpty()) {
+      return Snapshots.USUALLY_KEPT;
+    }
+    return surroundings.program().map(loaded -> loaded.schema().inRuns() ? 1 : 0).orElse(1);
   }
 
   @Override

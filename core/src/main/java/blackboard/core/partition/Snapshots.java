@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The closed versions that one replica can serve. Readers' threads share it with the replica's. */
 final class Snapshots {
-  private static final int ALWAYS_KEPT = 3;
+  static final int USUALLY_KEPT = 3;
   private static final int MOST_KEPT = 512;
 
   /** Long enough for a reader who was told of a version to come and read or pin it. */
@@ -95,20 +95,24 @@ final class Snapshots {
     pins.put(holder, new Pin(get(version), endNanos));
   }
 
-  /** Lets go of what nobody should need, and returns whether more may be let go later. */
-  synchronized boolean trim() {
+  /**
+   * Lets go of what nobody should need, and returns whether more may be let go later.
+   *
+   * @param kept how many versions stay however old they are
+   */
+  synchronized boolean trim(int kept) {
     long now = nanos.getAsLong();
     while (recent.size() > MOST_KEPT
-        || (recent.size() > ALWAYS_KEPT
+        || (recent.size() > kept
             && now - recent.firstEntry().getValue().closedNanos > KEEP_NANOS)) {
       recent.pollFirstEntry();
     }
     pins.values().removeIf(pin -> now - pin.endNanos > 0);
-    return recent.size() > ALWAYS_KEPT || !pins.isEmpty();
+    return recent.size() > kept || !pins.isEmpty();
   }
 
   private void add(long version, Store state, @Nullable Store late) {
     recent.putIfAbsent(version, new Snapshot(version, state, late, nanos.getAsLong()));
-    trim();
+    trim(USUALLY_KEPT);
   }
 }
