@@ -30,6 +30,7 @@ final class Directory {
   /** Which of the known addresses is asked. It moves on when an answer is missing or no help. */
   private int source;
 
+  private int lastAsked;
   private long askedNanos;
 
   Directory(Network network, Links links, List<String> seeds, Consumer<ClusterMap> listener) {
@@ -61,7 +62,8 @@ final class Directory {
   /** A call went astray. The last source may be cut off with an old map, so this asks another. */
   void doubt() {
     if (network.nanos() - askedNanos < DOUBT_NANOS) return;
-    source++;
+    // A failure has moved on already, and a second step could skip the only node that answers.
+    if (source == lastAsked) source++;
     ask(_ -> {});
   }
 
@@ -91,6 +93,7 @@ final class Directory {
   private void ask(Consumer<Optional<String>> then) {
     askedNanos = network.nanos();
     int asked = source;
+    lastAsked = asked;
     List<String> addresses = addresses();
     String address = addresses.get(Math.floorMod(asked, addresses.size()));
     long have = map.map(ClusterMap::version).orElse(0L);
