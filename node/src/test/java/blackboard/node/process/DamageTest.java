@@ -108,25 +108,23 @@ class DamageTest {
   @Test
   void anOldCopyOfTheFolder() throws IOException {
     Map<Path, byte[]> old = new HashMap<>();
-    restartAfter(
-        data -> {
+    restartAfter(data -> {
+      for (Path file : files(data, "")) {
+        old.put(file, Files.readAllBytes(file));
+      }
+    });
+    String said =
+        restartAfter(data -> {
+          // The lock file stays, so only the witness's position can give this away.
           for (Path file : files(data, "")) {
-            old.put(file, Files.readAllBytes(file));
+            if (!file.endsWith("lock")) {
+              Files.delete(file);
+            }
+          }
+          for (Map.Entry<Path, byte[]> file : old.entrySet()) {
+            Files.write(file.getKey(), file.getValue());
           }
         });
-    String said =
-        restartAfter(
-            data -> {
-              // The lock file stays, so only the witness's position can give this away.
-              for (Path file : files(data, "")) {
-                if (!file.endsWith("lock")) {
-                  Files.delete(file);
-                }
-              }
-              for (Map.Entry<Path, byte[]> file : old.entrySet()) {
-                Files.write(file.getKey(), file.getValue());
-              }
-            });
     assertThat(said).contains(UNSURE);
   }
 
@@ -169,7 +167,10 @@ class DamageTest {
 
   static List<Path> files(Path data, String prefix) throws IOException {
     try (Stream<Path> files = Files.list(data)) {
-      return files.filter(file -> file.getFileName().toString().startsWith(prefix)).sorted().toList();
+      return files
+          .filter(file -> file.getFileName().toString().startsWith(prefix))
+          .sorted()
+          .toList();
     }
   }
 

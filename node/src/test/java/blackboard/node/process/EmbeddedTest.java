@@ -45,7 +45,8 @@ class EmbeddedTest {
   void aKeptFolderCarriesOnAndServesOneNodeAtATime() {
     fill();
     try (Embedded again = Embedded.start(folder)) {
-      assertThatThrownBy(() -> Embedded.start(folder)).hasMessageContaining("another node is using");
+      assertThatThrownBy(() -> Embedded.start(folder))
+          .hasMessageContaining("another node is using");
       assertThat(again.client().space("shelf", new Shelf()).count(Match.of(Box.class)))
           .isEqualTo(10);
     }
