@@ -38,7 +38,9 @@ final class Router {
       local.gate.post(post);
       return;
     }
-    int leader = knownLeader(post.to());
+    // Only the origin's hints are ever corrected, so two other nodes' could point at each other.
+    boolean informed = post.origin() == host.node || (local != null && local.raft.leader() != 0);
+    int leader = informed ? knownLeader(post.to()) : 0;
     if (post.origin() != host.node) {
       dispatch(post.origin(), new Hint(post.to(), leader));
     }
