@@ -8,12 +8,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The manual's snippets are taken from its pages and run, so they cannot go stale. */
 class ManualTest {
   @TempDir Path folder;
+
+  /** JUnit would warn of each link that leads out of the folder. */
+  @AfterEach
+  void removeLinks() {
+    Command.run(new ProcessBuilder("find", folder.toString(), "-type", "l", "-delete")).ok();
+  }
 
   private static List<String> snippets(String page, String language) throws IOException {
     String text = Files.readString(Cluster.HOME.resolve("docs").resolve(page));

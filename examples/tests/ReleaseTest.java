@@ -4,11 +4,18 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ReleaseTest {
   @TempDir Path folder;
+
+  /** JUnit would warn of each link that leads out of the folder. */
+  @AfterEach
+  void removeLinks() {
+    Command.run(new ProcessBuilder("find", folder.toString(), "-type", "l", "-delete")).ok();
+  }
 
   private String run(String... command) {
     return Command.run(new ProcessBuilder(command).directory(folder.toFile())).ok();

@@ -31,7 +31,8 @@ public final class ClusterCommand {
         names = "--cluster",
         paramLabel = "CLUSTER",
         required = true,
-        description = "A local cluster's folder, or host:port,... of any nodes.")
+        defaultValue = "${env:BLACKBOARD_CLUSTER}",
+        description = "A local cluster's folder, or host:port,... of any nodes. Default: $BLACKBOARD_CLUSTER.")
     private String cluster = "";
 
     @Mixin private final CredentialsOption credentials = new CredentialsOption();

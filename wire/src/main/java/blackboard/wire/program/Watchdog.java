@@ -19,10 +19,15 @@ import java.util.concurrent.locks.LockSupport;
  * seeing the same task twice, so short tasks never pay for them.
  */
 final class Watchdog {
-  private static final long TICK_NANOS = 50_000_000;
+  private static final long TICK_NANOS = 25_000_000;
+
+  /** A long task is looked at more often, since it can fill a heap at gigabytes a second. */
+  private static final long CLOSE_TICK_NANOS = 2_000_000;
 
   /** Switching checks on or off recompiles a program, so they stay on in case more tasks loop. */
-  private static final int CHECKING_TICKS = 200;
+  private static final int CHECKING_TICKS = 400;
+
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
   private static final Queue<Watched> THREADS = new ConcurrentLinkedQueue<>();
   private static final Map<ProgramLoader, Integer> TICKS_LEFT =
@@ -51,8 +56,14 @@ final class Watchdog {
 
   private static void run() {
     while (true) {
-      LockSupport.parkNanos(TICK_NANOS);
-      THREADS.forEach(Watched::look);
+      boolean longTask = false;
+      for (Watched watched : THREADS) {
+        longTask |= watched.look();
+      }
+      LockSupport.parkNanos(longTask ? CLOSE_TICK_NANOS : TICK_NANOS);
+      if (longTask) {
+        continue;
+      }
       TICKS_LEFT.replaceAll((program, ticks) -> {
         if (ticks == 1) {
           program.setChecking(false);
@@ -89,34 +100,49 @@ final class Watchdog {
     long piece;
     long startCpuNanos = -1;
     long startAllocated;
+    long leastUsed;
+    long nextWeighing;
 
-    void look() {
+    /** Returns whether the thread is still in the task that it was in last time. */
+    boolean look() {
       long running = budget.running();
       if (running == 0 || running != piece) {
         piece = running;
         startCpuNanos = -1;
-        return;
+        return false;
       }
       // A virtual thread has no clock of its own, so it is held to the wall clock.
-      long cpuNanos =
-          thread.isVirtual()
-              ? System.nanoTime()
-              : Clocks.THREAD.getThreadCpuTime(thread.threadId());
+      long cpuNanos = thread.isVirtual() ? System.nanoTime() : Clocks.THREAD.getThreadCpuTime(thread.threadId());
       long allocated = Clocks.THREAD.getThreadAllocatedBytes(thread.threadId());
       if (startCpuNanos == -1) {
         startCpuNanos = cpuNanos;
         startAllocated = allocated;
+        leastUsed = usedBytes();
+        nextWeighing = HEAP_BYTES / 6;
       } else if (cpuNanos - startCpuNanos > Budget.CPU_MILLIS * 1_000_000) {
         stop("it ran for more than " + Budget.CPU_MILLIS / 1000 + " s of processor time");
-      } else if (fillsTheHeap(allocated - startAllocated)) {
-        stop("it was about to fill the node's memory");
+      } else if (holdsTooMuch(allocated - startAllocated)) {
+        stop("it held more than a sixth of the node's memory");
       }
+      return true;
     }
 
-    private static boolean fillsTheHeap(long allocated) {
-      var runtime = Runtime.getRuntime();
-      long most = runtime.maxMemory();
-      return allocated > most / 2 && runtime.totalMemory() - runtime.freeMemory() > most * 0.8;
+    /**
+     * A node that runs out of memory exits, and the task would then do the same to the next leader.
+     * Only a collection tells a hoard from garbage, so ask for one, but less often each time.
+     */
+    private boolean holdsTooMuch(long allocated) {
+      leastUsed = Math.min(leastUsed, usedBytes());
+      if (allocated < nextWeighing || usedBytes() - leastUsed < HEAP_BYTES / 6) {
+        return false;
+      }
+      nextWeighing = allocated + allocated / 2;
+      System.gc();
+      return usedBytes() - leastUsed > HEAP_BYTES / 6;
+    }
+
+    private static long usedBytes() {
+      return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
     }
 
     private void stop(String reason) {
