@@ -42,3 +42,26 @@ JDK 25 does not vectorize it, because the two `int[]` might be the same array.
 - Static initializers all run at load, under the budget. One that failed inside a task would leave
   its class broken in that process alone.
 - A single long call into the JDK has no checks in it, and cannot be stopped.
+
+## The loop that fills the heap
+
+`while (true) list.add(x)` exhausts a heap long before five seconds, and nodes ran with
+`ExitOnOutOfMemoryError`, so such a task would have stopped one leader after another. Four hoards
+were tried on one node: small arrays, one growing `ArrayList`, a `StringBuilder` and a `HashMap`.
+
+The watchdog now asks for a collection when a long task has allocated a sixth of the heap and the
+heap has grown by as much, and stops the task if the growth is still there. Counting allocation
+alone would park honest tasks that only make garbage. That was not enough:
+
+| Node's memory | Hoards that stopped the node, of 4 |
+|---|---|
+| 120 MB | 2 |
+| 600 MB | 1 |
+| 2,500 MB | 1 |
+| 6,000 MB | 0 |
+
+Above 120 MB the misses were a single array doubling, where the request that fails comes before the
+heap looks full. That error reaches only the task's thread, so the flag went, and the task is parked
+with it; the node's own threads still stop the node on any error. After that, 8 of 8 hoards at 600
+and 2,500 MB were parked. At 120 MB the small arrays still fill the heap between two ticks and stop
+the node. A faster tick would cost too much with 1,000 such nodes on one machine.

@@ -6,6 +6,7 @@ import blackboard.client.Deployment;
 import blackboard.client.Match;
 import blackboard.client.Parked;
 import blackboard.client.Space;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,10 @@ class PoisonTest {
             }
             while (job.mood().equals("floods")) {
               out.emit(noise, new Noise(turns++, new long[100]));
+            }
+            var hoard = new ArrayList<long[]>();
+            while (job.mood().equals("hoards")) {
+              hoard.add(new long[1000 + hoard.size() % 2]);
             }
             if (job.mood().equals("recurses")) {
               out.emit(done, new Done(depth(1)));
@@ -72,9 +77,10 @@ class PoisonTest {
         new Job(-1, "throws"),
         new Job(-2, "loops"),
         new Job(-3, "floods"),
-        new Job(-4, "recurses"));
+        new Job(-4, "recurses"),
+        new Job(-5, "hoards"));
     space.write(LongStream.range(0, 100).mapToObj(id -> new Job(id, "fine")).toList());
-    assertThat(space.await(Cluster.PATIENCE)).matches(end -> end.finished() && end.parked() == 4);
+    assertThat(space.await(Cluster.PATIENCE)).matches(end -> end.finished() && end.parked() == 5);
     assertThat(space.count(Match.of(Done.class))).isEqualTo(100);
     assertThat(space.count(Match.of(Touched.class))).isEqualTo(100);
     assertThat(space.count(Match.of(Noise.class))).isZero();
@@ -82,14 +88,15 @@ class PoisonTest {
     cluster.kill(0, 1, 2);
     cluster.restart();
     List<Parked.Task> parked = space.parked(10).tasks();
-    assertThat(parked).hasSize(4).allMatch(task -> task.rule().equals("work"));
+    assertThat(parked).hasSize(5).allMatch(task -> task.rule().equals("work"));
     assertThat(task(parked, "throws").error()).contains("bad mood", "PoisonTest.java:");
     assertThat(task(parked, "loops").error()).contains("processor time");
+    assertThat(task(parked, "hoards").error()).containsIgnoringCase("memory");
     assertThat(task(parked, "recurses").error()).containsIgnoringCase("stack");
 
     assertThat(space.retry(task(parked, "throws").id())).isTrue();
-    assertThat(space.await(Cluster.PATIENCE).parked()).isEqualTo(4);
-    for (String mood : List.of("loops", "floods", "recurses")) {
+    assertThat(space.await(Cluster.PATIENCE).parked()).isEqualTo(5);
+    for (String mood : List.of("loops", "floods", "recurses", "hoards")) {
       assertThat(space.discard(task(parked, mood).id())).isTrue();
     }
     cluster.client.deploy("moody", Mended.class, Deployment.DEFAULT);

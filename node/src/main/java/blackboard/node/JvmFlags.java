@@ -35,9 +35,10 @@ public final class JvmFlags {
     flags.add("--enable-native-access=ALL-UNNAMED");
     flags.add("--sun-misc-unsafe-memory-access=allow");
     flags.add("-XX:+UseCompactObjectHeaders");
-    flags.add("-XX:+ExitOnOutOfMemoryError");
     // In JDK 25 this optimization can turn a live object into null, in a rule's code as in ours.
     flags.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-ReduceAllocationMerges"));
+    // No ExitOnOutOfMemoryError: a rule that asks for too much must be parked, or it would stop one
+    // leader after another. The node's own threads stop the node on that error, as on any other.
     // Its counters are a mapped file, and a write to one can wait for a busy disk.
     flags.add("-XX:+PerfDisableSharedMem");
     flags.add("-XX:ActiveProcessorCount=" + Math.max(cores, 1));

@@ -32,7 +32,8 @@ public final class ClusterCommand {
         paramLabel = "CLUSTER",
         required = true,
         defaultValue = "${env:BLACKBOARD_CLUSTER}",
-        description = "A local cluster's folder, or host:port,... of any nodes. Default: $BLACKBOARD_CLUSTER.")
+        description =
+            "A local cluster's folder, or host:port,... of any nodes. Default: $BLACKBOARD_CLUSTER.")
     private String cluster = "";
 
     @Mixin private final CredentialsOption credentials = new CredentialsOption();

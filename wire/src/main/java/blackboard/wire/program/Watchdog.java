@@ -56,21 +56,31 @@ final class Watchdog {
 
   private static void run() {
     while (true) {
-      boolean longTask = false;
-      for (Watched watched : THREADS) {
-        longTask |= watched.look();
+      try {
+        tick();
+      } catch (OutOfMemoryError _) {
+        // A task has filled the heap. It gets the same error, and later tasks still need watching.
+        LockSupport.parkNanos(TICK_NANOS);
       }
-      LockSupport.parkNanos(longTask ? CLOSE_TICK_NANOS : TICK_NANOS);
-      if (longTask) {
-        continue;
-      }
-      TICKS_LEFT.replaceAll((program, ticks) -> {
-        if (ticks == 1) {
-          program.setChecking(false);
-        }
-        return Math.max(0, ticks - 1);
-      });
     }
+  }
+
+  private static void tick() {
+    boolean longTask = false;
+    for (Watched watched : THREADS) {
+      longTask |= watched.look();
+    }
+    LockSupport.parkNanos(longTask ? CLOSE_TICK_NANOS : TICK_NANOS);
+    if (!longTask) {
+      TICKS_LEFT.replaceAll(Watchdog::countDown);
+    }
+  }
+
+  private static int countDown(ProgramLoader program, int ticks) {
+    if (ticks == 1) {
+      program.setChecking(false);
+    }
+    return Math.max(0, ticks - 1);
   }
 
   /** Switches on the checks of only the program that this thread is in. */
@@ -112,7 +122,10 @@ final class Watchdog {
         return false;
       }
       // A virtual thread has no clock of its own, so it is held to the wall clock.
-      long cpuNanos = thread.isVirtual() ? System.nanoTime() : Clocks.THREAD.getThreadCpuTime(thread.threadId());
+      long cpuNanos =
+          thread.isVirtual()
+              ? System.nanoTime()
+              : Clocks.THREAD.getThreadCpuTime(thread.threadId());
       long allocated = Clocks.THREAD.getThreadAllocatedBytes(thread.threadId());
       if (startCpuNanos == -1) {
         startCpuNanos = cpuNanos;
@@ -128,8 +141,8 @@ final class Watchdog {
     }
 
     /**
-     * A node that runs out of memory exits, and the task would then do the same to the next leader.
-     * Only a collection tells a hoard from garbage, so ask for one, but less often each time.
+     * In a full heap the node's own threads may fail first, and so would the next leader's. Only a
+     * collection tells a hoard from garbage, so ask for one, but less often each time.
      */
     private boolean holdsTooMuch(long allocated) {
       leastUsed = Math.min(leastUsed, usedBytes());
