@@ -36,6 +36,10 @@ final class HostCluster {
   final World world;
   final List<Member> nodes = new ArrayList<>();
   final Map<Group, Placement> map = new TreeMap<>();
+
+  /** The node that an operator has declared gone for good, or 0. */
+  int gone;
+
   private final Map<Group, List<Long>> histories = new TreeMap<>();
 
   HostCluster(long seed, int nodeCount, Consumer<String> log) {
@@ -200,6 +204,11 @@ final class HostCluster {
       host.fence(group, placement.reachedRevision);
       host.place(group, placement.revision, placement.voters);
       GroupStatus status = host.status(group).orElseThrow();
+      if (status.waitingFor().contains(gone)) {
+        nodes.stream()
+            .filter(survivor -> survivor.process.alive())
+            .forEach(survivor -> survivor.host.forceRemove(group, gone));
+      }
       if (status.serving() && status.placementRevision() == placement.revision) {
         placement.reachedRevision = placement.revision;
         placement.holders.retainAll(placement.voters);

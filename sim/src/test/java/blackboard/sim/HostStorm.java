@@ -21,6 +21,14 @@ import java.util.stream.LongStream;
 final class HostStorm {
   private record Saved(Group group, long place, long number) {}
 
+  /** The hazards that cannot be combined without going beyond what is promised. */
+  private enum Hazard {
+    BAD_DISKS,
+    SMALL_GROUPS,
+    NODE_GONE
+  }
+
+  private final Hazard hazard;
   private final HostCluster cluster;
   private final World world;
   private final Dice dice;
@@ -36,6 +44,7 @@ final class HostStorm {
     cluster = new HostCluster(seed, 6, log);
     world = cluster.world;
     dice = world.dice();
+    hazard = dice.pick(List.of(Hazard.values()));
   }
 
   /** Runs the seeds from the first argument up to the second, or tells the story of just one. */
@@ -65,11 +74,20 @@ final class HostStorm {
       world.timeline().runFor(dice.spread(5 * MILLIS, 3000 * MILLIS));
       disturb(dice.pick(cluster.nodes));
     }
+    if (hazard == Hazard.NODE_GONE && groups.stream().allMatch(this::hasFormed)) {
+      loseLastNodeInAPowerCut();
+    }
     heal();
     loading = false;
     world.timeline().runFor(3000 * MILLIS);
     cluster.await(() -> groups.stream().allMatch(cluster::isWhole), 20_000);
     groups.forEach(this::verify);
+  }
+
+  private void loseLastNodeInAPowerCut() {
+    cluster.nodes.forEach(Member::losePower);
+    cluster.gone = cluster.nodes.size();
+    groups.forEach(group -> cluster.move(group, someVoters()));
   }
 
   private void verify(Group group) {
@@ -122,7 +140,7 @@ final class HostStorm {
       case 4 -> cluster.nodes.forEach(other -> cut(node, other));
       case 5, 6 -> {
         Group group = dice.pick(groups);
-        if (!cluster.history(group).isEmpty()) {
+        if (hasFormed(group)) {
           cluster.move(group, someVoters());
         }
       }
@@ -145,6 +163,9 @@ final class HostStorm {
 
   /** Only one disk is bad at a time. */
   private void spoil(Member node) {
+    if (hazard != Hazard.BAD_DISKS) {
+      return;
+    }
     if (spoiled != null && !groups.stream().allMatch(this::hasRecovered)) {
       return;
     }
@@ -163,9 +184,13 @@ final class HostStorm {
         || spoiled.status(group).filter(GroupStatus::sure).isPresent();
   }
 
+  private boolean hasFormed(Group group) {
+    return !cluster.history(group).isEmpty();
+  }
+
   private void revive(Member node) {
     node.process.resume();
-    if (!node.process.alive()) {
+    if (!node.process.alive() && node.id != cluster.gone) {
       node.start();
     }
   }
@@ -183,7 +208,8 @@ final class HostStorm {
 
   private List<Integer> someVoters() {
     List<Integer> ids = new ArrayList<>(List.of(1, 2, 3, 4, 5, 6));
+    ids.removeIf(id -> id == cluster.gone);
     Collections.shuffle(ids, dice);
-    return List.copyOf(ids.subList(0, dice.chance(0.3) ? 5 : 3));
+    return List.copyOf(ids.subList(0, dice.nextInt(hazard == Hazard.SMALL_GROUPS ? 1 : 3, 6)));
   }
 }

@@ -36,7 +36,7 @@ class HostTest {
   }
 
   static LongStream seeds() {
-    return LongStream.concat(LongStream.range(0, 40), LongStream.of(1464, 3330));
+    return LongStream.range(0, 60);
   }
 
   @ParameterizedTest

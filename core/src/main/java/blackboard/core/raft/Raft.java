@@ -79,7 +79,7 @@ public final class Raft {
     elections = new Elections(this, environment);
     long baseIndex = log.checkpointIndex();
     if (log.state().length == 0) {
-      saved = new Saved(0, 0, 0, 0, baseIndex == 0 ? base : Members.NONE, List.of());
+      saved = new Saved(0, 0, 0, 0, -1, baseIndex == 0 ? base : Members.NONE, List.of());
       log.saveState(SAVED_CODEC.encode(saved));
     } else {
       saved = SAVED_CODEC.decode(log.state());
@@ -216,6 +216,9 @@ public final class Raft {
    */
   public void fence(long reachedRevision) {
     fencedRevision = Math.max(fencedRevision, reachedRevision);
+    if (members().all().isEmpty() && reachedRevision > saved.bornRevision()) {
+      save(saved.withBirth(reachedRevision));
+    }
   }
 
   public boolean handOver(int node) {
@@ -388,9 +391,13 @@ public final class Raft {
     return saved.votedFor() == node && saved.votedForBootId() == bootId;
   }
 
-  /** An operator who declares a voter gone accepts that the latest move may have gone with it. */
+  /**
+   * An operator who declares a voter gone accepts that the latest move may have gone with it. Even
+   * then, a replica never stands in for an earlier one on its node.
+   */
   boolean isOutdated(long reachedRevision) {
-    return reachedRevision < fencedRevision && gone().isEmpty();
+    return reachedRevision < saved.bornRevision()
+        || (reachedRevision < fencedRevision && gone().isEmpty());
   }
 
   boolean isSaving() {

@@ -164,6 +164,16 @@ class RestartRuleTest {
   }
 
   @Test
+  void anOperatorsRemovalDoesNotReviveOneThatMissedTheMove() {
+    Stage stage = ledByFirst(3);
+    moveAwayBehindTheBackOf(stage, 3, 1, 2);
+    List.of(2, 3).forEach(id -> stage.node(id).raft.declareGone(1));
+    stage.campaign(3, 2);
+    stage.pass(2, 3);
+    assertThat(stage.node(3).raft.leader()).isZero();
+  }
+
+  @Test
   void nodesThatLeftAndCameBackEmptyDoNotFollowALeaderThatMissedTheMove() {
     Stage stage = ledByFirst(3);
     stage.campaign(2, 3);
