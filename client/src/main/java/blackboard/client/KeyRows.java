@@ -55,8 +55,7 @@ final class KeyRows<R> implements View<R> {
       encoded[i] = row.bytes();
       if (row.patch()) {
         int old = Arrays.binarySearch(Objects.requireNonNull(before).rows, row.row());
-        // A patch of no ranges is its end mark alone, and the old record can stay.
-        boolean unchanged = row.bytes().length <= 1;
+        boolean unchanged = Patch.isEmpty(row.bytes());
         encoded[i] =
             unchanged ? before.encoded[old] : Patch.apply(before.encoded[old], row.bytes());
         if (unchanged) decoded.set(i, before.decoded.get(old));

@@ -1,7 +1,6 @@
 package meridian.index;
 
 import blackboard.client.Blackboard;
-import blackboard.client.BlackboardException;
 import blackboard.client.Deployment;
 import blackboard.client.Match;
 import blackboard.client.Space;
@@ -11,12 +10,15 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 import meridian.cut.Dissection;
 import meridian.graph.BadInputException;
 import meridian.graph.Graph;
 import meridian.graph.Origin;
 import meridian.rules.Catalog;
+import meridian.rules.Change;
 import meridian.rules.Meridian;
+import meridian.rules.Shape;
 
 /**
  * Deploys Meridian's rules and loads a graph. The catalog is written only once all else is in a
@@ -95,16 +97,15 @@ public final class Loader {
   }
 
   private State state() {
-    Space space;
-    try {
-      space = cluster.space(name);
-    } catch (BlackboardException.Refused e) {
-      if (e.reason() == BlackboardException.Reason.NOT_FOUND) {
-        return State.ABSENT;
-      }
-      throw e;
+    if (cluster.find(name).isEmpty()) {
+      return State.ABSENT;
     }
-    // The space of some other program has no such type, and is refused here rather than dropped.
+    Space space = cluster.space(name);
+    if (Stream.of(Catalog.class, Shape.class, Change.class)
+        .anyMatch(type -> space.async().schema().type(type.getSimpleName()) == null)) {
+      throw new BadInputException(
+          "the space " + name + " runs another program; choose another with --space");
+    }
     return space.count(Match.of(Catalog.class.getSimpleName())) > 0
         ? State.LOADED
         : State.UNFINISHED;

@@ -2,6 +2,7 @@ package meridian.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import blackboard.client.BlackboardException;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
@@ -87,10 +88,12 @@ public final class RoadIndex {
   }
 
   public Route route(long from, long to, boolean path) {
+    refuseIfDamaged();
     return new Search(tables, Times.NEVER).between(vertex(from), vertex(to), path);
   }
 
   public Route route(String origin, long to, boolean path) {
+    refuseIfDamaged();
     Standing standing = standing(origin);
     Search search = new Search(tables, bound(standing));
     return standing.isSet()
@@ -100,6 +103,7 @@ public final class RoadIndex {
 
   /** The time from each vertex to each, or {@link Route#UNREACHABLE}. */
   public long[][] table(long[] from, long[] to) {
+    refuseIfDamaged();
     return ManyToMany.times(tables, vertices(from), vertices(to));
   }
 
@@ -109,6 +113,7 @@ public final class RoadIndex {
    * @param start empty at first, then the last page's {@code next}
    */
   public ReachPage reach(String origin, OptionalLong start, int most) {
+    refuseIfDamaged();
     Standing standing = standing(origin);
     return new Reach(tables, standing, catalog.root(), bound(standing), most)
         .page(catalog.root(), start.stream().map(this::vertex).findFirst());
@@ -174,6 +179,15 @@ public final class RoadIndex {
   /** Up to {@code most} edges with an end in a box, fastest first. */
   public List<Road> roads(Box box, int most) {
     return atlas().map(atlas -> atlas.roads(box, most)).orElse(List.of());
+  }
+
+  /** A change that a failed task has not applied would make answers wrong without a sign. */
+  private void refuseIfDamaged() {
+    if (tables.parkedCount() > 0) {
+      throw new BlackboardException.Refused(
+          BlackboardException.Reason.UNAVAILABLE,
+          "the index is not up to date, because tasks have failed; 'blackboard parked' says why, and 'meridian load --replace' builds it again");
+    }
   }
 
   private Optional<Atlas> atlas() {

@@ -17,6 +17,9 @@ interface Tables {
   /** A cell's copy of the clique of one of its children. */
   Times clique(long cell, long child);
 
+  /** How many tasks have failed and wait for an operator. */
+  long parkedCount();
+
   /** Hints that these keys will be read soon. */
   void prefetch(Class<? extends Record> table, long[] keys);
 
@@ -69,6 +72,11 @@ interface Tables {
     @Override
     public void prefetch(Class<? extends Record> table, long[] keys) {
       view.prefetch(table, keys);
+    }
+
+    @Override
+    public long parkedCount() {
+      return view.parked();
     }
   }
 }

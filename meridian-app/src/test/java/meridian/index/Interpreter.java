@@ -13,6 +13,7 @@ import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -65,6 +66,17 @@ class Interpreter implements Tables {
     } else {
       store(new Row(at(type, tuple), type.rowOf(tuple)), tuple);
     }
+  }
+
+  /** Every row of every table, in an order that depends on nothing else. */
+  List<Record> rows() {
+    return rows.keySet().stream()
+        .sorted(
+            Comparator.<Row>comparingInt(row -> row.at().type().id())
+                .thenComparingLong(row -> row.at().key())
+                .thenComparingLong(Row::row))
+        .map(row -> (Record) decode(row).orElseThrow())
+        .toList();
   }
 
   /** Delivers tuples and fires tasks in a random order, heeding no stage, until none is left. */
@@ -192,6 +204,11 @@ class Interpreter implements Tables {
 
   @Override
   public void prefetch(Class<? extends Record> table, long[] keys) {}
+
+  @Override
+  public long parkedCount() {
+    return 0;
+  }
 
   /** A table's rows at one key, as a task sees them. */
   private final class Key implements Slot<Object>, Rows<Object> {

@@ -94,6 +94,11 @@ public final class Patch {
     return (int) ((Integer.toUnsignedLong(amount * 0x9e3779b1) * SLOTS) >>> Integer.SIZE);
   }
 
+  /** Whether a patch changes nothing: its end mark is all there is. */
+  public static boolean isEmpty(byte[] patch) {
+    return patch.length == 2;
+  }
+
   /** Returns the patched row and leaves {@code before} as it is. */
   public static byte[] apply(byte[] before, byte[] patch) {
     return apply(before, new Input(patch));

@@ -41,6 +41,7 @@ class PatchTest {
       }
       assertThat(Patch.apply(before, patch(before, after))).isEqualTo(after);
       assertThat(before).isEqualTo(kept);
+      assertThat(Patch.isEmpty(patch(before, after))).isEqualTo(Arrays.equals(before, after));
     }
   }
 
