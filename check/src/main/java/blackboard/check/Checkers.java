@@ -51,6 +51,14 @@ public final class Checkers {
     checkers.noWriteLacksAMajority();
   }
 
+  /**
+   * Checks that a snapshot taken in mid-run is a state of the serial order. Bags that merge are
+   * left out, since a snapshot has their late arrivals and its trace does not.
+   */
+  public static void checkSnapshot(Ending snapshot, Verdict verdict) {
+    SerialReplay.checkSnapshot(snapshot, verdict);
+  }
+
   /** Promise 1. The serial replay adds that each task's outputs are all there. */
   private void nothingIsLost() {
     List<Record> accounted = new ArrayList<>(ending.tuples());

@@ -4,6 +4,7 @@ import static blackboard.check.Promise.ATOMIC;
 import static blackboard.check.Promise.ONCE;
 import static blackboard.check.Promise.SERIAL;
 
+import blackboard.wire.program.InputDef;
 import blackboard.wire.program.RuleDef;
 import blackboard.wire.program.Schema;
 import blackboard.wire.space.TraceEvent;
@@ -13,6 +14,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Runs a space's committed steps again, one at a time, in a {@link ReferenceSpace}. Each must be
@@ -31,6 +34,11 @@ final class SerialReplay {
   /** Tuples on their way to bags that merge. */
   private final Multiset<Value> unmerged = new Multiset<>();
 
+  private final SendOrder order = new SendOrder();
+
+  /** Where the step that is being replayed took place. */
+  private int partition;
+
   private SerialReplay(Ending ending, Verdict verdict) {
     this.ending = ending;
     this.schema = ending.schema();
@@ -45,32 +53,51 @@ final class SerialReplay {
     SerialReplay replay = new SerialReplay(ending, verdict);
     if (ending.trace().isEmpty()) {
       ending.values(ending.tuples()).forEach(replay.space::add);
-    } else if (!replay.replayAll()) {
+    } else if (!(replay.replayAll() && replay.endsAsTheSpaceDid(_ -> true))) {
       return;
     }
     replay.checkNothingIsEnabled();
   }
 
+  static void checkSnapshot(Ending snapshot, Verdict verdict) {
+    SerialReplay replay = new SerialReplay(snapshot, verdict);
+    if (replay.replayAll()) {
+      replay.endsAsTheSpaceDid(value -> value.typeIn(replay.schema).merge() == null);
+    }
+  }
+
   /** Stops at the first impossible step, since all that follows would only echo it. */
   private boolean replayAll() {
-    List<TraceEvent> events = new ArrayList<>(ending.events(TraceEvent.class));
-    events.sort(Comparator.comparingLong(TraceEvent::time));
-    for (TraceEvent event : events) {
-      if (!replay(event)) {
+    record Step(int partition, TraceEvent event) {}
+    List<Step> steps = new ArrayList<>();
+    List<List<TraceEvent>> trace = ending.trace().orElseThrow();
+    for (int i = 0; i < trace.size(); i++) {
+      for (TraceEvent event : trace.get(i)) {
+        steps.add(new Step(i, event));
+      }
+    }
+    steps.sort(Comparator.comparingLong(step -> step.event.time()));
+    for (Step step : steps) {
+      partition = step.partition;
+      if (!replay(step.event)) {
         return false;
       }
     }
-    List<Value> expected = space.all();
-    List<Value> actual = ending.values(ending.tuples());
+    return true;
+  }
+
+  private boolean endsAsTheSpaceDid(Predicate<Value> compared) {
+    List<Value> expected =
+        Stream.concat(space.all().stream(), unmerged.toList().stream()).filter(compared).toList();
+    List<Value> actual = ending.values(ending.tuples()).stream().filter(compared).toList();
     List<Value> missing = Multiset.of(expected).without(actual);
-    missing.addAll(unmerged.toList());
     List<Value> extra = Multiset.of(actual).without(expected);
     verdict.check(ATOMIC, missing.isEmpty(), () -> "committed, but not there: " + show(missing));
     verdict.check(ONCE, extra.isEmpty(), () -> "there, but from no commit: " + show(extra));
     return verdict.check(
         SERIAL,
         missing.isEmpty() && extra.isEmpty(),
-        () -> "the final state is not that of a serial replay");
+        () -> "the state is not that of a serial replay");
   }
 
   private boolean replay(TraceEvent event) {
@@ -87,9 +114,16 @@ final class SerialReplay {
         Value value = Value.of(merged.tuple());
         space.add(value);
         yield verdict.check(
-            ONCE,
-            unmerged.remove(value),
-            () -> at(event) + show(List.of(value)) + " was merged, but was not on its way");
+                ONCE,
+                unmerged.remove(value),
+                () -> at(event) + show(List.of(value)) + " was merged, but was not on its way")
+            && verdict.check(
+                SERIAL,
+                order.merged(value, space.placeOf(value), space.rowOf(value)),
+                () ->
+                    at(event)
+                        + show(List.of(value))
+                        + " was merged after a newer one from its sender");
       }
       case TraceEvent.Fired fired -> replay(fired);
     };
@@ -111,6 +145,15 @@ final class SerialReplay {
       chosen.add(fired.chosen().get(i).stream().map(bytes -> Value.ofBytes(type, bytes)).toList());
     }
     ReferenceTask task = new ReferenceTask(declared.schema, rule, trigger, space);
+    for (int i = 0; i < chosen.size(); i++) {
+      InputDef input = rule.inputs().get(i);
+      if (input.kind() == InputDef.Kind.GATHER && input.type().merge() == null) {
+        verdict.check(
+            SERIAL,
+            order.isOldestFirst(chosen.get(i)),
+            () -> at(fired) + task + " did not gather oldest first");
+      }
+    }
     Optional<String> fault = fire(task, chosen, fired);
     return verdict.check(
         SERIAL,
@@ -153,6 +196,7 @@ final class SerialReplay {
   }
 
   private void send(Value value) {
+    order.sent(partition, value);
     if (value.typeIn(schema).merge() == null) {
       space.add(value);
     } else {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.zip.CRC32C;
 
 /**
@@ -40,15 +41,19 @@ final class Auditor {
   private record Proposal(byte[] entry, long nanos) {}
 
   private final World world;
+  private final UnaryOperator<Machine> tamper;
   private final Map<Group, Truth> groups = new TreeMap<>();
   private long lateCount;
 
-  Auditor(World world) {
+  /** {@code tamper} may wrap each partition's machine, to plant a bug in it. */
+  Auditor(World world, UnaryOperator<Machine> tamper) {
     this.world = world;
+    this.tamper = tamper;
   }
 
   Replica watch(SimNode node, Group group, Machine machine) {
-    return new Replica(node, group, machine, groups.computeIfAbsent(group, _ -> new Truth()));
+    Machine watched = group.equals(Group.CONTROL) ? machine : tamper.apply(machine);
+    return new Replica(node, group, watched, groups.computeIfAbsent(group, _ -> new Truth()));
   }
 
   /** A machine under watch. Each of its calls is also a point at which its node may crash. */

@@ -23,5 +23,9 @@ enum Fault {
   FAILED_SYNC,
   FULL_HEAP,
   JOIN,
-  DRAIN
+  DRAIN,
+  /** A node is gone for good, and the operator removes it. */
+  LOSE_NODE,
+  /** Another space is created and dropped. */
+  PASSING_SPACE
 }

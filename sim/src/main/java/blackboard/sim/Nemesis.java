@@ -4,15 +4,11 @@ import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 
 import blackboard.check.History.Span;
-import blackboard.wire.control.ClusterMap;
-import blackboard.wire.control.ControlRequest;
-import blackboard.wire.control.Member;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +23,10 @@ final class Nemesis {
   private final Dice dice;
   private final SimCluster cluster;
   private final SimClients clients;
+  private final Operator operator;
   private final List<Remedy> remedies = new ArrayList<>();
   private final List<Span> outages = new ArrayList<>();
-  private final List<CompletableFuture<?>> drains = new ArrayList<>();
+
   private final Map<Integer, Map<String, byte[]>> backups = new HashMap<>();
   private final long longestFaultNanos;
   private @Nullable SimNode spoilt;
@@ -50,7 +47,8 @@ final class Nemesis {
     }
   }
 
-  Nemesis(World world, SimCluster cluster, SimClients clients) {
+  Nemesis(World world, SimCluster cluster, SimClients clients, Operator operator) {
+    this.operator = operator;
     this.world = world;
     this.dice = world.dice();
     this.cluster = cluster;
@@ -85,8 +83,8 @@ final class Nemesis {
             });
   }
 
-  /** Ends every fault. The result comes when the control group has heard of every drain. */
-  CompletableFuture<?> heal() {
+  /** Ends every fault. */
+  void heal() {
     world.note("healing");
     raging = false;
     world.weather().setStormy(false);
@@ -95,20 +93,6 @@ final class Nemesis {
       node.crashAfter(0, () -> {});
       node.disk.failNextSync(false);
       node.start();
-    }
-    return CompletableFuture.allOf(drains.toArray(CompletableFuture<?>[]::new));
-  }
-
-  /**
-   * A drained node that starts again before it has learnt of leaving joins anew, as is its right.
-   */
-  void drainReturners() {
-    for (Member member : cluster.map().orElseThrow().members()) {
-      boolean asking = !drains.stream().allMatch(CompletableFuture::isDone);
-      if (cluster.wasDrained(member.id()) && !member.draining() && !asking) {
-        world.coverage().count("control: a drained node came back");
-        drain(cluster.node(member.id()));
-      }
     }
   }
 
@@ -157,7 +141,9 @@ final class Nemesis {
         later(() -> node.setHeapFull(false));
       }
       case JOIN -> cluster.add();
-      case DRAIN -> drain(node);
+      case DRAIN -> operator.drain(node);
+      case LOSE_NODE -> lose(node);
+      case PASSING_SPACE -> operator.passThroughASpace();
     }
   }
 
@@ -168,7 +154,9 @@ final class Nemesis {
       case OUTAGE -> isReplicated();
       // A node that joined during an outage would be outside it.
       case JOIN -> cluster.nodes().size() < MOST_NODES && outages.stream().allMatch(this::isOver);
-      case DRAIN -> mayDrain(node);
+      case DRAIN -> isReplicated() && operator.canSpare(node);
+      case LOSE_NODE -> maySpoil(node) && operator.canSpare(node);
+      case PASSING_SPACE -> isReplicated();
       default -> true;
     };
   }
@@ -195,18 +183,10 @@ final class Nemesis {
     return replicated;
   }
 
-  private boolean mayDrain(SimNode node) {
-    ClusterMap map = cluster.map().orElse(null);
-    List<SimNode> members =
-        cluster.staying().stream()
-            .filter(it -> map != null && map.member(it.id()).isPresent())
-            .toList();
-    return isReplicated() && members.size() > 3 && members.contains(node);
-  }
-
-  private void drain(SimNode node) {
-    cluster.markDrained(node.id());
-    drains.add(clients.change(new ControlRequest.Drain(dice.nextLong(), List.of(node.id()), true)));
+  private void lose(SimNode node) {
+    spoilt = node;
+    node.destroy();
+    operator.remove(node);
   }
 
   private void crash(SimNode node, Consumer<SimNode> how) {

@@ -4,6 +4,7 @@ import static blackboard.sim.Timeline.MILLIS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import blackboard.api.Program;
+import blackboard.core.machine.Machine;
 import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.Member;
@@ -20,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** The nodes of one simulation, and what an observer of all of them at once can tell. */
 final class SimCluster {
@@ -37,10 +39,10 @@ final class SimCluster {
   private Optional<ClusterMap> newestMap = Optional.empty();
   private boolean created;
 
-  SimCluster(World world, Sizes sizes, int nodeCount) {
+  SimCluster(World world, Sizes sizes, int nodeCount, UnaryOperator<Machine> tamper) {
     this.world = world;
     this.sizes = sizes;
-    auditor = new Auditor(world);
+    auditor = new Auditor(world, tamper);
     for (int i = 0; i < nodeCount; i++) {
       add();
     }
@@ -122,7 +124,7 @@ final class SimCluster {
     Optional<ClusterMap> map = map();
     Optional<NodeStatus> status = node.status();
     if (map.isEmpty() || status.isEmpty() || status.get().mapVersion() < map.get().version()) {
-      return node.hasLeft();
+      return node.hasLeft() && map.flatMap(it -> it.member(node.id())).isEmpty();
     }
     Set<Group> unsure = new TreeSet<>();
     map.get()

@@ -49,7 +49,7 @@ final class SimNode {
     return process != null && process.alive();
   }
 
-  /** Whether it was drained, and so is gone for good. */
+  /** Whether it was drained or destroyed, and so is gone for good. */
   boolean hasLeft() {
     return left;
   }
@@ -153,6 +153,11 @@ final class SimNode {
   void dropCache() {
     stop("loses its unsynced writes", false);
     disk.loseUnsynced();
+  }
+
+  void destroy() {
+    left = true;
+    stop("is destroyed", true);
   }
 
   private void stop(String how, boolean powerLost) {

@@ -15,6 +15,7 @@ import blackboard.check.workload.Bank;
 import blackboard.check.workload.Jobs;
 import blackboard.check.workload.Relay;
 import blackboard.check.workload.Tally;
+import blackboard.core.machine.Machine;
 import blackboard.wire.program.Schema;
 import blackboard.wire.space.SpaceSpec;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /**
  * One seed's story: a cluster starts, a workload runs through a storm of faults, everything heals,
@@ -59,12 +61,14 @@ final class Simulation {
     }
 
     private static Workload drawWorkload(Dice dice) {
+      // A few seeds write enough to fill channels and to grow trees of several levels.
+      int batch = (int) (dice.chance(0.05) ? dice.spread(10, 60) : dice.spread(1, 6));
       return switch (dice.nextInt(8)) {
-        case 0 -> new Relay(dice.nextInt(1, 6), dice.nextInt(2, 20), true);
-        case 1 -> new Bank(dice.nextInt(2, 20), dice.nextInt(1, 8));
-        case 2 -> new Jobs(dice.nextInt(1, 5));
-        case 3 -> new Tally(dice.nextInt(1, 6));
-        default -> new RandomWorkload(dice);
+        case 0 -> new Relay(batch, dice.nextInt(2, 20), true);
+        case 1 -> new Bank((int) dice.spread(2, 100), batch);
+        case 2 -> new Jobs(batch);
+        case 3 -> new Tally(batch);
+        default -> new RandomWorkload(dice, batch);
       };
     }
 
@@ -80,22 +84,24 @@ final class Simulation {
   private final Plan plan;
   private final SimCluster cluster;
   private final SimClients clients;
+  private final Operator operator;
   private final Nemesis nemesis;
   private boolean stopping;
 
-  Simulation(World world, Plan plan) {
+  Simulation(World world, Plan plan, UnaryOperator<Machine> tamper) {
     this.world = world;
     this.plan = plan;
     Sizes sizes = Sizes.draw(world.dice());
     world.note(plan + " " + sizes);
-    cluster = new SimCluster(world, sizes, plan.nodes);
+    cluster = new SimCluster(world, sizes, plan.nodes, tamper);
     clients = new SimClients("clients", world, cluster);
-    nemesis = new Nemesis(world, cluster, clients);
+    operator = new Operator(world, cluster, clients);
+    nemesis = new Nemesis(world, cluster, clients, operator);
   }
 
   static Simulation of(long seed, Consumer<String> log) {
     World world = World.of(seed, log);
-    return new Simulation(world, Plan.draw(world.dice()));
+    return new Simulation(world, Plan.draw(world.dice()), UnaryOperator.identity());
   }
 
   /** Returns the checkers' verdict, or throws a {@link Failure} if it never gets that far. */
@@ -110,7 +116,7 @@ final class Simulation {
     nemesis.rage(plan.faults, plan.faultGapNanos);
     world.timeline().runFor(plan.stormNanos);
 
-    CompletableFuture<?> drains = nemesis.heal();
+    nemesis.heal();
     Running running = clients.await(starting, () -> "creating the space");
     stopping = true;
     running.trial.stop();
@@ -120,12 +126,12 @@ final class Simulation {
     Verdict verdict = clients.await(running.trial.finish(), running.trial::state).get();
     count(running.session, verdict);
     if (verdict.passed()) {
-      clients.await(drains, () -> "asking nodes to leave");
+      clients.await(operator.granted(), () -> "the operator's requests");
       cluster.await(
           "rest",
           PROGRESS_NANOS,
           () -> {
-            nemesis.drainReturners();
+            operator.drainReturners();
             return cluster.unrest();
           });
       cluster.checkReplicasAgree();
@@ -142,10 +148,33 @@ final class Simulation {
                 .open(SPACE)
                 .thenApply(session -> {
                   Trial trial = new Trial(plan.workload, session, plan.pauseMillis);
+                  audit(
+                      new SnapshotAudit(world, cluster, spec, trial.revisions(), session), session);
                   var revised = revise(spec, new ArrayList<>(trial.revisions()));
                   return new Running(
                       session, trial, CompletableFuture.allOf(trial.start(), revised));
                 }));
+  }
+
+  private void audit(SnapshotAudit audit, Session session) {
+    var _ =
+        clients
+            .sleep(world.dice().spread(300, 3000))
+            .thenCompose(_ -> session.any().freshVersion())
+            .whenComplete((fresh, failure) ->
+                // Outside any future, which would swallow what the audit throws.
+                world
+                    .timeline()
+                    .after(
+                        0,
+                        () -> {
+                          if (!stopping) {
+                            if (failure == null) {
+                              audit.check(fresh.version());
+                            }
+                            audit(audit, session);
+                          }
+                        }));
   }
 
   /** Now and then pauses a rule for a moment, or deploys the next revision, up to the last. */

@@ -25,7 +25,7 @@ record Sizes(Storage.Options storage, Limits limits, Tuning tuning, long partiti
         new Tuning(
             dice.spread(200, 1000),
             dice.spread(1000, 30_000),
-            3_600_000,
+            dice.chance(0.3) ? dice.spread(2000, 10_000) : 3_600_000,
             1000,
             dice.nextInt(1, 4),
             dice.nextBoolean() ? 2 : 80),

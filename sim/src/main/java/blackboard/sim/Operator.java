@@ -1,0 +1,109 @@
+package blackboard.sim;
+
+import static blackboard.sim.Timeline.SECONDS;
+
+import blackboard.check.workload.RelayProgram;
+import blackboard.core.control.Health;
+import blackboard.wire.Group;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.ControlRequest;
+import blackboard.wire.control.Member;
+import blackboard.wire.control.NodeRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Does what an operator does to a cluster, through a real client, as the commands would. */
+final class Operator {
+  private final World world;
+  private final SimCluster cluster;
+  private final SimClients clients;
+  private final List<CompletableFuture<?>> requests = new ArrayList<>();
+
+  Operator(World world, SimCluster cluster, SimClients clients) {
+    this.world = world;
+    this.cluster = cluster;
+    this.clients = clients;
+  }
+
+  /** Completes once the control group has granted every request so far. */
+  CompletableFuture<?> granted() {
+    return CompletableFuture.allOf(requests.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Whether three members would stay without this one. */
+  boolean canSpare(SimNode node) {
+    ClusterMap map = cluster.map().orElse(null);
+    List<SimNode> members =
+        cluster.staying().stream()
+            .filter(it -> map != null && map.member(it.id()).isPresent())
+            .toList();
+    return members.size() > 3 && members.contains(node);
+  }
+
+  void drain(SimNode node) {
+    cluster.markDrained(node.id());
+    var drain = new ControlRequest.Drain(world.dice().nextLong(), List.of(node.id()), true);
+    // A node that holds nothing is forgotten if it stays down, and is then not found.
+    requests.add(clients.change(drain).exceptionally(SimClients::unlessNotFound));
+  }
+
+  /** A drained node that starts again before it has learnt of leaving joins anew, as it may. */
+  void drainReturners() {
+    for (Member member : cluster.map().orElseThrow().members()) {
+      if (cluster.wasDrained(member.id()) && !member.draining() && granted().isDone()) {
+        world.coverage().count("control: a drained node came back");
+        drain(cluster.node(member.id()));
+      }
+    }
+  }
+
+  /** Removes a node that is gone for good, trying again until it is no member. */
+  void remove(SimNode lost) {
+    drain(lost);
+    world.timeline().after(world.dice().spread(SECONDS / 4, 2 * SECONDS), () -> abandon(lost));
+  }
+
+  /**
+   * Always accepts the risk to saved data. The lost disk is the only bad one, so nothing may in
+   * fact be lost.
+   */
+  private void abandon(SimNode lost) {
+    ClusterMap map = cluster.map().orElseThrow();
+    List<Integer> gone = List.of(lost.id());
+    Health health =
+        Health.of(map, cluster.nodes().stream().flatMap(node -> node.status().stream()).toList());
+    List<Health.GroupHealth> waiting =
+        health.groups().stream().filter(group -> group.waitsFor(gone)).toList();
+    if (waiting.stream().allMatch(group -> allOthersAnswer(group, lost))) {
+      List<Group> groups = waiting.stream().map(Health.GroupHealth::group).toList();
+      world.coverage().add("control: a group gave up a lost node", groups.size());
+      for (int node : waiting.stream().flatMap(it -> it.answering().stream()).distinct().toList()) {
+        world.note("node " + node + " is told that " + lost + " is gone from " + groups);
+        var abandon = new NodeRequest.Abandon(gone, groups);
+        var _ = clients.operator().node(cluster.node(node).address(), abandon);
+      }
+    }
+    if (map.member(lost.id()).isPresent()) {
+      world.timeline().after(SECONDS, () -> abandon(lost));
+    }
+  }
+
+  private static boolean allOthersAnswer(Health.GroupHealth group, SimNode lost) {
+    return group.voters().stream()
+        .allMatch(id -> id == lost.id() || group.answering().contains(id));
+  }
+
+  /** Creates another space, and soon drops it. */
+  void passThroughASpace() {
+    Dice dice = world.dice();
+    requests.add(
+        clients
+            .create("passing-" + requests.size(), new RelayProgram(), dice.nextInt(1, 4), false)
+            .thenCompose(spec ->
+                clients
+                    .sleep(dice.spread(1, 2000))
+                    .thenCompose(_ ->
+                        clients.change(new ControlRequest.DropSpace(dice.nextLong(), spec.id())))));
+  }
+}
