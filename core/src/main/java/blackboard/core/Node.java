@@ -3,13 +3,18 @@ package blackboard.core;
 import blackboard.core.control.Agent;
 import blackboard.core.control.Enrolment;
 import blackboard.core.control.Tuning;
+import blackboard.core.host.Handshake;
 import blackboard.core.host.Host;
 import blackboard.core.host.Limits;
 import blackboard.core.log.Storage;
 import blackboard.core.machine.Machine;
+import blackboard.wire.Envelope;
 import blackboard.wire.Group;
 import blackboard.wire.Network;
+import blackboard.wire.codec.Codec;
 import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.NodeReply;
+import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.NodeStatus;
 import blackboard.wire.program.Layout;
 import blackboard.wire.program.Schema;
@@ -128,10 +133,18 @@ public final class Node implements Network.Receiver, AutoCloseable {
 
   @Override
   public void frame(Network.Connection from, ByteBuffer frame) {
-    if (agent == null) {
-      from.close();
-    } else {
+    if (agent != null) {
       agent.host().frame(from, frame);
+    } else if (!Handshake.isHandshake(frame)
+        && Codec.of(Envelope.class).decode(frame) instanceof Envelope.ToNode(long call, byte[] body)
+        && Codec.of(NodeRequest.class).decode(body) instanceof NodeRequest.GetStatus) {
+      // The node that this one waits to join may itself wait to hear that it holds nothing.
+      byte[] refusal =
+          Codec.of(NodeReply.class)
+              .encode(new NodeReply.Refused("it has not joined a cluster yet"));
+      from.send(Codec.of(Envelope.class).encode(new Envelope.Answer(call, refusal)));
+    } else {
+      from.close();
     }
   }
 

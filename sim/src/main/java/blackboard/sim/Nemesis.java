@@ -75,12 +75,17 @@ final class Nemesis {
               if (raging && !kinds.isEmpty()) {
                 SimNode node = dice.pick(cluster.nodes());
                 if (kinds.contains(Fault.OLD_DISK) && dice.chance(0.5)) {
-                  backups.put(node.id(), node.disk.copy());
+                  backUp(node);
                 }
                 strike(dice.pick(kinds), dice.pick(cluster.nodes()));
                 strikeLater(kinds, meanGapNanos);
               }
             });
+  }
+
+  /** Keeps a copy of a node's disk, for {@link Fault#OLD_DISK} to put back. */
+  void backUp(SimNode node) {
+    backups.put(node.id(), node.disk.copy());
   }
 
   /** Ends every fault. */

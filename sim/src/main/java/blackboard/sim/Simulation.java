@@ -106,6 +106,11 @@ final class Simulation {
 
   /** Returns the checkers' verdict, or throws a {@link Failure} if it never gets that far. */
   Verdict run() {
+    // A copy from the cluster's first moments says that its node is a group's only voter.
+    world
+        .timeline()
+        .after(
+            world.dice().spread(5 * MILLIS, 500 * MILLIS), () -> nemesis.backUp(cluster.node(1)));
     if (!plan.stormFromBirth) {
       cluster.await("a new cluster", PROGRESS_NANOS, cluster::unrest);
     }

@@ -75,7 +75,7 @@ public final class Agent implements Owner {
     feed = new MapFeed(self, config, parts, calls, history, this::mapChanged);
     jars = new Jars(parts.storage(), calls, feed::parent, this::anyPeer);
     meter = new LoadMeter(self, config, parts, host, calls);
-    replicas = new Replicas(self, config, parts, host, calls, jars, meter);
+    replicas = new Replicas(self, map.cluster(), config, parts, host, calls, jars, meter);
   }
 
   public void start() {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * Makes a node's replicas match the map: opens and deletes them, tells each where its group should
@@ -47,6 +48,7 @@ final class Replicas {
   private final Calls calls;
   private final Jars jars;
   private final LoadMeter meter;
+  private final LoneVoters loneVoters;
   private final TreeMap<Group, Replica> open = new TreeMap<>();
   private final TreeMap<Integer, LocalSpace> spaces = new TreeMap<>();
 
@@ -57,6 +59,7 @@ final class Replicas {
 
   Replicas(
       int self,
+      long cluster,
       Node.Config config,
       Node.Parts parts,
       Host host,
@@ -70,6 +73,7 @@ final class Replicas {
     this.calls = calls;
     this.jars = jars;
     this.meter = meter;
+    loneVoters = new LoneVoters(self, cluster, config, parts.network(), host);
     strays = new TreeSet<>(host.stored());
   }
 
@@ -114,6 +118,7 @@ final class Replicas {
     open.put(group, replica);
     strays.remove(group);
     host.open(group, parts.wrap().apply(group, machine), founders);
+    loneVoters.opened(group);
     return replica;
   }
 
@@ -182,6 +187,7 @@ final class Replicas {
   }
 
   void beat() {
+    loneVoters.beat();
     reportSettled();
     open.forEach(this::handOver);
   }
@@ -252,6 +258,9 @@ final class Replicas {
   }
 
   List<String> problems() {
-    return spaces.values().stream().flatMap(space -> space.problem().stream()).toList();
+    return Stream.concat(
+            loneVoters.problem().stream(),
+            spaces.values().stream().flatMap(space -> space.problem().stream()))
+        .toList();
   }
 }

@@ -167,6 +167,13 @@ public final class Host implements Network.Receiver {
     withReplica(group, replica -> replica.raft.fence(reachedRevision));
   }
 
+  /**
+   * Says whether a replica that is unsure, and its group's only voter, may stand. At first it may.
+   */
+  public void allowLeadingAlone(Group group, boolean allowed) {
+    withReplica(group, replica -> replica.raft.allowLeadingAlone(allowed));
+  }
+
   /** Starts to hand a group's leadership over. False unless this node leads and that one can. */
   public boolean transfer(Group group, int to) {
     Replica replica = replica(group);

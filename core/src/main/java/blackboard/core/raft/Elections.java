@@ -224,7 +224,9 @@ final class Elections {
   }
 
   private boolean mayStand() {
-    return !raft.lacksCommitted() && raft.members().voters().contains(raft.self);
+    return !raft.lacksCommitted()
+        && !raft.isHeldBack()
+        && raft.members().voters().contains(raft.self);
   }
 
   private int rank(int node, int skipped) {

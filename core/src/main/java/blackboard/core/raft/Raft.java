@@ -66,6 +66,9 @@ public final class Raft {
   private boolean reviewDue = true;
   private boolean steering;
 
+  /** False while the log of a sole, unsure voter may be from before its group grew. */
+  private boolean mayLeadAlone = true;
+
   /**
    * Recovers a replica from its log.
    *
@@ -219,6 +222,19 @@ public final class Raft {
     if (members().all().isEmpty() && reachedRevision > saved.bornRevision()) {
       save(saved.withBirth(reachedRevision));
     }
+  }
+
+  /** See {@link #mayLeadAlone}. */
+  public void allowLeadingAlone(boolean allowed) {
+    if (allowed && !mayLeadAlone && leader() == 0) {
+      elections.standAfter(0);
+    }
+    mayLeadAlone = allowed;
+  }
+
+  /** Whether nothing but its own word would make this replica a leader, and that is not enough. */
+  boolean isHeldBack() {
+    return !mayLeadAlone && !log.sure() && members().voters().size() == 1;
   }
 
   public boolean handOver(int node) {

@@ -1,0 +1,103 @@
+package blackboard.core.control;
+
+import blackboard.core.Node;
+import blackboard.core.host.GroupStatus;
+import blackboard.core.host.Host;
+import blackboard.wire.Envelope;
+import blackboard.wire.Group;
+import blackboard.wire.Network;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.control.NodeReply;
+import blackboard.wire.control.NodeRequest;
+import blackboard.wire.control.NodeStatus;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Keeps an old copy of a one-node cluster's disk from starting a second history.
+ *
+ * <p>An unsure replica needs every voter's consent to lead, which proves nothing if its disk says
+ * that it is the only voter: the group may have grown since. Such a replica waits until every node
+ * that it was told to join has answered, and for good if one of them knows of other voters.
+ */
+final class LoneVoters {
+  private final int self;
+  private final long cluster;
+  private final Network network;
+  private final Host host;
+  private final long callMillis;
+  private final Set<String> unheard = new TreeSet<>();
+  private final Set<String> beingAsked = new TreeSet<>();
+  private final Set<Group> outgrown = new TreeSet<>();
+  private final Set<Group> held = new TreeSet<>();
+
+  LoneVoters(int self, long cluster, Node.Config config, Network network, Host host) {
+    this.self = self;
+    this.cluster = cluster;
+    this.network = network;
+    this.host = host;
+    callMillis = config.tuning().callMillis();
+    unheard.addAll(config.join());
+    unheard.remove(config.address());
+  }
+
+  /** Call it in the turn in which the replica opens. */
+  void opened(Group group) {
+    if (isLone(group)) {
+      held.add(group);
+      host.allowLeadingAlone(group, false);
+      beat();
+    }
+  }
+
+  void beat() {
+    held.removeIf(group -> !isLone(group) || release(group));
+    for (String address : held.isEmpty() ? Set.<String>of() : unheard) {
+      if (beingAsked.add(address)) {
+        byte[] request = Codec.of(NodeRequest.class).encode(new NodeRequest.GetStatus());
+        DirectCall.make(
+            network,
+            address,
+            new Envelope.ToNode(1, request),
+            callMillis,
+            body -> heard(address, body.map(Codec.of(NodeReply.class)::decode)));
+      }
+    }
+  }
+
+  private boolean release(Group group) {
+    boolean safe = unheard.isEmpty() && !outgrown.contains(group);
+    host.allowLeadingAlone(group, safe);
+    return safe;
+  }
+
+  private void heard(String address, Optional<NodeReply> reply) {
+    beingAsked.remove(address);
+    if (reply.orElse(null) instanceof NodeReply.Status(NodeStatus status)
+        && status.cluster() == cluster) {
+      status.replicas().stream()
+          .filter(replica -> replica.voters().stream().anyMatch(voter -> voter != self))
+          .forEach(replica -> outgrown.add(replica.group()));
+    }
+    if (reply.isPresent() && unheard.remove(address) && unheard.isEmpty()) {
+      beat();
+    }
+  }
+
+  private boolean isLone(Group group) {
+    Optional<GroupStatus> status = host.status(group);
+    return status.isPresent()
+        && !status.get().sure()
+        && status.get().voters().equals(List.of(self));
+  }
+
+  Optional<String> problem() {
+    return held.isEmpty() || unheard.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "its disk may be a copy from before the cluster grew, so it waits to hear from %s; start those, or start it without them in --join"
+                .formatted(String.join(", ", unheard)));
+  }
+}
