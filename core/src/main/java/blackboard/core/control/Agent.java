@@ -285,6 +285,10 @@ public final class Agent implements Owner {
                       jar.<NodeReply>map(NodeReply.Jar::new)
                           .orElse(new NodeReply.Refused("node " + self + " lacks that program"))));
       case NodeRequest.Follow follow -> follow(caller, follow);
+      case NodeRequest.WantLead(int node, List<Group> groups) -> {
+        replicas.handOver(node, groups);
+        answer(caller, new NodeReply.Noted());
+      }
       case NodeRequest.Abandon(List<Integer> nodes, List<Group> groups) -> {
         replicas.abandon(nodes, groups);
         parts.storage().sync(() -> answer(caller, new NodeReply.Status(status())));

@@ -9,6 +9,7 @@ import blackboard.core.partition.Partition;
 import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlRequest;
+import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.NodeStatus;
 import blackboard.wire.control.Placement;
 import blackboard.wire.space.SpaceSpec;
@@ -27,14 +28,15 @@ final class Replicas {
   /** A follower at most this far behind counts as current: a busy leader is always a bit ahead. */
   private static final long CURRENT_LAG_ENTRIES = 64;
 
-  /** A node that has just come back must look well for this long before it is handed the lead. */
-  private static final int BEATS_BEFORE_HANDOVER = 2;
+  /** A node that has just come back must look well for this long before it asks to lead. */
+  private static final int BEATS_BEFORE_ASKING = 2;
 
-  private static final int BEATS_AFTER_HANDOVER = 8;
+  private static final int BEATS_AFTER_ASKING = 6;
+  private static final int BEATS_TO_TAKE_ALL = 4;
 
   private static final class Replica {
     Placement placement;
-    int handoverBeats;
+    int readyBeats;
 
     Replica(Placement placement) {
       this.placement = placement;
@@ -97,7 +99,9 @@ final class Replicas {
       if (replica != null) {
         replica.placement = placement;
         host.fence(group, placement.settledEpoch());
-        host.place(group, placement.epoch(), placement.replicas());
+        // A leader that must leave hands over to the first of these. Its successor in the map is a
+        // newcomer, which will ask for the lead when it is ready.
+        host.place(group, placement.epoch(), placement.replicas().reversed());
       }
     });
     spaces.forEach((id, space) -> map.space(id).ifPresent(each -> space.want(each.spec())));
@@ -189,20 +193,56 @@ final class Replicas {
   void beat() {
     loneVoters.beat();
     reportSettled();
-    open.forEach(this::handOver);
+    askForLeads();
   }
 
-  private void handOver(Group group, Replica replica) {
-    int preferred = replica.placement.leader();
-    boolean possible =
-        preferred != self && leading(group).filter(s -> current(s).contains(preferred)).isPresent();
-    if (!possible) {
-      // Only the rest after a handover outlasts this, so that a node that cannot keep the lead is
-      // not handed it again and again.
-      replica.handoverBeats = Math.min(0, replica.handoverBeats + 1);
-    } else if (++replica.handoverBeats >= BEATS_BEFORE_HANDOVER) {
-      replica.handoverBeats = -BEATS_AFTER_HANDOVER;
-      host.transfer(group, preferred);
+  /**
+   * Only this node knows when it has loaded the program and replayed the log, so it asks. It takes
+   * a few groups at a time, because the first tasks in a fresh JVM are slow.
+   */
+  private void askForLeads() {
+    long preferred = open.values().stream().filter(each -> each.placement.leader() == self).count();
+    long turns = Math.ceilDiv(preferred, BEATS_TO_TAKE_ALL);
+    TreeMap<Integer, List<Group>> byLeader = new TreeMap<>();
+    for (var entry : open.entrySet()) {
+      Replica replica = entry.getValue();
+      int leader = replica.placement.leader() == self ? leaderToRelieve(entry.getKey()) : 0;
+      if (leader == 0) {
+        // Only the rest after asking outlasts this, so that a node that cannot keep the lead is not
+        // handed it again and again.
+        replica.readyBeats = Math.min(0, replica.readyBeats + 1);
+      } else if (++replica.readyBeats >= BEATS_BEFORE_ASKING && turns-- > 0) {
+        replica.readyBeats = -BEATS_AFTER_ASKING;
+        byLeader.computeIfAbsent(leader, _ -> new ArrayList<>()).add(entry.getKey());
+      }
+    }
+    byLeader.forEach(
+        (leader, groups) -> calls.node(leader, new NodeRequest.WantLead(self, groups), _ -> {}));
+  }
+
+  /** The other node that leads a group, if this replica could take over at once; else 0. */
+  private int leaderToRelieve(Group group) {
+    return host.status(group)
+        .filter(status -> status.leader() != self && status.sure() && isReady(group))
+        .filter(status -> status.voters().contains(self))
+        .filter(status -> status.lastIndex() - status.appliedIndex() <= CURRENT_LAG_ENTRIES)
+        .map(GroupStatus::leader)
+        .orElse(0);
+  }
+
+  private boolean isReady(Group group) {
+    LocalSpace space = spaces.get(group.space());
+    return space == null || space.isReady();
+  }
+
+  void handOver(int node, List<Group> groups) {
+    for (Group group : groups) {
+      Replica replica = open.get(group);
+      if (replica != null
+          && replica.placement.leader() == node
+          && leading(group).filter(status -> current(status).contains(node)).isPresent()) {
+        host.transfer(group, node);
+      }
     }
   }
 
@@ -239,7 +279,7 @@ final class Replicas {
   List<NodeStatus.Replica> statuses() {
     List<NodeStatus.Replica> all = new ArrayList<>();
     for (GroupStatus status : host.statuses()) {
-      LocalSpace space = spaces.get(status.group().space());
+
       all.add(
           new NodeStatus.Replica(
               status.group(),
@@ -251,7 +291,7 @@ final class Replicas {
               status.learners(),
               current(status),
               status.reason(),
-              space == null || space.isReady(),
+              isReady(status.group()),
               meter.sizeBytes(status.group())));
     }
     return all;

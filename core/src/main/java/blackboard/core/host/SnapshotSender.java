@@ -14,6 +14,9 @@ final class SnapshotSender {
   private static final int MOST_PIECES_AHEAD = 4;
   private static final int PATIENCE_MILLIS = 30_000;
 
+  /** A copy at full speed would fill the disk's queue, and every commit would wait behind it. */
+  private static final int BYTES_PER_MILLI = 40 << 10;
+
   private final Host host;
   private final Replica replica;
   private final Feed feed;
@@ -85,11 +88,15 @@ final class SnapshotSender {
   }
 
   private void send(boolean last, byte[] bytes) {
-    cutting = false;
     if (!stopped) {
       replica.send(node, new SnapshotPiece(stream, sentCount++, last, bytes));
       pieces = last ? null : pieces;
-      cutNext();
+      host.schedule(
+          bytes.length / BYTES_PER_MILLI,
+          () -> {
+            cutting = false;
+            cutNext();
+          });
     }
   }
 

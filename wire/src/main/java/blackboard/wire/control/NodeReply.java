@@ -8,6 +8,8 @@ public sealed interface NodeReply {
   /** This node cannot answer, or not yet; another may. */
   record Refused(String message) implements NodeReply {}
 
+  record Noted() implements NodeReply {}
+
   record Whole(ClusterMap map) implements NodeReply {}
 
   /** The deltas after the caller's version, in order. */

@@ -30,6 +30,12 @@ public sealed interface NodeRequest {
   record Follow(long cluster, int node, String address, long have) implements NodeRequest {}
 
   /**
+   * From a node that should lead these groups and is ready to, to their leader. Gets {@link
+   * NodeReply.Noted}.
+   */
+  record WantLead(int node, List<Group> groups) implements NodeRequest {}
+
+  /**
    * The operator's word that some nodes are gone for good: this node's replicas of these groups
    * stop waiting for them. Gets {@link NodeReply.Status}.
    */
