@@ -2,6 +2,7 @@ package blackboard.sim;
 
 import blackboard.check.Verdict;
 import blackboard.check.Workload;
+import java.util.function.UnaryOperator;
 
 /** The simulator's way in for an application's own tests. */
 public final class Storm {
@@ -11,6 +12,7 @@ public final class Storm {
   public static Verdict run(long seed, Workload workload) {
     World world = World.of(seed, _ -> {});
     Simulation.Plan drawn = Simulation.Plan.draw(world.dice());
-    return new Simulation(world, drawn.with(workload, drawn.faults())).run();
+    return new Simulation(world, drawn.with(workload, drawn.faults()), UnaryOperator.identity())
+        .run();
   }
 }
