@@ -18,7 +18,7 @@ final class Allowed {
               | (Abstract|Sorted|Navigable|Sequenced|Hash|LinkedHash|Tree|Enum)?Map
               | \\w*Iterator | Spliterators? | \\w*SummaryStatistics | \\w*Exception
               | StringJoiner | StringTokenizer | HexFormat | Base64 | Locale | UUID
-              | Random | SplittableRandom | random/RandomGenerator | concurrent/TimeUnit
+              | RandomAccess | Random | SplittableRandom | random/RandomGenerator | concurrent/TimeUnit
               | function/\\w+ | stream/\\w+ | regex/\\w+ | zip/CRC32C? )
           | java/math/\\w+ | java/time/(format/|temporal/)?(?!Clock|InstantSource)\\w+
           | java/nio/( (Byte|Char|Short|Int|Long|Float|Double)?Buffer | ByteOrder | charset/\\w+ )

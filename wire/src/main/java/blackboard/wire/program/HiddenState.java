@@ -44,6 +44,14 @@ final class HiddenState {
       Pattern.compile(
           "java/util/(Arrays|Collections)\\.(fill|sort|setAll|reverse|shuffle|swap|addAll)");
 
+  private static final Pattern RUNS_LAMBDAS =
+      Pattern.compile(
+          "java/lang/Iterable|java/util/(stream/)?\\w*(Stream|Map|List|Set|Collection|Arrays|Optional)");
+
+  private static final Pattern CALLBACKS =
+      Pattern.compile(
+          "accept|apply\\w*|test|run|get|getAs\\w+|compare(To)?|iterator|next|hasNext|equals|hashCode|toString");
+
   /** A method entered with these argument slots shared. */
   private record Entry(MethodModel method, BitSet shared) {}
 
@@ -98,24 +106,28 @@ final class HiddenState {
     }
   }
 
-  /** Whether this is a lambda that goes straight to the JDK's {@code forEach} or {@code setAll}. */
+  /**
+   * Whether this is a lambda that goes straight to a stream or a collection, which won't keep it.
+   */
   private static boolean runsAtOnce(List<Instruction> body, int index) {
     return body.get(index) instanceof InvokeDynamicInstruction
         && body.get(index + 1) instanceof InvokeInstruction next
-        && next.owner().asInternalName().startsWith("java/")
-        && next.name().stringValue().matches("forEach\\w*|setAll");
+        && RUNS_LAMBDAS.matcher(next.owner().asInternalName()).matches()
+        && !next.name().equalsString("<init>");
   }
 
   /** The program's methods that a call may run. */
   private List<MethodModel> targets(Member call) {
     Optional<MethodModel> named = code.resolve(call);
-    if (named.isEmpty() || !named.get().flags().has(AccessFlag.ABSTRACT)) {
+    if (named.isEmpty()
+        || call.name().equals("<init>")
+        || named.get().flags().has(AccessFlag.STATIC)) {
       return named.stream().toList();
     }
-    return code.methods().stream()
-        .filter(m ->
-            m.methodName().equalsString(call.name())
-                && m.methodType().equalsString(call.descriptor()))
+    return code.classes().keySet().stream()
+        .filter(type -> code.ancestors(type).contains(call.owner()))
+        .flatMap(type -> code.resolve(new Member(type, call.name(), call.descriptor())).stream())
+        .distinct()
         .toList();
   }
 
@@ -171,13 +183,14 @@ final class HiddenState {
     }
   }
 
-  /** A record's constructor, or what may implement an interface of the JDK or of the rule API. */
+  /** A record's constructor, or the method of a function that the runtime or the JDK may call. */
   private boolean isCalledFromOutside(MethodModel method) {
     if (method.methodName().equalsString("<init>")) {
       return isRecord(method.parent().orElseThrow());
     }
     return method.flags().has(AccessFlag.PUBLIC)
         && !method.flags().has(AccessFlag.STATIC)
+        && CALLBACKS.matcher(method.methodName().stringValue()).matches()
         && !setup.contains(method);
   }
 

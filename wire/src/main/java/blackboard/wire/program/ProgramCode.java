@@ -135,21 +135,26 @@ final class ProgramCode {
 
   /** The program's method that a call names, declared in its owner or inherited. */
   Optional<MethodModel> resolve(Member call) {
-    var owners = new ArrayList<>(List.of(call.owner()));
-    for (int i = 0; i < owners.size(); i++) {
-      Optional<ClassModel> owner = parse(owners.get(i));
-      if (owner.isEmpty()) {
-        continue;
-      }
-      for (MethodModel method : owner.get().methods()) {
-        if (method.methodName().equalsString(call.name())
-            && method.methodType().equalsString(call.descriptor())) {
-          return Optional.of(method);
+    return ancestors(call.owner()).stream()
+        .flatMap(name -> parse(name).stream())
+        .flatMap(type -> type.methods().stream())
+        .filter(method ->
+            method.methodName().equalsString(call.name())
+                && method.methodType().equalsString(call.descriptor()))
+        .findFirst();
+  }
+
+  /** A class and its supertypes, nearest first, as far as the program's own classes name them. */
+  List<String> ancestors(String name) {
+    var names = new ArrayList<>(List.of(name));
+    for (int i = 0; i < names.size(); i++) {
+      for (String parent : parse(names.get(i)).map(ProgramCode::supertypes).orElse(List.of())) {
+        if (!names.contains(parent)) {
+          names.add(parent);
         }
       }
-      supertypes(owner.get()).stream().filter(name -> !owners.contains(name)).forEach(owners::add);
     }
-    return Optional.empty();
+    return names;
   }
 
   /** The class files that the program needs, by internal name. */

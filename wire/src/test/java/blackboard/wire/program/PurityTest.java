@@ -56,6 +56,8 @@ class PurityTest {
           static void f(long x, int[] a) { a[0]++; } | int[] a = {0}; | f(1, a); | changes an array
           class C { int n; void up() { n++; } }   | var c = new C(); | c.up(); new C(); | field P.C.n
           int n; record V(P p) { void f() { p.n++; } } | ; | new V(this).f();    | the field P.n
+          static class A { void f() {} } static class B extends A { int n; void f() { n++; } } | A a = new B(); | a.f(); | field P.B.n
+          ; | var f = new LongSupplier() { long n; public long getAsLong() { return n++; } }; | f.getAsLong(); | sets the field
           enum E { A; int n; }                    | ; | E.valueOf("A").n++;      | the field P.E.n
           """)
   void hiddenStateIsRefused(String members, String setup, String body, String reason) {
@@ -73,6 +75,8 @@ class PurityTest {
         static final Map<String, Integer> WORDS = new HashMap<>(); static { WORDS.put("a", 1); }
         sealed interface S {} record A(int x) implements S {} enum B implements S { X, Y }
         Bag<Long, Job> kept;
+        public static class Trie { int size; public void add() { size++; } public void clear() { size = 0; } }
+        static final Trie TRIE = new Trie(); static { Stream.of(1).map(x -> { TRIE.add(); return x; }).toList(); }
         static final class Heap { long[] a = new long[1]; int n;
           void add(long x) { if (n == a.length) a = Arrays.copyOf(a, 2 * n); a[n++] = x; } }
         static int weigh(S s) { return switch (s) { case A(int x) -> x; case B.X -> 1; case B.Y -> 2; }; }
