@@ -201,7 +201,7 @@ public final class Agent implements Owner {
       return;
     }
     joining = true;
-    calls.control(
+    calls.report(
         new ControlRequest.Join(map.cluster(), self, profile),
         reply -> {
           if (reply instanceof ControlReply.Joined joined) {
@@ -289,6 +289,8 @@ public final class Agent implements Owner {
         replicas.handOver(node, groups);
         answer(caller, new NodeReply.Noted());
       }
+      case NodeRequest.Forward(int hops, ControlRequest report) ->
+          calls.forward(hops, report, reply -> answer(caller, new NodeReply.Forwarded(reply)));
       case NodeRequest.Abandon(List<Integer> nodes, List<Group> groups) -> {
         replicas.abandon(nodes, groups);
         parts.storage().sync(() -> answer(caller, new NodeReply.Status(status())));

@@ -12,12 +12,46 @@ import java.util.function.Consumer;
 
 /** An agent's calls to the control group and to other nodes. A failure comes back as a refusal. */
 final class Calls {
+  /** Maps that disagree could make a cycle of parents. */
+  private static final int MOST_HOPS = 8;
+
   private final Host host;
   private final long timeoutMillis;
+  private int upstream = Tree.ROOT;
 
   Calls(Host host, Tuning tuning) {
     this.host = host;
     timeoutMillis = tuning.callMillis();
+  }
+
+  /** Names the node that reports go through: the parent, for as long as it answers. */
+  void setUpstream(int node) {
+    upstream = node;
+  }
+
+  /**
+   * Calls the control group by way of the tree. All nodes tend to have something to say at the same
+   * moment, and its leader could not open a link to each.
+   */
+  void report(ControlRequest request, Consumer<ControlReply> then) {
+    forward(0, request, then);
+  }
+
+  void forward(int hops, ControlRequest request, Consumer<ControlReply> then) {
+    if (upstream == Tree.ROOT || hops >= MOST_HOPS) {
+      control(request, then);
+      return;
+    }
+    int parent = upstream;
+    node(
+        parent,
+        new NodeRequest.Forward(hops + 1, request),
+        reply ->
+            then.accept(
+                reply instanceof NodeReply.Forwarded(ControlReply answer)
+                    ? answer
+                    : new ControlReply.Refused(
+                        ControlReply.Why.NOT_YET, "no answer came by way of node " + parent)));
   }
 
   void control(ControlRequest request, Consumer<ControlReply> then) {

@@ -4,7 +4,6 @@ import blackboard.core.Node;
 import blackboard.core.log.Identity;
 import blackboard.core.log.Storage;
 import blackboard.wire.Envelope;
-import blackboard.wire.Group;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply;
@@ -16,6 +15,7 @@ import blackboard.wire.control.Placement;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /**
  * Finds out who a starting node is, and gets it a first map. Only an explicit first start makes a
@@ -24,15 +24,16 @@ import java.util.function.BiConsumer;
 public final class Enrolment {
   private static final long RETRY_MILLIS = 200;
 
-  /** After this many rounds with no leader, the control group may be waiting for this very node. */
-  private static final int PATIENT_ROUNDS = 5;
+  /** After this many failures to join, the control group may be waiting for this very node. */
+  private static final int PATIENT_REFUSALS = 2;
 
   private final Node.Config config;
   private final Node.Parts parts;
   private final Storage storage;
   private final BiConsumer<Integer, ClusterMap> then;
+  private final int firstSeed;
   private int attempts;
-  private int leaderlessRounds;
+  private int refusals;
   private String lastWait = "";
   private boolean closed;
 
@@ -46,6 +47,7 @@ public final class Enrolment {
     this.parts = parts;
     this.then = then;
     storage = parts.storage();
+    firstSeed = parts.random().nextInt(1 + config.join().size());
   }
 
   static Member.Profile profile(Node.Config config, Storage storage) {
@@ -105,16 +107,13 @@ public final class Enrolment {
 
   private void askSeed() {
     List<String> seeds = seeds();
-    byte[] request = Codec.of(NodeRequest.class).encode(new NodeRequest.GetMap(0));
-    DirectCall.make(
-        parts.network(),
-        seeds.get(attempts++ % seeds.size()),
-        new Envelope.ToNode(1, request),
-        config.tuning().callMillis(),
-        body -> {
-          if (body.map(Codec.of(NodeReply.class)::decode).orElse(null)
-              instanceof NodeReply.Whole(ClusterMap map)) {
-            consider(map);
+    String seed = seeds.get((firstSeed + attempts++) % seeds.size());
+    ask(
+        seed,
+        new NodeRequest.GetMap(0),
+        reply -> {
+          if (reply.orElse(null) instanceof NodeReply.Whole(ClusterMap map)) {
+            consider(seed, map);
           } else {
             retry("waiting for an answer from " + String.join(", ", seeds));
           }
@@ -122,62 +121,58 @@ public final class Enrolment {
   }
 
   /** A member that has lost its data takes its place again without a majority. */
-  private void consider(ClusterMap map) {
+  private void consider(String seed, ClusterMap map) {
     Optional<Member> self =
         map.members().stream()
             .filter(member -> member.address().equals(config.address()))
             .filter(member ->
-                config.id() == 0 ? leaderlessRounds >= PATIENT_ROUNDS : config.id() == member.id())
+                config.id() == 0 ? refusals >= PATIENT_REFUSALS : config.id() == member.id())
             .findFirst();
     if (self.isPresent()) {
       adopt(self.get().id(), map);
-    } else {
-      askControl(map, 0);
-    }
-  }
-
-  private void askControl(ClusterMap map, int index) {
-    List<Integer> holders = map.control().holders();
-    if (index == holders.size()) {
-      leaderlessRounds++;
-      retry("waiting for the control group to have a leader");
       return;
     }
     var join = new ControlRequest.Join(0, config.id(), profile(config, storage));
+    ask(
+        seed,
+        new NodeRequest.Forward(0, join),
+        reply -> {
+          switch (reply.orElse(null)) {
+            case NodeReply.Forwarded(ControlReply.Joined(int id, ClusterMap current)) ->
+                adopt(id, current);
+            case NodeReply.Forwarded(ControlReply.Refused refused) -> {
+              refusals++;
+              retry(refused.message());
+            }
+            case null, default -> retry(seed + " has stopped answering");
+          }
+        });
+  }
+
+  private void ask(String seed, NodeRequest request, Consumer<Optional<NodeReply>> then) {
     DirectCall.make(
         parts.network(),
-        map.member(holders.get(index)).orElseThrow().address(),
-        new Envelope.ToLeader(1, Group.CONTROL, Codec.of(ControlRequest.class).encode(join)),
+        seed,
+        new Envelope.ToNode(1, Codec.of(NodeRequest.class).encode(request)),
         2 * config.tuning().callMillis(),
         body -> {
-          ControlReply reply = body.map(Codec.of(ControlReply.class)::decode).orElse(null);
-          if (reply instanceof ControlReply.Joined(int id, ClusterMap current)) {
-            adopt(id, current);
-          } else if (reply instanceof ControlReply.Refused refused) {
-            retry(refused.message());
-          } else if (!closed) {
-            askControl(map, index + 1);
+          if (!closed) {
+            then.accept(body.map(Codec.of(NodeReply.class)::decode));
           }
         });
   }
 
   private void retry(String why) {
-    if (closed) {
-      return;
-    }
-    if (!why.equals(lastWait)) {
+    // In a new cluster most seeds are themselves just starting.
+    if (attempts > seeds().size() && !why.equals(lastWait)) {
       lastWait = why;
       parts.events().log("cannot join yet: " + why);
     }
-    // Quick at first, because the nodes of a new cluster start together.
-    parts.network().schedule(Math.min(RETRY_MILLIS, 20L * attempts), this::askSeed);
+    parts.network().schedule(Math.min(RETRY_MILLIS, 5L * attempts), this::askSeed);
   }
 
   /** The map goes first, so that a folder with an identity also knows whom to call. */
   private void adopt(int id, ClusterMap map) {
-    if (closed) {
-      return;
-    }
     SavedMap.write(
         storage,
         map,

@@ -88,7 +88,7 @@ final class LoadMeter {
     NodeLoad load = read(elapsedNanos);
     latest = load;
     if (reported == null || reportedInTerm != controlTerm || differs(reported, load)) {
-      calls.control(
+      calls.report(
           new ControlRequest.ReportLoad(load),
           reply -> {
             reported = reply instanceof ControlReply.Done ? load : null;

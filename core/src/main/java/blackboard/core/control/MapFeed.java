@@ -72,6 +72,7 @@ final class MapFeed {
     Tree tree = new Tree(history.map());
     parent = history.map().member(self).map(tree::parent).orElse(Tree.ROOT);
     silence.watch(tree.children(self));
+    calls.setUpstream(parent);
   }
 
   private NodeRequest.Follow request() {
@@ -86,7 +87,13 @@ final class MapFeed {
     if (parent == Tree.ROOT) {
       askControl();
     } else {
-      calls.node(parent, request(), reply -> proceed(reply, this::askControl));
+      calls.node(
+          parent,
+          request(),
+          reply -> {
+            calls.setUpstream(reply instanceof NodeReply.Refused ? Tree.ROOT : parent);
+            proceed(reply, this::askControl);
+          });
     }
   }
 
@@ -169,7 +176,7 @@ final class MapFeed {
     answerChildren();
     List<Integer> silent = silence.beat();
     if (!silent.isEmpty()) {
-      calls.control(new ControlRequest.Suspect(silent), _ -> {});
+      calls.report(new ControlRequest.Suspect(silent), _ -> {});
     }
   }
 

@@ -181,7 +181,7 @@ final class Replicas {
     });
     if (!done.isEmpty()) {
       reporting = true;
-      calls.control(new ControlRequest.Settled(done), _ -> reporting = false);
+      calls.report(new ControlRequest.Settled(done), _ -> reporting = false);
     }
   }
 

@@ -203,7 +203,7 @@ final class Replica implements Environment {
         raft.term(),
         log.lastIndex(),
         raft.commitIndex(),
-        feed.index(),
+        feed.isRestoring() ? 0 : feed.index(),
         raft.members().voters(),
         raft.members().learners(),
         committed.atRest() && raft.members().atRest() ? committed.revision() : -1,

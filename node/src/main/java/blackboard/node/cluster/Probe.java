@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
@@ -37,17 +38,31 @@ final class Probe implements AutoCloseable {
   private static final long CONTROL_MILLIS = 5000;
   private static final int SEEDS_ASKED = 16;
 
-  private final NioNetwork network;
+  /** With TLS, one thread could not greet a thousand nodes in time. */
+  private static final int CALLS_PER_THREAD = 50;
+
+  private final List<NioNetwork> networks = new ArrayList<>();
+  private final Optional<Credentials> credentials;
   private final Supplier<List<String>> seeds;
   private volatile Optional<ClusterMap> known = Optional.empty();
 
   Probe(Supplier<List<String>> seeds, Optional<Credentials> credentials) {
     this.seeds = seeds;
-    network = NioNetwork.start("probe", credentials, Throwable::printStackTrace);
+    this.credentials = credentials;
+  }
+
+  private synchronized NioNetwork network() {
+    int size = known.map(map -> map.members().size()).orElse(0);
+    int wanted = Math.min(1 + size / CALLS_PER_THREAD, Runtime.getRuntime().availableProcessors());
+    while (networks.size() < wanted) {
+      networks.add(NioNetwork.start("probe", credentials, Throwable::printStackTrace));
+    }
+    return networks.get(ThreadLocalRandom.current().nextInt(networks.size()));
   }
 
   private CompletableFuture<Optional<byte[]>> call(String address, Envelope request, long millis) {
     var answer = new CompletableFuture<Optional<byte[]>>();
+    NioNetwork network = network();
     network.execute(() -> DirectCall.make(network, address, request, millis, answer::complete));
     return answer.completeOnTimeout(Optional.empty(), millis, TimeUnit.MILLISECONDS);
   }
@@ -162,7 +177,7 @@ final class Probe implements AutoCloseable {
   }
 
   @Override
-  public void close() {
-    network.close();
+  public synchronized void close() {
+    networks.forEach(NioNetwork::close);
   }
 }

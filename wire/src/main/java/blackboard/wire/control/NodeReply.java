@@ -10,6 +10,8 @@ public sealed interface NodeReply {
 
   record Noted() implements NodeReply {}
 
+  record Forwarded(ControlReply reply) implements NodeReply {}
+
   record Whole(ClusterMap map) implements NodeReply {}
 
   /** The deltas after the caller's version, in order. */

@@ -30,6 +30,13 @@ public sealed interface NodeRequest {
   record Follow(long cluster, int node, String address, long have) implements NodeRequest {}
 
   /**
+   * A node's call to the control group, to be passed up the tree. Gets {@link NodeReply.Forwarded}.
+   *
+   * @param hops how many nodes have passed it on
+   */
+  record Forward(int hops, ControlRequest request) implements NodeRequest {}
+
+  /**
    * From a node that should lead these groups and is ready to, to their leader. Gets {@link
    * NodeReply.Noted}.
    */
