@@ -21,7 +21,7 @@ import meridian.service.ServiceClient;
 
 /** Offers the main job's load to running services, open-loop, and then checks what they said. */
 public final class Bench {
-  private static final int LOOKUPS_PER_THREAD = 25_000;
+  private static final int LOOKUPS_PER_THREAD = 12_500;
   private static final int TICK_MICROS = 1000;
   private static final int PROBE_MILLIS = 5;
   private static final int DRAIN_SECONDS = 90;
@@ -136,8 +136,8 @@ public final class Bench {
     meter.read();
     long rows = shared.savedRows.sum();
     long answers = shared.answered.sum();
+    double before = shared.clock.now();
     for (int second = 0; second < plan.seconds(); ) {
-      double before = shared.clock.now();
       second = Math.min(plan.seconds(), second + PROGRESS_SECONDS);
       shared.clock.sleepUntil(second);
       double length = shared.clock.now() - before;
@@ -151,6 +151,7 @@ public final class Bench {
                   (double) (nowAnswers - answers) / length,
                   shared.shownRun(),
                   shared.unanswered.sum()));
+      before += length;
       rows = nowRows;
       answers = nowAnswers;
       meter.read();

@@ -36,7 +36,9 @@ final class HttpPool {
   /** The status given for a broken connection or a timeout. */
   static final int NO_REPLY = 0;
 
-  private static final int MOST_CONNECTIONS = 1000;
+  /** Enough for a lane whose replies all take 20 ms. More would slow a service that is behind. */
+  private static final int MOST_CONNECTIONS = 300;
+
   private static final int MOST_WAITING = 100_000;
   private static final int MOST_REPLY_BYTES = 64 << 20;
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);

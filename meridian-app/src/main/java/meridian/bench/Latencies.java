@@ -29,7 +29,7 @@ final class Latencies {
   void add(double seconds, int count) {
     if (Double.isInfinite(seconds)) {
       failed += count;
-    } else {
+    } else if (count > 0) {
       micros.recordValueWithCount(Math.max(0, (long) (seconds * 1e6)), count);
     }
   }

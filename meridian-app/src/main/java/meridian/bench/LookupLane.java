@@ -23,6 +23,9 @@ final class LookupLane {
   final Map<Lookup.Kind, Latencies> byKind = new EnumMap<>(Lookup.Kind.class);
   final Timeline timeline;
 
+  /** How long after it was due each lookup was sent, which is part of its delay. */
+  final Latencies lateness = new Latencies();
+
   LookupLane(Shared shared, List<HttpPool> services, LookupStream lookups, double perSecond) {
     this.shared = shared;
     this.services = services;
@@ -37,6 +40,7 @@ final class LookupLane {
     while (due <= now && due < shared.plan.seconds()) {
       Lookup lookup = lookups.next();
       if (!shared.plan.skipped().contains(lookup.kind())) {
+        lateness.add(shared.clock.now() - due, due < 0 ? 0 : 1);
         send(lookup, due);
       }
       due += random.nextExponential() / (perSecond * shared.plan.ramp(due));

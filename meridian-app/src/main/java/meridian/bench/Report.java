@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param missed the main job's limits that were not kept, in words
  * @param lookups by "origin" and "pair", and by each kind within those
+ * @param driverLateness the part of the lookups' delays that passed before they were sent
  * @param cores of nodes and services together; null if the cluster was not given
  * @param refusals an example of each status other than 200, with 0 for no reply
  */
@@ -29,6 +30,7 @@ public record Report(
     Summary freshness,
     Summary acknowledgements,
     Map<String, Summary> lookups,
+    Summary driverLateness,
     Check check,
     @Nullable Double tasksPerUpdate,
     @Nullable Double cores,
@@ -73,6 +75,8 @@ public record Report(
     var answered = new Timeline(seconds);
     traffic.measure(acknowledged, fresh);
     lanes.forEach(lane -> answered.add(lane.timeline));
+    var lateness = new Latencies();
+    lanes.forEach(lane -> lateness.add(lane.lateness));
     Summary freshness = fresh.between(0, seconds);
     Summary acknowledgements = acknowledged.between(0, seconds);
     Summary origins = sum(lanes, kind -> !kind.isPair());
@@ -103,6 +107,7 @@ public record Report(
         freshness,
         acknowledgements,
         lookups,
+        lateness.summary(),
         check,
         meter.seesCluster() && updates > 0
             ? Double.valueOf(usage.tasksPerSecond() / updates)

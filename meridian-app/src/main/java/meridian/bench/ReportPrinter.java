@@ -55,6 +55,7 @@ public record ReportPrinter(Report report, PrintStream out) {
                     ? kind + " lookups"
                     : "  " + kind.replace('_', ' '),
                 summary));
+    row("driver's own delay", report.driverLateness());
     for (Report.Aftermath event : report.events()) {
       out.printf(
           "%s at %d s: freshness under 1 s %s; in the next 10 s:%n",

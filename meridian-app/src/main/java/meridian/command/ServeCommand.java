@@ -3,7 +3,6 @@ package meridian.command;
 import blackboard.client.Blackboard;
 import java.io.IOException;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CountDownLatch;
 import meridian.service.Service;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -43,8 +42,10 @@ public final class ServeCommand implements Callable<Integer> {
     try (Blackboard connected = cluster.connect();
         var service = new Service(connected, cluster.space, options, new Progress())) {
       System.out.println("Serving on " + service.url());
-      new CountDownLatch(1).await();
+      while (true) {
+        Heap.suit(service.cachedBytes());
+        Thread.sleep(1000);
+      }
     }
-    return 0;
   }
 }

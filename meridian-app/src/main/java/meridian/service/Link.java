@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -118,8 +119,8 @@ final class Link implements AutoCloseable {
       warm = true;
       log.accept(
           "The cache is warm, after %.1f s".formatted((double) (System.nanoTime() - start) / 1e9));
-    } catch (NotLoadedException | BlackboardException _) {
-      // Still loading, or the run was dropped first; the next round goes on from what is cached.
+    } catch (NotLoadedException | BlackboardException | CompletionException _) {
+      // Still loading, or the cluster did not answer; the next round goes on from what is cached.
     }
   }
 
@@ -133,6 +134,11 @@ final class Link implements AutoCloseable {
 
   boolean isWarm() {
     return warm;
+  }
+
+  long cachedBytes() {
+    Open now = open;
+    return now == null ? 0 : now.mirror().sizeBytes();
   }
 
   int waitingCount() {

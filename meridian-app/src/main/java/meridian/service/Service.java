@@ -82,6 +82,10 @@ public final class Service implements AutoCloseable {
     return URI.create(server.url());
   }
 
+  public long cachedBytes() {
+    return link.cachedBytes();
+  }
+
   private Routes routes() {
     var origins = new Origins(link);
     Routes routes =
@@ -141,6 +145,7 @@ public final class Service implements AutoCloseable {
         "meridian_waiting_requests",
         "Requests waiting for the cluster.",
         link.waitingCount());
+    metric(text, "meridian_cache_bytes", "The size of the cache.", cachedBytes());
     metric(text, "meridian_ready", "1 once the cache is warm.", link.isWarm() ? 1 : 0);
     metric(text, "process_cpu_seconds_total", "Processor time used.", cpuSeconds());
     if (link.isWarm()) {

@@ -10,6 +10,8 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import meridian.bench.LocalCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -220,6 +222,43 @@ class ServiceTest {
     assertThat(get("/v1/table?from=1,3&to=2,3,6").json().path("times"))
         .hasToString("[[100,200,null],[100,0,null]]");
     assertError(get("/v1/table?to=1&from=" + "1,".repeat(1000) + "1"), 413, "1000 places");
+  }
+
+  @Test
+  void tooManyLargeRequestsGet429AndSmallOnesStillWork() {
+    String waiting = "/v1/table?from=1&to=2&stale=ok&min_run=99999999&wait_ms=4000";
+    var request = HttpRequest.newBuilder(one.resolve(waiting)).build();
+    var replies =
+        Stream.generate(() -> HTTP.sendAsync(request, HttpResponse.BodyHandlers.discarding()))
+            .limit(80)
+            .toList();
+    assertThat(get("/v1/route?from=1&to=2").status()).isEqualTo(200);
+    assertThat(replies).extracting(reply -> reply.join().statusCode()).containsOnly(429, 503);
+    assertThat(get("/v1/table?from=1&to=2").status()).isEqualTo(200);
+  }
+
+  @Test
+  void withoutAMajorityOnlyStaleLookupsAreAnswered() {
+    assertThat(route("from=1&to=3")).endsWith("time:200");
+    for (LocalCluster.Node node : shell.cluster.nodes().subList(0, 2)) {
+      node.process().orElseThrow().destroyForcibly();
+      node.process().orElseThrow().onExit().join();
+    }
+    try {
+      assertError(get(other, "/v1/route?from=1&to=3&wait_ms=500"), 503, "500 ms");
+      assertThat(route("from=1&to=3&stale=ok")).endsWith("time:200");
+    } finally {
+      shell.cluster.restart(1);
+      shell.cluster.restart(2);
+    }
+    assertThat(post("1,2,1").status()).isEqualTo(200);
+    assertThat(route("from=1&to=3")).endsWith("time:101");
+  }
+
+  @Test
+  void anAddressBeyondThisMachineNeedsCredentials() {
+    assertThat(shell.run("serve --cluster c --port 0 --host 0.0.0.0").err())
+        .contains("credentials");
   }
 
   @Test
