@@ -28,10 +28,12 @@ final class Actor {
   private final Host host;
   private final Machine machine;
   private final Runnable turn;
+  private final Runnable handOverLater;
 
   // Only the loop thread uses these.
   private final List<Job> gathered = new ArrayList<>();
   private long gatheredBytes;
+  private boolean handOverDue;
 
   // The lock guards these.
   private final List<Job> mailbox = new ArrayList<>();
@@ -49,6 +51,11 @@ final class Actor {
     this.host = host;
     this.machine = machine;
     turn = host.stopOnFailure(this::takeTurn);
+    handOverLater =
+        () -> {
+          handOverDue = false;
+          handOver();
+        };
   }
 
   /** Adds a job, which the machine sees after the next {@link #flush}. */
@@ -98,8 +105,20 @@ final class Actor {
     });
   }
 
-  /** Hands over the jobs gathered in this turn of the loop, with one wake-up for them all. */
+  /**
+   * Hands over the jobs gathered in this turn of the loop, with one wake-up for them all. Waking a
+   * thread is slow, so unless a call or a post is among them, this turn's frames leave first.
+   */
   void flush() {
+    if (gatheredBytes > 0) {
+      handOver();
+    } else if (!gathered.isEmpty() && !handOverDue) {
+      handOverDue = true;
+      host.network.execute(handOverLater);
+    }
+  }
+
+  private void handOver() {
     if (gathered.isEmpty()) {
       return;
     }
@@ -132,7 +151,7 @@ final class Actor {
     synchronized (this) {
       closed = true;
     }
-    flush();
+    handOver();
   }
 
   private void takeTurn() {
