@@ -99,9 +99,13 @@ final class Simulation {
     nemesis = new Nemesis(world, cluster, clients, operator);
   }
 
+  Simulation(World world, Plan plan) {
+    this(world, plan, UnaryOperator.identity());
+  }
+
   static Simulation of(long seed, Consumer<String> log) {
     World world = World.of(seed, log);
-    return new Simulation(world, Plan.draw(world.dice()), UnaryOperator.identity());
+    return new Simulation(world, Plan.draw(world.dice()));
   }
 
   /** Returns the checkers' verdict, or throws a {@link Failure} if it never gets that far. */
