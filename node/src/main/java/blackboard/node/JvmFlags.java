@@ -13,10 +13,10 @@ public final class JvmFlags {
   /** Below this, pauses are short with any collector, and ZGC lacks the room that it needs. */
   private static final long CONCURRENT_BYTES = 2L << 30;
 
-  /** What a small JVM takes beside its heap: classes, code, stacks and buffers. */
-  private static final long SMALL_OVERHEAD_BYTES = 46L << 20;
+  /** What a small JVM has resident beside its heap: 38 MiB of its own, 28 shared with the rest. */
+  private static final long SMALL_OVERHEAD_BYTES = 66L << 20;
 
-  private static final long LEAST_HEAP_BYTES = 48L << 20;
+  private static final long LEAST_HEAP_BYTES = 44L << 20;
 
   private JvmFlags() {}
 
@@ -60,7 +60,6 @@ public final class JvmFlags {
         "-Xmn" + megabytes(heapBytes / 6),
         "-Xss512k",
         // Moved to a random address, the JDK's class archive could not be shared between nodes.
-        "-XX:+UnlockDiagnosticVMOptions",
         "-XX:ArchiveRelocationMode=0",
         "-XX:TieredStopAtLevel=1",
         "-XX:CICompilerCount=1",

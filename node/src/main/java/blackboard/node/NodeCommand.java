@@ -5,6 +5,7 @@ import blackboard.core.log.DamagedException;
 import blackboard.net.Address;
 import blackboard.net.Credentials;
 import blackboard.node.http.NodeHttp;
+import blackboard.node.process.NodeLog;
 import blackboard.node.process.RunningNode;
 import blackboard.wire.program.Programs;
 import java.io.IOException;
@@ -104,13 +105,15 @@ final class NodeCommand implements Callable<Integer> {
       // It comes first, so that a node that serves at all serves HTTP too.
       NodeHttp.start(http, (advertise == null ? listen : advertise).toString(), credentials);
     }
-    RunningNode node = RunningNode.start(settings(credentials), Programs::load, NodeCommand::log);
+    NodeLog log = new NodeLog(System.err);
+    RunningNode node = RunningNode.start(settings(credentials), Programs::load, log);
     // The process ends without closing the node, as in a crash: nothing acknowledged is at risk.
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> onShutdown(node)));
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> onShutdown(node, log)));
     try {
       node.ended().join();
       return 0;
     } catch (CompletionException e) {
+      log.flush();
       if (e.getCause() instanceof RunningNode.StoppedException stopped) {
         throw new CommandException(String.valueOf(stopped.getMessage()), stopped);
       } else if (e.getCause() instanceof DamagedException damaged) {
@@ -161,13 +164,10 @@ final class NodeCommand implements Callable<Integer> {
     return address.resolve().getAddress().isAnyLocalAddress();
   }
 
-  private static void onShutdown(RunningNode node) {
+  private static void onShutdown(RunningNode node, NodeLog log) {
     if (!node.ended().isDone()) {
-      log("stopping");
+      log.accept("stopping");
     }
-  }
-
-  private static void log(String message) {
-    System.err.println(Instant.now().truncatedTo(ChronoUnit.MILLIS) + " " + message);
+    log.flush();
   }
 }
