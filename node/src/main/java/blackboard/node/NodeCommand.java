@@ -10,8 +10,6 @@ import blackboard.node.process.RunningNode;
 import blackboard.wire.program.Programs;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -31,7 +31,7 @@ public final class CheckpointReader implements Iterator<byte[]>, AutoCloseable {
   }
 
   static boolean isName(String name) {
-    return name.startsWith(PREFIX);
+    return name.matches(PREFIX + "\\d+-\\d+-[0-9a-f]{16}");
   }
 
   /** The checkpoint being read. */

@@ -38,6 +38,7 @@ public final class Storage implements AutoCloseable {
   }
 
   private static final long FREE_SPACE_PERIOD_NANOS = 100_000_000;
+  private static final int MOST_BALLAST_BYTES = 4 << 20;
   private static final long CHECKPOINT_RETRY_NANOS = 1_000_000_000;
 
   /** What an entry costs beside its body, in memory and in time to read, as bytes of checkpoint. */
@@ -50,6 +51,7 @@ public final class Storage implements AutoCloseable {
   private final Chores chores;
   private final ImageWriter images;
   private final Blobs blobs;
+  private final Ballast ballast;
   private final SharedLog log;
   private final Optional<String> doubt;
   private final long bootId;
@@ -74,6 +76,7 @@ public final class Storage implements AutoCloseable {
     this.chores = new Chores(loop, background);
     this.images = new ImageWriter(loop, chores, options.checkpointBytesPerSecond());
     this.blobs = new Blobs(disk, chores);
+    this.ballast = new Ballast(disk, chores, Math.min(options.segmentBytes(), MOST_BALLAST_BYTES));
     this.doubt = recovered.doubt();
     this.bootId = doubt.isEmpty() ? recovered.bootId() : newBootId();
     this.identity = recovered.identity();
@@ -306,6 +309,11 @@ public final class Storage implements AutoCloseable {
             : Optional.of(
                 "its disk has %d MiB free and must keep %d MiB; free some space or add a node"
                     .formatted(freeBytes >> 20, Math.ceilDiv(neededBytes, 1 << 20)));
+    if (log.outOfRoom()) {
+      ballast.drop();
+    } else if (full.isEmpty()) {
+      ballast.take();
+    }
   }
 
   private void trim(long budgetBytes) {

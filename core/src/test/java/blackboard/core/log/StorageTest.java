@@ -174,6 +174,29 @@ class StorageTest {
   }
 
   @Test
+  void aNodeCanRestartOnADiskThatSomethingElseHasFilled() {
+    sureGroup(A, 1);
+    disk.capacityBytes = disk.usedBytes();
+    List<String> heard = new ArrayList<>();
+    rig.restart().sync(() -> heard.add("synced"));
+    for (int tick = 0; tick < 3; tick++) {
+      rig.settle();
+      rig.storage.dueForCheckpoint();
+    }
+    assertThat(heard).containsExactly("synced");
+    assertThat(rig.storage.full()).isPresent();
+  }
+
+  @Test
+  void filesThatAreNotOursAreLeftAlone() {
+    List<String> others = List.of("checkpoint-500", "log-old", "notes.txt");
+    others.forEach(disk::open);
+    rig.restart();
+    rig.settle();
+    assertThat(disk.list()).containsAll(others);
+  }
+
+  @Test
   void aFailedSyncStopsTheNodeAndItsNextStartIsUnsure() {
     GroupLog log = sureGroup(A, 1);
     disk.failSyncs = true;
@@ -191,7 +214,7 @@ class StorageTest {
   void anEntryDamagedWhileTheNodeRunsIsNeverReturned() {
     GroupLog log = sureGroup(A, 100);
     log.release(100);
-    disk.files.firstEntry().getValue().bytes[1000] ^= 1;
+    disk.files.get("log-00000001").bytes[1000] ^= 1;
     assertThatThrownBy(
             () -> {
               for (long index = 1; index <= 100; index++) {
@@ -204,7 +227,7 @@ class StorageTest {
   @Test
   void anotherVersionsFolderIsRefusedAndLeftAlone() {
     sureGroup(A, 1);
-    byte[] segment = disk.files.firstEntry().getValue().bytes;
+    byte[] segment = disk.files.get("log-00000001").bytes;
     ByteBuffer.wrap(segment).putInt(4, 2).putInt(16, Frames.checksum(segment, 16));
     Map<String, byte[]> before = disk.copy();
     assertThatThrownBy(rig::restart).hasMessageContaining("has format 2");
