@@ -254,7 +254,7 @@ public final class Blackboard implements AutoCloseable {
     currentMap();
   }
 
-  /** Calls that have not ended fail as {@link Unknown}. */
+  /** Calls that have not ended fail as {@link BlackboardException.Unknown}. */
   @Override
   public void close() {
     client.close();

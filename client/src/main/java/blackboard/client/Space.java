@@ -17,8 +17,8 @@ import java.util.stream.Stream;
 
 /**
  * The verbs of one space. Any thread may use it. Each call waits for its result, through elections
- * and moves, and otherwise throws {@link Refused} (nothing changed) or {@link Unknown} (it may
- * have).
+ * and moves, and otherwise throws {@link Refused} (nothing changed) or {@link
+ * BlackboardException.Unknown} (it may have).
  *
  * <p>Every read sees one consistent state that includes every write acknowledged before it began.
  */
