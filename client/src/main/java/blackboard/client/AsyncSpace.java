@@ -332,6 +332,12 @@ public final class AsyncSpace {
       Lease held = leaseOf(lease);
       var scratch = new Output();
       List<Tuple> tuples = outputs.stream().map(output -> types.encode(output, scratch)).toList();
+      if (tuples.stream().mapToLong(tuple -> tuple.bytes().length + Integer.BYTES).sum()
+          > Request.MAX_TUPLE_BYTES) {
+        throw new Refused(
+            Reason.TOO_LARGE,
+            "a lease's outputs may have " + Request.MAX_TUPLE_BYTES + " bytes in all");
+      }
       // A lease is completed at most once, so its name makes a repeat safe with no key given.
       var content = new Replay.Content("complete").add(lease);
       tuples.forEach(content::add);

@@ -2,6 +2,7 @@ package blackboard.client;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import blackboard.client.BlackboardException.Reason;
 import blackboard.wire.space.Filter;
 import blackboard.wire.space.Found;
 import java.util.ArrayDeque;
@@ -156,7 +157,15 @@ final class Hints {
                 .forEach(waiter -> waiter.complete(OptionalInt.of(spot.partition())));
           }
         },
-        _ -> partitions.network.schedule(RETRY_MILLIS, () -> peekAgain(spot, filter)));
+        failure -> {
+          if (Futures.isRefusal(failure, Reason.NOT_FOUND)
+              || Futures.isRefusal(failure, Reason.INVALID)) {
+            Objects.requireNonNull(waiters.remove(spot))
+                .forEach(waiter -> waiter.completeExceptionally(failure));
+          } else {
+            partitions.network.schedule(RETRY_MILLIS, () -> peekAgain(spot, filter));
+          }
+        });
   }
 
   private void peekAgain(Spot spot, Filter filter) {

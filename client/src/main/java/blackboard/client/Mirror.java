@@ -38,6 +38,11 @@ import org.jspecify.annotations.Nullable;
 public final class Mirror implements AutoCloseable {
   private static final Duration POLL = Duration.ofSeconds(1);
 
+  /**
+   * A free-running space makes a version only when somebody asks, which a mirror does this often.
+   */
+  private static final Duration FREE_RUNNING_PACE = Duration.ofMillis(100);
+
   /** How long a step may wait for one partition before it is given up, or goes on without it. */
   private static final long STEP_MILLIS = 3000;
 
@@ -80,6 +85,9 @@ public final class Mirror implements AutoCloseable {
     Reply.Version first = Futures.await(space.latestVersion(0, Duration.ZERO));
     if (first.version() < 0) first = Futures.await(space.freshVersion());
     mirror.latest = new MirrorView(mirror, first, mirror.epochs(first.version()));
+    // Readers must not go on with a view that has silently stopped following.
+    mirror.follower.setUncaughtExceptionHandler((_, failure) ->
+        mirror.end(new Refused(Reason.UNAVAILABLE, "the mirror failed: " + failure)));
     mirror.follower.start();
     return mirror;
   }
@@ -169,11 +177,7 @@ public final class Mirror implements AutoCloseable {
       second = (int) ((System.nanoTime() - startNanos) / 1_000_000_000);
       try {
         MirrorView view = Objects.requireNonNull(latest);
-        Reply.Version newest =
-            Futures.await(
-                space
-                    .within(Duration.ofMillis(STEP_MILLIS))
-                    .latestVersion(view.version() + 1, POLL));
+        Reply.Version newest = after(view.version());
         if (newest.version() > view.version()) latest = step(view, newest);
         trouble = "";
       } catch (BlackboardException e) {
@@ -184,6 +188,13 @@ public final class Mirror implements AutoCloseable {
       }
       release();
     }
+  }
+
+  private Reply.Version after(long version) {
+    AsyncSpace brief = space.within(Duration.ofMillis(STEP_MILLIS));
+    if (space.schema().inRuns()) return Futures.await(brief.latestVersion(version + 1, POLL));
+    Reply.Version newest = Futures.await(brief.latestVersion(version + 1, FREE_RUNNING_PACE));
+    return newest.version() > version ? newest : Futures.await(brief.freshVersion());
   }
 
   private void release() {
@@ -279,7 +290,11 @@ public final class Mirror implements AutoCloseable {
 
   @Override
   public void close() {
-    if (ended == null) ended = new Refused(Reason.UNAVAILABLE, "the mirror is closed");
+    end(new Refused(Reason.UNAVAILABLE, "the mirror is closed"));
+  }
+
+  private void end(Refused why) {
+    if (ended == null) ended = why;
     release();
   }
 }

@@ -53,7 +53,7 @@ record Query(AsyncSpace space, Types types, QueryDef definition, Object question
       Object answer =
           Objects.requireNonNull(definition.body().apply(question, snapshot), "it returned null");
       if (snapshot.failure == null) return answer;
-    } catch (RuntimeException | Budget.Exceeded | StackOverflowError e) {
+    } catch (RuntimeException | VirtualMachineError e) {
       if (snapshot.failure == null)
         throw new Refused(Reason.INVALID, "the query " + definition.name() + " failed: " + e);
     } finally {

@@ -40,7 +40,7 @@ final class Revisions {
           if (partitions.millis() >= deadlineMillis) {
             throw new Refused(
                 Reason.UNAVAILABLE,
-                "partition " + partition + " has not switched: " + stats.waitsFor());
+                "partition " + partition + " has not switched; " + stats.waitsFor());
           }
           return partitions
               .pause(POLL_MILLIS)

@@ -193,7 +193,10 @@ public final class Space {
     return Futures.await(async.freshVersion());
   }
 
-  /** The newest readable version, once it is at least {@code least} or the wait is over. */
+  /**
+   * The newest readable version, once it is at least {@code least} or the wait is over. A
+   * free-running space makes one only for {@link #freshVersion} or a read.
+   */
   public Reply.Version latestVersion(long least, Duration wait) {
     return Futures.await(async.latestVersion(least, wait));
   }

@@ -76,6 +76,9 @@ final class Types {
   }
 
   Binding bind(int id) {
+    if (id < 0 || id >= deployed.types().size()) {
+      throw new Refused(Reason.NOT_FOUND, spec.name() + " has no tuple type number " + id);
+    }
     return bind(named(deployed.types().get(id).name()).recordClass());
   }
 
@@ -153,7 +156,7 @@ final class Types {
     budget.begin();
     try {
       return key.get();
-    } catch (RuntimeException | Budget.Exceeded | StackOverflowError e) {
+    } catch (RuntimeException | VirtualMachineError e) {
       throw new Refused(Reason.INVALID, "cannot compute the key of this " + type + ": " + e);
     } finally {
       budget.end();

@@ -127,6 +127,9 @@ final class Writes {
 
     private String lastFailure = "";
 
+    /** How many turns must go alone, to find which of them the partition refuses. */
+    private int suspects;
+
     Lane(int partition) {
       this.partition = partition;
     }
@@ -164,8 +167,13 @@ final class Writes {
             sendNext();
           },
           failure -> {
-            lastFailure = String.valueOf(failure.getMessage());
-            turns.forEach(turn -> turn.version().completeExceptionally(failure));
+            if (turns.size() > 1 && Futures.isRefusal(failure, Reason.INVALID)) {
+              suspects = turns.size();
+              turns.reversed().forEach(waiting::addFirst);
+            } else {
+              lastFailure = String.valueOf(failure.getMessage());
+              turns.forEach(turn -> turn.version().completeExceptionally(failure));
+            }
             partitions.network.execute(this::sendNext);
           });
     }
@@ -186,6 +194,10 @@ final class Writes {
           turns.add(turn);
         }
         waiting.removeFirst();
+        if (suspects > 0 && !turns.isEmpty()) {
+          suspects--;
+          break;
+        }
       }
       return turns;
     }

@@ -97,7 +97,7 @@ public final class Node implements Network.Receiver, AutoCloseable {
   private final Config config;
   private final Parts parts;
   private final Enrolment enrolment;
-  private @Nullable Agent agent;
+  private volatile @Nullable Agent agent;
   private boolean closed;
 
   /** Makes a node, which starts on the loop's next turn. */
@@ -116,7 +116,7 @@ public final class Node implements Network.Receiver, AutoCloseable {
     }
   }
 
-  /** The node's copy of the map, once it has one. */
+  /** The node's copy of the map, once it has one. Any thread may ask. */
   public Optional<ClusterMap> map() {
     return Optional.ofNullable(agent).map(Agent::map).filter(map -> map.version() > 0);
   }

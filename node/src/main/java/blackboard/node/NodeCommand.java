@@ -99,12 +99,17 @@ final class NodeCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     checkOptions();
     Optional<Credentials> credentials = credentialsOption.load();
-    if (http != null) {
-      // It comes first, so that a node that serves at all serves HTTP too.
-      NodeHttp.start(http, (advertise == null ? listen : advertise).toString(), credentials);
-    }
+    // It comes first, so that a node that serves at all serves HTTP too.
+    NodeHttp service =
+        http == null
+            ? null
+            : NodeHttp.start(
+                http, (advertise == null ? listen : advertise).toString(), credentials);
     NodeLog log = new NodeLog(System.err);
     RunningNode node = RunningNode.start(settings(credentials), Programs::load, log);
+    if (service != null) {
+      service.useMapOf(node::map);
+    }
     // The process ends without closing the node, as in a crash: nothing acknowledged is at risk.
     Runtime.getRuntime().addShutdownHook(new Thread(() -> onShutdown(node, log)));
     try {

@@ -11,7 +11,7 @@ final class MapHistory {
   private static final int MOST_DELTAS = 64;
 
   private final ArrayDeque<MapDelta> deltas = new ArrayDeque<>();
-  private ClusterMap map;
+  private volatile ClusterMap map;
 
   MapHistory(ClusterMap map) {
     this.map = map;

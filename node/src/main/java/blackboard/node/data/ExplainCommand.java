@@ -70,8 +70,7 @@ public final class ExplainCommand extends SpaceCommand {
     figures.partitions().stream()
         .filter(partition -> !partition.waitsFor().isEmpty())
         .limit(limit)
-        .forEach(
-            partition -> say("  partition " + partition.partition() + ": " + partition.waitsFor()));
+        .forEach(partition -> say("  " + partition.waitsFor()));
     for (SpaceFigures.RuleFigures rule : figures.rules()) {
       if (rule.blocked() > 0) {
         say(

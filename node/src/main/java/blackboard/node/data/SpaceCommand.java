@@ -102,6 +102,7 @@ abstract class SpaceCommand implements Callable<Integer> {
 
   @Override
   public final Integer call() throws IOException {
+    Thread.ofPlatform().daemon().start(TupleJson::warmUp);
     try (Blackboard connection = cluster.connect()) {
       Space space = connection.space(name).within(timeout);
       json = new TupleJson(space.async());

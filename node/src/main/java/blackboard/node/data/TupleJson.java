@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -72,10 +73,20 @@ public final class TupleJson {
 
   private final AsyncSpace space;
   private final JsonMapper mapper;
+  private final Map<TupleType, Function<JsonParser, Record>> readers = new ConcurrentHashMap<>();
 
   public TupleJson(AsyncSpace space) {
     this.space = space;
     this.mapper = MAPPERS.get(space.schema().program().getClass());
+  }
+
+  /**
+   * Loads the library's classes, which takes a short command as long as reaching the cluster does.
+   */
+  static void warmUp() {
+    record Sample(long number, String text) {}
+    JsonMapper mapper = strictMapper();
+    mapper.readValue(mapper.writeValueAsBytes(new Sample(0, "")), Sample.class);
   }
 
   private static JsonMapper strictMapper() {
@@ -142,7 +153,7 @@ public final class TupleJson {
   }
 
   public void tuples(String type, InputStream json, Consumer<Record> each) {
-    Function<JsonParser, Record> reader = reader(space.type(type));
+    Function<JsonParser, Record> reader = readers.computeIfAbsent(space.type(type), this::reader);
     long count = 0;
     try (JsonParser parser = mapper.createParser(json)) {
       if (parser.nextToken() == null)
@@ -271,7 +282,7 @@ public final class TupleJson {
     budget.begin();
     try {
       return code.get();
-    } catch (Budget.Exceeded | StackOverflowError e) {
+    } catch (VirtualMachineError e) {
       throw invalid("the program's code for " + what + " failed: " + e);
     } finally {
       budget.end();

@@ -8,11 +8,11 @@ import blackboard.client.Client;
 import blackboard.net.Address;
 import blackboard.net.Credentials;
 import blackboard.node.data.Documents;
-import blackboard.node.data.TupleJson;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
 import blackboard.web.Routes;
 import blackboard.web.WebServer;
+import blackboard.wire.control.ClusterMap;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -25,6 +25,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A node's HTTP service: every route, and how the client's failures become replies. */
@@ -47,6 +48,7 @@ public final class NodeHttp implements AutoCloseable {
   private final ExecutorService mayBlock = pool("http-wait", BLOCKING_THREADS);
   private final Semaphore openRequests = new Semaphore(MAX_OPEN_REQUESTS);
   private final Blackboard cluster;
+  private final OpenSpaces spaces;
   private final WebServer server;
 
   private NodeHttp(Address listen, String node, Optional<Credentials> credentials)
@@ -58,6 +60,7 @@ public final class NodeHttp implements AutoCloseable {
             usual.silenceMillis(),
             Math.min(usual.pendingBytes(), HEAP_BYTES / 16));
     cluster = Blackboard.open(node, credentials, settings);
+    spaces = new OpenSpaces(cluster.client());
     var security =
         credentials.map(given -> new WebServer.Security(given.sslContext(), given.token()));
     try {
@@ -144,14 +147,9 @@ public final class NodeHttp implements AutoCloseable {
       if (!openRequests.tryAcquire()) {
         throw HttpError.busy("this node has " + MAX_OPEN_REQUESTS + " requests open; retry soon");
       }
-      return cluster
-          .client()
-          .space(call.path("space"))
-          // Reading a tuple runs the program's code, which must not hold up the client's one
-          // thread.
-          .thenComposeAsync(
-              space -> verb.apply(new SpaceCall(call, space, new TupleJson(space), workers)),
-              call.executor())
+      return spaces
+          .open(call.path("space"), call.executor())
+          .thenCompose(open -> verb.apply(new SpaceCall(call, open.space(), open.json(), workers)))
           .whenComplete((_, _) -> openRequests.release());
     };
   }
@@ -180,6 +178,11 @@ public final class NodeHttp implements AutoCloseable {
       case FULL -> new HttpError(503, "full", message);
       case UNAVAILABLE -> HttpError.unavailable(message);
     };
+  }
+
+  /** Lets it see the map of the node in this process, rather than ask for it with each request. */
+  public void useMapOf(Supplier<Optional<ClusterMap>> node) {
+    spaces.trust(node);
   }
 
   public String url() {

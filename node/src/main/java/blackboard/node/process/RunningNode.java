@@ -10,6 +10,7 @@ import blackboard.net.Address;
 import blackboard.net.Credentials;
 import blackboard.net.Listener;
 import blackboard.net.NioNetwork;
+import blackboard.wire.control.ClusterMap;
 import blackboard.wire.program.Layout;
 import blackboard.wire.program.Schema;
 import java.io.IOException;
@@ -85,7 +86,7 @@ public final class RunningNode implements AutoCloseable {
   private final Pool background;
   private volatile @Nullable Storage storage;
   private @Nullable Listener listener;
-  private @Nullable Node node;
+  private volatile @Nullable Node node;
   private boolean closed;
 
   private RunningNode(
@@ -125,6 +126,11 @@ public final class RunningNode implements AutoCloseable {
   /** Completes when the node has left its cluster or been closed, and fails when the node does. */
   public CompletableFuture<Void> ended() {
     return ended;
+  }
+
+  /** Its copy of the cluster map, once it has one. */
+  public Optional<ClusterMap> map() {
+    return Optional.ofNullable(node).flatMap(Node::map);
   }
 
   /** Stops every thread and frees the data folder. All that was acknowledged is on disk already. */

@@ -112,7 +112,7 @@ function showFigures(stats, rules) {
   const stage = Math.max(...stats.partitions.map((each) => each.stage));
   const subject = program.in_runs ? `The run is in stage ${stage} and` : "The space";
   byId("waiting").textContent = waiting.length
-    ? `${subject} waits for ${waiting.length} of ${stats.partitions.length} partitions. Partition ${waiting[0].partition}: ${waiting[0].waits_for}`
+    ? `${subject} waits for ${waiting.length} of ${stats.partitions.length} partitions: ${waiting[0].waits_for}`
     : "Every partition is quiet.";
 }
 

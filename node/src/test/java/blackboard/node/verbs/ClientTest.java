@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -246,6 +247,27 @@ class ClientTest extends OnCluster {
       nodes.up();
       nodes.awaitHealthy(LONG);
     }
+  }
+
+  @Test
+  void aWriteThatThePartitionRefusesDoesNotFailThoseSentWithIt() {
+    Space space = deploy(new Workshop());
+    Space lax = cluster.space(space.spec().name(), new Lax());
+    var writes =
+        IntStream.range(0, 50)
+            .mapToObj(i -> lax.async().write(new Lax.Line(1, i == 25 ? -1 : i, "")))
+            .toList();
+    assertThatThrownBy(writes.get(25)::join).hasCauseInstanceOf(Refused.class);
+    IntStream.range(0, 50).filter(i -> i != 25).forEach(i -> writes.get(i).join());
+    assertThat(space.count(Match.of("Line"))).isEqualTo(49);
+  }
+
+  @Test
+  void aWaiterLearnsThatItsSpaceWasDropped() {
+    Space space = deploy(new Workshop());
+    var waiting = space.async().take(NOTES, Duration.ofDays(1));
+    cluster.drop(space.spec().name());
+    assertThatThrownBy(waiting::join).hasMessageContaining("dropped");
   }
 
   @Test

@@ -153,6 +153,18 @@ class SnapshotsTest extends OnCluster {
   }
 
   @Test
+  void aMirrorFollowsAFreeRunningSpaceUnasked() {
+    Space space = deploy(new Workshop());
+    try (Mirror mirror = space.mirror(1 << 20, List.of(Workshop.Stock.class))) {
+      for (long count = 0; count < 20; count++) {
+        long version = space.write(new Workshop.Stock(1, count)).version();
+        assertThat(mirror.atLeast(version, LONG).join().get(Workshop.Stock.class, 1))
+            .isEqualTo(new Workshop.Stock(1, count));
+      }
+    }
+  }
+
+  @Test
   void aBackupOfBouncingTuplesEndsOnTheExactCountElsewhere(@TempDir Path folder)
       throws IOException {
     Space space = deploy(new Workshop());

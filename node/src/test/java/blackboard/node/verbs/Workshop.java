@@ -11,7 +11,11 @@ public class Workshop implements Program {
 
   public record Stock(long id, long count) {}
 
-  public record Line(long order, long number, String item) {}
+  public record Line(long order, long number, String item) {
+    public Line {
+      if (number < 0) throw new IllegalArgumentException("a negative line number");
+    }
+  }
 
   /** Passes through {@code left} more keys, counting each in its stock, and then becomes a note. */
   public record Hop(long at, long id, long left) {}

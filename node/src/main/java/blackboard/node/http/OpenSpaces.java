@@ -1,0 +1,60 @@
+package blackboard.node.http;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import blackboard.client.AsyncSpace;
+import blackboard.client.Client;
+import blackboard.node.data.TupleJson;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.space.SpaceSpec;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/**
+ * The spaces that requests have named. The node's own map shows whether one is still current, which
+ * saves most requests a round trip.
+ */
+final class OpenSpaces {
+  record Open(AsyncSpace space, TupleJson json, SpaceSpec spec) {}
+
+  private final Client client;
+  private final Map<String, Open> byName = new ConcurrentHashMap<>();
+  private volatile Supplier<Optional<ClusterMap>> nodesMap = Optional::empty;
+
+  OpenSpaces(Client client) {
+    this.client = client;
+  }
+
+  void trust(Supplier<Optional<ClusterMap>> map) {
+    nodesMap = map;
+  }
+
+  private boolean isCurrent(Open open) {
+    SpaceSpec spec = open.spec();
+    return nodesMap
+        .get()
+        .flatMap(map -> map.space(spec.id()))
+        .filter(space -> space.spec().revision() == spec.revision())
+        .isPresent();
+  }
+
+  /** Completes at once, or else on the given thread: what follows runs the program's code. */
+  CompletableFuture<Open> open(String name, Executor thread) {
+    Open known = byName.get(name);
+    if (known != null && isCurrent(known)) return completedFuture(known);
+    byName.values().removeIf(open -> !isCurrent(open));
+    return client
+        .space(name)
+        .thenApplyAsync(
+            space -> {
+              var open = new Open(space, new TupleJson(space), space.spec());
+              byName.put(name, open);
+              return open;
+            },
+            thread);
+  }
+}
