@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 /** Kills and adds nodes of a local cluster at the plan's moments. */
 record Faults(LocalCluster cluster, Plan plan, Clock clock, Consumer<String> progress) {
   /** Starting the command that finds the victim takes a moment, so it is done ahead. */
-  private static final int LEAD_SECONDS = 3;
+  private static final int LEAD_SECONDS = 10;
 
   /** The result fails if a fault could not be caused or undone, which makes the figures void. */
   CompletableFuture<Void> start() {
