@@ -91,7 +91,9 @@ final class Replica implements Environment {
       return raft.leader() == host.node;
     }
     List<Integer> voters = raft.members().voters();
-    return voters.contains(host.node) && 2 * missingVoters().size() < voters.size();
+    return voters.contains(host.node)
+        && !raft.isElectionStuck()
+        && 2 * missingVoters().size() < voters.size();
   }
 
   /** Whether this replica must find out if the node dies or comes back. */

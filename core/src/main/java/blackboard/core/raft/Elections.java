@@ -30,6 +30,7 @@ final class Elections {
   private List<Integer> silent = List.of();
   private int attempts;
   private long timer;
+  private boolean mayLeadAlone = true;
 
   Elections(Raft raft, Environment environment) {
     this.raft = raft;
@@ -51,6 +52,13 @@ final class Elections {
     int rank = rank(raft.self, 0);
     boolean first = rank == 0 && (founding || raft.members().voters().size() == 1);
     standAfter(first ? 0 : GRACE_MILLIS * (founding ? 3 : 1) + rank * RETRY_MILLIS);
+  }
+
+  void allowLeadingAlone(boolean allowed) {
+    if (allowed && !mayLeadAlone && raft.leader() == 0) {
+      standAfter(0);
+    }
+    mayLeadAlone = allowed;
   }
 
   void leaderLost(int leader) {
@@ -85,7 +93,11 @@ final class Elections {
       granted = ask.term() > raft.term() && order >= 0 && yieldsTo(from, order);
     } else {
       raft.observe(ask.term());
-      granted = ask.term() == raft.term() && order >= 0 && raft.voteFor(from, ask.bootId());
+      granted =
+          ask.term() == raft.term()
+              && order >= 0
+              && raft.leader() == 0
+              && raft.memory.voteFor(from, ask.bootId());
     }
     raft.send(from, vote(granted ? ask.term() : raft.term(), ask.trial(), granted, ask.bootId()));
     if (ask.trial() && !granted && raft.leader() != 0) {
@@ -113,7 +125,7 @@ final class Elections {
     }
     long term = raft.term() + 1;
     raft.observe(term);
-    raft.voteFor(raft.self, raft.log.bootId());
+    raft.memory.voteFor(raft.self, raft.log.bootId());
     Poll opened = open(term, false);
     poll = opened;
     retryLater();
@@ -126,7 +138,7 @@ final class Elections {
     });
   }
 
-  void standAfter(long delayMillis) {
+  private void standAfter(long delayMillis) {
     long expected = ++timer;
     environment.schedule(
         delayMillis,
@@ -143,7 +155,7 @@ final class Elections {
       silent = raft.members().voters().stream().filter(node -> !last.answered(node)).toList();
     }
     trial = null;
-    if (raft.isSaving()) {
+    if (raft.memory.isSaving()) {
       standAfter(RETRY_MILLIS + environment.random(RETRY_MILLIS));
     } else if (mayStand()) {
       retryLater();
@@ -215,7 +227,7 @@ final class Elections {
 
   /** Positive if the candidate's log is ahead of this replica's. */
   private int compareLog(AskVote ask) {
-    if (raft.isOutdated(ask.reachedRevision())) {
+    if (raft.memory.isOutdated(ask.reachedRevision())) {
       return -1;
     }
     long lastIndex = raft.log.lastIndex();
@@ -224,9 +236,9 @@ final class Elections {
   }
 
   private boolean mayStand() {
-    return !raft.lacksCommitted()
-        && !raft.isHeldBack()
-        && raft.members().voters().contains(raft.self);
+    List<Integer> voters = raft.members().voters();
+    boolean heldBack = !mayLeadAlone && !raft.log.sure() && voters.size() == 1;
+    return voters.contains(raft.self) && !raft.lacksCommitted() && !heldBack;
   }
 
   private int rank(int node, int skipped) {

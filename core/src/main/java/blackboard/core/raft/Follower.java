@@ -27,8 +27,8 @@ final class Follower {
   }
 
   void receive(Append append) {
-    if (!log.sure() && heldIndex == 0) {
-      raft.noteCommitted(append.commitIndex());
+    if (!log.sure() && heldIndex == 0 && append.commitIndex() > log.lastIndex()) {
+      raft.memory.raiseFloor(append.commitIndex());
     }
     long index = append.previousIndex();
     if (index >= log.firstIndex() && !raft.holds(index, append.previousTerm())) {

@@ -14,9 +14,7 @@ import blackboard.core.raft.Message.SnapshotProgress;
 import blackboard.core.raft.Message.TakeOver;
 import blackboard.core.raft.Message.Vote;
 import blackboard.wire.codec.Codec;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,37 +35,26 @@ public final class Raft {
 
   private static final int MEMBERS = 1;
   private static final Codec<Members> MEMBERS_CODEC = Codec.of(Members.class);
-  private static final Codec<Saved> SAVED_CODEC = Codec.of(Saved.class);
 
   /** A leader's view of another member. */
   public record Peer(int node, boolean answering, boolean sure, long matchIndex) {}
 
   final int self;
   final Log log;
+  final Memory memory;
   private final Environment environment;
   private final int windowBytes;
   private final Elections elections;
   private final MembersHistory history;
-  private Saved saved;
+  private final Durability durability;
   private @Nullable Leader leader;
   private @Nullable Follower follower;
 
   private long commitIndex;
-  private long durableIndex;
-  private long syncRequestedIndex;
-
-  /** Counts the times that entries were discarded; a sync from before says nothing of new ones. */
-  private long truncations;
-
-  private int savesPending;
-  private long fencedRevision = -1;
   private long wantedRevision = -1;
   private List<Integer> wantedVoters = List.of();
   private boolean reviewDue = true;
   private boolean steering;
-
-  /** False while the log of a sole, unsure voter may be from before its group grew. */
-  private boolean mayLeadAlone = true;
 
   /**
    * Recovers a replica from its log.
@@ -81,13 +68,9 @@ public final class Raft {
     this.windowBytes = windowBytes;
     elections = new Elections(this, environment);
     long baseIndex = log.checkpointIndex();
-    if (log.state().length == 0) {
-      saved = new Saved(0, 0, 0, 0, -1, baseIndex == 0 ? base : Members.NONE, List.of());
-      log.saveState(SAVED_CODEC.encode(saved));
-    } else {
-      saved = SAVED_CODEC.decode(log.state());
-    }
-    history = new MembersHistory(baseIndex, baseIndex == 0 ? saved.founders() : base);
+    memory = new Memory(log, baseIndex == 0 ? base : Members.NONE);
+    durability = new Durability(log, environment::flushSoon);
+    history = new MembersHistory(baseIndex, baseIndex == 0 ? memory.founders() : base);
     for (long index = baseIndex + 1; index <= log.lastIndex(); index++) {
       if (log.kind(index) == MEMBERS) {
         history.add(index, MEMBERS_CODEC.decode(log.entry(index).body()));
@@ -105,7 +88,7 @@ public final class Raft {
   }
 
   public long term() {
-    return saved.term();
+    return memory.term();
   }
 
   /** The node that leads, or 0 if none is known. */
@@ -117,8 +100,8 @@ public final class Raft {
     return commitIndex;
   }
 
-  public long durableIndex() {
-    return durableIndex;
+  long durableIndex() {
+    return durability.index();
   }
 
   /** The newest members, committed or not. */
@@ -142,12 +125,12 @@ public final class Raft {
 
   /** Whether this replica knows of committed entries that it does not hold. */
   public boolean lacksCommitted() {
-    return log.lastIndex() < saved.floorIndex() || isOutdated(members().reachedRevision());
+    return memory.isBelowFloor() || memory.isOutdated(members().reachedRevision());
   }
 
   /** The voters that an operator has declared gone, and that are not yet removed. */
   public List<Integer> gone() {
-    return saved.gone();
+    return memory.gone();
   }
 
   public List<Integer> silentVoters() {
@@ -218,23 +201,12 @@ public final class Raft {
    * move, together they could bring the old members back to life.
    */
   public void fence(long reachedRevision) {
-    fencedRevision = Math.max(fencedRevision, reachedRevision);
-    if (members().all().isEmpty() && reachedRevision > saved.bornRevision()) {
-      save(saved.withBirth(reachedRevision));
-    }
+    memory.fence(reachedRevision, members().all().isEmpty());
   }
 
-  /** See {@link #mayLeadAlone}. */
+  /** Says no while the log of a sole, unsure voter may be from before its group grew. */
   public void allowLeadingAlone(boolean allowed) {
-    if (allowed && !mayLeadAlone && leader() == 0) {
-      elections.standAfter(0);
-    }
-    mayLeadAlone = allowed;
-  }
-
-  /** Whether nothing but its own word would make this replica a leader, and that is not enough. */
-  boolean isHeldBack() {
-    return !mayLeadAlone && !log.sure() && members().voters().size() == 1;
+    elections.allowLeadingAlone(allowed);
   }
 
   public boolean handOver(int node) {
@@ -248,9 +220,7 @@ public final class Raft {
     if (node == self || gone().contains(node) || !mayBeMember) {
       return;
     }
-    List<Integer> gone = Stream.concat(gone().stream(), Stream.of(node)).toList();
-    // The entries below the floor may have gone with it.
-    save(saved.withGone(gone).withFloor(0));
+    memory.declareGone(node);
     if (leader != null) {
       leader.adopt(members());
     } else if (leader() == node) {
@@ -268,7 +238,7 @@ public final class Raft {
     environment.flushSoon();
     switch (message) {
       case Append append -> {
-        if (!isOutdated(append.reachedRevision())
+        if (!memory.isOutdated(append.reachedRevision())
             && acceptLeader(from, append.term())
             && follower != null) {
           follower.receive(append);
@@ -347,9 +317,7 @@ public final class Raft {
   /** The log has adopted a leader's snapshot, and dropped any entries that contradict it. */
   public void snapshotInstalled(long index, Members members) {
     if (index > commitIndex) {
-      truncations++;
-      durableIndex = Math.min(durableIndex, commitIndex);
-      syncRequestedIndex = durableIndex;
+      durability.discardedAfter(commitIndex);
       history.truncateAfter(log.lastIndex());
       history.add(index, members);
       commitIndex = index;
@@ -385,7 +353,7 @@ public final class Raft {
     } else if (follower != null) {
       follower.flush();
     }
-    requestSync();
+    durability.requestSync();
   }
 
   /** Moves on to a later term, and says whether the given term is the present one. */
@@ -393,31 +361,10 @@ public final class Raft {
     if (term > term()) {
       stepDown();
       follower = null;
-      saveVote(term, 0, 0);
+      memory.enterTerm(term);
       elections.termChanged();
     }
     return term == term();
-  }
-
-  /** Gives this term's vote, unless it has gone to another. */
-  boolean voteFor(int node, long bootId) {
-    if (saved.votedFor() == 0 && leader() == 0) {
-      saveVote(term(), node, bootId);
-    }
-    return saved.votedFor() == node && saved.votedForBootId() == bootId;
-  }
-
-  /**
-   * An operator who declares a voter gone accepts that the latest move may have gone with it. Even
-   * then, a replica never stands in for an earlier one on its node.
-   */
-  boolean isOutdated(long reachedRevision) {
-    return reachedRevision < saved.bornRevision()
-        || (reachedRevision < fencedRevision && gone().isEmpty());
-  }
-
-  boolean isSaving() {
-    return savesPending > 0;
   }
 
   void lead(List<? extends Seat> electors) {
@@ -457,21 +404,12 @@ public final class Raft {
       check(index >= commitIndex, "a leader contradicts committed entry " + (index + 1));
       log.truncateAfter(index);
       history.truncateAfter(index);
-      truncations++;
-      durableIndex = Math.min(durableIndex, index);
-      syncRequestedIndex = durableIndex;
+      durability.discardedAfter(index);
     }
   }
 
   void commit(long index) {
     commitIndex = Math.max(commitIndex, index);
-  }
-
-  /** Remembers that an index is committed somewhere, before taking any entries below it. */
-  void noteCommitted(long index) {
-    if (index > Math.max(saved.floorIndex(), log.lastIndex())) {
-      save(saved.withFloor(index));
-    }
   }
 
   void reviewMembers() {
@@ -480,7 +418,7 @@ public final class Raft {
   }
 
   void send(int node, Message message) {
-    if (isSaving()) {
+    if (memory.isSaving()) {
       log.sync(() -> environment.send(node, message));
     } else {
       environment.send(node, message);
@@ -512,21 +450,16 @@ public final class Raft {
   /** Acts on the members entries that are now both committed and durable. */
   private void review() {
     steering = true;
-    long settledIndex = Math.min(commitIndex, durableIndex);
+    long settledIndex = Math.min(commitIndex, durability.index());
     Members settled = history.at(settledIndex);
     if (!log.sure() && settled.names(self, log.bootId())) {
       log.markSure();
       environment.flushSoon();
     }
-    if (history.writtenAt(settledIndex) > saved.floorIndex()) {
-      save(saved.withFloor(history.writtenAt(settledIndex)));
-    }
+    memory.raiseFloor(history.writtenAt(settledIndex));
     reviewDue = history.latestIndex() > settledIndex;
     if (!reviewDue && log.sure()) {
-      List<Integer> remaining = new ArrayList<>(gone());
-      if (remaining.removeIf(node -> !settled.contains(node))) {
-        save(saved.withGone(remaining));
-      }
+      memory.forgetGoneOutside(settled);
     }
     history.trim(log.checkpointIndex());
   }
@@ -551,31 +484,6 @@ public final class Raft {
       environment.deposed();
       leader = null;
     }
-  }
-
-  private void requestSync() {
-    long index = log.lastIndex();
-    if (index > syncRequestedIndex) {
-      syncRequestedIndex = index;
-      long expected = truncations;
-      log.sync(() -> {
-        if (truncations == expected) {
-          durableIndex = index;
-          environment.flushSoon();
-        }
-      });
-    }
-  }
-
-  private void saveVote(long term, int node, long bootId) {
-    save(saved.withVote(term, node, bootId));
-    savesPending++;
-    log.sync(() -> savesPending--);
-  }
-
-  private void save(Saved state) {
-    saved = state;
-    log.saveState(SAVED_CODEC.encode(state));
   }
 
   private void check(boolean holds, String broken) {

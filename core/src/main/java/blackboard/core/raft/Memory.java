@@ -1,0 +1,109 @@
+package blackboard.core.raft;
+
+import blackboard.wire.codec.Codec;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What a replica knows beside its entries: its term and vote, and the facts that keep it from
+ * electing, or being, a replica from the past.
+ */
+final class Memory {
+  private static final Codec<Saved> CODEC = Codec.of(Saved.class);
+
+  private final Log log;
+  private Saved saved;
+  private int votesBeingSaved;
+  private long fencedRevision = -1;
+
+  /** The founders are kept only if the log has no saved state. */
+  Memory(Log log, Members founders) {
+    this.log = log;
+    if (log.state().length == 0) {
+      saved = new Saved(0, 0, 0, 0, -1, founders, List.of());
+      save(saved);
+    } else {
+      saved = CODEC.decode(log.state());
+    }
+  }
+
+  long term() {
+    return saved.term();
+  }
+
+  Members founders() {
+    return saved.founders();
+  }
+
+  List<Integer> gone() {
+    return saved.gone();
+  }
+
+  /** Whether a change of term or vote is not yet durable. */
+  boolean isSaving() {
+    return votesBeingSaved > 0;
+  }
+
+  void enterTerm(long term) {
+    saveVote(term, 0, 0);
+  }
+
+  /** Gives this term's vote, unless it has gone to another. */
+  boolean voteFor(int node, long bootId) {
+    if (saved.votedFor() == 0) {
+      saveVote(term(), node, bootId);
+    }
+    return saved.votedFor() == node && saved.votedForBootId() == bootId;
+  }
+
+  /** Remembers that an index is committed, whether or not this replica holds it. */
+  void raiseFloor(long index) {
+    if (index > saved.floorIndex()) {
+      save(saved.withFloor(index));
+    }
+  }
+
+  boolean isBelowFloor() {
+    return log.lastIndex() < saved.floorIndex();
+  }
+
+  void fence(long reachedRevision, boolean isEmpty) {
+    fencedRevision = Math.max(fencedRevision, reachedRevision);
+    if (isEmpty && reachedRevision > saved.bornRevision()) {
+      save(saved.withBirth(reachedRevision));
+    }
+  }
+
+  /**
+   * Whether a replica that has got only this far missed a move. An operator who declares a voter
+   * gone accepts that the latest move may have gone with it. Even then, a replica never stands in
+   * for an earlier one on its node.
+   */
+  boolean isOutdated(long reachedRevision) {
+    return reachedRevision < saved.bornRevision()
+        || (reachedRevision < fencedRevision && gone().isEmpty());
+  }
+
+  void declareGone(int node) {
+    // The entries below the floor may have gone with it.
+    save(saved.withGone(Stream.concat(gone().stream(), Stream.of(node)).toList()).withFloor(0));
+  }
+
+  /** Forgets the gone voters that the group has removed. */
+  void forgetGoneOutside(Members members) {
+    if (!gone().stream().allMatch(members::contains)) {
+      save(saved.withGone(gone().stream().filter(members::contains).toList()));
+    }
+  }
+
+  private void saveVote(long term, int node, long bootId) {
+    save(saved.withVote(term, node, bootId));
+    votesBeingSaved++;
+    log.sync(() -> votesBeingSaved--);
+  }
+
+  private void save(Saved state) {
+    saved = state;
+    log.saveState(CODEC.encode(state));
+  }
+}
