@@ -36,7 +36,7 @@ final class Peeks {
   }
 
   void arrived(Parcel parcel) {
-    if (!byDeadline.isEmpty()) {
+    if (!bySpot.isEmpty()) {
       stir(parcel.spot(), parcel);
       stir(anyKey(parcel.type()), parcel);
     }

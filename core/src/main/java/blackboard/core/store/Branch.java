@@ -9,18 +9,19 @@ final class Branch extends Page {
 
   final Page[] children;
 
-  /** Most copies only swap a child, so they share the keys until one is added or removed. */
-  private boolean sharesKeys;
+  private Branch(Object owner, int height) {
+    super(owner, height);
+    children = new Page[ROOM];
+  }
 
-  private Branch(Object owner, int height, long[] keys, Page[] children, int count) {
-    super(owner, height, keys, count);
-    this.children = children;
+  private Branch(Object owner, Branch other, int from) {
+    super(owner, other, from);
+    children = Arrays.copyOfRange(other.children, from, from + ROOM);
   }
 
   /** A new root over a page and the sibling that split from it. */
   static Branch over(Page left, Page right) {
-    var root =
-        new Branch(left.owner, left.height + 1, new long[ROOM * KEY_LONGS], new Page[ROOM], 0);
+    var root = new Branch(left.owner, left.height + 1);
     root.insert(0, left);
     root.insert(1, right);
     return root;
@@ -33,12 +34,7 @@ final class Branch extends Page {
 
   @Override
   Page ownedBy(Object store) {
-    if (owner == store) {
-      return this;
-    }
-    var copy = new Branch(store, height, keys, children.clone(), count);
-    copy.sharesKeys = true;
-    return copy;
+    return owner == store ? this : new Branch(store, this, 0);
   }
 
   @Override
@@ -58,10 +54,8 @@ final class Branch extends Page {
     Page child = ownChild(index);
     child.remove(high, low, row, change);
     if (child.count == 0) {
-      ownKeys();
-      removeKey(index);
       System.arraycopy(children, index + 1, children, index, count - index);
-      count--;
+      removeKey(index);
     }
   }
 
@@ -84,29 +78,14 @@ final class Branch extends Page {
     return child;
   }
 
-  private void ownKeys() {
-    if (sharesKeys) {
-      keys = keys.clone();
-      sharesKeys = false;
-    }
-  }
-
   private void insert(int index, Page child) {
-    ownKeys();
-    insertKey(index, child.high(0), child.low(0), child.row(0));
     System.arraycopy(children, index, children, index + 1, count - index);
     children[index] = child;
-    count++;
+    insertKey(index, child.high(0), child.low(0), child.row(0));
   }
 
   private Branch split(int from) {
-    var right =
-        new Branch(
-            owner,
-            height,
-            Arrays.copyOfRange(keys, from * KEY_LONGS, (from + ROOM) * KEY_LONGS),
-            Arrays.copyOfRange(children, from, from + ROOM),
-            count - from);
+    var right = new Branch(owner, this, from);
     Arrays.fill(children, from, count, null);
     count = from;
     return right;

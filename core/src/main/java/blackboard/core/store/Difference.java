@@ -21,7 +21,7 @@ public final class Difference {
     }
     if (olderRoot instanceof Branch before
         && newerRoot instanceof Branch after
-        && before.keys == after.keys) {
+        && before.sharesKeysWith(after)) {
       // With the same bounds, each child can only differ from the one in its place.
       for (int i = 0; i < after.count; i++) {
         between(before.children[i], after.children[i], visitor);

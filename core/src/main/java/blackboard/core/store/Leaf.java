@@ -17,24 +17,28 @@ final class Leaf extends Page {
   private byte[] data;
   private byte @Nullable [] @Nullable [] large;
 
-  /** A copy that only overwrites rows with others as long shares its keys and ends. */
-  private boolean sharesShape;
+  /** A copy that only overwrites rows with others as long shares its ends, as it does its keys. */
+  private boolean sharesEnds;
 
   Leaf(Object owner) {
-    this(owner, new long[0], new int[0], new byte[0], null, 0);
+    super(owner, 0);
+    ends = new int[0];
+    data = new byte[0];
   }
 
-  private Leaf(
-      Object owner,
-      long[] keys,
-      int[] ends,
-      byte[] data,
-      byte @Nullable [] @Nullable [] large,
-      int count) {
-    super(owner, 0, keys, count);
-    this.ends = ends;
-    this.data = data;
-    this.large = large;
+  private Leaf(Object owner, Leaf other, int from) {
+    super(owner, other, from);
+    int offset = other.start(from);
+    data = Arrays.copyOfRange(other.data, offset, other.start(other.count));
+    large =
+        other.large == null
+            ? null
+            : Arrays.copyOfRange(other.large, from, from + other.large.length);
+    sharesEnds = from == 0;
+    ends = sharesEnds ? other.ends : Arrays.copyOfRange(other.ends, from, other.count);
+    for (int i = 0; !sharesEnds && i < count; i++) {
+      ends[i] -= offset;
+    }
   }
 
   byte[] bytes(int index) {
@@ -89,19 +93,7 @@ final class Leaf extends Page {
 
   @Override
   Page ownedBy(Object store) {
-    if (owner == store) {
-      return this;
-    }
-    var copy =
-        new Leaf(
-            store,
-            keys,
-            ends,
-            Arrays.copyOf(data, start(count)),
-            large == null ? null : large.clone(),
-            count);
-    copy.sharesShape = true;
-    return copy;
+    return owner == store ? this : new Leaf(store, this, 0);
   }
 
   @Override
@@ -115,14 +107,13 @@ final class Leaf extends Page {
     index = ~index;
     change.rows = 1;
     change.bytes = bytes.length;
-    ownShape(count + 1);
-    insertKey(index, high, low, row);
+    ownEnds(count + 1);
     System.arraycopy(ends, index, ends, index + 1, count - index);
     ends[index] = start(index);
     if (large != null) {
       System.arraycopy(large, index, large, index + 1, count - index);
     }
-    count++;
+    insertKey(index, high, low, row);
     set(index, bytes);
     return count > MOST_ENTRIES ? split(splitIndex(index)) : null;
   }
@@ -132,15 +123,14 @@ final class Leaf extends Page {
     int index = find(0, high, low, row);
     change.rows = -1;
     change.bytes = -length(index);
-    ownShape(count);
+    ownEnds(count);
     resize(index, 0);
-    removeKey(index);
     System.arraycopy(ends, index + 1, ends, index, count - index - 1);
     if (large != null) {
       System.arraycopy(large, index + 1, large, index, count - index - 1);
       large[count - 1] = null;
     }
-    count--;
+    removeKey(index);
   }
 
   @Override
@@ -188,7 +178,7 @@ final class Leaf extends Page {
     if (growth == 0) {
       return;
     }
-    ownShape(count);
+    ownEnds(count);
     int used = ends[count - 1];
     if (used + growth > data.length) {
       data = Arrays.copyOf(data, used + growth + GROWTH_ENTRIES * length);
@@ -199,29 +189,15 @@ final class Leaf extends Page {
     }
   }
 
-  private void ownShape(int entries) {
-    if (sharesShape || entries > ends.length) {
-      int room = Math.min(MOST_ENTRIES + 1, entries + GROWTH_ENTRIES);
-      keys = Arrays.copyOf(keys, room * KEY_LONGS);
-      ends = Arrays.copyOf(ends, room);
-      sharesShape = false;
+  private void ownEnds(int entries) {
+    if (sharesEnds || entries > ends.length) {
+      ends = Arrays.copyOf(ends, room(entries));
+      sharesEnds = false;
     }
   }
 
   private Leaf split(int from) {
-    int offset = start(from);
-    int[] rightEnds = Arrays.copyOfRange(ends, from, count);
-    for (int i = 0; i < rightEnds.length; i++) {
-      rightEnds[i] -= offset;
-    }
-    var right =
-        new Leaf(
-            owner,
-            Arrays.copyOfRange(keys, from * KEY_LONGS, count * KEY_LONGS),
-            rightEnds,
-            Arrays.copyOfRange(data, offset, ends[count - 1]),
-            large == null ? null : Arrays.copyOfRange(large, from, from + large.length),
-            count - from);
+    var right = new Leaf(owner, this, from);
     if (large != null) {
       Arrays.fill(large, from, count, null);
     }
