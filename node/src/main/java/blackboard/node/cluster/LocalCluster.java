@@ -224,6 +224,11 @@ public final class LocalCluster implements AutoCloseable {
       }
       Set<String> answered =
           probe.statuses(starting.keySet().stream().map(settings::address).toList()).keySet();
+      starting.forEach((node, process) -> {
+        if (started.contains(node) && answered.contains(settings.address(node))) {
+          Processes.lowerSessionPriority(settings, process);
+        }
+      });
       starting
           .keySet()
           .removeIf(node ->

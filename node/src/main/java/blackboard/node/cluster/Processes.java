@@ -35,6 +35,9 @@ final class Processes {
   private static final long HTTP_MEMORY_BYTES = 512L << 20;
 
   private static final int LEAST_HTTP_NODES = 3;
+  private static final Path SETSID = Path.of("/usr/bin/setsid");
+  private static final int CROWDED_NODES = 64;
+  private static final String LOWEST_PRIORITY = "19";
 
   private final ClusterFolder folder;
   private Map<Integer, String> advertised = Map.of();
@@ -131,7 +134,8 @@ final class Processes {
   ProcessHandle start(Settings settings, int node) throws IOException {
     checkPorts(settings, node);
     List<String> command = new ArrayList<>();
-    command.add(Files.isExecutable(Path.of("/usr/bin/setsid")) ? "/usr/bin/setsid" : "nohup");
+    command.add(Files.isExecutable(SETSID) ? SETSID.toString() : "nohup");
+    command.addAll(isCrowded(settings) ? List.of("nice", "-n", LOWEST_PRIORITY) : List.of());
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(mark(node));
     command.addAll(JvmFlags.forNode(memoryBytes(settings), cores(settings)));
@@ -162,6 +166,22 @@ final class Processes {
     Process process = builder.start();
     Files.writeString(folder.pid(node), process.pid() + "\n");
     return process.toHandle();
+  }
+
+  /** So many busy processes would leave their own clients, and the shell, no processor time. */
+  private static boolean isCrowded(Settings settings) {
+    return settings.nodes().size() > CROWDED_NODES;
+  }
+
+  /** Linux may share time by session first, and then a process's own priority has no effect. */
+  static void lowerSessionPriority(Settings settings, ProcessHandle process) {
+    try {
+      if (isCrowded(settings) && Files.isExecutable(SETSID)) {
+        Files.writeString(Path.of("/proc/" + process.pid() + "/autogroup"), LOWEST_PRIORITY);
+      }
+    } catch (IOException _) {
+      // The system has no such setting, or does not let this user change it so often.
+    }
   }
 
   private static List<String> join(Settings settings, int node) {
