@@ -2,6 +2,8 @@ package blackboard.node;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -10,11 +12,11 @@ public final class JvmFlags {
   /** Below this, the optimizing compiler's own memory is too much. */
   private static final long OPTIMIZING_BYTES = 512L << 20;
 
-  /** Below this, pauses are short with any collector, and ZGC lacks the room that it needs. */
-  private static final long CONCURRENT_BYTES = 2L << 30;
-
   /** What a small JVM has resident beside its heap: 38 MiB of its own, 28 shared with the rest. */
   private static final long SMALL_OVERHEAD_BYTES = 66L << 20;
+
+  /** The same with both compilers, before the collector's tables. */
+  private static final long LARGE_OVERHEAD_BYTES = 160L << 20;
 
   private static final long LEAST_HEAP_BYTES = 44L << 20;
 
@@ -44,10 +46,11 @@ public final class JvmFlags {
     flags.add("-XX:ActiveProcessorCount=" + Math.max(cores, 1));
     if (memoryBytes < OPTIMIZING_BYTES) {
       flags.addAll(small(Math.max(memoryBytes - SMALL_OVERHEAD_BYTES, LEAST_HEAP_BYTES)));
-    } else if (memoryBytes < CONCURRENT_BYTES) {
-      flags.addAll(List.of("-XX:+UseSerialGC", "-Xmx" + megabytes(memoryBytes * 3 / 4)));
     } else {
-      flags.addAll(large(memoryBytes * 7 / 8));
+      flags.addAll(large((memoryBytes - LARGE_OVERHEAD_BYTES) * 15 / 16));
+      if (Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage"))) {
+        flags.add("-XX:+UseTransparentHugePages");
+      }
     }
     return flags;
   }
@@ -67,11 +70,19 @@ public final class JvmFlags {
         "-XX:TrimNativeHeapInterval=20000");
   }
 
+  /** ZGC pauses less, but its heap gets no huge pages on a stock Linux, and tasks run slower. */
   private static List<String> large(long heapBytes) {
     return List.of(
-        "-XX:+UseZGC",
+        "-XX:+UseG1GC",
+        "-XX:MaxGCPauseMillis=20",
         "-Xms" + megabytes(Math.min(heapBytes / 4, 1L << 30)),
-        "-Xmx" + megabytes(heapBytes));
+        "-Xmx" + megabytes(heapBytes),
+        // Left to itself, G1 lets garbage reach the level at which the node calls its heap full.
+        "-XX:-G1UseAdaptiveIHOP",
+        "-XX:InitiatingHeapOccupancyPercent=60",
+        // The heap grows to stay clear of that threshold, and keeps the pages that it has touched.
+        "-XX:MinHeapFreeRatio=55",
+        "-XX:MaxHeapFreeRatio=100");
   }
 
   private static String megabytes(long bytes) {

@@ -5,6 +5,8 @@ import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
 import java.lang.management.MemoryUsage;
 import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,40 +20,58 @@ final class HeapBudget {
   /** Below this share of the whole heap, no generation can be full. */
   private static final double SURELY_ROOMY_SHARE = 0.45;
 
-  private static final long LEAST_GAP_NANOS = 1_000_000_000;
+  private static final long LOOK_GAP_NANOS = 10_000_000;
 
-  /** Collections asked for here take at most one part in this many of the time. */
-  private static final int GAP_FACTOR = 10;
+  /** How many times its own length a collection is followed by none, by what it found. */
+  private static final int GAP_WHEN_ROOMY = 5;
 
-  private @Nullable MemoryPoolMXBean oldGeneration;
-  private long nextCollectionNanos = System.nanoTime();
+  private static final int GAP_WHEN_FULL = 30;
+
+  private final Executor background;
+  private final AtomicBoolean looking = new AtomicBoolean();
+  private volatile long nextLookNanos = System.nanoTime();
   private volatile Optional<String> full = Optional.empty();
 
-  /** Any thread may call this. */
+  // Only the thread that has set `looking` uses these.
+  private @Nullable MemoryPoolMXBean oldGeneration;
+  private long nextCollectionNanos = System.nanoTime();
+
+  HeapBudget(Executor background) {
+    this.background = background;
+  }
+
+  /**
+   * The latest verdict. Asking starts another look, so the heap is watched as closely as it is
+   * written to, and an idle node does nothing. Any thread may call this.
+   */
   Optional<String> full() {
+    long now = System.nanoTime();
+    if (now - nextLookNanos >= 0) {
+      nextLookNanos = now + LOOK_GAP_NANOS;
+      if ((full.isPresent() || !surelyRoomy()) && looking.compareAndSet(false, true)) {
+        background.execute(this::look);
+      }
+    }
     return full;
   }
 
-  /** Looks again. It may block for a collection, and must be called by one thread at a time. */
-  void check() {
+  private void look() {
+    long start = System.nanoTime();
     if (!looksFull()) {
       full = Optional.empty();
-      return;
-    }
-    long start = System.nanoTime();
-    if (start - nextCollectionNanos >= 0) {
+    } else if (start - nextCollectionNanos >= 0) {
       System.gc();
-      long end = System.nanoTime();
-      nextCollectionNanos = end + Math.max(LEAST_GAP_NANOS, GAP_FACTOR * (end - start));
       full = looksFull() ? Optional.of(reason()) : Optional.empty();
+      long end = System.nanoTime();
+      nextCollectionNanos =
+          end + (end - start) * (full.isPresent() ? GAP_WHEN_FULL : GAP_WHEN_ROOMY);
     }
+    looking.set(false);
   }
 
-  /** A test cheap enough for the loop thread: false if {@link #check} would change nothing. */
-  boolean worthChecking() {
+  private static boolean surelyRoomy() {
     Runtime runtime = Runtime.getRuntime();
-    return full.isPresent()
-        || runtime.totalMemory() - runtime.freeMemory() > runtime.maxMemory() * SURELY_ROOMY_SHARE;
+    return runtime.totalMemory() - runtime.freeMemory() < runtime.maxMemory() * SURELY_ROOMY_SHARE;
   }
 
   private boolean looksFull() {

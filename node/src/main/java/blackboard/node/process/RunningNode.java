@@ -64,7 +64,7 @@ public final class RunningNode implements AutoCloseable {
     }
   }
 
-  private static final long HEAP_CHECK_MILLIS = 200;
+  private static final long HEAP_CHECK_MILLIS = 1000;
 
   /** Below either of these, a node keeps a short log in small segments. */
   private static final long LARGE_HEAP_BYTES = 768L << 20;
@@ -76,7 +76,7 @@ public final class RunningNode implements AutoCloseable {
   private final Consumer<String> log;
   private final CompletableFuture<Address> serving = new CompletableFuture<>();
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
-  private final HeapBudget heap = new HeapBudget();
+  private final HeapBudget heap;
   private final FolderDisk disk;
   private final NioNetwork network;
   private final Pool workers;
@@ -101,6 +101,7 @@ public final class RunningNode implements AutoCloseable {
     this.syncer = new Pool("syncer", 1, this::fail);
     this.checkpointer = new Pool("checkpointer", 1, this::fail);
     this.background = new Pool("background", Math.max(2, settings.cores() / 2), this::fail);
+    this.heap = new HeapBudget(background);
     this.network = NioNetwork.start("loop", settings.credentials(), this::fail);
   }
 
@@ -267,16 +268,10 @@ public final class RunningNode implements AutoCloseable {
     };
   }
 
+  /** Keeps the verdict fresh for the first write after a quiet spell. */
   private void watchHeap() {
-    Runnable again = () -> network.schedule(HEAP_CHECK_MILLIS, this::watchHeap);
-    if (heap.worthChecking()) {
-      background.execute(() -> {
-        heap.check();
-        network.execute(again);
-      });
-    } else {
-      again.run();
-    }
+    var _ = heap.full();
+    network.schedule(HEAP_CHECK_MILLIS, this::watchHeap);
   }
 
   private void closeOnLoop() {

@@ -14,17 +14,21 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(180)
 class FullHeapTest {
   private long written;
 
-  @Test
-  void aFullHeapRefusesWritesAndRecoversWhenTuplesAreTaken(@TempDir Path folder) throws Exception {
-    var options = new LocalCluster.Options(3, 0, 160L << 20, 1);
+  /** The sizes get different collectors. */
+  @ParameterizedTest
+  @ValueSource(longs = {140, 512})
+  void aFullHeapRefusesWritesAndRecoversWhenTuplesAreTaken(long megabytes, @TempDir Path folder)
+      throws Exception {
+    var options = new LocalCluster.Options(3, 0, megabytes << 20, 1);
     try (LocalCluster cluster = LocalCluster.create(folder, options, _ -> {})) {
       try {
         cluster.up();
