@@ -3,6 +3,7 @@ const MOST_ROADS = 60000;
 const POLL_MS = 200;
 const ROADS_REFRESH_MS = 3000;
 const METRES_PER_DEGREE = 111195;
+const HUB_DEGREE = 100;
 const CLICK_PIXELS = 14;
 
 const element = (id) => document.getElementById(id);
@@ -99,25 +100,38 @@ const draw = coalesced(async () => {
   }
 });
 
+const knownRun = () => `stale=ok&min_run=${Math.max(0, state.run)}`;
+
+async function roadsIn(left, top, right, bottom) {
+  const box = [...toDegrees(left, bottom), ...toDegrees(right, top)];
+  const reply = await call(`/v1/roads?box=${box}&most=${MOST_ROADS}&${knownRun()}`);
+  const degrees = new Map();
+  for (const id of reply.roads.flatMap((road) => road.slice(0, 2))) {
+    degrees.set(id, (degrees.get(id) ?? 0) + 1);
+  }
+  // A hub's thousands of links would hide the streets.
+  const roads = reply.roads
+    .filter(([from, to]) => Math.max(degrees.get(from), degrees.get(to)) < HUB_DEGREE)
+    .map(([from, to, lon1, lat1, lon2, lat2, weight, loaded]) => {
+      const line = [
+        [lon1, lat1],
+        [lon2, lat2],
+      ];
+      return { from, to, line, weight, loaded, speed: metres(...line) / Math.max(1, loaded) };
+    });
+  return { roads, run: reply.run };
+}
+
 const loadRoads = coalesced(async () => {
-  const box = [...toDegrees(0, innerHeight), ...toDegrees(innerWidth, 0)];
-  const least = Math.max(0, state.run);
-  const reply = await call(`/v1/roads?box=${box}&most=${MOST_ROADS}&stale=ok&min_run=${least}`);
-  const roads = reply.roads.map(([from, to, lon1, lat1, lon2, lat2, weight, loaded]) => {
-    const line = [
-      [lon1, lat1],
-      [lon2, lat2],
-    ];
-    return { from, to, line, weight, loaded, speed: metres(...line) / Math.max(1, loaded) };
-  });
+  const { roads, run } = await roadsIn(0, 0, innerWidth, innerHeight);
   const speeds = Float64Array.from(roads, (road) => road.speed).sort();
-  const brisk = speeds[speeds.length >> 2] * 1.35;
+  const brisk = speeds[speeds.length >> 2] * 1.3;
   for (const road of roads) {
     if (road.weight < 0) road.kind = "closed";
     else if (road.loaded >= 0 && road.weight > road.loaded * 2) road.kind = "slow";
     else road.kind = road.speed > brisk ? "main" : "street";
   }
-  Object.assign(state, { roads, roadsRun: reply.run, roadsAt: performance.now() });
+  Object.assign(state, { roads, roadsRun: run, roadsAt: performance.now() });
   draw();
 });
 
@@ -131,7 +145,7 @@ function describe(route) {
 const loadRoute = coalesced(async () => {
   const ends = state.ends;
   if (ends.length < 2) return;
-  const route = await call(`/v1/route?from=${ends[0]}&to=${ends[1]}&geometry=true`);
+  const route = await call(`/v1/route?from=${ends[0]}&to=${ends[1]}&geometry=true&${knownRun()}`);
   if (ends !== state.ends) return;
   if (state.route && `${state.route.geometry}` !== `${route.geometry}`) {
     state.before = state.route;
@@ -162,19 +176,27 @@ function pixelsFrom(x, y, road) {
 }
 
 // Among roads under the pointer, a closed one is meant first, and then one on the route.
-function roadAt(x, y) {
+function roadAt(x, y, roads) {
   const path = state.route?.geometry ?? [];
   const onRoute = new Set(path.map((at, i) => `${path[i - 1]},${at}`));
   const lead = (road) => (road.weight < 0 ? 9 : onRoute.has(`${road.line}`) ? 4 : 0);
-  return state.roads
+  return roads
     .filter((road) => pixelsFrom(x, y, road) < CLICK_PIXELS)
     .sort((a, b) => pixelsFrom(x, y, a) - lead(a) - (pixelsFrom(x, y, b) - lead(b)))[0];
 }
 
 async function toggleRoad(x, y) {
-  const road = roadAt(x, y);
+  // A wide view holds only the fastest roads, and a small box misses the long ones.
+  const near = await roadsIn(
+    x - CLICK_PIXELS,
+    y - CLICK_PIXELS,
+    x + CLICK_PIXELS,
+    y + CLICK_PIXELS,
+  );
+  const roads = [...near.roads, ...state.roads];
+  const road = roadAt(x, y, roads);
   if (!road) return;
-  const both = state.roads.filter((r) => r === road || (r.from === road.to && r.to === road.from));
+  const both = roads.filter((r) => r === road || (r.from === road.to && r.to === road.from));
   const body = both.map((r) => `${r.from},${r.to},${road.weight < 0 ? "reset" : "closed"}`);
   const reply = await call("/v1/traffic", { method: "POST", body: body.join("\n") });
   state.run = Math.max(state.run, ...reply.runs);
