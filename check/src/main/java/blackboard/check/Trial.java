@@ -14,6 +14,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /** One workload in one fresh space, from its first write to its verdict. On the loop thread. */
 public final class Trial {
@@ -21,6 +24,8 @@ public final class Trial {
   private final Session session;
   private final long pauseMillis;
   private final List<Schema> revisions = new ArrayList<>();
+  private final Set<Integer> acting = new TreeSet<>();
+  private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
   private boolean stopping;
   private String phase = "preparing";
 
@@ -45,11 +50,11 @@ public final class Trial {
         .prepare(session)
         .thenCompose(_ -> {
           phase = "acting";
-          var stopped = new CompletableFuture<Boolean>();
-          int[] running = {workload.actors().size()};
-          for (Workload.Actor actor : workload.actors()) {
-            repeat(actor, stopped, running);
-          }
+          List<Workload.Actor> actors = workload.actors();
+              IntStream.range(0, actors.size()).forEach(acting::add);
+              for (int i = 0; i < actors.size(); i++) {
+                repeat(actors.get(i), i);
+              }
           return stopped;
         })
         .thenCompose(_ -> workload.windDown(session));
@@ -61,12 +66,13 @@ public final class Trial {
 
   /** What the trial is doing and what last held it up, for when it takes too long. */
   public String state() {
-    return phase + "; the last setback was: " + session.lastSetback();
+    return phase + (acting.isEmpty() ? "" : " as actors " + acting) + "; the last setback was: " + session.lastSetback();
   }
 
-  private void repeat(Workload.Actor actor, CompletableFuture<Boolean> stopped, int[] running) {
+  private void repeat(Workload.Actor actor, int number) {
     if (stopping) {
-      if (--running[0] == 0) {
+      acting.remove(number);
+if (acting.isEmpty()) {
         stopped.complete(true);
       }
       return;
@@ -77,7 +83,7 @@ public final class Trial {
             .thenCompose(_ -> actor.act(session))
             .whenComplete((_, failure) -> {
               if (failure == null || session.isSetback(failure)) {
-                repeat(actor, stopped, running);
+                repeat(actor, number);
               } else {
                 stopped.completeExceptionally(failure);
               }

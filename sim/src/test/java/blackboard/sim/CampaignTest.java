@@ -1,0 +1,63 @@
+package blackboard.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class CampaignTest {
+  private static final int SEEDS = 500;
+
+  @Test
+  void aFixedShareOfSeedsPassesAndReachesTheRarePaths() {
+    int threads = Math.min(8, Runtime.getRuntime().availableProcessors());
+    Campaign campaign = Campaign.run(1, SEEDS, threads, 3, _ -> {});
+
+    assertThat(campaign.failures().stream().map(Campaign.Outcome::report)).isEmpty();
+    assertThat(campaign.seedCount()).isEqualTo(SEEDS);
+    assertThat(
+            List.of(
+                "channels: message repeated",
+                "client: finishes seen under load",
+                "client: tuple UNKNOWN",
+                "control: a drained node left",
+                "disk: no room for a write",
+                "disk: unsynced write torn",
+                "fault: old disk",
+                "log: a follower was overtaken by an image",
+                "network: a receiver pushed back",
+                "node: stopped by a failed sync",
+                "program: upgrade",
+                "raft: a leader was deposed with work uncommitted",
+                "snapshots: followed by their changes",
+                "checks of promise 5"))
+        .allSatisfy(path -> assertThat(campaign.timesReached(path)).as(path).isPositive());
+  }
+
+  @Test
+  void aSeedTellsTheSameStoryInAnotherJvm() throws Exception {
+    int seeds = 25;
+    Process other =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:TieredStopAtLevel=1",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "--fingerprints",
+                "--threads=1",
+                "--seeds=" + seeds)
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    List<String> here =
+        LongStream.rangeClosed(1, seeds)
+            .mapToObj(
+                seed ->
+                    seed + " " + Long.toHexString(Campaign.runSeed(seed, _ -> {}).fingerprint()))
+            .toList();
+
+    assertThat(other.inputReader().lines().toList()).isEqualTo(here).doesNotHaveDuplicates();
+  }
+}

@@ -1,0 +1,152 @@
+package blackboard.sim;
+
+import static blackboard.sim.Timeline.MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.check.Promise;
+import blackboard.check.Verdict;
+import blackboard.check.Workload;
+import blackboard.check.workload.Relay;
+import blackboard.core.machine.Caller;
+import blackboard.core.machine.Leadership;
+import blackboard.core.machine.Machine;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.space.Key;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.RequestId;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Each checker must catch the bug that breaks its promise. The bugs wrap the real partition. */
+class PlantedBugsTest {
+  private static final Codec<Request> REQUESTS = Codec.of(Request.class);
+  private static final int MOST_SEEDS = 200;
+
+  @Test
+  void acknowledgingBeforeTheSyncLosesASavedTuple() {
+    assertCaught(
+        Promise.ATOMIC,
+        Fault.POWER_CUT_ALL,
+        (_, machine) -> leading(machine, "answerAfterCommit", PlantedBugsTest::answerNow));
+  }
+
+  @Test
+  void forgettingRequestIdsAppliesAWriteTwice() {
+    assertCaught(
+        Promise.ONCE,
+        Fault.KILL,
+        (world, machine) ->
+            replace(
+                Machine.class,
+                machine,
+                "call",
+                call -> {
+                  Request request = REQUESTS.decode((byte[]) call[1]);
+                  if (request instanceof Request.Write write) {
+                    var fresh = new RequestId(new Key(world.dice().nextLong(), 0), 1, 0, 0);
+                    request = new Request.Write(fresh, write.tuples());
+                  }
+                  machine.call((Caller) call[0], REQUESTS.encode(request));
+                }));
+  }
+
+  @Test
+  void aLeaderThatDoesNotConfirmItsLeadGivesAStaleRead() {
+    assertCaught(
+        Promise.FRESH,
+        Fault.ISOLATE,
+        (_, machine) -> leading(machine, "answerConfirmed", PlantedBugsTest::answerNow));
+  }
+
+  @Test
+  void takingAMomentsWaitForTheEndFinishesEarly() {
+    byte[] finished = Codec.of(Reply.class).encode(new Reply.Progress(true, 0, ""));
+    assertCaught(
+        Promise.SERIAL,
+        Fault.PAUSE,
+        (world, machine) ->
+            replace(
+                Machine.class,
+                machine,
+                "call",
+                call -> {
+                  Caller caller = (Caller) call[0];
+                  if (REQUESTS.decode((byte[]) call[1]) instanceof Request.Await) {
+                    world.timeline().after(50 * MILLIS, () -> caller.answer(finished));
+                  } else {
+                    machine.call(caller, (byte[]) call[1]);
+                  }
+                }));
+  }
+
+  @Test
+  void givingUpOnTheMajorityAcceptsAWriteWithoutIt() {
+    assertCaught(
+        Promise.MAJORITY,
+        Fault.OUTAGE,
+        (world, machine) ->
+            leading(
+                machine,
+                "answerAfterCommit",
+                answer -> world.timeline().after(100 * MILLIS, () -> answerNow(answer))));
+  }
+
+  private static void answerNow(Object[] callerAndBody) {
+    ((Caller) callerAndBody[0]).answer((byte[]) callerAndBody[1]);
+  }
+
+  private static void assertCaught(
+      Promise promise, Fault fault, BiFunction<World, Machine, Machine> bug) {
+    long seed =
+        LongStream.rangeClosed(1, MOST_SEEDS)
+            .filter(each -> !run(each, fault, bug).violations(promise).isEmpty())
+            .findFirst()
+            .orElseThrow(() -> new AssertionError("no seed showed that " + promise + " broke"));
+
+    Verdict withoutTheBug = run(seed, fault, (_, machine) -> machine);
+    assertThat(withoutTheBug.passed()).as("%s", withoutTheBug).isTrue();
+    assertThat(withoutTheBug.checked(promise)).isPositive();
+  }
+
+  private static Verdict run(long seed, Fault fault, BiFunction<World, Machine, Machine> bug) {
+    World world = World.of(seed, _ -> {});
+    Workload workload = new Relay(3, 30, true);
+    var plan = Simulation.Plan.draw(world.dice()).with(workload, List.of(fault));
+    UnaryOperator<Machine> tamper = machine -> bug.apply(world, machine);
+    return new Simulation(world, plan, tamper).run();
+  }
+
+  /** The machine, with one method of its leadership replaced. */
+  private static Machine leading(Machine machine, String method, Consumer<Object[]> instead) {
+    return replace(
+        Machine.class,
+        machine,
+        "lead",
+        lead -> machine.lead(replace(Leadership.class, (Leadership) lead[0], method, instead)));
+  }
+
+  private static <T> T replace(Class<T> type, T real, String name, Consumer<Object[]> instead) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (_, method, arguments) -> {
+              if (method.getName().equals(name)) {
+                instead.accept(arguments);
+                return null;
+              }
+              try {
+                return method.invoke(real, arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            }));
+  }
+}

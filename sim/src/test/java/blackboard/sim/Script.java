@@ -1,0 +1,104 @@
+package blackboard.sim;
+
+import static blackboard.sim.SimClients.PROGRESS_NANOS;
+
+import blackboard.api.Program;
+import blackboard.client.AsyncSpace;
+import blackboard.client.Match;
+import blackboard.core.control.Tuning;
+import blackboard.core.host.Limits;
+import blackboard.core.log.Storage;
+import blackboard.wire.Group;
+import blackboard.wire.control.Placement;
+import blackboard.wire.space.SpaceSpec;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+
+/** A simulated cluster with one space, in which a test causes each fault itself. */
+final class Script {
+  /** A real node's timings, with a log small enough to be trimmed. */
+  private static final Sizes SIZES =
+      new Sizes(
+          new Storage.Options(64 << 10, 512 << 10, 1 << 20, 64 << 20),
+          Limits.forHeap(1L << 30),
+          Tuning.DEFAULT,
+          256 << 10);
+
+  final World world = World.of(1, _ -> {});
+  final SimCluster cluster;
+  final SimClients clients;
+  final Operator operator;
+  final SpaceSpec spec;
+  final AsyncSpace space;
+
+  Script(int nodes, int partitions, Program program) {
+    cluster = new SimCluster(world, SIZES, nodes, UnaryOperator.identity());
+    clients = new SimClients("clients", world, cluster);
+    operator = new Operator(world, cluster, clients);
+    rest();
+    spec = await(clients.create("test", program, partitions, false));
+    space = await(clients.operator().space("test")).within(Duration.ofSeconds(50));
+    rest();
+  }
+
+  <T> T await(CompletableFuture<T> call) {
+    return clients.await(call);
+  }
+
+  void rest() {
+    cluster.await("rest", 10 * PROGRESS_NANOS, cluster::unrest);
+  }
+
+  void runFor(long nanos) {
+    world.timeline().runFor(nanos);
+  }
+
+  /** Returns at the instant at which the client hears "finished". */
+  void finish() {
+    if (!await(space.await(Duration.ofSeconds(50))).finished()) {
+      throw new Failure("the space did not finish" + cluster.describe());
+    }
+  }
+
+  <T extends Record> List<T> readAll(Class<T> type) {
+    return await(clients.insist(() -> space.readAll(Match.of(type))));
+  }
+
+  Group partition(int number) {
+    return new Group(spec.id(), number);
+  }
+
+  SimNode leader(Group group) {
+    cluster.await(
+        "a leader", PROGRESS_NANOS, () -> cluster.leader(group).isPresent() ? Optional.empty() : Optional.of("none"));
+    return cluster.leader(group).orElseThrow();
+  }
+
+  Placement placement(Group group) {
+    return cluster.map().orElseThrow().placement(group).orElseThrow();
+  }
+
+  /** The placements of the groups whose replicas are moving. */
+  List<Placement> moves() {
+    List<Placement> moving = new ArrayList<>();
+    cluster.map().orElseThrow().forEachGroup((_, placement) -> moving.add(placement));
+    moving.removeIf(Placement::settled);
+    return moving;
+  }
+
+  /** Cuts a node off from the others, though not from clients, until the result is run. */
+  Runnable isolate(SimNode node) {
+    List<String> one = List.of(node.address());
+    List<String> all = cluster.nodes().stream().map(SimNode::address).toList();
+    Runnable out = world.network().cut(one, all);
+    Runnable in = world.network().cut(all, one);
+    return () -> {
+      out.run();
+      in.run();
+    };
+  }
+}

@@ -1,0 +1,290 @@
+package blackboard.sim;
+
+import static blackboard.sim.Timeline.MILLIS;
+import static blackboard.sim.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.api.Program;
+import blackboard.api.Rules;
+import blackboard.client.AsyncSpace;
+import blackboard.client.Match;
+import blackboard.client.Saved;
+import blackboard.sim.TreeSum.Note;
+import blackboard.sim.TreeSum.Part;
+import blackboard.sim.TreeSum.Subtotal;
+import blackboard.wire.Group;
+import blackboard.wire.control.NodeStatus;
+import blackboard.wire.control.Placement;
+import blackboard.wire.space.Key;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.SpaceSpec;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Hard cases, each written out fault by fault. */
+class ScriptedFaultsTest {
+  @Test
+  void aSumIsExactAtTheFinishThoughANodeDiesAtEachStepOfACommit() {
+    Script script = new Script(3, 8, new TreeSum(false));
+    List<Part> leaves = TreeSum.leaves(100_000, 100_000);
+    int[] crashes = {0};
+    for (int step = 1; step <= 50; step++) {
+      SimNode victim = script.cluster.node(step % 3 + 1);
+      victim.crashAfter(
+          step,
+          () -> {
+            crashes[0]++;
+            victim.dropCache();
+            script.world.timeline().after(50 * MILLIS, victim::start);
+          });
+      script.await(script.space.write(leaves.subList((step - 1) * 2000, step * 2000)));
+      script.runFor(100 * MILLIS);
+    }
+    script.finish();
+
+    assertThat(crashes[0]).isEqualTo(50);
+    assertThat(root(script)).isEqualTo(TreeSum.sum(leaves));
+    assertThat(script.readAll(Part.class)).isEmpty();
+    script.cluster.nodes().forEach(SimNode::kill);
+    script.cluster.nodes().forEach(SimNode::start);
+    script.finish();
+    assertThat(script.await(script.space.stats()))
+        .flatMap(Reply.Stats::rules)
+        .allMatch(rule -> rule.fired() == 0);
+    assertThat(root(script)).isEqualTo(TreeSum.sum(leaves));
+  }
+
+  @Test
+  void everyPartitionCommitsWithinTwoSecondsOfEachOfAHundredIsolations() {
+    Script script = new Script(3, 4, new TreeSum(false));
+    List<Note> everywhere = onePerPartition(script);
+    for (int i = 0; i < 100; i++) {
+      SimNode leader = script.leader(script.partition(0));
+      SimNode follower = script.cluster.node(leader.id() % 3 + 1);
+      Runnable mend = script.isolate(i % 2 == 0 ? leader : follower);
+      assertSavedWithin(2 * SECONDS, script, everywhere);
+      mend.run();
+      assertSavedWithin(2 * SECONDS, script, everywhere);
+      script.runFor(5 * SECONDS);
+    }
+  }
+
+  @Test
+  void aMoveLosesNothingThoughItsTargetSourceAndCoordinatorDieAtEachStage() {
+    Script script = new Script(3, 12, new TreeSum(false));
+    List<Part> leaves = TreeSum.leaves(100_000, 100_000);
+    script.await(script.space.write(leaves.subList(0, 90_000)));
+    script.finish();
+    script.cluster.add();
+    script.cluster.add();
+    script.runFor(SECONDS);
+    script.operator.drain(script.cluster.node(1));
+
+    int kills = 0;
+    for (int written = 90_000; written < leaves.size(); written += 250) {
+      script.world.timeline().runUntil(() -> !script.moves().isEmpty(), 3 * SECONDS);
+      script.runFor(script.world.dice().spread(MILLIS, 200 * MILLIS));
+      for (Placement move : script.moves().stream().limit(1).toList()) {
+        SimNode victim =
+            switch (kills++ % 3) {
+              case 0 -> script.cluster.node(Collections.max(move.replicas()));
+              case 1 -> script.cluster.node(move.holders().getLast());
+              default -> script.leader(Group.CONTROL);
+            };
+        victim.dropCache();
+        script.world.timeline().after(300 * MILLIS, victim::start);
+      }
+      script.await(script.space.write(leaves.subList(written, written + 250)));
+      script.finish();
+      assertThat(root(script)).isEqualTo(TreeSum.sum(leaves.subList(0, written + 250)));
+    }
+
+    script.rest();
+    assertThat(kills).isGreaterThanOrEqualTo(6);
+    assertThat(script.readAll(Subtotal.class).stream().filter(it -> it.vertex() >= 100_000))
+        .hasSize(leaves.size())
+        .allMatch(it -> it.amount() == it.vertex());
+    script.cluster.checkReplicasAgree();
+  }
+
+  @Test
+  void aThousandPartitionsEndTheirRunsExactlyWhileTheyAreRebalanced() {
+    Script script = new Script(8, 1000, new TreeSum(true));
+    for (int i = 0; i < 4; i++) {
+      script.cluster.add();
+    }
+    script.operator.drain(script.cluster.node(2));
+    script.world.timeline().runUntil(() -> script.cluster.map().orElseThrow().members().size() == 12, 5 * SECONDS);
+    script.runFor(4 * SECONDS);
+
+    long sum = 0;
+    for (int run = 0; run < 4; run++) {
+      List<Part> leaves = TreeSum.leaves(10_000 + run * 2000, 2000);
+      sum += TreeSum.sum(leaves);
+      script.await(script.space.write(leaves));
+      if (run % 2 == 1) {
+        SimNode victim = script.leader(script.partition(run / 2));
+        victim.dropCache();
+        script.world.timeline().after(300 * MILLIS, victim::start);
+      }
+      script.finish();
+      assertThat(script.moves()).as("moves under way at the finish").isNotEmpty();
+      assertThat(root(script)).isEqualTo(sum);
+    }
+  }
+
+  @Test
+  void bookkeepingLevelsOffAtAConstantLiveSize() {
+    Script script = new Script(3, 2, new TreeSum(false));
+    SpaceSpec spec = script.spec;
+    long[] words = new long[2000];
+    List<Long> diskBytes = new ArrayList<>();
+    List<Long> stateBytes = new ArrayList<>();
+    for (int minute = 0; minute < 45; minute++) {
+      spec = script.await(script.clients.upgrade(spec, new TreeSum(false)));
+      SimClients passing = new SimClients("client" + minute, script.world, script.cluster);
+      AsyncSpace space = script.await(passing.operator().space("test"));
+      for (int i = 0; i < 30; i++) {
+        Arrays.setAll(words, _ -> script.world.dice().nextLong());
+        script.await(space.write(new Note(1, words), new Part(10 + i % 10, 1)));
+        script.await(space.once(minute + ":" + i).write(new Part(10, 1)));
+        script.runFor(2 * SECONDS);
+      }
+      passing.process.die(false);
+      SimNode node = script.cluster.node(1);
+      diskBytes.add(node.disk.usedBytes());
+      stateBytes.add(
+          node.status().orElseThrow().replicas().stream().mapToLong(NodeStatus.Replica::sizeBytes).sum());
+    }
+
+    // A request's id is kept for eleven minutes, so the first fifteen are growth.
+    assertThat(Collections.max(stateBytes.subList(30, 45)))
+        .isLessThan(Collections.max(stateBytes.subList(15, 30)) * 21 / 20);
+    assertThat(Collections.max(diskBytes.subList(30, 45)))
+        .isLessThan(Collections.max(diskBytes.subList(15, 30)) * 5 / 4);
+  }
+
+  @Test
+  void onlyThePartitionsThatLackAMajorityStopAndTheyNameTheMissingNodes() {
+    Script script = new Script(6, 6, new TreeSum(false));
+    List<Note> notes = onePerPartition(script);
+    List<Integer> down = script.placement(script.partition(0)).replicas().subList(0, 2);
+    down.forEach(id -> script.cluster.node(id).kill());
+    script.runFor(3 * SECONDS);
+
+    AsyncSpace hasty = script.space.within(Duration.ofSeconds(3));
+    int served = 0;
+    for (int partition = 0; partition < 6; partition++) {
+      Note note = notes.get(partition);
+      CompletableFuture<Saved> write = hasty.write(note);
+      script.await(write.handle((_, _) -> true));
+      if (script.placement(script.partition(partition)).replicas().containsAll(down)) {
+        assertThat(write.exceptionNow())
+            .hasMessageContainingAll("node " + down.get(0), "node " + down.get(1));
+      } else {
+        assertThat(write).isCompleted();
+        assertThat(script.await(hasty.read(Match.of(Note.class).where(Note::key, note.key()))))
+            .isPresent();
+        served++;
+      }
+    }
+    assertThat(served).isPositive();
+    boolean finished = script.await(hasty.await(Duration.ZERO).handle((it, _) -> it != null && it.finished()));
+assertThat(finished).isFalse();
+  }
+
+  @Test
+  void aDiskFromWhenTheClusterHadOneNodeStartsNoSecondHistory() {
+    Script script = new Script(1, 1, new TreeSum(false));
+    SimNode first = script.cluster.node(1);
+    script.await(script.space.write(new Part(10, 1)));
+    Map<String, byte[]> copy = first.disk.copy();
+    script.cluster.add();
+    script.cluster.add();
+    script.rest();
+    script.await(script.space.write(new Part(10, 2)));
+
+    first.cutPower();
+    first.disk.restore(copy);
+    Runnable mend = script.isolate(first);
+    first.start();
+    script.runFor(20 * SECONDS);
+    assertThat(first.status().orElseThrow().replicas()).noneMatch(NodeStatus.Replica::sure);
+    assertThat(first.status().orElseThrow().problems()).anyMatch(it -> it.contains("--join"));
+
+    mend.run();
+    script.rest();
+    script.cluster.checkReplicasAgree();
+    assertThat(root(script)).isEqualTo(3);
+  }
+
+  /** Pays each bill once its account, on another partition, can cover it. */
+  private record Bills() implements Program {
+    record Funds(long account, long amount) {}
+
+    record Bill(long id, long account, long amount) {}
+
+    @Override
+    public void define(Rules rules) {
+      var keys = rules.ranged(2);
+      var funds = rules.table(Funds.class, keys, Funds::account);
+      rules
+          .rule("pay", rules.bag(Bill.class, keys, Bill::id))
+          .with(funds.existing(Bill::account))
+          .when((bill, slot) -> slot.get().amount >= bill.amount)
+          .fire((bill, slot, _) -> slot.set(new Funds(bill.account, slot.get().amount - bill.amount)));
+    }
+  }
+
+  @Test
+  void aDepositWakesATaskThatAGuardOnARemoteBalanceHeldBackWhicheverLeaderDied() {
+    Script script = new Script(3, 2, new Bills());
+    for (int partition = 0; partition < 2; partition++) {
+      script.await(script.space.write(new Bills.Funds(1, 5), new Bills.Bill(0, 1, 10)));
+      script.finish();
+      assertThat(script.readAll(Bills.Bill.class)).hasSize(1);
+      SimNode leader = script.leader(script.partition(partition));
+      leader.kill();
+
+      script.await(script.space.write(new Bills.Funds(1, 12)));
+      script.finish();
+
+      assertThat(script.readAll(Bills.Funds.class)).containsExactly(new Bills.Funds(1, 2));
+      leader.start();
+      script.rest();
+    }
+  }
+
+  private static long root(Script script) {
+    var root = Match.of(Subtotal.class).where(Subtotal::vertex, TreeSum.ROOT);
+    return script.await(script.space.read(root)).orElseThrow().amount();
+  }
+
+  private static List<Note> onePerPartition(Script script) {
+    var type = script.space.type("Note");
+    int count = script.spec.partitions();
+    return IntStream.range(0, count)
+        .mapToObj(
+            partition ->
+                LongStream.iterate(0, key -> key + 1)
+                    .filter(key -> type.partitionOf(new Key(key, 0), count) == partition)
+                    .mapToObj(key -> new Note(key, new long[1]))
+                    .findFirst()
+                    .orElseThrow())
+        .toList();
+  }
+
+  private static void assertSavedWithin(long nanos, Script script, List<Note> notes) {
+    long began = script.world.timeline().nanos();
+    script.await(script.space.write(notes));
+    assertThat(script.world.timeline().nanos() - began).isLessThan(nanos);
+  }
+}
