@@ -12,10 +12,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** One workload in one fresh space, from its first write to its verdict. On the loop thread. */
@@ -51,10 +51,10 @@ public final class Trial {
         .thenCompose(_ -> {
           phase = "acting";
           List<Workload.Actor> actors = workload.actors();
-              IntStream.range(0, actors.size()).forEach(acting::add);
-              for (int i = 0; i < actors.size(); i++) {
-                repeat(actors.get(i), i);
-              }
+          IntStream.range(0, actors.size()).forEach(acting::add);
+          for (int i = 0; i < actors.size(); i++) {
+            repeat(actors.get(i), i);
+          }
           return stopped;
         })
         .thenCompose(_ -> workload.windDown(session));
@@ -66,13 +66,16 @@ public final class Trial {
 
   /** What the trial is doing and what last held it up, for when it takes too long. */
   public String state() {
-    return phase + (acting.isEmpty() ? "" : " as actors " + acting) + "; the last setback was: " + session.lastSetback();
+    return phase
+        + (acting.isEmpty() ? "" : " as actors " + acting)
+        + "; the last setback was: "
+        + session.lastSetback();
   }
 
   private void repeat(Workload.Actor actor, int number) {
     if (stopping) {
       acting.remove(number);
-if (acting.isEmpty()) {
+      if (acting.isEmpty()) {
         stopped.complete(true);
       }
       return;

@@ -92,7 +92,8 @@ class SerialReplayTest {
   private Verdict judge(List<TraceEvent> trace, List<Record> tuples) {
     Verdict verdict = new Verdict();
     SerialReplay.check(
-        new Ending(List.of(schema), tuples, List.of(), Optional.of(List.of(trace)), false), verdict);
+        new Ending(List.of(schema), tuples, List.of(), Optional.of(List.of(trace)), false),
+        verdict);
     return verdict;
   }
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * is the design's assumption: it spoils a disk only once the last spoilt one has been repaired.
  */
 final class Nemesis {
-  private static final int MOST_NODES = 8;
+  static final int MOST_NODES = 8;
 
   private final World world;
   private final Dice dice;

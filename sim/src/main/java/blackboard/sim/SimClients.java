@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** A process with a few real clients, one of which also acts as the operator. */
 final class SimClients {
@@ -44,7 +45,9 @@ final class SimClients {
             thrown -> {
               throw new Failure("a client crashed", thrown);
             });
-    List<String> seeds = cluster.nodes().stream().map(SimNode::address).toList();
+    // Nodes that have yet to join are listed too, since all the first ones may go.
+    List<String> seeds =
+        IntStream.rangeClosed(1, Nemesis.MOST_NODES).mapToObj(SimNode::addressOf).toList();
     for (int i = 0; i < CLIENT_COUNT; i++) {
       var settings = new Client.Settings(5000, world.dice().spread(500, 2000), 1 << 20);
       clients.add(

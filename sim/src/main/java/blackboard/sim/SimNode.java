@@ -42,6 +42,10 @@ final class SimNode {
   }
 
   String address() {
+    return addressOf(id);
+  }
+
+  static String addressOf(int id) {
     return "node" + id + ":7000";
   }
 

@@ -43,7 +43,7 @@ final class SimProcess implements Network {
     this.network = world.network();
     this.dice = world.dice();
     this.uncaught = uncaught;
-    clockRate = dice.chance(0.2) ? dice.nextDouble(0.7, 1.4) : 1;
+    clockRate = world.weather().clockRate();
     // A real monotonic clock starts anywhere, below zero too.
     clockOffsetNanos = dice.nextLong(-1L << 55, 1L << 55);
     nanosPerReading = dice.spread(MICROS, 300 * MICROS);

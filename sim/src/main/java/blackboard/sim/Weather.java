@@ -14,6 +14,7 @@ final class Weather {
   private final double resetRate;
   private final double stallRate;
   private final double mischiefRate;
+  private double skewRate = 0.2;
   private boolean stormy;
 
   Weather(Dice dice) {
@@ -25,6 +26,15 @@ final class Weather {
     resetRate = dice.rate(0.01);
     stallRate = dice.rate(0.01);
     mischiefRate = dice.rate(0.2);
+  }
+
+  /** From now on, processes start with clocks that keep good time. */
+  void keepClocksTrue() {
+    skewRate = 0;
+  }
+
+  double clockRate() {
+    return dice.chance(skewRate) ? dice.nextDouble(0.7, 1.4) : 1;
   }
 
   void setStormy(boolean stormy) {

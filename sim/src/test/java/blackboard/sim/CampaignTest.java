@@ -53,9 +53,8 @@ class CampaignTest {
             .start();
     List<String> here =
         LongStream.rangeClosed(1, seeds)
-            .mapToObj(
-                seed ->
-                    seed + " " + Long.toHexString(Campaign.runSeed(seed, _ -> {}).fingerprint()))
+            .mapToObj(seed ->
+                seed + " " + Long.toHexString(Campaign.runSeed(seed, _ -> {}).fingerprint()))
             .toList();
 
     assertThat(other.inputReader().lines().toList()).isEqualTo(here).doesNotHaveDuplicates();

@@ -36,6 +36,7 @@ final class Script {
   final AsyncSpace space;
 
   Script(int nodes, int partitions, Program program) {
+    world.weather().keepClocksTrue();
     cluster = new SimCluster(world, SIZES, nodes, UnaryOperator.identity());
     clients = new SimClients("clients", world, cluster);
     operator = new Operator(world, cluster, clients);
@@ -50,7 +51,7 @@ final class Script {
   }
 
   void rest() {
-    cluster.await("rest", 10 * PROGRESS_NANOS, cluster::unrest);
+    cluster.await("rest", PROGRESS_NANOS, cluster::unrest);
   }
 
   void runFor(long nanos) {
@@ -74,7 +75,9 @@ final class Script {
 
   SimNode leader(Group group) {
     cluster.await(
-        "a leader", PROGRESS_NANOS, () -> cluster.leader(group).isPresent() ? Optional.empty() : Optional.of("none"));
+        "a leader",
+        PROGRESS_NANOS,
+        () -> cluster.leader(group).isPresent() ? Optional.empty() : Optional.of("none"));
     return cluster.leader(group).orElseThrow();
   }
 

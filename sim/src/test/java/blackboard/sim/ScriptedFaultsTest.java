@@ -122,7 +122,10 @@ class ScriptedFaultsTest {
       script.cluster.add();
     }
     script.operator.drain(script.cluster.node(2));
-    script.world.timeline().runUntil(() -> script.cluster.map().orElseThrow().members().size() == 12, 5 * SECONDS);
+    script
+        .world
+        .timeline()
+        .runUntil(() -> script.cluster.map().orElseThrow().members().size() == 12, 5 * SECONDS);
     script.runFor(4 * SECONDS);
 
     long sum = 0;
@@ -162,7 +165,9 @@ class ScriptedFaultsTest {
       SimNode node = script.cluster.node(1);
       diskBytes.add(node.disk.usedBytes());
       stateBytes.add(
-          node.status().orElseThrow().replicas().stream().mapToLong(NodeStatus.Replica::sizeBytes).sum());
+          node.status().orElseThrow().replicas().stream()
+              .mapToLong(NodeStatus.Replica::sizeBytes)
+              .sum());
     }
 
     // A request's id is kept for eleven minutes, so the first fifteen are growth.
@@ -197,8 +202,9 @@ class ScriptedFaultsTest {
       }
     }
     assertThat(served).isPositive();
-    boolean finished = script.await(hasty.await(Duration.ZERO).handle((it, _) -> it != null && it.finished()));
-assertThat(finished).isFalse();
+    boolean finished =
+        script.await(hasty.await(Duration.ZERO).handle((it, _) -> it != null && it.finished()));
+    assertThat(finished).isFalse();
   }
 
   @Test
@@ -240,7 +246,8 @@ assertThat(finished).isFalse();
           .rule("pay", rules.bag(Bill.class, keys, Bill::id))
           .with(funds.existing(Bill::account))
           .when((bill, slot) -> slot.get().amount >= bill.amount)
-          .fire((bill, slot, _) -> slot.set(new Funds(bill.account, slot.get().amount - bill.amount)));
+          .fire((bill, slot, _) ->
+              slot.set(new Funds(bill.account, slot.get().amount - bill.amount)));
     }
   }
 
@@ -272,13 +279,12 @@ assertThat(finished).isFalse();
     var type = script.space.type("Note");
     int count = script.spec.partitions();
     return IntStream.range(0, count)
-        .mapToObj(
-            partition ->
-                LongStream.iterate(0, key -> key + 1)
-                    .filter(key -> type.partitionOf(new Key(key, 0), count) == partition)
-                    .mapToObj(key -> new Note(key, new long[1]))
-                    .findFirst()
-                    .orElseThrow())
+        .mapToObj(partition ->
+            LongStream.iterate(0, key -> key + 1)
+                .filter(key -> type.partitionOf(new Key(key, 0), count) == partition)
+                .mapToObj(key -> new Note(key, new long[1]))
+                .findFirst()
+                .orElseThrow())
         .toList();
   }
 

@@ -42,13 +42,12 @@ record TreeSum(boolean inRuns) implements Program {
     rules
         .rule("add", parts)
         .with(subtotals.slot())
-        .fire(
-            (part, subtotal, out) -> {
-              long before = subtotal.exists() ? subtotal.get().amount : 0;
-              subtotal.set(new Subtotal(part.vertex, before + part.amount));
-              if (part.vertex > ROOT) {
-                out.emit(parts, new Part(part.vertex / FAN_IN, part.amount));
-              }
-            });
+        .fire((part, subtotal, out) -> {
+          long before = subtotal.exists() ? subtotal.get().amount : 0;
+          subtotal.set(new Subtotal(part.vertex, before + part.amount));
+          if (part.vertex > ROOT) {
+            out.emit(parts, new Part(part.vertex / FAN_IN, part.amount));
+          }
+        });
   }
 }

@@ -90,7 +90,8 @@ record Changes(
     if (turn.mayMeetReservations()) {
       turn.need(
           parcels.stream()
-              .filter(parcel -> isSeenWhole(Search.type(engine.schema(), parcel.type())))
+              .filter(parcel ->
+                  isAheadOfTheSpace() || isSeenWhole(Search.type(engine.schema(), parcel.type())))
               .map(Parcel::spot)
               .collect(Collectors.toCollection(LinkedHashSet::new)));
     }
@@ -139,7 +140,7 @@ record Changes(
 
   private Reply complete(Request.Complete complete, Turn turn) {
     Engine engine = turn.engine();
-    if (ledger.phase().paused()) {
+    if (ledger.phase().paused() || isAheadOfTheSpace()) {
       // Its outputs could still be in flight when the next revision starts.
       throw new Refusal(Reply.Why.BUSY, "the space is changing its program; try again");
     }
@@ -271,6 +272,17 @@ record Changes(
   private static boolean triggersRule(Engine engine, List<Tuple> tuples) {
     return engine.schema().rules().stream()
         .anyMatch(rule -> tuples.stream().anyMatch(tuple -> tuple.type() == rule.trigger().id()));
+  }
+
+  /**
+   * Whether this node may have only a newer program than the one whose tasks run elsewhere. Then it
+   * cannot tell which bags those tasks see whole.
+   */
+  private boolean isAheadOfTheSpace() {
+    return surroundings
+        .program()
+        .filter(it -> it.spec().revision() > Math.max(1, ledger.phase().revision()))
+        .isPresent();
   }
 
   /** Whether tasks rely on seeing all there is at a key, so that it cannot change under them. */

@@ -34,6 +34,10 @@ public final class Raft {
   public static final int DATA = 0;
 
   private static final int MEMBERS = 1;
+
+  /** How long a leader that was heard from while it counted as unreachable has to be reached. */
+  private static final int LATE_WORD_MILLIS = 500;
+
   private static final Codec<Members> MEMBERS_CODEC = Codec.of(Members.class);
 
   /** A leader's view of another member. */
@@ -302,8 +306,11 @@ public final class Raft {
     if (leader != null) {
       leader.followers().forEach(each -> each.probeDue = true);
       environment.flushSoon();
-    } else if (follower != null) {
+    } else if (follower != null && environment.reachable(follower.leader)) {
       send(follower.leader, new Seek());
+    } else if (follower != null) {
+      // Its last message came after it was given up, so no news of losing it will come again.
+      loseLeader();
     }
   }
 
@@ -443,6 +450,9 @@ public final class Raft {
       check(leader() == 0, "node " + node + " leads too");
       follower = new Follower(this, node);
       elections.leaderFound();
+      if (!environment.reachable(node)) {
+        environment.schedule(LATE_WORD_MILLIS, this::audit);
+      }
     }
     return true;
   }
