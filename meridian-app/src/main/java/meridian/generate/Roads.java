@@ -2,6 +2,7 @@ package meridian.generate;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import meridian.graph.BadInputException;
 import meridian.graph.Earth;
 import meridian.graph.Graph;
 
@@ -28,6 +29,9 @@ final class Roads {
   final long minute;
 
   Roads(Graph graph, Dice dice) {
+    if (graph.edgeCount() == 0) {
+      throw new BadInputException("the graph has no edges");
+    }
     kinds = new byte[graph.edgeCount()];
     Graph.Coordinates at = graph.coordinates();
     float[] scores = at == null ? usage(graph, dice) : new float[graph.edgeCount()];

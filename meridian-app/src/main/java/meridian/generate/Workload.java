@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
-import meridian.graph.BadInputException;
 import meridian.graph.Graph;
 import meridian.graph.Origin;
 
@@ -45,9 +44,6 @@ public final class Workload {
 
   /** The seed decides which places are busy. */
   public static Workload of(Graph graph, long seed) {
-    if (graph.edgeCount() == 0) {
-      throw new BadInputException("the graph has no edges to make traffic for");
-    }
     var workload = new Workload(graph, seed);
     var traffic = workload.traffic(seed + 1);
     var covered = new IntHashSet();
