@@ -174,6 +174,10 @@ final class Attempt implements Out {
     return Parcel.of(type, tuple, scratch.toArray());
   }
 
+  long outputBytes() {
+    return outputBytes;
+  }
+
   void spend(int bytes) {
     if (!inBody) {
       throw new IllegalStateException("when() may only look at its inputs; change them in fire()");

@@ -18,6 +18,9 @@ public final class Engine {
   /** With this many tasks ready, further arrivals are cheaper left on their channels. */
   private static final int ENOUGH_READY = 64;
 
+  /** A round is decided in one entry, so its later tasks wait once it has written this much. */
+  private static final int ROUND_OUTPUT_BYTES = 4 << 20;
+
   private final Context context;
   private final Post post;
   private final Plan plan;
@@ -189,10 +192,14 @@ public final class Engine {
   private void decide(Round round) {
     // Keys lent in an earlier run may lack writes that were admitted since.
     boolean current = !plan.schema.inRuns() || round.version == version;
+    long mostBytes = runner.outputBytes() + ROUND_OUTPUT_BYTES;
     for (Task task : round.tasks) {
-      if (!current
-          || !agenda.isEnabled(task)
-          || runner.run(task, round) == Runner.Outcome.NEEDS_ROUND) {
+      if (!current || !agenda.isEnabled(task) || runner.outputBytes() > mostBytes) {
+        agenda.add(task);
+      } else if (round.lacksRowsOf(task) && round.tasks.size() > 1) {
+        task.needsOwnRound = true;
+        agenda.add(task);
+      } else if (runner.run(task, round) == Runner.Outcome.NEEDS_ROUND) {
         agenda.add(task);
       }
     }

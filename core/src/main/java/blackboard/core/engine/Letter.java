@@ -12,8 +12,14 @@ public sealed interface Letter {
     static final int ALL = Integer.MAX_VALUE;
   }
 
-  /** The rows at the reserved keys, as a delta from nothing. */
-  record Grant(long round, byte[] rows) implements Letter {}
+  /**
+   * The rows at the reserved keys, as a delta from nothing.
+   *
+   * @param withheld the keys whose rows did not fit
+   */
+  record Grant(long round, byte[] rows, List<Spot> withheld) implements Letter {
+    static final int MOST_BYTES = 40 << 20;
+  }
 
   /** Applies a delta to the granted rows, asks for a {@link Wake} for some keys, and frees all. */
   record Release(long round, byte[] changes, List<Spot> wakeFor) implements Letter {}

@@ -25,6 +25,7 @@ final class Reservations {
 
   private static final Codec<Stored> STORED = Codec.of(Stored.class);
   private static final byte[] NOTHING = {};
+  private static final int ROW_OVERHEAD_BYTES = 16;
 
   /** The second part of the key of a reservation's row, and of the mark that it was granted. */
   private static final long KEYS = 0;
@@ -124,29 +125,46 @@ final class Reservations {
     store.put(Trees.RESERVATIONS, name.partition(), GRANTED, name.round(), NOTHING);
     var out = new Output();
     var rows = new Delta(out);
-    keys.forEach(wanted -> lend(wanted, rows));
-    post.send((int) name.partition(), new Letter.Grant(name.round(), out.toArray()));
+    var withheld = new ArrayList<Spot>();
+    for (Wanted wanted : keys) {
+      if (!lend(wanted, rows, Letter.Grant.MOST_BYTES - out.size())) {
+        withheld.add(wanted.spot());
+      }
+    }
+    post.send((int) name.partition(), new Letter.Grant(name.round(), out.toArray(), withheld));
   }
 
-  private void lend(Wanted wanted, Delta rows) {
+  /** Adds a key's rows to a grant, unless they need more than the room that is left. */
+  private boolean lend(Wanted wanted, Delta grant, long roomBytes) {
     Spot spot = wanted.spot();
-    int[] left = {wanted.most()};
+    var rows = new ArrayList<Row>(1);
+    long[] bytes = {0};
     store.scanAt(
         Trees.tuples(spot.type()),
         spot.high(),
         spot.low(),
         Long.MIN_VALUE,
         row -> {
-          boolean aside = Tuples.isAside(store, spot.type(), row.high(), row.low(), row.row());
-          if (aside && wanted.most() != Wanted.ALL) {
-            return true;
+          if (wanted.most() == Wanted.ALL || !isAside(spot, row)) {
+            rows.add(row);
+            bytes[0] += row.bytes().length + ROW_OVERHEAD_BYTES;
           }
-          if (aside) {
-            // The round need only know that it may not take this tuple, not why.
-            rows.add(Trees.leased(spot.type()), new Row(row.high(), row.low(), row.row(), NOTHING));
-          }
-          rows.add(Trees.tuples(spot.type()), row);
-          return --left[0] > 0;
+          return rows.size() < wanted.most() && bytes[0] <= roomBytes;
         });
+    if (bytes[0] > roomBytes) {
+      return false;
+    }
+    for (Row row : rows) {
+      grant.add(Trees.tuples(spot.type()), row);
+      if (isAside(spot, row)) {
+        // The round need only know that it may not take this tuple, not why.
+        grant.add(Trees.leased(spot.type()), new Row(row.high(), row.low(), row.row(), NOTHING));
+      }
+    }
+    return true;
+  }
+
+  private boolean isAside(Spot spot, Row row) {
+    return Tuples.isAside(store, spot.type(), row.high(), row.low(), row.row());
   }
 }

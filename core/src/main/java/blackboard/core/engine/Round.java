@@ -3,9 +3,11 @@ package blackboard.core.engine;
 import blackboard.core.engine.Letter.Wanted;
 import blackboard.core.store.Store;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,10 @@ final class Round {
 
   final List<Integer> partitions;
   final long version;
+
+  /** The keys that were granted without their rows, which were too many. */
+  final Set<Spot> withheld = new HashSet<>();
+
   int loansGranted;
   Locks.@Nullable Claim localClaim;
   private long nextRow = FIRST_NEW_ROW;
@@ -68,6 +74,11 @@ final class Round {
       }
     }
     throw new IllegalStateException("round " + number + " does not need partition " + partition);
+  }
+
+  boolean lacksRowsOf(Task task) {
+    return !withheld.isEmpty()
+        && task.keys.stream().anyMatch(need -> withheld.contains(need.spot()));
   }
 
   long newRow() {

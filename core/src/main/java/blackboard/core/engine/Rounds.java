@@ -70,9 +70,12 @@ final class Rounds {
       }
       ArrayDeque<Task> waiting = entry.getValue();
       var tasks = new ArrayList<Task>();
-      while (!waiting.isEmpty() && tasks.size() < MOST_TASKS) {
+      do {
         tasks.add(waiting.remove());
-      }
+      } while (!waiting.isEmpty()
+          && tasks.size() < MOST_TASKS
+          && !tasks.getFirst().needsOwnRound
+          && !waiting.element().needsOwnRound);
       var round = new Round(context.newNumber(), version, entry.getKey(), tasks);
       if (waiting.isEmpty()) {
         entries.remove();
@@ -92,6 +95,7 @@ final class Rounds {
     Round.Loan loan = round.loan(from);
     Delta.apply(new Input(grant.rows()), loan.rows);
     loan.rowsAsLent = loan.rows.fork();
+    round.withheld.addAll(grant.withheld());
     round.loansGranted++;
     reserveNext(round);
   }

@@ -24,6 +24,8 @@ final class Runner {
   /** Whether this node has no room for tasks that leave more tuples than they find. */
   boolean nodeIsFull;
 
+  private long outputBytes;
+
   /** How an attempt ended. */
   enum Outcome {
     /** It is settled: committed, blocked, held, parked, or no longer wanted. */
@@ -94,6 +96,11 @@ final class Runner {
     return Outcome.SETTLED;
   }
 
+  /** What all committed tasks have written. */
+  long outputBytes() {
+    return outputBytes;
+  }
+
   private byte @Nullable [] storedTrigger(Task task) {
     return Tuples.isAside(context.store, task.type(), task.high, task.low, task.row)
         ? null
@@ -110,6 +117,11 @@ final class Runner {
     attempt.nameKeys(trigger, role.shared());
     if (round == null ? !areAllFreeHere(attempt.needs) : !attempt.needs.equals(task.keys)) {
       return Step.RESERVE;
+    }
+    if (round != null && round.lacksRowsOf(task)) {
+      throw new IllegalStateException(
+          "a task may see at most %d bytes of tuples on another partition"
+              .formatted(Letter.Grant.MOST_BYTES));
     }
     tally.sample(role.type(), trigger);
     if (!attempt.fire(trigger)) {
@@ -174,6 +186,7 @@ final class Runner {
       }
     }
     tally.fired(task.rule);
+    outputBytes += attempt.outputBytes();
   }
 
   private boolean isGuarded(Parcel parcel) {

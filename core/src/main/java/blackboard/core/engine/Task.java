@@ -22,6 +22,9 @@ final class Task {
   long priority;
   long dueMillis;
 
+  /** Whether it once shared a round whose rows were too many to lend. */
+  boolean needsOwnRound;
+
   /** While it is blocked, the keys that it waits on; while in a round, those that it needs. */
   List<Need> keys = List.of();
 

@@ -26,6 +26,9 @@ final class Calls {
 
   private static final int WATCH_QUEUES = 8;
 
+  /** All of it could come in one entry, beside the largest task. */
+  private static final int MOST_WATCH_BYTES = 48 << 20;
+
   private final Context context;
   private final Outgoing outgoing;
   private final long queueBytes;
@@ -65,7 +68,9 @@ final class Calls {
     queueBytes = surroundings.queueBytes();
     sessions = new Sessions(context);
     leases = new Leases(context);
-    watches = new Watches(context, outgoing, Math.max(1 << 20, WATCH_QUEUES * queueBytes));
+    watches =
+        new Watches(
+            context, outgoing, Math.clamp(WATCH_QUEUES * queueBytes, 1 << 20, MOST_WATCH_BYTES));
     changes = new Changes(context, ledger, surroundings, leases, watches, peeks, isBacklogged);
   }
 
