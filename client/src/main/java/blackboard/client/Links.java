@@ -18,10 +18,11 @@ import org.jspecify.annotations.Nullable;
  * The connections to nodes, and the calls that are open on each. It belongs to the loop thread.
  *
  * <p>A paused or cut-off node closes nothing, so a link that is silent while calls are open is
- * pinged, and given up if that goes unanswered. Silence is counted in ticks rather than read from
- * the clock, so that a pause of this process is not blamed on the nodes. A new link carries calls
- * only once its first ping is answered: a change to a node that is down is then known not to have
- * been sent.
+ * pinged. If that goes unanswered its callers are told to try elsewhere, but the link stays for a
+ * while yet: a node that is only slow will still answer, and asking it again would slow it more.
+ * Silence is counted in ticks rather than read from the clock, so that a pause of this process is
+ * not blamed on the nodes. A new link carries calls only once its first ping is answered: a change
+ * to a node that is down is then known not to have been sent.
  */
 final class Links {
   /** How a call ended. */
@@ -33,7 +34,7 @@ final class Links {
 
   record Lost(boolean sent, String reason) implements Outcome {}
 
-  /** How many ticks make up the silence after which a node is given up. */
+  /** How many ticks make up the silence after which a node gets no more calls. */
   private static final int SILENT_TICKS = 10;
 
   private static final int PING_TICKS = 2;
@@ -41,15 +42,31 @@ final class Links {
   /** After these, a call that any replica could answer goes to another. */
   private static final int HASTY_TICKS = 4;
 
-  /** A first answer may have to wait for a handshake in a process that has just started. */
-  private static final int OPENING_TICKS = 100;
+  /** After these the connection is closed, since a new one may get through where it cannot. */
+  private static final int DEAD_TICKS = 60;
 
   private static final int IDLE_TICKS = 3000;
   private static final long REOPEN_NANOS = 100_000_000;
   private static final long PING = 0;
   private static final Codec<Envelope> ENVELOPES = Codec.of(Envelope.class);
 
-  private record Open(Envelope envelope, long deadlineNanos, Consumer<Outcome> then) {}
+  static final String SILENT = "it does not answer";
+
+  private static final class Open {
+    final Envelope envelope;
+    final long deadlineNanos;
+    final Consumer<Outcome> then;
+    final @Nullable Runnable stalled;
+    boolean told;
+
+    Open(
+        Envelope envelope, long deadlineNanos, Consumer<Outcome> then, @Nullable Runnable stalled) {
+      this.envelope = envelope;
+      this.deadlineNanos = deadlineNanos;
+      this.then = then;
+      this.stalled = stalled;
+    }
+  }
 
   private final Network network;
   private final long silenceMillis;
@@ -70,6 +87,18 @@ final class Links {
   /** Sends one call. {@code then} runs once, and never before this returns. */
   void call(
       String address, LongFunction<Envelope> envelope, long deadlineNanos, Consumer<Outcome> then) {
+    call(address, envelope, deadlineNanos, then, null);
+  }
+
+  /**
+   * If the node falls silent, {@code stalled} runs and the call stays open, instead of being lost.
+   */
+  void call(
+      String address,
+      LongFunction<Envelope> envelope,
+      long deadlineNanos,
+      Consumer<Outcome> then,
+      @Nullable Runnable stalled) {
     Link link = links.computeIfAbsent(address, Link::new);
     link.reopenIfDue();
     if (closed || link.failure != null) {
@@ -78,7 +107,7 @@ final class Links {
       return;
     }
     long number = ++lastCall;
-    link.add(number, new Open(envelope.apply(number), deadlineNanos, then));
+    link.add(number, new Open(envelope.apply(number), deadlineNanos, then, stalled));
   }
 
   /** Whether a node is worth calling. Asking about one that is not starts to probe it. */
@@ -115,6 +144,7 @@ final class Links {
     private int silentTicks;
     private int idleTicks;
     private long queuedBytes;
+    private long receivedBytes;
     private long openedNanos;
 
     /** Why the node was last given up, until it is heard again. */
@@ -137,7 +167,7 @@ final class Links {
     void add(long number, Open call) {
       open.put(number, call);
       idleTicks = 0;
-      if (proven && connection != null) connection.send(ENVELOPES.encode(call.envelope()));
+      if (proven && connection != null) connection.send(ENVELOPES.encode(call.envelope));
       keepTicking();
     }
 
@@ -155,7 +185,7 @@ final class Links {
       failure = null;
       if (!proven) {
         proven = true;
-        for (Open held : open.values()) from.send(ENVELOPES.encode(held.envelope()));
+        for (Open held : open.values()) from.send(ENVELOPES.encode(held.envelope));
       }
       switch (envelope) {
         case Envelope.Answer(long call, byte[] body) -> end(call, new Answered(body));
@@ -169,7 +199,7 @@ final class Links {
     private void end(long number, Outcome outcome) {
       if (number == PING) pinging = false;
       Open call = open.remove(number);
-      if (call != null) call.then().accept(outcome);
+      if (call != null) call.then.accept(outcome);
     }
 
     @Override
@@ -188,27 +218,32 @@ final class Links {
         }
         return;
       }
-      // A long frame holds the ping up behind it, but a node that takes it in is alive.
-      boolean draining = connection.queuedBytes() < queuedBytes;
+      // A long frame in either direction holds the ping up, but shows that the node is alive.
+      boolean moving =
+          connection.queuedBytes() < queuedBytes || connection.receivedBytes() > receivedBytes;
       queuedBytes = connection.queuedBytes();
-      silentTicks = draining ? Math.min(silentTicks, PING_TICKS) : silentTicks + 1;
+      receivedBytes = connection.receivedBytes();
+      silentTicks = moving ? Math.min(silentTicks + 1, PING_TICKS) : silentTicks + 1;
       if (silentTicks >= PING_TICKS && !pinging) {
         pinging = true;
         connection.send(ping);
       }
-      if (silentTicks >= (proven ? SILENT_TICKS : OPENING_TICKS)) {
-        fail("it does not answer");
-      } else if (silentTicks >= SILENT_TICKS) {
-        failure = "it does not answer";
-        lose(_ -> true, failure);
-      } else {
-        boolean slow = silentTicks >= HASTY_TICKS;
-        long now = network.nanos();
-        lose(
-            call ->
-                now - call.deadlineNanos() >= 0
-                    || (slow && call.envelope() instanceof Envelope.ToReplica),
-            "it did not answer in time");
+      if (silentTicks >= DEAD_TICKS) {
+        fail(SILENT);
+        return;
+      }
+      boolean silent = silentTicks >= SILENT_TICKS;
+      if (silent) failure = SILENT;
+      long now = network.nanos();
+      lose(call -> now - call.deadlineNanos >= 0 || (silent && (!proven || call.stalled == null)));
+      if (silentTicks < HASTY_TICKS) return;
+      for (Open call : List.copyOf(open.values())) {
+        if (call.stalled != null
+            && !call.told
+            && (silent || call.envelope instanceof Envelope.ToReplica)) {
+          call.told = true;
+          call.stalled.run();
+        }
       }
     }
 
@@ -218,7 +253,7 @@ final class Links {
       disconnect();
       List<Open> calls = List.copyOf(open.values());
       open.clear();
-      for (Open call : calls) call.then().accept(lost);
+      for (Open call : calls) call.then.accept(lost);
     }
 
     private void disconnect() {
@@ -228,15 +263,16 @@ final class Links {
       pinging = false;
       silentTicks = 0;
       queuedBytes = 0;
+      receivedBytes = 0;
       if (old != null) old.close();
     }
 
-    private void lose(Predicate<Open> which, String reason) {
+    private void lose(Predicate<Open> which) {
       List<Open> calls = open.values().stream().filter(which).toList();
       if (calls.isEmpty()) return;
       open.values().removeIf(which);
-      var lost = new Lost(proven, reason);
-      for (Open call : calls) call.then().accept(lost);
+      var lost = new Lost(proven, SILENT);
+      for (Open call : calls) call.then.accept(lost);
     }
   }
 }

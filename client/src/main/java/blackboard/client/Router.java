@@ -13,9 +13,11 @@ import blackboard.wire.control.Member;
 import blackboard.wire.control.Placement;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -65,7 +67,7 @@ final class Router {
       boolean changes,
       long waitMillis) {}
 
-  /** A node that answers pings, but not a call for this long past its wait, is asked again. */
+  /** A leader that answers pings, but not a call for this long past its wait, is asked again. */
   private static final long ANSWER_MILLIS = 10_000;
 
   private static final int EAGER_TRIES = 3;
@@ -113,6 +115,9 @@ final class Router {
     /** The nodes that failed this call in the present round of the replicas. */
     private final List<Integer> tried = new ArrayList<>();
 
+    /** The nodes that fell silent with a copy of this call, which they may yet answer. */
+    private final Set<Integer> stalled = new HashSet<>();
+
     private int tries;
     private boolean mayHaveApplied;
     private Reason reason = Reason.UNAVAILABLE;
@@ -126,7 +131,7 @@ final class Router {
     }
 
     void attempt() {
-      if (closed) return;
+      if (closed || result.isDone()) return;
       ClusterMap map = directory.known().orElseThrow();
       Optional<Placement> placement = map.placement(errand.group());
       if (placement.isEmpty()) {
@@ -154,16 +159,45 @@ final class Router {
         heard(node, new Links.Lost(false, "it is not a member"));
         return;
       }
+      if (stalled.contains(node)) {
+        heard(node, new Links.Lost(true, Links.SILENT));
+      } else {
+        send(node, member.get().address(), now);
+      }
+    }
+
+    private void send(int node, String address, long now) {
       byte[] body = errand.body().apply((now - startNanos) / 1_000_000);
+      boolean toLeader = errand.target() instanceof Leader;
       long answerNanos = (errand.waitMillis() + ANSWER_MILLIS) * 1_000_000;
       links.call(
-          member.get().address(),
+          address,
           call ->
-              errand.target() instanceof Leader
+              toLeader
                   ? new Envelope.ToLeader(call, errand.group(), body)
                   : new Envelope.ToReplica(call, errand.group(), body),
-          now + Math.min(answerNanos, deadlineNanos - now),
-          outcome -> heard(node, outcome));
+          toLeader ? now + Math.min(answerNanos, deadlineNanos - now) : deadlineNanos,
+          outcome -> {
+            if (!stalled.remove(node)) {
+              heard(node, outcome);
+            } else if (outcome instanceof Links.Answered(byte[] late)) {
+              acceptIfGood(late);
+            }
+          },
+          () -> {
+            stalled.add(node);
+            heard(node, new Links.Lost(true, Links.SILENT));
+          });
+    }
+
+    /** The trip has gone on meanwhile, and deals with anything but success there. */
+    private void acceptIfGood(byte[] body) {
+      try {
+        R reply = errand.replies().decode(body);
+        if (errand.judge().apply(reply).isEmpty()) result.complete(reply);
+      } catch (MalformedException _) {
+        // The next copy to reach that node reports it.
+      }
     }
 
     /** Reads start at the leader too: it has a version first, and leaders are spread evenly. */

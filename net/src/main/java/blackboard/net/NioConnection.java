@@ -30,6 +30,7 @@ final class NioConnection implements Network.Connection {
   private @Nullable SelectionKey key;
   private @Nullable Transport transport;
   private boolean reading = true;
+  private long receivedBytes;
   private boolean writeUnfinished;
   private boolean readDue;
   private boolean flushDue;
@@ -71,6 +72,11 @@ final class NioConnection implements Network.Connection {
   @Override
   public long queuedBytes() {
     return queue.sizeBytes();
+  }
+
+  @Override
+  public long receivedBytes() {
+    return receivedBytes;
   }
 
   @Override
@@ -236,6 +242,7 @@ final class NioConnection implements Network.Connection {
           fail(ended("the other end closed the connection"));
           return;
         }
+        receivedBytes += input.position();
         boolean more = !input.hasRemaining();
         deliver(input.flip());
         if (!more) {

@@ -30,6 +30,13 @@ public interface Network extends java.util.concurrent.Executor {
     /** Bytes queued and not yet handed to the operating system. */
     long queuedBytes();
 
+    /**
+     * Bytes that have arrived so far, which rises during a long frame. 0 if frames arrive whole.
+     */
+    default long receivedBytes() {
+      return 0;
+    }
+
     /** Stops or resumes reading, to push back on the sender. */
     void setReading(boolean reading);
 
