@@ -290,9 +290,10 @@ public final class Client implements AutoCloseable {
 
   /** Waits until every partition runs a revision or a later one. */
   public CompletableFuture<SpaceSpec> awaitRevision(SpaceSpec spec) {
+    // Every node loads the program, and a space with many partitions may have many on one machine.
+    long millis = settings.timeoutMillis() + 200L * spec.partitions();
     return currentMap()
-        .thenCompose(_ ->
-            onLoop(() -> Revisions.await(open(spec).partitions, spec, settings.timeoutMillis())));
+        .thenCompose(_ -> onLoop(() -> Revisions.await(open(spec).partitions, spec, millis)));
   }
 
   /** Fails the calls that have not ended, and closes the connections. The network stays. */

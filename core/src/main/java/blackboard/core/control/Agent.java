@@ -73,7 +73,7 @@ public final class Agent implements Owner {
             this);
     calls = new Calls(host, config.tuning());
     feed = new MapFeed(self, config, parts, calls, history, this::mapChanged);
-    jars = new Jars(parts.storage(), calls, feed::parent, this::anyPeer);
+    jars = new Jars(parts.storage(), calls, this::anyPeer);
     meter = new LoadMeter(self, config, parts, host, calls);
     replicas = new Replicas(self, map.cluster(), config, parts, host, calls, jars, meter);
   }

@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 /** An agent's calls to the control group and to other nodes. A failure comes back as a refusal. */
 final class Calls {
   /** Maps that disagree could make a cycle of parents. */
-  private static final int MOST_HOPS = 8;
+  private static final int MOST_HOPS = 16;
 
   private final Host host;
   private final long timeoutMillis;
@@ -27,6 +27,10 @@ final class Calls {
   /** Names the node that reports go through: the parent, for as long as it answers. */
   void setUpstream(int node) {
     upstream = node;
+  }
+
+  int upstream() {
+    return upstream;
   }
 
   /**
@@ -54,7 +58,7 @@ final class Calls {
                         ControlReply.Why.NOT_YET, "no answer came by way of node " + parent)));
   }
 
-  void control(ControlRequest request, Consumer<ControlReply> then) {
+  private void control(ControlRequest request, Consumer<ControlReply> then) {
     host.callLeader(
         Group.CONTROL,
         Codec.of(ControlRequest.class).encode(request),

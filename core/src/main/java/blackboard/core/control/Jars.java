@@ -23,7 +23,7 @@ final class Jars {
 
   private final Storage storage;
   private final Calls calls;
-  private final IntSupplier parent;
+
   private final IntSupplier anyPeer;
   private final TreeSet<String> wanted = new TreeSet<>();
   private final TreeSet<String> fetching = new TreeSet<>();
@@ -34,10 +34,10 @@ final class Jars {
   /** The wanted jars that are missing, each with whoever waits for it. */
   private final TreeMap<String, List<Consumer<Optional<byte[]>>>> missing = new TreeMap<>();
 
-  Jars(Storage storage, Calls calls, IntSupplier parent, IntSupplier anyPeer) {
+  Jars(Storage storage, Calls calls, IntSupplier anyPeer) {
     this.storage = storage;
     this.calls = calls;
-    this.parent = parent;
+
     this.anyPeer = anyPeer;
   }
 
@@ -96,7 +96,11 @@ final class Jars {
     }
     Runnable giveUp = () -> fetching.remove(program);
     Runnable askPeer = () -> askNode(anyPeer.getAsInt(), program, giveUp);
-    askNode(parent.getAsInt(), program, () -> askControl(program, askPeer));
+    if (calls.upstream() == Tree.ROOT) {
+      askControl(program, askPeer);
+    } else {
+      askNode(calls.upstream(), program, askPeer);
+    }
   }
 
   private void askNode(int node, String program, Runnable otherwise) {
@@ -115,7 +119,7 @@ final class Jars {
   }
 
   private void askControl(String program, Runnable otherwise) {
-    calls.control(
+    calls.report(
         new ControlRequest.GetJar(program),
         reply -> {
           if (!(reply instanceof ControlReply.Jar(byte[] jar) && accept(program, jar))) {

@@ -59,10 +59,6 @@ final class MapFeed {
     closed = true;
   }
 
-  int parent() {
-    return parent;
-  }
-
   /** Whether the map has been compared with someone else's since the node started. */
   boolean isInTouch() {
     return inTouch;
@@ -91,14 +87,33 @@ final class MapFeed {
           parent,
           request(),
           reply -> {
-            calls.setUpstream(reply instanceof NodeReply.Refused ? Tree.ROOT : parent);
+            calls.setUpstream(reply instanceof NodeReply.Refused ? detour() : parent);
             proceed(reply, this::askControl);
           });
     }
   }
 
+  /**
+   * The way to the control group past a silent parent. When a large cluster is overloaded every
+   * parent seems silent, so its nodes spread out over those above them.
+   */
+  private int detour() {
+    ClusterMap map = history.map();
+    if (!isLarge()) {
+      return Tree.ROOT;
+    }
+    int slot = map.member(self).map(Member::slot).orElse(0);
+    List<Member> above =
+        map.members().stream().filter(m -> m.up() && m.slot() < slot && m.id() != parent).toList();
+    return above.isEmpty() ? Tree.ROOT : above.get(parts.random().nextInt(above.size())).id();
+  }
+
+  private boolean isLarge() {
+    return history.map().members().size() > config.tuning().mostMeshedNodes();
+  }
+
   private void askControl() {
-    calls.control(
+    calls.report(
         new ControlRequest.Follow(request()),
         reply -> {
           if (reply instanceof ControlReply.Followed(NodeReply news)) {
@@ -113,7 +128,7 @@ final class MapFeed {
     List<String> addresses = new ArrayList<>(config.join());
     List<Member> members = history.map().members();
     // Seeds get half the tries, since they are what an operator gives when addresses have changed.
-    if (addresses.isEmpty() || parts.random().nextBoolean()) {
+    if (addresses.isEmpty() || (inTouch && isLarge()) || parts.random().nextBoolean()) {
       addresses = new ArrayList<>(members.stream().map(Member::address).toList());
     }
     addresses.removeIf(config.address()::equals);
@@ -133,7 +148,7 @@ final class MapFeed {
   }
 
   private void rest() {
-    parts.network().schedule(config.tuning().beatMillis() / 4, this::follow);
+    parts.network().schedule(config.tuning().beatMillis() / (isLarge() ? 1 : 4), this::follow);
   }
 
   private void proceed(NodeReply reply, Runnable otherwise) {
