@@ -87,11 +87,13 @@ class HostTest {
 
   @Test
   void groupsAtRestAddNoWork() {
-    long withOne = eventsAtRest();
+    // With a leader on a second node, every pair of the three already has a link.
+    cluster.found(List.of(2, 3, 1));
+    long withTwo = eventsAtRest();
     for (int i = 0; i < 100; i++) {
       cluster.found(List.of(1, 2, 3));
     }
-    assertThat(eventsAtRest()).isLessThan(withOne * 11 / 10);
+    assertThat(eventsAtRest()).isLessThan(withTwo * 11 / 10);
   }
 
   @Test
