@@ -21,7 +21,8 @@ only large gaps mean anything:
 |---|--:|--:|--:|---|
 | ZGC, 5 M edges, 10,000 updates/s | 214 ms | 82 ms | 2.5 | not recorded |
 | G1, the same | 154 ms | 37 ms | 3.6 | 16, 40, 89 ms |
-| G1, 20 M edges, 20,000 updates/s | 208 ms | 46 ms | 4.5 | 18, 50, 443 ms |
+| ZGC, 20 M edges, 20,000 updates/s | 412 ms | 79 ms | 4.0 | not recorded |
+| G1, the same | 208 ms | 46 ms | 4.5 | 18, 50, 443 ms |
 
 Both keep the promises for freshness and acknowledgements, so throughput decided. With hundreds of machines
 some node is always paused and a run waits for it; there, try `BLACKBOARD_JAVA_OPTS='-XX:-UseG1GC -XX:+UseZGC'`.

@@ -89,7 +89,7 @@ final class NodeCommand implements Callable<Integer> {
   private int rebuildAfterSeconds = (int) (Tuning.DEFAULT.rebuildAfterMillis() / 1000);
 
   @Option(
-      names = "--accept-loss",
+      names = "--accept-data-loss",
       description = "Lets a cluster's only node start though its data folder has lost data.")
   private boolean acceptLoss;
 

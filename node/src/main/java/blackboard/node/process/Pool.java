@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs jobs in order of arrival on up to a set number of threads. Unlike the JDK's pools, it wakes
  * the thread that fell idle last, whose core is still warm, and starts a thread only when all the
- * others are busy.
+ * others are busy. A job that hands itself in again must do so as its last act.
  */
 final class Pool implements Executor {
   private final String name;
@@ -33,6 +33,11 @@ final class Pool implements Executor {
   public void execute(Runnable job) {
     Worker chosen;
     synchronized (this) {
+      if (Thread.currentThread() instanceof Worker self && self.isRunning(this, job)) {
+        // It is only letting others have a turn, and if none waits it should stay on its core.
+        jobs.add(job);
+        return;
+      }
       chosen = idle.pollLast();
       if (chosen == null) {
         jobs.add(job);
@@ -41,7 +46,7 @@ final class Pool implements Executor {
       }
     }
     chosen.handed = job;
-    LockSupport.unpark(chosen.thread);
+    LockSupport.unpark(chosen);
   }
 
   /** Drops the jobs that have not started, and waits for the others. */
@@ -51,9 +56,9 @@ final class Pool implements Executor {
       stopped = true;
       started = List.copyOf(workers);
     }
-    started.forEach(worker -> LockSupport.unpark(worker.thread));
+    started.forEach(LockSupport::unpark);
     for (Worker worker : started) {
-      worker.thread.join();
+      worker.join();
     }
   }
 
@@ -61,7 +66,7 @@ final class Pool implements Executor {
     if (workers.size() < mostThreads && !stopped) {
       Worker worker = new Worker(name + "-" + workers.size());
       workers.add(worker);
-      worker.thread.start();
+      worker.start();
     }
   }
 
@@ -73,15 +78,22 @@ final class Pool implements Executor {
     return job;
   }
 
-  private final class Worker {
-    final Thread thread;
+  private final class Worker extends Thread {
+    private @Nullable Runnable running;
     volatile @Nullable Runnable handed;
 
     Worker(String threadName) {
-      this.thread = Thread.ofPlatform().name(threadName).daemon().unstarted(this::run);
+      super(threadName);
+      setDaemon(true);
     }
 
-    private void run() {
+    @SuppressWarnings("ReferenceEquality")
+    boolean isRunning(Pool pool, Runnable job) {
+      return pool == Pool.this && job == running;
+    }
+
+    @Override
+    public void run() {
       try {
         while (!stopped) {
           runNext();
@@ -102,7 +114,9 @@ final class Pool implements Executor {
         }
         handed = null;
       }
+      running = job;
       job.run();
+      running = null;
     }
   }
 }

@@ -202,7 +202,7 @@ public final class RunningNode implements AutoCloseable {
               + " has lost data, and there is no other node to repair it from: "
               + found.loss().get()
               + "; put back a good copy of the folder, or run 'blackboard node' with"
-              + " --accept-loss to go on with what is left");
+              + " --accept-data-loss to go on with what is left");
     }
     return found;
   }

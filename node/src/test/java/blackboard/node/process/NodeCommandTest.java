@@ -1,0 +1,90 @@
+package blackboard.node.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.client.Blackboard;
+import blackboard.client.Deployment;
+import blackboard.client.Match;
+import blackboard.net.Credentials;
+import blackboard.node.Main;
+import blackboard.node.process.Shelf.Box;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands that an operator runs on a real machine, each as a process. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class NodeCommandTest {
+  private static final String NODE = "node --listen 127.0.0.1:0 --data ";
+
+  @TempDir Path folder;
+  private final List<Process> started = new ArrayList<>();
+
+  @AfterEach
+  void stop() {
+    started.forEach(process -> process.destroyForcibly().onExit().join());
+  }
+
+  @Test
+  void nodesAndClientsWorkTogetherOverTls() throws Exception {
+    assertThat(start("credentials keys").waitFor()).isZero();
+    Process first = start(NODE + "one --create --credentials keys");
+    String address = awaitServing(first);
+    String other = awaitServing(start(NODE + "two --credentials keys --join " + address));
+    try (Blackboard client = Blackboard.connect(other, Credentials.find(folder.resolve("keys")))) {
+      client.deploy("shelf", Shelf.class, Deployment.withPartitions(2));
+      client.space("shelf", new Shelf()).write(Shelf.boxes(0, 100));
+      assertThat(client.space("shelf", new Shelf()).count(Match.of(Box.class))).isEqualTo(100);
+    }
+    assertThat(refusal(NODE + "one")).contains("another node is using one");
+
+    first.toHandle().destroy();
+    assertThat(first.inputReader().lines()).anyMatch(line -> line.endsWith(" stopping"));
+    assertThat(first.waitFor()).isEqualTo(143);
+  }
+
+  @Test
+  void aMistakeGetsItsRemedyAndNoStackTrace() throws Exception {
+    assertThat(refusal(NODE + "data")).contains("--join", "--create");
+    assertThat(refusal(NODE + "data --create --credentials none")).contains("token is missing");
+    String open = "node --data data --create --listen 0.0.0.0:0";
+    assertThat(refusal(open)).contains("--advertise");
+    assertThat(refusal(open + " --advertise localhost:1")).contains("blackboard credentials");
+  }
+
+  private Process start(String words) throws IOException {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of("-Xmx256m", "-cp", System.getProperty("java.class.path")));
+    command.add(Main.class.getName());
+    command.addAll(List.of(words.split(" ", -1)));
+    var builder = new ProcessBuilder(command).directory(folder.toFile()).redirectErrorStream(true);
+    builder.environment().remove(Credentials.VARIABLE);
+    started.add(builder.start());
+    return started.getLast();
+  }
+
+  private String refusal(String words) throws IOException, InterruptedException {
+    Process process = start(words);
+    String said = process.inputReader().lines().collect(Collectors.joining("\n"));
+    assertThat(process.waitFor()).as(said).isEqualTo(1);
+    assertThat(said).doesNotContain("\tat ");
+    return said;
+  }
+
+  private static String awaitServing(Process node) {
+    String line =
+        node.inputReader()
+            .lines()
+            .filter(said -> said.contains("serving"))
+            .findFirst()
+            .orElseThrow();
+    return line.substring(line.lastIndexOf(' ') + 1);
+  }
+}

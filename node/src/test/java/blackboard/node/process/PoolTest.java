@@ -1,0 +1,86 @@
+package blackboard.node.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Phaser;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(30)
+class PoolTest {
+  private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
+
+  @Test
+  void everyJobRunsAndAllThreadsAreUsed() throws InterruptedException {
+    Pool pool = new Pool("test", 4, failures::add);
+    CountDownLatch left = new CountDownLatch(200_004);
+    IntStream.range(0, 200_000).parallel().forEach(_ -> pool.execute(left::countDown));
+    Phaser together = new Phaser(4);
+    for (int i = 0; i < 4; i++) {
+      pool.execute(() -> {
+        together.arriveAndAwaitAdvance();
+        left.countDown();
+      });
+    }
+    left.await();
+    pool.stop();
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void aJobThatGoesOnLetsOthersHaveATurn() throws InterruptedException {
+    Pool pool = new Pool("test", 1, failures::add);
+    List<String> turns = new ArrayList<>();
+    CountDownLatch done = new CountDownLatch(2);
+    pool.execute(() -> {
+      pool.execute(repeating(pool, 3, () -> turns.add("a"), done));
+      pool.execute(repeating(pool, 3, () -> turns.add("b"), done));
+    });
+    done.await();
+    pool.stop();
+    assertThat(turns).containsExactly("a", "b", "a", "b", "a", "b");
+  }
+
+  @Test
+  void aJobThatGoesOnAloneStaysOnItsThread() throws InterruptedException {
+    Pool pool = new Pool("test", 4, failures::add);
+    List<Thread> threads = new ArrayList<>();
+    CountDownLatch done = new CountDownLatch(1);
+    pool.execute(repeating(pool, 100, () -> threads.add(Thread.currentThread()), done));
+    done.await();
+    pool.stop();
+    assertThat(threads).hasSize(100).containsOnly(threads.getFirst());
+  }
+
+  @Test
+  void whatAJobThrowsIsReported() throws InterruptedException {
+    Error broken = new AssertionError("broken");
+    new Pool("test", 1, failures::add)
+        .execute(() -> {
+          throw broken;
+        });
+    assertThat(failures.take()).isSameAs(broken);
+  }
+
+  private static Runnable repeating(Pool pool, int times, Runnable step, CountDownLatch done) {
+    return new Runnable() {
+      private int left = times;
+
+      @Override
+      public void run() {
+        step.run();
+        if (--left > 0) {
+          pool.execute(this);
+        } else {
+          done.countDown();
+        }
+      }
+    };
+  }
+}
