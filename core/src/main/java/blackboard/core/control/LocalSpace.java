@@ -52,8 +52,11 @@ final class LocalSpace implements Surroundings {
           if (jar.isPresent()) {
             parts.background().execute(() -> load(spec, jar.get()));
           } else {
-            // The program has been replaced meanwhile, and its successor is on its way here.
+            // The program has been replaced meanwhile. The map that says so may have come already.
             loading = false;
+            if (wanted.revision() > spec.revision()) {
+              want(wanted);
+            }
           }
         });
   }
