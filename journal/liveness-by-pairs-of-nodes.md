@@ -27,8 +27,9 @@ Fragmenting large frames would have cost a copy, and a second connection twice t
 **Silence is counted in the listener's own ticks.** With a clock, every node of a machine that stalls
 for ten seconds would blame every other. Counted in ticks, such a stall causes no election.
 
-**Patience grows.** A peer that is back within a second of being given up was only starved, and gets
-another second next time, up to four. In the simulator, pausing whichever node leads for 1.5 s,
+**Patience grows.** A peer that is back within a second of being given up, and says that its own
+ticks were late, gets another second next time, up to four. At first coming back was enough, and a
+link that kept failing then stretched failover past 2 s for no reason. In the simulator, pausing whichever node leads for 1.5 s,
 twenty times, caused 20 elections with a fixed timeout and 3 or 4 with this. The price is that a
 machine that loses power just after such a spell takes longer than 2 s to replace. A killed process
 does not, since its connections close.

@@ -70,8 +70,7 @@ class ScriptedFaultsTest {
       SimNode leader = script.leader(script.partition(0));
       SimNode follower = script.cluster.node(leader.id() % 3 + 1);
       Runnable mend = script.isolate(i % 2 == 0 ? leader : follower);
-      // A node that keeps coming back just after it is given up gets up to four times the patience.
-      assertSavedWithin((i == 0 ? 2 : 5) * SECONDS, script, everywhere);
+      assertSavedWithin(2 * SECONDS, script, everywhere);
       mend.run();
       assertSavedWithin(2 * SECONDS, script, everywhere);
       script.runFor(5 * SECONDS);

@@ -19,8 +19,12 @@ public sealed interface Handshake {
    */
   record Hello(long cluster, int from, int to, long session, String address) implements Handshake {}
 
-  /** The answer to a hello, repeated at every beat. Nothing else travels in that direction. */
-  record Beat(long session) implements Handshake {}
+  /**
+   * The answer to a hello, repeated at every beat. Nothing else travels in that direction.
+   *
+   * @param starved in an answer to a hello, whether the sender has just been kept from running
+   */
+  record Beat(long session, boolean starved) implements Handshake {}
 
   record Refusal(String reason) implements Handshake {}
 

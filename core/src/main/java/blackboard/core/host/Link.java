@@ -190,7 +190,7 @@ final class Link implements Network.Receiver {
   private void heard(Beat beat) {
     silentTicks = 0;
     if (!welcomed) {
-      if (beat.session() == session && ticksSinceSilence <= limits.silentBeats()) {
+      if (beat.starved() && ticksSinceSilence <= limits.silentBeats()) {
         // It was only starved of time, and may be again. Elections would add to its load.
         int most = MOST_PATIENCE_FACTOR * limits.silentBeats();
         patienceTicks = Math.min(most, patienceTicks + limits.silentBeats());

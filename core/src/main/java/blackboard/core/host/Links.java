@@ -29,13 +29,18 @@ final class Links {
   private final Map<Integer, Link> byNode = new LinkedHashMap<>();
   private final Map<Connection, Link> byInbound = new HashMap<>();
   private final List<Link> unflushed = new ArrayList<>();
+  private long lastTickNanos;
+
+  /** For how many more ticks this node counts itself as lately starved of time. */
+  private int starvedTicks;
 
   Links(Host host, long cluster, String address) {
     this.host = host;
     this.cluster = cluster;
     this.address = address;
     session = host.random.nextLong(1, Long.MAX_VALUE);
-    beat = new Beat(session).frame();
+    beat = new Beat(session, false).frame();
+    lastTickNanos = host.network.nanos();
   }
 
   /** True until an attempt to reach the node has failed. */
@@ -60,6 +65,8 @@ final class Links {
   }
 
   void tick() {
+    starvedTicks = isTickOverdue() ? 2 * host.limits.silentBeats() : Math.max(0, starvedTicks - 1);
+    lastTickNanos = host.network.nanos();
     for (Link link : List.copyOf(byNode.values())) {
       link.tick(beat);
       if (link.idleTicks() >= IDLE_TICKS && !retireIfUnneeded(link)) {
@@ -138,6 +145,10 @@ final class Links {
     host.peerFound(node);
   }
 
+  private boolean isTickOverdue() {
+    return host.network.nanos() - lastTickNanos > 2_000_000L * host.limits.beatMillis();
+  }
+
   private Link link(int node) {
     Link link = byNode.get(node);
     if (link == null) {
@@ -180,7 +191,7 @@ final class Links {
       } else {
         Link link = link(hello.from());
         byInbound.put(from, link);
-        from.send(beat);
+        from.send(new Beat(session, starvedTicks > 0 || isTickOverdue()).frame());
         link.accept(from, hello);
       }
     } catch (MalformedException e) {

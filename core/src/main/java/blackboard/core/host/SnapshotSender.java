@@ -2,16 +2,16 @@ package blackboard.core.host;
 
 import blackboard.core.raft.Message.SnapshotOffer;
 import blackboard.core.raft.Message.SnapshotPiece;
+import java.util.ArrayDeque;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Streams a frozen image of the leader's state to one follower. Pieces are cut in the background,
- * and only a few ahead of what the follower has written.
+ * and only a window ahead of what the follower has written.
  */
 final class SnapshotSender {
-  private static final int PIECE_BYTES = 1 << 20;
-  private static final int MOST_PIECES_AHEAD = 4;
+  private static final int MOST_BYTES_AHEAD = 4 << 20;
   private static final int PATIENCE_MILLIS = 30_000;
 
   /** A copy at full speed would fill the disk's queue, and every commit would wait behind it. */
@@ -24,6 +24,8 @@ final class SnapshotSender {
   final long stream;
   private long index;
   private @Nullable Iterator<byte[]> pieces;
+  private final ArrayDeque<Integer> unwrittenSizes = new ArrayDeque<>();
+  private long unwrittenBytes;
   private int sentCount;
   private int writtenCount;
   private boolean cutting;
@@ -56,7 +58,9 @@ final class SnapshotSender {
   }
 
   void written(int count) {
-    writtenCount = Math.max(writtenCount, count);
+    for (; writtenCount < Math.min(count, sentCount); writtenCount++) {
+      unwrittenBytes -= unwrittenSizes.removeFirst();
+    }
     cutNext();
   }
 
@@ -73,8 +77,8 @@ final class SnapshotSender {
 
   private void cutNext() {
     Iterator<byte[]> source = pieces;
-    int ahead = Math.clamp(host.limits.windowBytes() / PIECE_BYTES, 1, MOST_PIECES_AHEAD);
-    if (source == null || cutting || sentCount - writtenCount >= ahead) {
+    int aheadBytes = Math.min(host.limits.windowBytes(), MOST_BYTES_AHEAD);
+    if (source == null || cutting || unwrittenBytes >= aheadBytes) {
       return;
     }
     cutting = true;
@@ -90,6 +94,8 @@ final class SnapshotSender {
   private void send(boolean last, byte[] bytes) {
     if (!stopped) {
       replica.send(node, new SnapshotPiece(stream, sentCount++, last, bytes));
+      unwrittenSizes.add(bytes.length);
+      unwrittenBytes += bytes.length;
       pieces = last ? null : pieces;
       host.schedule(
           bytes.length / BYTES_PER_MILLI,
