@@ -29,7 +29,10 @@ final class Processes {
   /** Extra flags for the nodes' JVMs. */
   private static final String JAVA_OPTIONS = "BLACKBOARD_NODE_JAVA_OPTS";
 
-  private static final long LEAST_MEMORY_BYTES = 100L << 20;
+  /** About 30 MB of this are the JDK's own pages, which all nodes share. */
+  private static final long LEAST_MEMORY_BYTES = 124L << 20;
+
+  private static final long LEAST_OWN_BYTES = 95L << 20;
 
   /** With less than this, only a few nodes carry an HTTP server. */
   private static final long HTTP_MEMORY_BYTES = 512L << 20;
@@ -73,10 +76,10 @@ final class Processes {
   }
 
   static void checkRoom(int nodeCount) {
-    if (nodeCount * LEAST_MEMORY_BYTES > machineBytes()) {
+    if (nodeCount * LEAST_OWN_BYTES > machineBytes()) {
       throw new CommandException(
           "%,d nodes need %,d MB, and this machine has %,d MB"
-              .formatted(nodeCount, (nodeCount * LEAST_MEMORY_BYTES) >> 20, machineBytes() >> 20));
+              .formatted(nodeCount, (nodeCount * LEAST_OWN_BYTES) >> 20, machineBytes() >> 20));
     }
   }
 

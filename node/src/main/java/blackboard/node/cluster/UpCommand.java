@@ -49,8 +49,8 @@ final class UpCommand implements Runnable {
     if (port != null && (port < 0 || port > 0xFFFF)) {
       throw new CommandException("--port is from 0 to 65535, not " + port);
     }
-    if (cores < 0 || (memoryMegabytes != 0 && memoryMegabytes < 100)) {
-      throw new CommandException("--memory is at least 100, and --cores at least 1");
+    if (cores < 0 || (memoryMegabytes != 0 && memoryMegabytes < 110)) {
+      throw new CommandException("--memory is at least 110, and --cores at least 1");
     }
     boolean isNew = only == null && !LocalCluster.existsIn(where.folder());
     try (LocalCluster cluster = isNew ? create() : reopen()) {
