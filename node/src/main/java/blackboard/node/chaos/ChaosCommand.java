@@ -14,6 +14,7 @@ import blackboard.node.data.TupleJson;
 import blackboard.wire.program.ProgramJar;
 import blackboard.wire.program.Programs;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -30,7 +31,9 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** Tests the promises on real processes. */
 @Command(
@@ -127,6 +130,8 @@ public final class ChaosCommand implements Callable<Integer> {
   @Option(names = "--seed", paramLabel = "N", description = "Fixes the order of the faults.")
   private long seed = ThreadLocalRandom.current().nextLong(1_000_000);
 
+  @Spec private CommandSpec spec = CommandSpec.create();
+
   private final long beganNanos = System.nanoTime();
 
   @Override
@@ -171,7 +176,7 @@ public final class ChaosCommand implements Callable<Integer> {
       Runtime.getRuntime().removeShutdownHook(undo);
       Map<Fault, Integer> counts = saboteur.stop();
       cluster.awaitHealthy(HEALING);
-      System.out.println(summary(counts) + "; the cluster is healthy again");
+      out().println(summary(counts) + "; the cluster is healthy again");
       return 0;
     }
   }
@@ -232,8 +237,8 @@ public final class ChaosCommand implements Callable<Integer> {
         verdict.add(player.run(round.name, round.workload.get(), round.jar, partitions, length));
       }
     }
-    System.out.println(count + " rounds; " + summary(saboteur.stop()));
-    System.out.print(verdict);
+    out().println(count + " rounds; " + summary(saboteur.stop()));
+    out().println(verdict.toString().stripTrailing());
     if (verdict.passed()) {
       cluster.awaitHealthy(HEALING);
     }
@@ -256,7 +261,13 @@ public final class ChaosCommand implements Callable<Integer> {
         .formatted(total, TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - beganNanos), counts);
   }
 
+  private PrintWriter out() {
+    return spec.commandLine().getOut();
+  }
+
   private void say(String line) {
-    System.err.printf("%6.1f s  %s%n", (System.nanoTime() - beganNanos) / 1e9, line);
+    spec.commandLine()
+        .getErr()
+        .printf("%6.1f s  %s%n", (System.nanoTime() - beganNanos) / 1e9, line);
   }
 }
