@@ -91,10 +91,17 @@ final class ReferenceTask {
     return emitted;
   }
 
-  /** Whether any choice of inputs, other than parked tuples, lets the task fire. */
+  /**
+   * Whether any choice of inputs, other than parked tuples, lets the task fire. One that throws on
+   * the way counts too, since it should have been parked.
+   */
   boolean isEnabled(List<Value> parked) {
     consumed.addAll(parked);
-    return acceptsTrigger() && canChoose(new ArrayList<>());
+    try {
+      return acceptsTrigger() && canChoose(new ArrayList<>());
+    } catch (RuntimeException _) {
+      return true;
+    }
   }
 
   private boolean canChoose(List<List<Value>> chosen) {

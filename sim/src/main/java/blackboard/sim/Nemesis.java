@@ -5,6 +5,7 @@ import static blackboard.sim.Timeline.SECONDS;
 
 import blackboard.check.History.Span;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class Nemesis {
   static final int MOST_NODES = 8;
 
+  private static final List<Fault> NEED_THREE_REPLICAS =
+      List.of(Fault.OLD_DISK, Fault.EMPTY_DISK, Fault.DAMAGED_DISK, Fault.LOSE_NODE);
+
   private final World world;
   private final Dice dice;
   private final SimCluster cluster;
@@ -30,6 +34,7 @@ final class Nemesis {
   private final Map<Integer, Map<String, byte[]>> backups = new HashMap<>();
   private final long longestFaultNanos;
   private @Nullable SimNode spoilt;
+  private int leastNodes = 3;
   private boolean raging;
   private boolean replicated;
 
@@ -59,6 +64,7 @@ final class Nemesis {
   /** Injects faults of these kinds until healed. */
   void rage(List<Fault> kinds, long meanGapNanos) {
     raging = true;
+    leastNodes = Collections.disjoint(kinds, NEED_THREE_REPLICAS) ? 2 : 3;
     world.weather().setStormy(true);
     strikeLater(kinds, meanGapNanos);
   }
@@ -159,8 +165,8 @@ final class Nemesis {
       case OUTAGE -> isReplicated();
       // A node that joined during an outage would be outside it.
       case JOIN -> cluster.nodes().size() < MOST_NODES && outages.stream().allMatch(this::isOver);
-      case DRAIN -> isReplicated() && operator.canSpare(node);
-      case LOSE_NODE -> maySpoil(node) && operator.canSpare(node);
+      case DRAIN -> isReplicated() && operator.canSpare(node, leastNodes);
+      case LOSE_NODE -> maySpoil(node) && operator.canSpare(node, 3);
       case PASSING_SPACE -> isReplicated();
       default -> true;
     };
@@ -175,7 +181,7 @@ final class Nemesis {
         && (spoilt == null || spoilt.id() == node.id() || cluster.isSound(spoilt));
   }
 
-  /** Whether every group has had three voters, which none then falls below. */
+  /** Whether every group has had three voters. Only {@link #leastNodes} lets one fall below. */
   private boolean isReplicated() {
     if (!replicated && cluster.map().isPresent()) {
       replicated = true;

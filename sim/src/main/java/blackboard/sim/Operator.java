@@ -1,8 +1,12 @@
 package blackboard.sim;
 
 import static blackboard.sim.Timeline.SECONDS;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import blackboard.check.workload.RelayProgram;
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
 import blackboard.core.control.Health;
 import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;
@@ -31,21 +35,35 @@ final class Operator {
     return CompletableFuture.allOf(requests.toArray(CompletableFuture<?>[]::new));
   }
 
-  /** Whether three members would stay without this one. */
-  boolean canSpare(SimNode node) {
+  /** Whether so many members would stay without this one. */
+  boolean canSpare(SimNode node, int staying) {
     ClusterMap map = cluster.map().orElse(null);
     List<SimNode> members =
         cluster.staying().stream()
             .filter(it -> map != null && map.member(it.id()).isPresent())
             .toList();
-    return members.size() > 3 && members.contains(node);
+    return members.size() > staying && members.contains(node);
   }
 
   void drain(SimNode node) {
     cluster.markDrained(node.id());
-    var drain = new ControlRequest.Drain(world.dice().nextLong(), List.of(node.id()), true);
-    // A node that holds nothing is forgotten if it stays down, and is then not found.
-    requests.add(clients.change(drain).exceptionally(SimClients::unlessNotFound));
+    requests.add(askToDrain(node));
+  }
+
+  private CompletableFuture<Boolean> askToDrain(SimNode node) {
+    return clients
+        .change(new ControlRequest.Drain(world.dice().nextLong(), List.of(node.id()), true))
+        .thenApply(_ -> true)
+        .exceptionallyCompose(failure -> {
+          if (!(failure.getCause() instanceof Refused refused)) {
+            return failedFuture(failure);
+          }
+          // It is not found if it stayed down until it was forgotten, and it is kept while every
+          // other node seems to be down.
+          return refused.reason() == Reason.NOT_FOUND
+              ? completedFuture(true)
+              : clients.sleep(1000).thenCompose(_ -> askToDrain(node));
+        });
   }
 
   /** A drained node that starts again before it has learnt of leaving joins anew, as it may. */

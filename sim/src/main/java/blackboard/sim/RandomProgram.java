@@ -163,7 +163,9 @@ record RandomProgram(long seed, int revision, int keyCount, boolean inRuns, bool
       long salt = dice.nextLong();
       Rule<Cell> rule = rules.rule(name, bag(dice.nextInt(BAGS)));
       if (dice.chance(0.3)) {
-        rule = rule.when(trigger -> mix(salt, trigger.value()) % 3 != 0);
+        // Some guards divide by zero now and then, which parks the trigger.
+        int least = dice.chance(0.2) ? 0 : 1;
+        rule = rule.when(trigger -> 12 / (least + mix(salt, trigger.value()) % 9) > 1);
       }
       if (dice.chance(0.2)) {
         rule = rule.priority(trigger -> trigger.value() % 5);

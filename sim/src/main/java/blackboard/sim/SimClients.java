@@ -6,8 +6,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import blackboard.api.Program;
 import blackboard.check.Session;
 import blackboard.client.AsyncSpace;
-import blackboard.client.BlackboardException.Reason;
-import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Client;
 import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
@@ -17,7 +15,6 @@ import blackboard.wire.space.SpaceSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -119,14 +116,6 @@ final class SimClients {
             Session.isPassing(failure)
                 ? sleep(RETRY_MILLIS).thenCompose(_ -> insist(call))
                 : failedFuture(failure));
-  }
-
-  /** Lets a refusal for want of the thing named pass for success, and rethrows any other. */
-  static ControlReply unlessNotFound(Throwable failure) {
-    if (failure.getCause() instanceof Refused refused && refused.reason() == Reason.NOT_FOUND) {
-      return new ControlReply.Done(0);
-    }
-    throw new CompletionException(failure);
   }
 
   /** Runs the simulation until a call ends, which it must do soon. */

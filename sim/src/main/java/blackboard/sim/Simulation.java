@@ -49,14 +49,18 @@ final class Simulation {
 
     static Plan draw(Dice dice) {
       double share = dice.pick(List.of(0.15, 0.4, 1.0));
+      // Links close, and groups come to rest, only when little happens for a long time.
+      boolean idle = dice.chance(0.03);
+      // The tree of reports has a second level only above 33 partitions.
+      boolean wide = !idle && dice.chance(0.01);
       return new Plan(
           dice.pick(List.of(1, 2, 3, 3, 3, 3, 3, 3, 4, 4, 4, 5, 5, 6)),
-          dice.pick(List.of(1, 2, 2, 3, 3, 4, 5, 7)),
+          wide ? dice.nextInt(34, 40) : dice.pick(List.of(1, 2, 2, 3, 3, 4, 5, 7)),
           drawWorkload(dice),
           Arrays.stream(Fault.values()).filter(_ -> dice.chance(share)).toList(),
-          dice.spread(200 * MILLIS, 1500 * MILLIS),
-          dice.spread(2 * SECONDS, 8 * SECONDS),
-          dice.spread(30, 300),
+          dice.spread(200 * MILLIS, 1500 * MILLIS) * (idle ? 5 : 1),
+          idle ? 40 * SECONDS : dice.spread(2 * SECONDS, 8 * SECONDS),
+          idle ? dice.spread(3000, 20_000) : dice.spread(wide ? 200 : 30, 300),
           dice.chance(0.15));
     }
 
@@ -168,7 +172,7 @@ final class Simulation {
   private void audit(SnapshotAudit audit, Session session) {
     var _ =
         clients
-            .sleep(world.dice().spread(300, 3000))
+            .sleep(world.dice().spread(300, 3000) + plan.pauseMillis)
             .thenCompose(_ -> session.any().freshVersion())
             .whenComplete((fresh, failure) ->
                 // Outside any future, which would swallow what the audit throws.
