@@ -3,7 +3,4 @@
   <modelVersion>4.0.0</modelVersion>
   <parent><groupId>dev.blackboard</groupId><artifactId>blackboard-parent</artifactId><version>0.1.0</version></parent>
   <artifactId>blackboard-api</artifactId>
-
-  <dependencies>
-  </dependencies>
 </project>

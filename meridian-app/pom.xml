@@ -8,6 +8,7 @@
     <dependency><groupId>dev.blackboard</groupId><artifactId>meridian-rules</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.blackboard</groupId><artifactId>blackboard-client</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.blackboard</groupId><artifactId>blackboard-web</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>dev.blackboard</groupId><artifactId>blackboard-cli</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId></dependency>
     <dependency><groupId>org.hdrhistogram</groupId><artifactId>HdrHistogram</artifactId></dependency>
     <dependency><groupId>com.carrotsearch</groupId><artifactId>hppc</artifactId><version>0.10.0</version></dependency>
@@ -15,5 +16,6 @@
     <dependency><groupId>org.openstreetmap.pbf</groupId><artifactId>osmpbf</artifactId><version>1.6.1</version></dependency>
     <dependency><groupId>dev.blackboard</groupId><artifactId>blackboard-node</artifactId><version>${project.version}</version><scope>test</scope></dependency>
     <dependency><groupId>dev.blackboard</groupId><artifactId>blackboard-sim</artifactId><version>${project.version}</version><scope>test</scope></dependency>
+    <dependency><groupId>com.tngtech.archunit</groupId><artifactId>archunit</artifactId></dependency>
   </dependencies>
 </project>

@@ -1,13 +1,7 @@
 package meridian;
 
-import blackboard.client.BlackboardException;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.AccessDeniedException;
-import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.NoSuchFileException;
+import blackboard.cli.Conventions;
 import java.util.Locale;
-import java.util.concurrent.CompletionException;
 import meridian.command.BenchCommand;
 import meridian.command.DemoCommand;
 import meridian.command.GenerateCommand;
@@ -19,9 +13,7 @@ import meridian.command.TrafficCommand;
 import meridian.graph.BadInputException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
-import picocli.CommandLine.UnmatchedArgumentException;
 
 /** The {@code meridian} command. Results go to stdout and all else to stderr. */
 @Command(
@@ -49,12 +41,7 @@ public final class Main {
     Locale.setDefault(Locale.ROOT);
     try {
       System.exit(
-          new CommandLine(new Main())
-              .setExpandAtFiles(false)
-              .setCaseInsensitiveEnumValuesAllowed(true)
-              .setParameterExceptionHandler((mistake, _) -> misunderstood(mistake))
-              .setExecutionExceptionHandler((failure, _, _) -> failed(failure))
-              .execute(args));
+          Conventions.apply(new CommandLine(new Main()), BadInputException.class).execute(args));
     } catch (OutOfMemoryError _) {
       System.err.printf(
           "meridian: %,d MiB of memory is not enough; allow more, as with"
@@ -62,42 +49,5 @@ public final class Main {
           Runtime.getRuntime().maxMemory() >> 20);
       System.exit(CommandLine.ExitCode.SOFTWARE);
     }
-  }
-
-  private static int misunderstood(ParameterException mistake) {
-    CommandLine command = mistake.getCommandLine();
-    System.err.println("meridian: " + mistake.getMessage());
-    UnmatchedArgumentException.printSuggestions(mistake, command.getErr());
-    if (command.getSubcommands().isEmpty()) {
-      System.err.println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
-    } else {
-      command.usage(System.err);
-    }
-    return CommandLine.ExitCode.USAGE;
-  }
-
-  private static int failed(Throwable failure) {
-    if ((failure instanceof CompletionException || failure instanceof UncheckedIOException)
-        && failure.getCause() != null) {
-      return failed(failure.getCause());
-    }
-    String message =
-        switch (failure) {
-          case NoSuchFileException e -> e.getFile() + ": no such file or folder";
-          case AccessDeniedException e -> e.getFile() + ": permission denied";
-          case FileAlreadyExistsException e -> e.getFile() + ": a file of that name exists";
-          case BadInputException _,
-              BlackboardException _,
-              IOException _,
-              IllegalArgumentException _ ->
-              failure.getMessage();
-          default -> null;
-        };
-    if (message == null) {
-      failure.printStackTrace(System.err);
-    } else {
-      System.err.println("meridian: " + message);
-    }
-    return CommandLine.ExitCode.SOFTWARE;
   }
 }

@@ -4,7 +4,6 @@ import blackboard.core.control.Agent;
 import blackboard.core.control.Enrolment;
 import blackboard.core.control.Tuning;
 import blackboard.core.host.Handshake;
-import blackboard.core.host.Host;
 import blackboard.core.host.Limits;
 import blackboard.core.log.Storage;
 import blackboard.core.machine.Machine;
@@ -124,11 +123,6 @@ public final class Node implements Network.Receiver, AutoCloseable {
   /** What the node sees, once it serves. */
   public Optional<NodeStatus> status() {
     return Optional.ofNullable(agent).map(Agent::status);
-  }
-
-  /** What runs the node's replicas, once it serves. */
-  public Optional<Host> host() {
-    return Optional.ofNullable(agent).map(Agent::host);
   }
 
   @Override

@@ -1,11 +1,12 @@
 package meridian.command;
 
+import blackboard.cli.CredentialsOption;
 import blackboard.client.Blackboard;
 import blackboard.net.Credentials;
-import java.nio.file.Path;
 import java.util.Optional;
 import meridian.graph.BadInputException;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Which cluster, and which of its spaces. */
@@ -21,14 +22,10 @@ final class ClusterOptions {
   @Option(names = "--space", paramLabel = "NAME", description = "Default: ${DEFAULT-VALUE}.")
   String space = USUAL_SPACE;
 
-  @Option(
-      names = "--credentials",
-      paramLabel = "DIR",
-      description = "The cluster's credentials. Default: $" + Credentials.VARIABLE + ".")
-  private @Nullable Path credentialsFolder;
+  @Mixin private CredentialsOption credentials = new CredentialsOption();
 
   Optional<Credentials> credentials() {
-    return Credentials.find(credentialsFolder);
+    return credentials.load();
   }
 
   Blackboard connect() {

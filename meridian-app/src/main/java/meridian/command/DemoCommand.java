@@ -1,16 +1,15 @@
 package meridian.command;
 
+import blackboard.cli.Folders;
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import meridian.bench.Bench;
 import meridian.bench.LocalCluster;
 import meridian.bench.Meter;
@@ -106,11 +105,7 @@ public final class DemoCommand implements Callable<Integer> {
       if (Files.exists(cluster.folder())) {
         cluster.stop();
       }
-      try (Stream<Path> files = Files.walk(folder)) {
-        for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(file);
-        }
-      }
+      Folders.delete(folder);
     } catch (IOException | BadInputException e) {
       System.err.println("meridian: could not clean up " + folder + ": " + e.getMessage());
     }

@@ -1,5 +1,6 @@
 package blackboard.node;
 
+import blackboard.cli.CredentialsOption;
 import blackboard.client.Blackboard;
 import blackboard.net.Credentials;
 import java.util.List;

@@ -1,6 +1,6 @@
 package blackboard.node;
 
-import blackboard.client.BlackboardException;
+import blackboard.cli.Conventions;
 import blackboard.net.Address;
 import blackboard.node.bench.BenchCommand;
 import blackboard.node.chaos.ChaosCommand;
@@ -14,25 +14,13 @@ import blackboard.node.program.NewCommand;
 import blackboard.node.program.RollbackCommand;
 import blackboard.node.program.RuleCommand;
 import blackboard.node.program.SpacesCommand;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.AccessDeniedException;
-import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.NoSuchFileException;
 import java.util.List;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.TypeConversionException;
-import picocli.CommandLine.UnmatchedArgumentException;
 
-/**
- * The {@code blackboard} command. Results go to stdout and all else to stderr. It exits with 0 on
- * success, 1 when a command fails and 2 when it was not understood.
- */
+/** The {@code blackboard} command. Results go to stdout and all else to stderr. */
 @Command(
     name = "blackboard",
     description = "A replicated tuplespace with triggered rules.",
@@ -45,7 +33,6 @@ public final class Main {
   /** In the order that the help lists them. */
   private static final List<Class<?>> COMMANDS =
       List.of(
-          // One a line.
           ClusterCommand.class,
           NewCommand.class,
           DeployCommand.class,
@@ -88,11 +75,8 @@ public final class Main {
             .toList();
     CommandLine line = new CommandLine(new Main());
     (named.isEmpty() ? COMMANDS : named).forEach(line::addSubcommand);
-    return line.registerConverter(Address.class, Main::address)
-        .setExpandAtFiles(false)
-        .setCaseInsensitiveEnumValuesAllowed(true)
-        .setParameterExceptionHandler((mistake, _) -> misunderstood(mistake))
-        .setExecutionExceptionHandler((failure, command, _) -> failed(failure, command));
+    return Conventions.apply(line, CommandException.class)
+        .registerConverter(Address.class, Main::address);
   }
 
   private static Address address(String text) {
@@ -101,45 +85,5 @@ public final class Main {
     } catch (IllegalArgumentException e) {
       throw new TypeConversionException(e.getMessage());
     }
-  }
-
-  private static int misunderstood(ParameterException mistake) {
-    CommandLine command = mistake.getCommandLine();
-    command.getErr().println("blackboard: " + mistake.getMessage());
-    UnmatchedArgumentException.printSuggestions(mistake, command.getErr());
-    if (command.getSubcommands().isEmpty()) {
-      command.getErr().println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
-    } else {
-      command.usage(command.getErr());
-    }
-    return CommandLine.ExitCode.USAGE;
-  }
-
-  private static int failed(Throwable failure, CommandLine command) {
-    boolean wrapper =
-        failure instanceof CompletionException
-            || failure instanceof ExecutionException
-            || failure instanceof UncheckedIOException;
-    if (wrapper && failure.getCause() != null) {
-      return failed(failure.getCause(), command);
-    }
-    String message =
-        switch (failure) {
-          case NoSuchFileException e -> e.getFile() + ": no such file or folder";
-          case AccessDeniedException e -> e.getFile() + ": permission denied";
-          case FileAlreadyExistsException e -> e.getFile() + ": a file of that name exists";
-          case CommandException _,
-              BlackboardException _,
-              IOException _,
-              IllegalArgumentException _ ->
-              failure.getMessage();
-          default -> null;
-        };
-    if (message == null) {
-      failure.printStackTrace(command.getErr());
-    } else {
-      command.getErr().println("blackboard: " + message);
-    }
-    return CommandLine.ExitCode.SOFTWARE;
   }
 }

@@ -1,5 +1,6 @@
 package blackboard.node;
 
+import blackboard.cli.CredentialsOption;
 import blackboard.core.control.Tuning;
 import blackboard.core.log.DamagedException;
 import blackboard.net.Address;

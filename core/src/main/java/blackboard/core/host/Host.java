@@ -206,11 +206,6 @@ public final class Host implements Network.Receiver {
     calls.toLeader(group, body, timeoutMillis, done);
   }
 
-  /** Calls any replica of a group that may answer. */
-  public void callReplica(Group group, byte[] body, long timeoutMillis, Consumer<Outcome> done) {
-    calls.toReplica(group, body, timeoutMillis, done);
-  }
-
   /** Calls a node's {@link Owner}. The call may arrive more than once. */
   public void callNode(int peer, byte[] body, long timeoutMillis, Consumer<Outcome> done) {
     calls.toNode(peer, body, timeoutMillis, done);

@@ -37,10 +37,6 @@ final class NodeCalls {
     new Pending(group, id -> new ToLeader(id, group, body), timeoutMillis, done).find();
   }
 
-  void toReplica(Group group, byte[] body, long timeoutMillis, Consumer<Outcome> done) {
-    new Pending(group, id -> new ToReplica(id, group, body), timeoutMillis, done).find();
-  }
-
   void toNode(int node, byte[] body, long timeoutMillis, Consumer<Outcome> done) {
     new Pending(null, id -> new ToNode(id, body), timeoutMillis, done).send(node);
   }

@@ -34,11 +34,6 @@ public final class CheckpointReader implements Iterator<byte[]>, AutoCloseable {
     return name.matches(PREFIX + "\\d+-\\d+-[0-9a-f]{16}");
   }
 
-  /** The checkpoint being read. */
-  public Checkpoint checkpoint() {
-    return checkpoint;
-  }
-
   @Override
   public boolean hasNext() {
     return frames.offset() < checkpoint.sizeBytes();

@@ -7,6 +7,7 @@ import blackboard.check.workload.Jobs;
 import blackboard.check.workload.Relay;
 import blackboard.check.workload.Supplied;
 import blackboard.check.workload.Tally;
+import blackboard.cli.Folders;
 import blackboard.net.Credentials;
 import blackboard.node.CommandException;
 import blackboard.node.cluster.LocalCluster;
@@ -18,7 +19,6 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -28,7 +28,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -217,11 +216,7 @@ public final class ChaosCommand implements Callable<Integer> {
     if (!verdict.passed()) {
       throw new CommandException("a promise was broken; the nodes' data and logs are in " + folder);
     }
-    try (Stream<Path> files = Files.walk(folder)) {
-      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(file);
-      }
-    }
+    Folders.delete(folder);
     return 0;
   }
 

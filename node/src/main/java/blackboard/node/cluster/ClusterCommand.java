@@ -1,8 +1,8 @@
 package blackboard.node.cluster;
 
+import blackboard.cli.CredentialsOption;
 import blackboard.core.control.Health;
 import blackboard.node.CommandException;
-import blackboard.node.CredentialsOption;
 import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;
 import java.io.PrintWriter;

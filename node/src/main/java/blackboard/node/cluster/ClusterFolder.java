@@ -3,6 +3,7 @@ package blackboard.node.cluster;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import blackboard.cli.Folders;
 import blackboard.node.CommandException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,7 +13,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -163,10 +163,8 @@ final class ClusterFolder {
 
   void deleteData(int node) {
     if (Files.exists(data(node))) {
-      try (Stream<Path> files = Files.walk(data(node))) {
-        for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(file);
-        }
+      try {
+        Folders.delete(data(node));
       } catch (IOException failure) {
         throw new UncheckedIOException(failure);
       }

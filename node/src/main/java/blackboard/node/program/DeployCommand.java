@@ -3,6 +3,7 @@ package blackboard.node.program;
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
 import blackboard.node.ClusterOption;
+import blackboard.node.SpaceOption;
 import blackboard.wire.program.ProgramJar;
 import blackboard.wire.space.SpaceSpec;
 import java.nio.file.Path;
@@ -20,13 +21,7 @@ import picocli.CommandLine.Parameters;
 public final class DeployCommand implements Runnable {
   @Mixin private ClusterOption cluster = new ClusterOption();
 
-  @Option(
-      names = "--space",
-      required = true,
-      defaultValue = "${env:BLACKBOARD_SPACE}",
-      paramLabel = "NAME",
-      description = "Default: $BLACKBOARD_SPACE.")
-  private String space = "";
+  @Mixin private SpaceOption space = new SpaceOption();
 
   @Option(
       names = "--partitions",
@@ -47,9 +42,10 @@ public final class DeployCommand implements Runnable {
     byte[] jar = ProgramJar.read(program);
     var count = partitions == null ? OptionalInt.empty() : OptionalInt.of(partitions);
     try (Blackboard connection = cluster.connect()) {
-      SpaceSpec spec = connection.deploy(space, jar, new Deployment(count, traced));
+      SpaceSpec spec = connection.deploy(space.name(), jar, new Deployment(count, traced));
       System.out.printf(
-          "%s runs revision %d on %d partitions%n", space, spec.revision(), spec.partitions());
+          "%s runs revision %d on %d partitions%n",
+          space.name(), spec.revision(), spec.partitions());
     }
   }
 }

@@ -11,6 +11,7 @@ import picocli.CommandLine.Option;
 public final class DropCommand implements Runnable {
   @Mixin private ClusterOption cluster = new ClusterOption();
 
+  // The space must be named: $BLACKBOARD_SPACE is no safe default for a deletion.
   @Option(names = "--space", required = true, paramLabel = "NAME", description = "The space.")
   private String space = "";
 

@@ -2,6 +2,7 @@ package blackboard.node.program;
 
 import blackboard.client.Blackboard;
 import blackboard.node.ClusterOption;
+import blackboard.node.SpaceOption;
 import blackboard.wire.space.SpaceSpec;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
@@ -16,13 +17,7 @@ import picocli.CommandLine.Option;
 public final class RollbackCommand implements Runnable {
   @Mixin private ClusterOption cluster = new ClusterOption();
 
-  @Option(
-      names = "--space",
-      required = true,
-      defaultValue = "${env:BLACKBOARD_SPACE}",
-      paramLabel = "NAME",
-      description = "Default: $BLACKBOARD_SPACE.")
-  private String space = "";
+  @Mixin private SpaceOption space = new SpaceOption();
 
   @Option(
       names = "--to",
@@ -35,8 +30,9 @@ public final class RollbackCommand implements Runnable {
     try (Blackboard connection = cluster.connect()) {
       SpaceSpec spec =
           connection.rollback(
-              space, revision == null ? OptionalInt.empty() : OptionalInt.of(revision));
-      System.out.printf("%s runs the earlier program as revision %d%n", space, spec.revision());
+              space.name(), revision == null ? OptionalInt.empty() : OptionalInt.of(revision));
+      System.out.printf(
+          "%s runs the earlier program as revision %d%n", space.name(), spec.revision());
     }
   }
 }

@@ -2,22 +2,16 @@ package blackboard.node.program;
 
 import blackboard.client.Blackboard;
 import blackboard.node.ClusterOption;
+import blackboard.node.SpaceOption;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Pauses or resumes one rule. */
 public abstract sealed class RuleCommand implements Runnable {
   @Mixin private ClusterOption cluster = new ClusterOption();
 
-  @Option(
-      names = "--space",
-      required = true,
-      defaultValue = "${env:BLACKBOARD_SPACE}",
-      paramLabel = "NAME",
-      description = "Default: $BLACKBOARD_SPACE.")
-  private String space = "";
+  @Mixin private SpaceOption space = new SpaceOption();
 
   @Parameters(paramLabel = "RULE", description = "The rule's name.")
   private String rule = "";
@@ -26,8 +20,9 @@ public abstract sealed class RuleCommand implements Runnable {
   public void run() {
     boolean paused = this instanceof Pause;
     try (Blackboard connection = cluster.connect()) {
-      connection.pauseRule(space, rule, paused);
-      System.out.printf("rule \"%s\" of %s is %s%n", rule, space, paused ? "paused" : "running");
+      connection.pauseRule(space.name(), rule, paused);
+      System.out.printf(
+          "rule \"%s\" of %s is %s%n", rule, space.name(), paused ? "paused" : "running");
     }
   }
 

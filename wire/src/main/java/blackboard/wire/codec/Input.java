@@ -11,9 +11,9 @@ import java.util.Objects;
  * them can make it allocate more than they could hold.
  */
 public final class Input {
-  private byte[] bytes;
+  private final byte[] bytes;
   private int position;
-  private int end;
+  private final int end;
   int depth;
 
   public Input(byte[] bytes) {
@@ -35,13 +35,6 @@ public final class Input {
     var copy = new byte[buffer.remaining()];
     buffer.get(buffer.position(), copy);
     return new Input(copy);
-  }
-
-  /** Starts again on other bytes. */
-  public void reset(byte[] from, int offset, int length) {
-    position = Objects.checkFromIndexSize(offset, length, from.length);
-    end = offset + length;
-    bytes = from;
   }
 
   /** The backing array. */

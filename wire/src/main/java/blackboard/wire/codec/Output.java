@@ -45,11 +45,6 @@ public final class Output {
     size = 0;
   }
 
-  /** Drops all that was written after the first {@code newSize} bytes. */
-  public void truncate(int newSize) {
-    size = Objects.checkIndex(newSize, size + 1);
-  }
-
   /** Writes the low eight bits. */
   public void fixedByte(int value) {
     reserve(1);

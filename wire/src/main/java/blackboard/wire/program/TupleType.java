@@ -42,7 +42,6 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
   private final Field<Object, Object> key;
   private final OptionalInt keyField;
   private final Codec<Object> codec;
-  private final boolean immutable;
   private @Nullable ToLongFunction<Object> row;
   private @Nullable BinaryOperator<Object> merge;
   private boolean guarded;
@@ -68,7 +67,6 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
     this.keyField = Shapes.fieldOf(recordClass, key);
     this.row = row;
     this.codec = codec;
-    this.immutable = Shapes.isImmutable(recordClass);
   }
 
   /** A small number that the type keeps through every revision of its space. */
@@ -93,11 +91,6 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
     return row != null;
   }
 
-  /** Whether a tuple holds no array or list, so that one instance can be shared. */
-  public boolean immutable() {
-    return immutable;
-  }
-
   /** Whether some rule sees this bag with {@code all}. */
   public boolean guarded() {
     return guarded;
@@ -109,11 +102,6 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
 
   public Class<?> keyClass() {
     return placement.type();
-  }
-
-  /** Whether a {@link Key} holds the key itself, and not a digest. */
-  public boolean hasIntegerKeys() {
-    return placement.isInteger();
   }
 
   /** Whether equal keys of the two types are always on one partition. */

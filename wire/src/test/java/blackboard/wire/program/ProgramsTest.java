@@ -58,7 +58,7 @@ class ProgramsTest {
     Schema schema = Schema.of(new Nested(), null);
     TupleType words = schema.type(Word.class);
     assertThat(words.keyField()).hasValue(0);
-    assertThat(words.immutable()).isFalse();
+    assertThat(Shapes.isImmutable(words.recordClass())).isFalse();
     var matcher =
         words.matcher(
             new Filter(

@@ -1,4 +1,4 @@
-package blackboard.node;
+package blackboard.cli;
 
 import blackboard.net.Credentials;
 import java.nio.file.Path;
@@ -14,7 +14,7 @@ public final class CredentialsOption {
       description = "The cluster's credentials. Default: $" + Credentials.VARIABLE + ", or none.")
   private @Nullable Path folder;
 
-  Optional<Path> folder() {
+  public Optional<Path> folder() {
     return Optional.ofNullable(folder);
   }
 
