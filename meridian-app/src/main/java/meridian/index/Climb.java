@@ -52,6 +52,10 @@ final class Climb {
     return top.shape.cell();
   }
 
+  int level() {
+    return Names.level(cell());
+  }
+
   boolean isAtOpenCell() {
     return top.shape.open();
   }
@@ -68,11 +72,17 @@ final class Climb {
 
   /** Settles the top cell, as far as labels below a bound go. */
   void sweep(long bound) {
-    Times times = times(top.shape);
-    Shape.Arcs arcs = top.shape.arcs();
     long[] labels = top.labels;
     int own = top.shape.own();
     int vertex = 0;
+    while (vertex < own && labels[vertex] >= bound) {
+      vertex++;
+    }
+    if (vertex == own) {
+      return;
+    }
+    Times times = times(top.shape);
+    Shape.Arcs arcs = top.shape.arcs();
     while (vertex < own) {
       int end = vertex + 1;
       if (labels[vertex] < bound) {

@@ -3,7 +3,9 @@ package meridian.index;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import meridian.rules.Names;
 import meridian.rules.Shape;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One lookup. Every shortest route goes up the hierarchy and then down, so the two ends climb until
@@ -12,14 +14,17 @@ import meridian.rules.Shape;
  */
 final class Search {
   private final Tables tables;
-  private final long bound;
+
+  /** Only routes that take less than this are still of interest. */
   private long best;
+
+  private boolean found;
   private Supplier<List<Hop>> hops = List::of;
 
   /** Prepares to find a route whose time is less than {@code bound}. */
   Search(Tables tables, long bound) {
     this.tables = tables;
-    this.bound = bound;
+
     this.best = bound;
   }
 
@@ -32,12 +37,13 @@ final class Search {
         sweepTogether(out, back);
         promising = out.ascend(best - back.least()) && back.ascend(best - out.least());
       } else {
-        // Of two cells, the one with the lesser name cannot be above the other.
-        boolean outFirst = back.isAtOpenCell() || (!out.isAtOpenCell() && out.cell() < back.cell());
+        boolean outFirst =
+            back.isAtOpenCell() || (!out.isAtOpenCell() && out.level() <= back.level());
         Climb next = outFirst ? out : back;
         long room = best - (outFirst ? back : out).least();
         next.sweep(room);
         promising = next.ascend(room);
+        boundByBoundaries(out.top().below(), back.top().below());
       }
     }
     if (promising) {
@@ -55,6 +61,7 @@ final class Search {
       back.sweep(best);
       if (local >= 0 && step.labels()[local] < best) {
         best = step.labels()[local];
+        found = true;
         hops = () -> back.hops(step, local);
       }
       if (!back.ascend(best)) {
@@ -70,6 +77,28 @@ final class Search {
     long[] labels = Climb.unreached(root);
     labels[root.local(source)] = 0;
     return new Climb.Step(root, labels, null, -1);
+  }
+
+  /**
+   * Two near places on either side of a high cut meet only in a high cell. But their low cells both
+   * border that cut, which shows how long the route can be before the large cells are swept.
+   */
+  private void boundByBoundaries(Climb.@Nullable Step one, Climb.@Nullable Step other) {
+    if (one == null || other == null || Names.level(one.shape().cell()) == 0) {
+      return;
+    }
+    long[] names = one.shape().vertices();
+    long[] otherNames = other.shape().vertices();
+    int i = one.shape().own();
+    int j = other.shape().own();
+    while (i < names.length && j < otherNames.length) {
+      int order = Long.compare(names[i], otherNames[j]);
+      if (order == 0) {
+        best = Math.min(best, one.labels()[i] + other.labels()[j] + 1);
+      }
+      i += order <= 0 ? 1 : 0;
+      j += order >= 0 ? 1 : 0;
+    }
   }
 
   private void sweepTogether(Climb out, Climb back) {
@@ -92,6 +121,7 @@ final class Search {
     }
     if (meeting >= 0) {
       int top = meeting;
+      found = true;
       hops = () -> joined(List.of(out.hops(ahead, top), back.hops(behind, top)));
     }
   }
@@ -109,6 +139,7 @@ final class Search {
     Frontier.Label second = meeting.backward;
     if (first != null && second != null) {
       best = meeting.time;
+      found = true;
       hops =
           () ->
               joined(
@@ -127,7 +158,7 @@ final class Search {
   }
 
   private Route answer(long from, boolean path) {
-    if (best == bound) {
+    if (!found) {
       return Route.NONE;
     }
     return new Route(best, path ? new Unpacking(tables).path(from, hops.get()) : new long[0]);
