@@ -204,9 +204,7 @@ public final class Agent implements Owner {
     calls.report(
         new ControlRequest.Join(map.cluster(), self, profile),
         reply -> {
-          if (reply instanceof ControlReply.Joined joined) {
-            feed.learn(new NodeReply.Whole(joined.map()));
-          } else if (reply instanceof ControlReply.Refused refused) {
+          if (reply instanceof ControlReply.Refused refused) {
             joinProblem = "it cannot announce itself: " + refused.message();
           }
           joining = false;
@@ -249,7 +247,7 @@ public final class Agent implements Owner {
 
   @Override
   public int relay(int node) {
-    return map().members().size() > config.tuning().mostMeshedNodes() ? grid.relay(node) : node;
+    return config.tuning().isLarge(map()) ? grid.relay(node) : node;
   }
 
   @Override

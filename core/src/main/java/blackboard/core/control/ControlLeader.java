@@ -200,12 +200,12 @@ final class ControlLeader {
   /** Turns what nodes have reported, and the moves that follow from it, into one entry. */
   private void round() {
     Draft draft = new Draft(latest.map());
-    record Admitted(Caller caller, int node) {}
+    record Admitted(Joiner joiner, int node) {}
     List<Admitted> admitted = new ArrayList<>();
     membership.markSuspectsDown(draft);
     for (Joiner joiner : joiners) {
       try {
-        admitted.add(new Admitted(joiner.caller(), membership.admit(joiner.join(), draft)));
+        admitted.add(new Admitted(joiner, membership.admit(joiner.join(), draft)));
       } catch (Refusal refusal) {
         confirm(joiner.caller(), refusal.reply());
       }
@@ -221,7 +221,13 @@ final class ControlLeader {
       membership.watch(latest.map());
     }
     for (Admitted each : admitted) {
-      confirm(each.caller(), new ControlReply.Joined(each.node(), latest.map()));
+      // Hundreds may come back at once, and those get the map from their parents.
+      boolean hasMap = each.joiner().join().cluster() != 0;
+      confirm(
+          each.joiner().caller(),
+          hasMap
+              ? new ControlReply.Done(latest.map().version())
+              : new ControlReply.Joined(each.node(), latest.map()));
     }
   }
 

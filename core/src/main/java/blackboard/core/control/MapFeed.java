@@ -88,7 +88,7 @@ final class MapFeed {
           request(),
           reply -> {
             calls.setUpstream(reply instanceof NodeReply.Refused ? detour() : parent);
-            proceed(reply, this::askControl);
+            proceed(reply, this::goRound);
           });
     }
   }
@@ -109,7 +109,19 @@ final class MapFeed {
   }
 
   private boolean isLarge() {
-    return history.map().members().size() > config.tuning().mostMeshedNodes();
+    return config.tuning().isLarge(history.map());
+  }
+
+  private void goRound() {
+    if (calls.upstream() == Tree.ROOT) {
+      askControl();
+      return;
+    }
+    // The leader gets only a sign of life, since it could not send the map to every node.
+    var alive =
+        new NodeRequest.Follow(history.map().cluster(), self, config.address(), Long.MAX_VALUE);
+    calls.report(new ControlRequest.Follow(alive), _ -> {});
+    calls.node(calls.upstream(), request(), reply -> proceed(reply, this::askAnyone));
   }
 
   private void askControl() {
@@ -160,7 +172,7 @@ final class MapFeed {
     }
   }
 
-  void learn(NodeReply reply) {
+  private void learn(NodeReply reply) {
     if (closed || reply instanceof NodeReply.Refused) {
       return;
     }
@@ -189,7 +201,7 @@ final class MapFeed {
 
   void beat() {
     answerChildren();
-    List<Integer> silent = silence.beat();
+    List<Integer> silent = silence.beat(config.tuning().silentBeats(history.map()));
     if (!silent.isEmpty()) {
       calls.report(new ControlRequest.Suspect(silent), _ -> {});
     }

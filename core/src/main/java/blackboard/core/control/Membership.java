@@ -74,8 +74,8 @@ final class Membership {
   /** Counts one beat, and says whether a wait has run out. */
   boolean beat(ClusterMap map) {
     beats++;
-    heardAtBeat.values().removeIf(beat -> beats - beat >= Silence.BEATS);
-    boolean due = suspect(children.beat(), map) || beats == steadyAtBeat;
+    heardAtBeat.values().removeIf(beat -> beats - beat >= tuning.silentBeats(map));
+    boolean due = suspect(children.beat(tuning.silentBeats(map)), map) || beats == steadyAtBeat;
     for (long since : downSinceBeat.values()) {
       due |= beats - since == beatsIn(tuning.rebuildAfterMillis());
       due |= beats - since == beatsIn(tuning.forgetAfterMillis());

@@ -9,8 +9,6 @@ import java.util.TreeMap;
  * an owner that was itself paused blames nobody on waking.
  */
 final class Silence {
-  /** Longer than a child needs to give up on its parent and call the control group instead. */
-  static final int BEATS = 5;
 
   private final TreeMap<Integer, Integer> quietBeats = new TreeMap<>();
 
@@ -25,12 +23,12 @@ final class Silence {
     quietBeats.replace(node, 0);
   }
 
-  /** Counts one beat, and returns the nodes that have been quiet for too many. */
-  List<Integer> beat() {
+  /** Counts one beat, and returns the nodes that have been quiet for this many. */
+  List<Integer> beat(int limit) {
     quietBeats.replaceAll((_, beats) -> beats + 1);
     List<Integer> silent = new ArrayList<>();
     quietBeats.forEach((node, beats) -> {
-      if (beats >= BEATS) {
+      if (beats >= limit) {
         silent.add(node);
       }
     });

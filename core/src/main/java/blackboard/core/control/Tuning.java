@@ -1,5 +1,7 @@
 package blackboard.core.control;
 
+import blackboard.wire.control.ClusterMap;
+
 /**
  * How quickly the cluster reacts.
  *
@@ -22,6 +24,18 @@ public record Tuning(
   public Tuning withRebuildAfter(long millis) {
     return new Tuning(
         beatMillis, millis, forgetAfterMillis, loadWindowMillis, movesPerNode, mostMeshedNodes);
+  }
+
+  boolean isLarge(ClusterMap map) {
+    return map.members().size() > mostMeshedNodes;
+  }
+
+  /**
+   * How long a node may be silent before it is marked down. It is longer than a child needs to go
+   * round its parent, and longer still where a wrong verdict is news to a great many nodes.
+   */
+  int silentBeats(ClusterMap map) {
+    return isLarge(map) ? 15 : 5;
   }
 
   /** Long enough for an answer that is held back for a whole beat. */

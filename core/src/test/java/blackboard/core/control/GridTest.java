@@ -15,7 +15,7 @@ class GridTest {
   void aThousandNodesReachEachOtherOverFewLinksAndAroundTheDead() {
     var cluster = new PaperCluster(1000);
     cluster.dead.addAll(List.of(40, 333, 900));
-    cluster.pass(10);
+    cluster.pass(20);
     ClusterMap map = cluster.map();
     List<Integer> up = map.members().stream().map(m -> m.id()).filter(map::isUp).toList();
     Map<Integer, Set<Integer>> links = new HashMap<>();

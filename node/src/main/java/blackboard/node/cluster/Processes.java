@@ -40,7 +40,7 @@ final class Processes {
   private static final int LEAST_HTTP_NODES = 3;
   private static final Path SETSID = Path.of("/usr/bin/setsid");
   private static final int CROWDED_NODES = 64;
-  private static final String LOWEST_PRIORITY = "19";
+  private static final String LOW_PRIORITY = "10";
 
   private final ClusterFolder folder;
   private Map<Integer, String> advertised = Map.of();
@@ -138,7 +138,7 @@ final class Processes {
     checkPorts(settings, node);
     List<String> command = new ArrayList<>();
     command.add(Files.isExecutable(SETSID) ? SETSID.toString() : "nohup");
-    command.addAll(isCrowded(settings) ? List.of("nice", "-n", LOWEST_PRIORITY) : List.of());
+    command.addAll(isCrowded(settings) ? List.of("nice", "-n", LOW_PRIORITY) : List.of());
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(mark(node));
     command.addAll(JvmFlags.forNode(memoryBytes(settings), cores(settings)));
@@ -180,7 +180,7 @@ final class Processes {
   static void lowerSessionPriority(Settings settings, ProcessHandle process) {
     try {
       if (isCrowded(settings) && Files.isExecutable(SETSID)) {
-        Files.writeString(Path.of("/proc/" + process.pid() + "/autogroup"), LOWEST_PRIORITY);
+        Files.writeString(Path.of("/proc/" + process.pid() + "/autogroup"), LOW_PRIORITY);
       }
     } catch (IOException _) {
       // The system has no such setting, or does not let this user change it so often.

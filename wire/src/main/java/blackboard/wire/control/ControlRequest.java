@@ -73,7 +73,8 @@ public sealed interface ControlRequest {
   record GetLoads() implements ControlRequest {}
 
   /**
-   * From a node that is new, is back or has changed. Gets {@link ControlReply.Joined}.
+   * From a node that is new, is back or has changed. Gets {@link ControlReply.Joined} if its data
+   * folder is empty, else {@link ControlReply.Done}.
    *
    * @param cluster 0 if its data folder is empty
    * @param node 0 to take the id that this address last had, or else a new one
