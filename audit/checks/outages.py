@@ -1,0 +1,33 @@
+"""What must and must not be answered while no partition has a majority."""
+
+from checks.verdict import Verdict
+
+WRITES = ["parcel.probe", "parcel.send", "dial.set", "bank.transfer", "job.add", "road.traffic"]
+
+
+def check(record):
+    outages = [(outage["begin"], outage["end"]) for outage in record["outage"]]
+
+    def first_tries(calls):
+        """Each first attempt that reached a server in an outage, and whether it worked in it."""
+        for call in calls:
+            tried = call["tries"][0]
+            for begin, end in outages:
+                if begin < tried["begin"] < end and tried["status"] != 0:
+                    yield tried, tried["status"] == 200 and tried["end"] < end
+
+    refusal = Verdict("no-majority", "without a majority no write is acknowledged")
+    for tried, worked in first_tries(call for op in WRITES for call in record[op]):
+        refusal.require(not worked, f"a write was acknowledged in an outage: {tried}")
+        refusal.saw("writes tried", 1)
+    refusal.saw("outages", len(outages))
+
+    stale = Verdict("stale-ok", "without a majority, stale=ok lookups are answered and no others")
+    lookups = record["road.route"]
+    for tried, worked in first_tries(call for call in lookups if "stale" not in call["ask"]):
+        stale.require(not worked, f"a default lookup was answered in an outage: {tried}")
+    at_once = [call for call in lookups if "stale" in call["ask"] and "min_run" not in call["ask"]]
+    for tried, _ in first_tries(at_once):
+        stale.require(tried["status"] == 200, f"a stale=ok lookup failed in an outage: {tried}")
+        stale.saw("stale lookups", 1)
+    return [refusal, stale]

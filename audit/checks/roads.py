@@ -1,0 +1,124 @@
+"""Holds every one of Meridian's answers against Dijkstra on the graph of the run that it names."""
+
+import multiprocessing
+import os
+from collections import deque
+
+from checks.verdict import Highest, Verdict, answered
+from graph import Graph, parse_origins
+
+
+def check(record, folder):
+    answers = answered(record["road.route"] + record["road.table"] + record["road.reach"])
+    answers.sort(key=lambda answer: answer["got"]["run"])
+    rows = [
+        (run, row)
+        for event in answered(record["road.traffic"])
+        for run, row in zip(event["got"]["runs"], event["rows"])
+        if run is not None
+    ]
+    origins = [(e["got"]["run"], e["sent"]) for e in answered(record["road.origin"])]
+    exact = exactness(folder, rows, origins, answers)
+    return [exact, freshness(record, answers), traffic(record, Graph(folder), rows)]
+
+
+def exactness(folder, rows, origins, answers):
+    verdict = Verdict("route-exact", "an answer, path included, is exact for the run that it names")
+    # The sorts are stable, so one edge's rows stay in the order in which they were sent.
+    rows, origins = (sorted(each, key=lambda change: change[0]) for each in (rows, origins))
+    workers = min(8, os.cpu_count())
+    shares = [(folder, rows, origins, answers[n::workers]) for n in range(workers)]
+    with multiprocessing.get_context("fork").Pool(workers) as pool:
+        for mistakes in pool.starmap(mistakes_in, shares):
+            verdict.violations += mistakes
+    routes = [answer for answer in answers if answer["op"] == "road.route"]
+    verdict.saw("pairs", sum("from" in route["ask"] for route in routes))
+    verdict.saw("from origins", sum("origin" in route["ask"] for route in routes))
+    verdict.saw("paths", sum(bool(route["got"].get("path")) for route in routes))
+    verdict.saw("unreachable", sum(not route["got"]["reachable"] for route in routes))
+    verdict.saw("tables and reach sets", len(answers) - len(routes))
+    verdict.saw("runs", len({answer["got"]["run"] for answer in answers}))
+    return verdict
+
+
+def mistakes_in(folder, rows, origins, answers):
+    graph, rows, origins, mistakes = Graph(folder), deque(rows), deque(origins), []
+    judges = {"road.route": judge_route, "road.table": judge_table, "road.reach": judge_reach}
+    for answer in answers:
+        got = answer["got"]
+        while rows and rows[0][0] <= got["run"]:
+            graph.apply(*rows.popleft()[1])
+        while origins and origins[0][0] <= got["run"]:
+            graph.origins |= parse_origins(origins.popleft()[1].splitlines())
+        if mistake := judges[answer["op"]](graph, answer["ask"], got):
+            mistakes.append(f"{answer['path']} at {answer['end']:.3f}, run {got['run']}: {mistake}")
+    return mistakes
+
+
+def judge_route(graph, ask, got):
+    sources, limit = graph.origins[ask["origin"]] if "origin" in ask else ([ask["from"]], None)
+    time = graph.times(sources, limit, ask["to"]).get(ask["to"])
+    if (got["reachable"], got["time"]) != (time is not None, time):
+        return f"the time is {time}, not {got['time']}"
+    if "path" in ask and time is not None:
+        path = got.get("path") or [None]
+        if path[0] not in sources or path[-1] != ask["to"] or graph.length(path) != time:
+            return f"{path} is no route of time {time}"
+
+
+def judge_table(graph, _, got):
+    rows = [graph.times([start]) for start in got["from"]]
+    times = [[row.get(end) for end in got["to"]] for row in rows]
+    if not times or times != got["times"]:
+        return f"the times are {times}, not {got['times']}"
+
+
+def judge_reach(graph, ask, got):
+    times = graph.times(*graph.origins[ask["origin"]])
+    if sorted(times.items()) != sorted(zip(got["vertices"], got["times"])):
+        return f"its {len(got['vertices'])} vertices and times differ from the true {len(times)}"
+
+
+def freshness(record, answers):
+    verdict = Verdict("route-fresh", "a lookup covers all acknowledged writes, or its min_run")
+    saved = [(e["end"], run) for e in answered(record["road.traffic"]) for run in e["got"]["runs"]]
+    saved += [(e["end"], e["got"]["run"]) for e in answered(record["road.origin"])]
+    known = Highest((time, run) for time, run in saved if run is not None)
+    for answer in answers:
+        ask, run = answer["ask"], answer["got"]["run"]
+        least = max(ask.get("min_run", 0), 0 if "stale" in ask else known.before(answer["begin"]))
+        verdict.require(run >= least, f"{answer['path']} at {answer['end']:.3f}: {run} < {least}")
+        verdict.saw("by default", "stale" not in ask and "min_run" not in ask)
+        verdict.saw("with min_run", "min_run" in ask)
+        verdict.saw("stale", "stale" in ask)
+    return verdict
+
+
+def traffic(record, graph, rows):
+    verdict = Verdict("traffic", "rows apply once and in order; bad ones are named, and do nothing")
+    for event in answered(record["road.traffic"]):
+        got = event["got"]
+        bad = [n for n, row in enumerate(event["rows"], 1) if max(row[:2]) > graph.vertices]
+        verdict.require(len(got["runs"]) == len(event["rows"]), f"too few or many runs: {event}")
+        verdict.same(bad, [n for n, run in enumerate(got["runs"], 1) if run is None], "null runs")
+        verdict.same(bad, [rejected["row"] for rejected in got["rejected"]], "rejections")
+        verdict.saw("rejected rows", len(bad))
+    last = {}
+    for run, (tail, head, weight) in rows:
+        verdict.require(run >= last.get((tail, head), 0), f"{tail},{head} went back to run {run}")
+        last[tail, head] = run
+        graph.apply(tail, head, weight)
+    weights = {(tail, head): graph.open[tail].get(head, "closed") for tail, head in last}
+    changed = [
+        (*e, weight) for e, weight in weights.items() if weight != graph.loaded.get(e, "closed")
+    ]
+    listed = [tuple(row) for page in record["road.changes"] for row in page["got"]["rows"]]
+    # An added edge that has been closed again may be listed or not.
+    listed = [row for row in listed if row[:2] in graph.loaded or row[2] != "closed"]
+    verdict.same(changed, listed, "changed edges at the end")
+    verdict.require(not answered(record["road.malformed"]), "a malformed body was accepted")
+    for status in record["road.status"]:
+        verdict.require(status["got"]["parked_tasks"] == 0, f"tasks failed: {status['got']}")
+    verdict.saw("rows", len(rows))
+    verdict.saw("malformed bodies", len(record["road.malformed"]))
+    return verdict

@@ -1,0 +1,90 @@
+"""Runs every workload, each in a process of its own, against any cluster."""
+
+import multiprocessing
+import os
+import random
+import signal
+import threading
+import time
+import traceback
+
+from loads.bank import Bank
+from loads.dials import Dials
+from loads.jobs import Jobs
+from loads.parcels import Parcels
+from loads.relay import Relay
+from loads.roads import Roads
+from loads.upgrades import Upgrades
+from record import Recorder, now
+
+WORKLOADS = [Bank, Dials, Jobs, Parcels, Relay, Roads, Upgrades]
+
+
+def run(options):
+    """The load ends after its minutes, or on SIGUSR1. The last reads need a working cluster."""
+    options.record.mkdir(parents=True)
+    forks = multiprocessing.get_context("fork")
+    ready, stop = forks.Barrier(len(WORKLOADS) + 1), forks.Event()
+    told = []
+    signal.signal(signal.SIGUSR1, lambda *_: told.append(True))
+    processes = [
+        forks.Process(target=work, args=(kind, options, ready, stop), daemon=True)
+        for kind in WORKLOADS
+    ]
+    for process in processes:
+        process.start()
+    ready.wait()
+    (options.record / "started").touch()
+    print(f"The clients are running, with seed {options.seed}.", flush=True)
+    end = now() + options.minutes * 60
+    while now() < end and not told:
+        time.sleep(0.1)
+    stop.set()
+    for process in processes:
+        process.join()
+    print("The clients are done.", flush=True)
+    return int(any(process.exitcode for process in processes))
+
+
+def work(kind, options, ready, stop):
+    signal.signal(signal.SIGTERM, lambda *_: os._exit(1))
+    random.seed(f"{options.seed} {kind.__name__}")
+    recorder = Recorder(options.record, kind.__name__.lower())
+
+    def guarded(step):
+        try:
+            step()
+        except Exception:
+            recorder.add("stuck", workload=kind.__name__, why=traceback.format_exc())
+            return False
+        return True
+
+    def loop(step, pause):
+        while guarded(step) and not stop.wait(random.uniform(0, 2 * pause)):
+            pass
+
+    try:
+        load = kind(options, recorder)
+        load.prepare()
+    except Exception:
+        ready.abort()
+        raise
+    ready.wait()
+
+    def repeat(due_by):
+        while load.caller.repeat_one(due_by):
+            pass
+
+    steps = load.steps() + [(lambda: repeat(now()), 0.05)] * 2
+    run_all([lambda step=step: loop(*step) for step in steps])
+    run_all([lambda: guarded(lambda: repeat(float("inf")))] * 8)
+    if guarded(load.finish):
+        recorder.add("finished", workload=kind.__name__)
+
+
+def run_all(bodies):
+    threads = [threading.Thread(target=body, daemon=True) for body in bodies]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()

@@ -1,0 +1,61 @@
+"""A job queue whose workers finish, dawdle past their lease, renew, give back or vanish."""
+
+import random
+import time
+
+from loads.space import SpaceLoad, until
+
+LEASE_MS = 1000
+
+
+class Jobs(SpaceLoad):
+    name = "jobs"
+    program = "examples/Jobs.java"
+
+    def steps(self):
+        return [(self.add, 0.2)] + [(self.work, 0.01)] * 6
+
+    def add(self):
+        ids = [next(self.ids) for _ in range(3)]
+        self.write("job.add", "Job", [{"id": n, "batch": f"b{n % 3}", "text": "é"} for n in ids])
+
+    def work(self, habits=("finish",) * 12 + ("dawdle", "renew", "release", "vanish")):
+        path = f"{self.space}/tuples/Job/lease?lease_ms={LEASE_MS}&wait_ms=300"
+        got = self.caller.keyed("job.lease", "POST", path, lease_ms=LEASE_MS)["got"]
+        if not got["tuples"]:
+            return
+        job, lease, habit = got["tuples"][0], got["lease"], random.choice(habits)
+
+        def settle(verb, query="", sent=None, **notes):
+            path = f"{self.space}/leases/{lease}/{verb}{query}"
+            notes |= {"job": job["id"], "lease": lease, "answers": (200, 404)}
+            return self.caller.call(f"job.{verb}", "POST", path, sent, **notes)
+
+        if habit == "release":
+            settle("release")
+        if habit == "renew":
+            time.sleep(LEASE_MS / 2000)
+            settle("renew", f"?lease_ms={LEASE_MS}", lease_ms=LEASE_MS)
+            time.sleep(LEASE_MS / 1500)
+        if habit == "dawdle":
+            time.sleep(LEASE_MS / 1000 * random.uniform(0.9, 1.5))
+        if habit != "vanish":
+            # The result names its lease, which shows whose completion counted.
+            result = {"id": job["id"], "batch": job["batch"], "sha256": lease}
+            for _ in range(random.choice([1, 1, 1, 2])):
+                settle("complete", sent={"Result": [result]})
+
+    def finish(self):
+        added = next(self.ids) - 1
+
+        def emptied():
+            self.work(["finish"])
+            return self.get("job.count", "Done/count")["got"]["count"] >= added
+
+        try:
+            until(emptied, "the last job's result")
+            self.settle("job.await")
+        finally:
+            self.scan("job.done", "Done")
+            self.scan("job.progress", "Progress")
+            self.scan("job.left", "Job")

@@ -1,0 +1,108 @@
+"""Meridian: traffic and origins change while routes, tables and reach sets are asked for."""
+
+import random
+from functools import partial
+from urllib.parse import urlencode
+
+import commands
+from calls import Caller, local_part
+from graph import Graph
+from loads.space import PARTITIONS, until
+
+WRITERS = 3
+MOVING = "moving"
+
+
+class Roads:
+    def __init__(self, options, recorder):
+        self.options = options
+        self.caller = Caller(options.meridian, recorder)
+
+    def prepare(self):
+        options, folder = self.options, self.options.record
+        size = "--edges", options.edges, "--seed", options.seed, "--updates", 1, "--lookups", 1
+        commands.output("meridian", "generate", "--out", folder, *size)
+        files = folder / "graph.gr", "--coords", folder / "graph.co"
+        files += "--origins", folder / "origins.csv"
+        where = "--cluster", options.cluster, "--space", "audit-roads", "--partitions", PARTITIONS
+        commands.output("meridian", "load", *where, "--replace", *files)
+        self.graph = Graph(folder)
+        # Each edge has one writer, so the order of its rows is known.
+        edges = list(self.graph.loaded) + [tuple(self.vertices(2)) for _ in range(30)]
+        edges = list(dict.fromkeys(edges))
+        self.edges = [edges[writer::WRITERS] for writer in range(WRITERS)]
+        for server in options.meridian:
+            ready = partial(self.caller.once, "ready", "GET", "/ready", server=server)
+            until(lambda: ready()["status"] == 200, f"a warm cache at {server}")
+        self.move_origin()
+
+    def steps(self):
+        steps = [(partial(self.traffic, edges), 0.25) for edges in self.edges]
+        for server in self.options.meridian:
+            steps += [(partial(self.look, server, stale), 0.15) for stale in (True, False)]
+        return steps + [(self.move_origin, 2), (self.wide_look, 1), (self.malformed, 3)]
+
+    def vertices(self, count):
+        return random.sample(range(1, self.graph.vertices + 1), count)
+
+    def traffic(self, edges):
+        # The end of the list is hit most: it holds the edges that were not loaded.
+        pool = random.choice([edges, edges, edges[-40:]])
+        chosen = random.choices(pool, k=random.choice([1, 10, 60]))
+        rows = [[*edge, self.weight(edge)] for edge in chosen]
+        if random.random() < 0.1:
+            rows.insert(random.randrange(len(rows)), [1, self.graph.vertices + 7, 5])
+        body = "".join(f"{tail},{head},{weight}\n" for tail, head, weight in rows)
+        runs = self.caller.keyed("road.traffic", "POST", "/v1/traffic", body, rows=rows)["got"][
+            "runs"
+        ]
+        run = max(filter(None, runs))
+        # The ends of an edge that has just changed are where a late answer differs most.
+        ask = {"from": rows[-1][0], "to": rows[-1][1], "path": "true"}
+        ask |= random.choice([{}, {}, {"min_run": run}, {"min_run": run, "stale": "ok"}])
+        self.caller.call("road.route", "GET", f"/v1/route?{urlencode(ask)}", ask=ask)
+
+    def weight(self, edge):
+        usual = self.graph.loaded.get(edge, 200_000)
+        odd = random.choice(["closed", "closed", "reset", "reset", "reset", 0, 2**31 - 1])
+        return odd if random.random() < 0.15 else int(usual * random.uniform(0.3, 3.5))
+
+    def malformed(self):
+        tail, head = random.choice(self.edges[0])
+        body = f"{tail},{head},1\n{tail},oops\n"
+        self.caller.call("road.malformed", "POST", "/v1/traffic", body, answers=(200, 400))
+
+    def move_origin(self):
+        limit = random.choice(["", 300_000, 900_000])
+        rows = [f"{MOVING},{vertex},{limit}\n" for vertex in self.vertices(random.choice([1, 5]))]
+        self.caller.keyed(
+            "road.origin", "POST", "/v1/origins", "origin,vertex,limit\n" + "".join(rows)
+        )
+
+    def origin(self):
+        return random.choice([MOVING, "depots", "capital", random.choice(list(self.graph.origins))])
+
+    def look(self, server, stale):
+        start, end = self.vertices(2)
+        ask = random.choice([{"from": start}, {"origin": self.origin()}]) | {"to": end}
+        ask |= random.choice([{}, {"path": "true"}]) | ({"stale": "ok"} if stale else {})
+        if ask.get("origin") == MOVING and stale:
+            # A run from before the origin was first added would rightly not know it.
+            ask["origin"] = "depots"
+        path = f"/v1/route?{urlencode(ask)}"
+        self.caller.once("road.route", "GET", path, server=server, timeout=3, ask=ask)
+
+    def wide_look(self):
+        starts, ends = (",".join(map(str, self.vertices(count))) for count in (2, 5))
+        self.caller.call("road.table", "GET", f"/v1/table?from={starts}&to={ends}", ask={})
+        ask = {"origin": random.choice([MOVING, random.choice(list(self.graph.origins))])}
+        path = f"/v1/reach?page_size=100000&{urlencode(ask)}"
+        self.caller.call("road.reach", "GET", path, ask=ask)
+
+    def finish(self):
+        self.wide_look()
+        path = "/v1/traffic"
+        while path:
+            path = self.caller.call("road.changes", "GET", path)["got"].get("next")
+            path = path and local_part(path)
+        self.caller.call("road.status", "GET", "/v1/status")

@@ -1,0 +1,126 @@
+"""A cluster on this machine, of nodes started as on real ones, with Meridian's services."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import commands
+from local.proxy import LOOPBACK, Network, open_files
+from record import now
+
+NODES = 5
+SLOTS = NODES + 1
+SERVICES = ["service-1", "service-2"]
+PORTS = 3 * SLOTS + len(SERVICES) + 1
+JAVA_OPTIONS = "-Xms128m -Xmx{}m -XX:ActiveProcessorCount=4"
+
+
+class Cluster:
+    """A slot is a machine: a node's name, ports and folder. One is spare, for a node to join on."""
+
+    def __init__(self, folder, ports, recorder, heap_mb):
+        self.folder, self.recorder = folder, recorder
+        self.environment = os.environ | {"BLACKBOARD_JAVA_OPTS": JAVA_OPTIONS.format(heap_mb)}
+        self.running, self.witnesses = {}, {}
+        self.network = Network(lambda: {n: p.pid for n, p in list(self.running.items())})
+        ports = iter(ports)
+        self.slots = [f"node-{number}" for number in range(1, SLOTS + 1)]
+        self.listen, self.advertised, self.http = (
+            {slot: f"{LOOPBACK}:{next(ports)}" for slot in self.slots} for _ in range(3)
+        )
+        self.service_ports = {name: next(ports) for name in SERVICES + ["service-bench"]}
+        self.members = self.slots[:NODES]
+        self.addresses = ",".join(self.advertised.values())
+        for slot in self.slots:
+            self.network.expose(slot, port_of(self.advertised[slot]), port_of(self.listen[slot]))
+
+    def create(self):
+        self.start(self.members[0], "--create")
+        for slot in self.members[1:]:
+            self.start(slot)
+        self.await_healthy()
+        for name in SERVICES:
+            self.serve(name)
+
+    def start(self, slot, how=None):
+        others = ",".join(self.advertised[other] for other in self.members if other != slot)
+        where = "--listen", self.listen[slot], "--advertise", self.advertised[slot]
+        where += "--http", self.http[slot], "--data", self.folder / slot, "--host", slot
+        self.launch(slot, "blackboard", "node", *where, how or f"--join={others}")
+
+    def serve(self, name, space="audit-roads"):
+        where = "--cluster", self.addresses, "--space", space, "--port", self.service_ports[name]
+        self.launch(name, "meridian", "serve", *where)
+
+    def service_url(self, name):
+        return f"http://{LOOPBACK}:{self.service_ports[name]}"
+
+    def launch(self, name, *words):
+        with open(self.folder / f"{name}.log", "a") as log:
+            print(f"--- started at {now():.3f}", file=log, flush=True)
+            self.running[name] = subprocess.Popen(
+                commands.line(*words), stdout=log, stderr=log, env=self.environment
+            )
+
+    def kill(self, *names):
+        self.note_witnesses()
+        processes = {name: self.running.pop(name) for name in names}
+        for name, process in processes.items():
+            if process.poll() is not None:
+                self.recorder.add("death", name=name, exit=process.returncode, before=now())
+            process.kill()
+        for process in processes.values():
+            process.wait()
+
+    def pause(self, name):
+        self.running[name].send_signal(signal.SIGSTOP)
+
+    def resume(self, name):
+        self.running[name].send_signal(signal.SIGCONT)
+
+    def note_witnesses(self):
+        """Finds the file that each node keeps in memory, among those it has open or mapped."""
+        for name, process in self.running.items():
+            if name in self.slots and process.poll() is None:
+                files = open_files(process.pid)
+                files |= set(Path(f"/proc/{process.pid}/maps").read_text().split())
+                for file in files:
+                    if file.startswith("/dev/shm/blackboard-"):
+                        self.witnesses[name] = Path(file)
+
+    def forget_memory(self, slot):
+        """What a reboot does to a stopped node, but for losing its unsynced writes."""
+        self.witnesses[slot].unlink(missing_ok=True)
+
+    def wipe(self, slot):
+        shutil.rmtree(self.folder / slot)
+
+    def status(self, timeout=30):
+        words = "blackboard", "cluster", "status", "--json", "--cluster", self.addresses
+        done = commands.attempt(*words, timeout=timeout)
+        return json.loads(done.stdout or "{}") or {"healthy": None, "problems": [done.stderr]}
+
+    def await_healthy(self, seconds=180):
+        end, wanted = now() + seconds, {self.advertised[slot] for slot in self.members}
+        while True:
+            status = self.status()
+            up = {node["address"] for node in status.get("nodes", []) if node["state"] == "up"}
+            if status["healthy"] and up >= wanted:
+                return status
+            stopped = [slot for slot in self.members if self.running[slot].poll() is not None]
+            if stopped or now() > end:
+                raise TimeoutError(f"not healthy; stopped: {stopped}; {status}")
+            time.sleep(0.3)
+
+    def close(self):
+        self.kill(*self.running)
+        for slot in self.witnesses:
+            self.forget_memory(slot)
+
+
+def port_of(address):
+    return int(address.rpartition(":")[2])

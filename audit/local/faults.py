@@ -1,0 +1,195 @@
+"""The faults. Each one harms a healthy cluster, waits, and then takes its hands off."""
+
+import random
+import shutil
+import time
+from contextlib import contextmanager
+
+from local.cluster import SERVICES
+from record import now
+
+# A node is marked down after 5 s, a call gets 503 after 8 s, and rebuilding starts after 35 s.
+SHORT_SECONDS = 6
+LONG_SECONDS = 9
+REBUILD_SECONDS = 40
+
+NAMES = [
+    "kill_one",
+    "kill_majority",
+    "kill_all",
+    "reboot_all",
+    "pause_one",
+    "cut_one",
+    "cut_one_way",
+    "cut_all",
+    "split",
+    "wipe",
+    "restore",
+    "forgetful_majority",
+    "add_and_drain",
+    "kill_service",
+    "lose_for_long",
+]
+
+
+class Faults:
+    def __init__(self, cluster, recorder, seed):
+        self.cluster, self.network, self.recorder = cluster, cluster.network, recorder
+        self.random = random.Random(seed)
+        for slot in cluster.members:
+            self.copy_disk(slot)
+
+    def shuffled(self):
+        return self.random.sample(self.cluster.members, len(self.cluster.members))
+
+    @contextmanager
+    def window(self, op):
+        # Bytes that had passed a proxy before a cut may still be on their way.
+        time.sleep(0.2)
+        begin = now()
+        yield
+        self.recorder.add(op, begin=begin, end=now())
+
+    def hold(self, op, seconds):
+        with self.window(op):
+            time.sleep(seconds)
+
+    def start(self, slots):
+        for slot in slots:
+            self.cluster.start(slot)
+
+    def kill_one(self):
+        victim = self.shuffled()[0]
+        self.cluster.kill(victim)
+        self.hold("one.lost", SHORT_SECONDS)
+        self.start([victim])
+
+    def kill_majority(self):
+        victims = self.shuffled()[1:]
+        self.cluster.kill(*victims)
+        with self.window("outage"):
+            begin = now()
+            healthy = self.cluster.status()["healthy"]
+            self.recorder.add("status", seconds=now() - begin, healthy=healthy)
+            time.sleep(max(0, begin + LONG_SECONDS - now()))
+        self.start(victims)
+
+    def kill_all(self):
+        self.cluster.kill(*self.cluster.members)
+        self.start(self.shuffled())
+
+    def reboot_all(self):
+        self.cluster.kill(*self.cluster.members)
+        for slot in self.shuffled():
+            self.cluster.forget_memory(slot)
+            self.start([slot])
+
+    def pause_one(self):
+        victim = self.shuffled()[0]
+        self.cluster.pause(victim)
+        self.hold("one.lost", LONG_SECONDS)
+        self.cluster.resume(victim)
+
+    def cut_one(self):
+        victim, *others = self.shuffled()
+        self.network.cut(between([victim], others + SERVICES))
+        self.hold("one.lost", LONG_SECONDS)
+        self.network.heal()
+
+    def cut_one_way(self):
+        victim, *others = self.shuffled()
+        for pairs in [(victim, other) for other in others], [(other, victim) for other in others]:
+            self.network.cut(pairs)
+            time.sleep(SHORT_SECONDS * 0.7)
+        self.network.heal()
+
+    def cut_all(self):
+        self.network.cut(between(self.cluster.members, self.cluster.members))
+        self.hold("outage", SHORT_SECONDS)
+        self.network.heal()
+
+    def split(self):
+        slots = self.shuffled()
+        self.network.cut(between(slots[:2] + SERVICES[:1], slots[2:] + SERVICES[1:]))
+        time.sleep(SHORT_SECONDS)
+        self.network.heal()
+
+    def wipe(self):
+        victim = self.shuffled()[0]
+        self.cluster.kill(victim)
+        self.cluster.wipe(victim)
+        self.start([victim])
+
+    def restore(self):
+        victim = self.shuffled()[0]
+        self.cluster.kill(victim)
+        self.put_back_disk(victim)
+        self.start([victim])
+
+    def forgetful_majority(self):
+        """One node misses some writes, and another that saved them loses them. Both come back."""
+        behind, forgetful, *others = self.shuffled()
+        self.cluster.kill(behind)
+        time.sleep(3)
+        self.cluster.kill(forgetful, *others)
+        self.random.choice([self.cluster.wipe, self.put_back_disk])(forgetful)
+        self.start([behind, forgetful])
+        self.hold("outage", LONG_SECONDS)
+        self.start(others)
+
+    def add_and_drain(self):
+        """A third node is killed while the replicas move."""
+        cluster = self.cluster
+        leaver, victim = self.shuffled()[:2]
+        (joiner,) = set(cluster.slots) - set(cluster.members)
+        cluster.members.append(joiner)
+        self.start([joiner])
+        nodes = cluster.await_healthy()["nodes"]
+        (number,) = (node["id"] for node in nodes if node["address"] == cluster.advertised[leaver])
+        cluster.note_witnesses()
+        cluster.launch(
+            "drain", "blackboard", "cluster", "drain", "--cluster", cluster.addresses, number
+        )
+        time.sleep(self.random.uniform(0.5, 2))
+        cluster.kill(victim)
+        self.start([victim])
+        for name in "drain", leaver:
+            if code := cluster.running[name].wait(timeout=180):
+                raise RuntimeError(f"{name} exited with {code}")
+            del cluster.running[name]
+        cluster.members.remove(leaver)
+        cluster.wipe(leaver)
+        self.copy_disk(joiner)
+
+    def kill_service(self):
+        name = self.random.choice(SERVICES)
+        self.cluster.kill(name)
+        self.cluster.serve(name)
+        time.sleep(SHORT_SECONDS)
+
+    def lose_for_long(self):
+        """The node returns to find that its replicas have been rebuilt elsewhere."""
+        victim = self.shuffled()[0]
+        self.cluster.kill(victim)
+        self.hold("one.lost", REBUILD_SECONDS)
+        self.start([victim])
+
+    def copy_disk(self, slot):
+        copy = self.cluster.folder / f"{slot}.old"
+        shutil.rmtree(copy, ignore_errors=True)
+        self.cluster.pause(slot)
+        time.sleep(0.1)
+        shutil.copytree(self.cluster.folder / slot, copy)
+        self.cluster.resume(slot)
+
+    def put_back_disk(self, slot):
+        """Restores the files in place, so that the folder looks as little changed as it can."""
+        folder, copy = self.cluster.folder / slot, self.cluster.folder / f"{slot}.old"
+        for file in folder.iterdir():
+            if not (copy / file.name).exists():
+                file.unlink()
+        shutil.copytree(copy, folder, dirs_exist_ok=True)
+
+
+def between(some, others):
+    return [pair for a in some for b in others if a != b for pair in ((a, b), (b, a))]

@@ -1,0 +1,98 @@
+"""The network between the nodes: a proxy at each one's advertised address, which can hold bytes."""
+
+import os
+import socket
+import struct
+import threading
+import time
+from contextlib import suppress
+from pathlib import Path
+
+LOOPBACK = "127.0.0.1"
+
+
+class Network:
+    def __init__(self, processes):
+        """processes() gives the pid of each running process that can be cut off, by its name."""
+        self.processes = processes
+        self.cuts = frozenset()
+
+    def cut(self, pairs):
+        """From now on nothing passes from the first of a pair to the second."""
+        self.cuts = frozenset(pairs)
+
+    def heal(self):
+        self.cuts = frozenset()
+
+    def expose(self, name, port, real_port):
+        listener = socket.create_server((LOOPBACK, port), backlog=256)
+
+        def accept():
+            while True:
+                spawn(self.carry, listener.accept()[0], name, real_port)
+
+        spawn(accept)
+
+    def carry(self, near, target, real_port):
+        with near, suppress(OSError):
+            source = self.owner(near)
+            self.hold(source, target)
+            with socket.create_connection((LOOPBACK, real_port)) as far:
+                for end in near, far:
+                    end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                back = spawn(self.pump, far, near, target, source)
+                self.pump(near, far, source, target)
+                back.join()
+
+    def pump(self, reader, writer, source, target):
+        with suppress(OSError):
+            while data := reader.recv(1 << 18):
+                self.hold(source, target)
+                writer.sendall(data)
+        # A cut also hides that the other end has closed.
+        self.hold(source, target)
+        with suppress(OSError):
+            writer.shutdown(socket.SHUT_RDWR)
+
+    def hold(self, source, target):
+        while (source, target) in self.cuts:
+            time.sleep(0.02)
+
+    def owner(self, accepted):
+        """The name of the process at the other end, or None for a client that is never cut off."""
+        link = f"socket:[{peer_inode(accepted)}]"
+        for name, pid in self.processes().items():
+            if link in open_files(pid):
+                return name
+        return None
+
+
+def peer_inode(accepted):
+    """Asks the kernel about one connection, as sock_diag(7) describes."""
+    address = socket.inet_aton(LOOPBACK)
+    ports = struct.pack("!HH", accepted.getpeername()[1], accepted.getsockname()[1])
+    request = struct.pack("BBxxI", socket.AF_INET, socket.IPPROTO_TCP, 0xFFFFFFFF) + ports
+    request += struct.pack("16s16sI8s", address, address, 0, b"\xff" * 8)
+    netlink_sock_diag, sock_diag_by_family, request_flag = 4, 20, 1
+    header = struct.pack("IHHII", 16 + len(request), sock_diag_by_family, request_flag, 0, 0)
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, netlink_sock_diag) as kernel:
+        kernel.send(header + request)
+        reply = kernel.recv(4096)
+    if struct.unpack_from("H", reply, 4)[0] != sock_diag_by_family:
+        raise OSError("the kernel does not know the connection")
+    return struct.unpack_from("I", reply, 16 + 68)[0]
+
+
+def open_files(pid):
+    files = set()
+    with suppress(OSError):
+        for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+            with suppress(OSError):
+                files.add(os.readlink(descriptor))
+    return files
+
+
+def spawn(body, *arguments):
+    thread = threading.Thread(target=body, args=arguments, daemon=True)
+    thread.start()
+    return thread

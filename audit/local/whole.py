@@ -1,0 +1,147 @@
+"""The whole check on this machine: a cluster, the clients, the faults, and then the verdicts."""
+
+import os
+import random
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+import commands
+import report
+from local import faults
+from local.cluster import PORTS, SERVICES, Cluster
+from local.proxy import LOOPBACK
+from record import Recorder, now
+
+BENCH_EDGES = 1_000_000
+
+
+def run(options):
+    if unknown := set(options.faults or []) - set(faults.NAMES):
+        sys.exit(f"no fault is called {', '.join(unknown)}; choose from {', '.join(faults.NAMES)}")
+    os.environ.pop("BLACKBOARD_CREDENTIALS", None)
+    folder = (options.keep or Path(tempfile.mkdtemp(prefix="audit-"))).resolve()
+    folder.mkdir(parents=True, exist_ok=True)
+    if any(folder.iterdir()):
+        sys.exit(f"{folder} is not empty; name a new folder")
+    say(f"Seed {options.seed}, in {folder}")
+    failed = 1
+    try:
+        commands.output("blackboard", "--version")
+        with ExitStack() as cleanup:
+            exercise(options, folder, cleanup)
+        failed = report.run(folder / "record")
+    finally:
+        if failed or options.keep:
+            say(f"The record and the logs are kept in {folder}")
+        else:
+            shutil.rmtree(folder)
+    return failed
+
+
+def exercise(options, folder, cleanup):
+    recorder = Recorder(folder, "faults")
+    ports = range(options.port, options.port + PORTS) if options.port else free_ports()
+    cluster = Cluster(folder, ports, recorder, heap_mb=2000 if options.bench else 700)
+    cleanup.callback(remove_disks, folder)
+    cleanup.callback(cluster.close)
+    cluster.create()
+    clients = start_clients(options, cluster, cleanup)
+    # The record's folder is the clients' to make; the open file follows the rename.
+    (folder / "faults.jsonl").rename(folder / "record" / "faults.jsonl")
+    if options.bench:
+        start_bench(options, cluster)
+    inject(options, cluster, recorder)
+    say("Reading the final state")
+    clients.send_signal(signal.SIGUSR1)
+    clients.wait()
+    if options.bench:
+        code = cluster.running["bench"].wait()
+        del cluster.running["bench"]
+        said = (folder / "bench.log").read_text()[-1500:]
+        recorder.add("bench", exit=code, rate=options.bench, said=said)
+
+
+def start_clients(options, cluster, cleanup):
+    record = cluster.folder / "record"
+    words = "audit/run", "clients", record, "--cluster", cluster.addresses, "--minutes", "inf"
+    words += "--http", ",".join(f"http://{address}" for address in cluster.http.values())
+    words += "--meridian", ",".join(map(cluster.service_url, SERVICES))
+    words += "--seed", options.seed, "--edges", options.edges
+    clients = subprocess.Popen(commands.line(*words), stdout=sys.stderr, start_new_session=True)
+    cleanup.callback(kill_group, clients)
+    while not (record / "started").exists():
+        if clients.poll() is not None:
+            raise RuntimeError("the clients could not start")
+        time.sleep(0.1)
+    return clients
+
+
+def start_bench(options, cluster):
+    """The benchmark allows no other traffic, so it gets a graph and a service of its own."""
+    data = cluster.folder / "bench-graph"
+    seed = "--seed", options.seed
+    commands.output("meridian", "generate", "--out", data, "--edges", BENCH_EDGES, *seed)
+    graph = data / "graph.gr", "--coords", data / "graph.co"
+    where = "--cluster", cluster.addresses, "--space", "audit-bench"
+    commands.output("meridian", "load", *where, *graph, "--origins", data / "origins.csv")
+    cluster.serve("service-bench", "audit-bench")
+    time.sleep(10)
+    load = "--rate", options.bench, "--seconds", int(options.minutes * 60), "--storm-at", 20
+    url = "--url", cluster.service_url("service-bench")
+    cluster.launch("bench", "meridian", "bench", *graph, *url, *seed, *load, "--warm-up", 5)
+
+
+def inject(options, cluster, recorder):
+    """Deals every fault once, however long that takes, and goes on while there is time."""
+    end, dealer = now() + options.minutes * 60, random.Random(options.seed)
+    time.sleep(3)
+    injector = faults.Faults(cluster, recorder, options.seed)
+    names = options.faults or faults.NAMES
+    deck = dealer.sample(names, len(names))
+    while deck or now() < end:
+        name, begin, trouble = deck.pop() if deck else dealer.choice(names), now(), None
+        try:
+            getattr(injector, name)()
+            undone = now()
+            cluster.await_healthy()
+            say(f"{name}: {undone - begin:.0f} s, and healthy {now() - undone:.0f} s later")
+        except (OSError, RuntimeError, subprocess.TimeoutExpired) as error:
+            trouble = repr(error)
+        recorder.add("fault", name=name, begin=begin, end=now(), trouble=trouble)
+        if trouble:
+            say(f"{name}: {trouble}")
+            return
+        time.sleep(dealer.uniform(1, 3))
+
+
+def free_ports():
+    """They lie below the kernel's own range, so no connection takes one while its node is down."""
+    while True:
+        first = random.randrange(22_000, 32_000)
+        with suppress(OSError), ExitStack() as held:
+            for port in range(first, first + PORTS):
+                held.enter_context(socket.create_server((LOOPBACK, port)))
+            return range(first, first + PORTS)
+
+
+def kill_group(process):
+    with suppress(ProcessLookupError):
+        os.killpg(process.pid, signal.SIGKILL)
+    process.wait()
+
+
+def remove_disks(folder):
+    for path in folder.iterdir():
+        if path.is_dir() and path.name != "record":
+            shutil.rmtree(path)
+
+
+def say(text):
+    print(time.strftime("%H:%M:%S"), text, file=sys.stderr, flush=True)

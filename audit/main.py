@@ -1,0 +1,70 @@
+"""Checks the product's promises from outside, under load and faults."""
+
+import argparse
+import os
+import random
+import signal
+import sys
+from pathlib import Path
+
+import clients
+import report
+from local import whole
+
+
+def comma_list(text):
+    return text.split(",")
+
+
+def interval(text):
+    begin, end = map(float, text.split(","))
+    return begin, end
+
+
+def parse():
+    load = argparse.ArgumentParser(add_help=False)
+    load.add_argument("--minutes", type=float, default=4, help="of load; default 4")
+    load.add_argument("--seed", type=int, default=random.randrange(10**6), help="default: fresh")
+    load.add_argument("--edges", type=int, default=20_000, help="of the graph; default 20,000")
+
+    parser = argparse.ArgumentParser(prog="audit/run", description=__doc__, parents=[load])
+    parser.add_argument("--keep", type=Path, metavar="DIR", help="work here, and keep the record")
+    parser.add_argument("--port", type=int, help="the first of 21 ports; default: free ones")
+    parser.add_argument("--faults", type=comma_list, help="only these, by name")
+    parser.add_argument("--bench", type=int, metavar="RATE", help="run meridian bench beside it")
+    parser.set_defaults(run=whole.run)
+    parts = parser.add_subparsers(title="parts, for a cluster and faults of your own")
+
+    part = parts.add_parser("clients", parents=[load], help="only run the clients and record")
+    part.add_argument("record", type=Path, help="a new folder")
+    part.add_argument("--cluster", required=True, help="host:port,... of any nodes")
+    part.add_argument("--http", required=True, type=comma_list, help="the nodes' URLs")
+    part.add_argument(
+        "--meridian",
+        required=True,
+        type=comma_list,
+        help="URLs of 'meridian serve --space audit-roads'",
+    )
+    part.set_defaults(run=clients.run)
+
+    part = parts.add_parser("check", help="only hold a record against the promises")
+    part.add_argument("record", type=Path)
+    part.add_argument(
+        "--outage",
+        type=interval,
+        action="append",
+        default=[],
+        metavar="BEGIN,END",
+        help="Unix times between which no partition had a majority; give one at least",
+    )
+    part.set_defaults(run=lambda options: report.run(options.record, options.outage))
+    return parser.parse_args()
+
+
+if __name__ == "__main__":
+    for name in "BLACKBOARD_CLUSTER", "BLACKBOARD_SPACE":
+        os.environ.pop(name, None)
+    for stop in signal.SIGTERM, signal.SIGHUP:
+        signal.signal(stop, lambda *_: sys.exit(1))
+    arguments = parse()
+    sys.exit(arguments.run(arguments))

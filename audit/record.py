@@ -1,0 +1,36 @@
+"""The record: a folder with one file of JSON lines for each workload, and one for the faults."""
+
+import json
+import threading
+import time
+from collections import defaultdict
+
+# Workloads are forked after this is set, so they share one clock that never steps.
+EPOCH = time.time() - time.monotonic()
+
+
+def now():
+    return EPOCH + time.monotonic()
+
+
+class Recorder:
+    def __init__(self, folder, name):
+        self.file = open(folder / f"{name}.jsonl", "a", buffering=1)
+        self.lock = threading.Lock()
+
+    def add(self, op, **fields):
+        event = {"op": op, **fields}
+        line = json.dumps(event, separators=(",", ":"))
+        with self.lock:
+            self.file.write(line + "\n")
+        return event
+
+
+def read(folder):
+    """The events by their op, each list in the order in which its events ended."""
+    events = defaultdict(list)
+    for path in sorted(folder.glob("*.jsonl")):
+        with open(path) as lines:
+            for event in map(json.loads, lines):
+                events[event["op"]].append(event)
+    return events
