@@ -8,6 +8,7 @@ import blackboard.client.Space;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -110,6 +111,29 @@ class UpgradeTest {
     assertThat(space.scan(Match.of(Tally.class)).mapToLong(Tally::count).sum()).isEqualTo(fed);
   }
 
+  static final class InRuns extends First {
+    @Override
+    public void define(Rules rules) {
+      rules.inRuns();
+      super.define(rules);
+    }
+  }
+
+  @Test
+  void aRunDoesNotEndWithoutTheTasksOfAPausedRule() {
+    cluster.client.deploy("held", InRuns.class, Deployment.withPartitions(4));
+    Space space = cluster.client.space("held");
+    cluster.ok("pause", "--space", "held", "stamp");
+    while (space.stats().stream().anyMatch(partition -> partition.revision() < 2)) {
+      Cluster.finish(space);
+    }
+    space.write(new Fed(1));
+    assertThat(space.await(Duration.ofSeconds(2)).finished()).isFalse();
+
+    cluster.ok("resume", "--space", "held", "stamp");
+    assertThat(space.readAll(Match.of(Stamped.class))).containsExactly(new Stamped(1, 1));
+  }
+
   private Command.Result deploy(String fields, String rule) throws IOException {
     Path file =
         Files.writeString(
@@ -137,7 +161,7 @@ class UpgradeTest {
 
     cluster.ok("pause", "--space", "notes", "file");
     space.write(new Note(2));
-    space.await(Cluster.PATIENCE);
+    assertThat(space.await(Duration.ofSeconds(1)).finished()).isFalse();
     assertThat(space.count(Match.of(Filed.class))).isEqualTo(1);
     assertThat(cluster.ok("spaces")).contains("bag Note(long id, String tag)", "paused: file");
     cluster.ok("resume", "--space", "notes", "file");

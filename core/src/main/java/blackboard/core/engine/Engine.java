@@ -1,6 +1,7 @@
 package blackboard.core.engine;
 
 import blackboard.wire.program.Schema;
+import blackboard.wire.program.TupleType;
 import blackboard.wire.space.Reply;
 import java.util.Collection;
 import java.util.List;
@@ -240,6 +241,15 @@ public final class Engine {
   /** The lowest stage that is not open and has tasks, or {@link #NO_STAGE}. */
   public int nextStage() {
     return agenda.nextStage();
+  }
+
+  public boolean holdsTriggerOfPausedRule() {
+    for (TupleType type : plan.pausedTriggers) {
+      if (!context.store.isEmpty(Trees.tuples(type.id()))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public long nextTimerMillis() {

@@ -15,6 +15,9 @@ final class Plan {
   /** Whether the order of tasks matters enough to take in all arrivals before choosing one. */
   final boolean ordersTasks;
 
+  /** The types that would trigger a paused rule. */
+  final List<TupleType> pausedTriggers;
+
   private final @Nullable Role[] roles = new Role[Schema.MAX_TYPES];
 
   /**
@@ -40,6 +43,7 @@ final class Plan {
       boolean fleeting = rules.length == 1 && !shared && !timed && type.merge() == null;
       roles[type.id()] = new Role(type, rules, shared, timed, fleeting);
     }
+    pausedTriggers = schema.rules().stream().filter(r -> pausedRules.contains(r.name())).map(RuleDef::trigger).toList();
     ordersTasks =
         schema.rules().stream().anyMatch(r -> r.priority() != null || r.trigger().merge() != null)
             || inputs.stream().anyMatch(input -> input.kind() == InputDef.Kind.GATHER);

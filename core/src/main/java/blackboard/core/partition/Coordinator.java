@@ -89,7 +89,7 @@ final class Coordinator {
       readable = Math.max(readable, phase.closed());
       parked = report.parked();
     }
-    boolean finished = running && settled && !inRuns;
+    boolean finished = running && settled && !inRuns && report.nextStage() != Report.RULE_PAUSED;
     if (waitersChanged || (finished && awaited) || context.clockMillis >= nextDeadlineMillis) {
       answer(phase, report, inRuns, finished);
     }
@@ -131,7 +131,7 @@ final class Coordinator {
           report.wantsRun() || wantedVersion >= phase.version() || phase.version() == firstVersion;
       return wanted ? phase.atStage(0) : phase;
     }
-    if (!settled) {
+    if (!settled || report.nextStage() == Report.RULE_PAUSED) {
       return phase;
     }
     if (report.nextStage() != Engine.NO_STAGE) {
@@ -189,6 +189,9 @@ final class Coordinator {
             : report.waitsFor();
     if (phase.paused()) {
       return "the space is draining for a new revision of its program: " + reason;
+    }
+    if (report.nextStage() == Report.RULE_PAUSED) {
+      reason = "a paused rule has tuples waiting for it; resume it";
     }
     return inRuns && phase.isAdmitted()
         ? "run %d is in stage %d: %s".formatted(phase.version(), phase.stage(), reason)

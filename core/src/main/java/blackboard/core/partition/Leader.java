@@ -246,6 +246,10 @@ final class Leader {
     String waitsFor = asked ? waitsFor() : "";
     boolean quiet = asked && waitsFor.isEmpty();
     int nextStage = current == null ? Engine.NO_STAGE : current.nextStage();
+    // Only a restore creates a space with paused rules, and it needs runs to bring its tuples in.
+    if (current != null && engineRevision > 1 && current.holdsTriggerOfPausedRule()) {
+      nextStage = Report.RULE_PAUSED;
+    }
     boolean wantsRun =
         inRuns
             && (!context.store.isEmpty(Trees.INBOX)

@@ -31,7 +31,7 @@ sealed interface Message {
    *
    * @param current whether all of them have reported the sender's phase
    * @param quiet whether none of them had anything to do when it reported
-   * @param nextStage the lowest stage that is not open and has tasks
+   * @param nextStage the lowest stage that is not open and has tasks, or {@link #RULE_PAUSED}
    * @param wantsRun whether something waits for the next run
    * @param waitsFor why they are not current or not quiet, in words for a user
    */
@@ -44,5 +44,8 @@ sealed interface Message {
       boolean wantsRun,
       long parked,
       String waitsFor)
-      implements Message {}
+      implements Message {
+    /** Comes before every stage: a paused rule has a trigger, so nothing may open or end. */
+    static final int RULE_PAUSED = Integer.MIN_VALUE;
+  }
 }
