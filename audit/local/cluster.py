@@ -9,6 +9,7 @@ import time
 from pathlib import Path
 
 import commands
+from calls import Caller
 from local.proxy import LOOPBACK, Network, open_files
 from record import now
 
@@ -58,6 +59,10 @@ class Cluster:
 
     def service_url(self, name):
         return f"http://{LOOPBACK}:{self.service_ports[name]}"
+
+    def await_ready(self, name):
+        caller = Caller([self.service_url(name)], self.recorder)
+        caller.call("ready", "GET", "/ready")
 
     def launch(self, name, *words):
         with open(self.folder / f"{name}.log", "a") as log:

@@ -165,7 +165,7 @@ class Faults:
         name = self.random.choice(SERVICES)
         self.cluster.kill(name)
         self.cluster.serve(name)
-        time.sleep(SHORT_SECONDS)
+        self.cluster.await_ready(name)
 
     def lose_for_long(self):
         """The node returns to find that its replicas have been rebuilt elsewhere."""

@@ -92,7 +92,7 @@ def start_bench(options, cluster):
     where = "--cluster", cluster.addresses, "--space", "audit-bench"
     commands.output("meridian", "load", *where, *graph, "--origins", data / "origins.csv")
     cluster.serve("service-bench", "audit-bench")
-    time.sleep(10)
+    cluster.await_ready("service-bench")
     load = "--rate", options.bench, "--seconds", int(options.minutes * 60), "--storm-at", 20
     url = "--url", cluster.service_url("service-bench")
     cluster.launch("bench", "meridian", "bench", *graph, *url, *seed, *load, "--warm-up", 5)

@@ -74,8 +74,10 @@ public final class RoadIndex {
    *
    * @throws NotLoadedException unless a load has finished
    */
-  public static void warm(Mirror mirror, long maxBytes) {
+  public static void warm(Space space, Mirror mirror, long maxBytes) {
     new Warming(mirror, of(mirror.latest()).catalog, maxBytes).run();
+    long[] sources = space.scan(Match.of(Standing.class)).mapToLong(Standing::source).toArray();
+    mirror.latest().prefetch(Standing.class, sources);
   }
 
   public long vertexCount() {

@@ -115,7 +115,7 @@ final class Link implements AutoCloseable {
     }
     try {
       long start = System.nanoTime();
-      RoadIndex.warm(now.mirror(), options.cacheBytes());
+      RoadIndex.warm(now.space(), now.mirror(), options.cacheBytes());
       warm = true;
       log.accept(
           "The cache is warm, after %.1f s".formatted((double) (System.nanoTime() - start) / 1e9));

@@ -43,7 +43,11 @@ final class Plan {
       boolean fleeting = rules.length == 1 && !shared && !timed && type.merge() == null;
       roles[type.id()] = new Role(type, rules, shared, timed, fleeting);
     }
-    pausedTriggers = schema.rules().stream().filter(r -> pausedRules.contains(r.name())).map(RuleDef::trigger).toList();
+    pausedTriggers =
+        schema.rules().stream()
+            .filter(r -> pausedRules.contains(r.name()))
+            .map(RuleDef::trigger)
+            .toList();
     ordersTasks =
         schema.rules().stream().anyMatch(r -> r.priority() != null || r.trigger().merge() != null)
             || inputs.stream().anyMatch(input -> input.kind() == InputDef.Kind.GATHER);
