@@ -7,7 +7,7 @@ code, a deposed leader must get rid of work it ran ahead with, and a large row m
 bytes. A partition also has a dozen kinds of bookkeeping (outbox, positions, reservations, leases, replies,
 watches), and each needs logging, replay, checkpointing and rollback.
 
-The early spike had measured packed copy-on-write pages at 15 bytes a tuple against 57 for records in a
+An early prototype had measured packed copy-on-write pages at 15 bytes a tuple against 57 for records in a
 hash map, with collector pauses of 64-88 ms against 225-405 ms, so the kind of store was settled. What was
 open was how changes get into the log.
 

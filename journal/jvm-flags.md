@@ -2,7 +2,7 @@
 
 ## Large nodes: G1, not ZGC
 
-The design chose ZGC, for 1 ms pauses at a measured cost of about a quarter on one thread. On three real
+The first choice was ZGC, for 1 ms pauses at a measured cost of about a quarter on one thread. On three real
 processes the cost was larger. Relay with a million tokens and more, in tasks a second:
 
 | | ZGC | G1 with huge pages | Parallel with huge pages |

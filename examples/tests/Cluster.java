@@ -67,7 +67,7 @@ final class Cluster {
   }
 
   JsonNode nodes() {
-    return new JsonMapper().readTree(ok("cluster", "status", "--json")).get("nodes");
+    return JsonMapper.shared().readTree(ok("cluster", "status", "--json")).get("nodes");
   }
 
   /** Kills the nodes at these places in the status, with no warning. */

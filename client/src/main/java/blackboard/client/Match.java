@@ -1,9 +1,9 @@
 package blackboard.client;
 
 import blackboard.api.Field;
+import blackboard.wire.program.Accessors;
 import java.lang.invoke.MethodHandleInfo;
 import java.lang.invoke.SerializedLambda;
-import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -65,17 +65,11 @@ public final class Match<T extends Record> {
   }
 
   private static String nameOf(Field<?, ?> accessor) {
-    try {
-      Method describe = accessor.getClass().getDeclaredMethod("writeReplace");
-      describe.setAccessible(true);
-      if (describe.invoke(accessor) instanceof SerializedLambda lambda
-          && lambda.getImplMethodKind() == MethodHandleInfo.REF_invokeVirtual) {
-        return lambda.getImplMethodName();
-      }
-    } catch (ReflectiveOperationException _) {
-      // Not a lambda at all, which gets the same advice.
-    }
-    throw new IllegalArgumentException("name the field by its accessor, as in Account::id");
+    return Accessors.describe(accessor)
+        .filter(lambda -> lambda.getImplMethodKind() == MethodHandleInfo.REF_invokeVirtual)
+        .map(SerializedLambda::getImplMethodName)
+        .orElseThrow(() ->
+            new IllegalArgumentException("name the field by its accessor, as in Account::id"));
   }
 
   @Override

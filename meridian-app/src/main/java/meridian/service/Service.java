@@ -1,12 +1,11 @@
 package meridian.service;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
 import blackboard.client.MirrorView;
 import blackboard.net.Credentials;
 import blackboard.web.HttpError;
+import blackboard.web.Metrics;
 import blackboard.web.Response;
 import blackboard.web.Routes;
 import blackboard.web.WebServer;
@@ -137,29 +136,20 @@ public final class Service implements AutoCloseable {
   }
 
   private Response metrics() {
-    var text = new StringBuilder();
-    metric(text, "meridian_lookups_total", "Route lookups received.", lookups.count.sum());
-    metric(text, "meridian_traffic_rows_total", "Traffic rows saved.", traffic.savedRows.sum());
-    metric(
-        text,
-        "meridian_waiting_requests",
-        "Requests waiting for the cluster.",
-        link.waitingCount());
-    metric(text, "meridian_cache_bytes", "The size of the cache.", cachedBytes());
-    metric(text, "meridian_ready", "1 once the cache is warm.", link.isWarm() ? 1 : 0);
-    metric(text, "process_cpu_seconds_total", "Processor time used.", cpuSeconds());
+    var metrics = new Metrics();
+    metrics.counter("meridian_lookups", "Route lookups received.", lookups.count.sum());
+    metrics.counter("meridian_traffic_rows", "Traffic rows saved.", traffic.savedRows.sum());
+    metrics.gauge(
+        "meridian_waiting_requests", "Requests waiting for the cluster.", link.waitingCount());
+    metrics.gauge("meridian_cache_bytes", "The size of the cache.", cachedBytes());
+    metrics.gauge("meridian_ready", "1 once the cache is warm.", link.isWarm() ? 1 : 0);
+    metrics.counter("process_cpu_seconds", "Processor time used.", cpuSeconds());
     if (link.isWarm()) {
       MirrorView view = link.latest();
-      metric(text, "meridian_run", "The last finished run that is known here.", view.version());
-      metric(text, "meridian_parked_tasks", "Tasks that failed, at that run.", view.parked());
+      metrics.gauge("meridian_run", "The last finished run that is known here.", view.version());
+      metrics.gauge("meridian_parked_tasks", "Tasks that failed, at that run.", view.parked());
     }
-    return Response.of("text/plain; version=0.0.4", text.toString().getBytes(UTF_8));
-  }
-
-  private static void metric(StringBuilder text, String name, String help, Number value) {
-    String type = name.endsWith("_total") ? "counter" : "gauge";
-    text.append(
-        "# HELP %1$s %2$s\n# TYPE %1$s %3$s\n%1$s %4$s\n".formatted(name, help, type, value));
+    return metrics.response();
   }
 
   private static double cpuSeconds() {

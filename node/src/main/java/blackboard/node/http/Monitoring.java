@@ -188,7 +188,7 @@ final class Monitoring {
                             .toList()))
                 .thenApplyAsync(
                     spaces ->
-                        Metrics.of(status, spaces.stream().flatMap(Optional::stream).toList()),
+                        NodeMetrics.of(status, spaces.stream().flatMap(Optional::stream).toList()),
                     workers));
   }
 

@@ -41,7 +41,7 @@ public final class SpacesCommand implements Runnable {
               .toList();
     }
     if (json) {
-      System.out.println(new JsonMapper().writeValueAsString(Map.of("spaces", spaces)));
+      System.out.println(JsonMapper.shared().writeValueAsString(Map.of("spaces", spaces)));
     } else if (spaces.isEmpty()) {
       System.err.println("There are no spaces; 'blackboard deploy' makes one.");
     } else {

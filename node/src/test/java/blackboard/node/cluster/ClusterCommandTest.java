@@ -8,15 +8,12 @@ import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
 import blackboard.client.Match;
 import blackboard.client.Space;
-import blackboard.node.Main;
+import blackboard.node.Ran;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -55,8 +52,6 @@ class ClusterCommandTest {
     }
   }
 
-  private record Result(int status, String out, String err) {}
-
   @TempDir Path folder;
   private LocalCluster cluster;
   private Blackboard client;
@@ -74,30 +69,19 @@ class ClusterCommandTest {
     }
   }
 
-  private Result run(String... words) {
-    String[] args =
-        Stream.of(List.of("cluster"), List.of(words), List.of("--cluster", folder.toString()))
-            .flatMap(List::stream)
-            .toArray(String[]::new);
-    var out = new StringWriter();
-    var err = new StringWriter();
-    int status =
-        Main.commandLine(args)
-            .setOut(new PrintWriter(out, true))
-            .setErr(new PrintWriter(err, true))
-            .execute(args);
-    return new Result(status, out.toString(), err.toString());
+  private Ran run(String... words) {
+    return Ran.on(folder, Stream.concat(Stream.of("cluster"), Stream.of(words)));
   }
 
   private String succeed(String... words) {
-    Result result = run(words);
-    assertThat(result.status()).as(result.err()).isZero();
+    Ran result = run(words);
+    assertThat(result.exit()).as(result.err()).isZero();
     return result.out();
   }
 
   private String fail(String... words) {
-    Result result = run(words);
-    assertThat(result.status()).as(result.out()).isEqualTo(1);
+    Ran result = run(words);
+    assertThat(result.exit()).as(result.out()).isEqualTo(1);
     return result.err();
   }
 

@@ -5,9 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.client.Match;
 import blackboard.client.Space;
-import blackboard.node.Main;
-import java.io.PrintWriter;
-import java.io.StringWriter;
+import blackboard.node.Ran;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -225,19 +223,9 @@ class HttpAndCommandsTest extends OnCluster {
   }
 
   private static String run(int exit, String... words) {
-    String[] args =
-        Stream.concat(Stream.of(words), Stream.of("--cluster", nodes.path().toString()))
-            .map(word -> word.replace('\'', '"'))
-            .toArray(String[]::new);
-    var out = new StringWriter();
-    var err = new StringWriter();
-    int code =
-        Main.commandLine(args)
-            .setOut(new PrintWriter(out, true))
-            .setErr(new PrintWriter(err, true))
-            .execute(args);
-    assertThat(code).as(err.toString()).isEqualTo(exit);
-    return (exit == 1 ? err : out).toString().strip().replace('"', '\'');
+    Ran ran = Ran.on(nodes.path(), Stream.of(words).map(word -> word.replace('\'', '"')));
+    assertThat(ran.exit()).as(ran.err()).isEqualTo(exit);
+    return (exit == 1 ? ran.err() : ran.out()).strip().replace('"', '\'');
   }
 
   @Test

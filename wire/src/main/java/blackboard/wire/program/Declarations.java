@@ -101,7 +101,7 @@ final class Declarations implements Rules {
         type.id(),
         type.name(),
         kind,
-        type.placement().describe(),
+        type.keying().describe(),
         type.keyField().isPresent() ? fields.get(type.keyField().getAsInt()).name() : "",
         Probes.of(type.recordClass(), tuple -> type.keyOf(tuple).high()),
         type.hasRows() ? Probes.of(type.recordClass(), type::rowOf) : List.of(),
@@ -131,13 +131,13 @@ final class Declarations implements Rules {
   @Override
   public <K> Keys<K> hashed(Class<K> type) {
     requireStorable(type);
-    return new Placement<>(Shapes.boxed(type), 0);
+    return new Keying<>(Shapes.boxed(type), 0);
   }
 
   @Override
   public Keys<Long> ranged(long end) {
     require(end > 0, "a range of keys must end above 0, not at " + end);
-    return new Placement<>(Long.class, end);
+    return new Keying<>(Long.class, end);
   }
 
   @Override
@@ -172,7 +172,7 @@ final class Declarations implements Rules {
       @Nullable ToLongFunction<Object> row) {
     String name = record.getSimpleName();
     require(record.isRecord(), name + " is not a record");
-    require(keys instanceof Placement, "the keys of " + name + " must come from hashed or ranged");
+    require(keys instanceof Keying, "the keys of " + name + " must come from hashed or ranged");
     require(
         typeLines.keySet().stream().noneMatch(type -> type.name().equals(name)),
         name + " is declared twice; each bag or table needs a record with its own name");
@@ -191,7 +191,7 @@ final class Declarations implements Rules {
     }
     var type =
         new TupleType(
-            this, id, record, bag, (Placement<?>) keys, (Field<Object, Object>) key, row, codec);
+            this, id, record, bag, (Keying<?>) keys, (Field<Object, Object>) key, row, codec);
     typeLines.put(type, Lines.here());
     return type;
   }

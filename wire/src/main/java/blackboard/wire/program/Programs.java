@@ -21,7 +21,7 @@ public final class Programs {
 
   /**
    * Loads a program whose every loop and call counts against {@link Budget#limitSteps}. It is slow,
-   * but a task that loops stops at the same point each time, as a simulation needs.
+   * but a task that loops stops at the same point each time, so a test need not wait on a clock.
    */
   public static Schema loadCounted(byte[] jar, @Nullable Layout previous) {
     return load(jar, previous, true);

@@ -55,7 +55,7 @@ final class RuleDraft implements Rule<Object> {
           input.key() == null && !type.placedWith(trigger),
           "%s is named at the trigger's key, but has keys %s while %s has %s"
               .formatted(
-                  type, type.placement().describe(), trigger, trigger.placement().describe()));
+                  type, type.keying().describe(), trigger, trigger.keying().describe()));
       if (input.kind() == Kind.ALL) {
         type.markGuarded();
       }

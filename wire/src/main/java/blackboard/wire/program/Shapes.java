@@ -3,7 +3,6 @@ package blackboard.wire.program;
 import blackboard.api.Field;
 import blackboard.wire.codec.Codec;
 import java.lang.invoke.MethodType;
-import java.lang.invoke.SerializedLambda;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -100,19 +99,13 @@ final class Shapes {
 
   /** The field that a method reference reads, if it is one to an accessor of this record. */
   static OptionalInt fieldOf(Class<?> record, Field<?, ?> accessor) {
-    try {
-      var replace = accessor.getClass().getDeclaredMethod("writeReplace");
-      replace.setAccessible(true);
-      if (!(replace.invoke(accessor) instanceof SerializedLambda lambda)
-          || lambda.getCapturedArgCount() > 0
-          || !lambda.getImplMethodSignature().startsWith("()")
-          || !lambda.getImplClass().equals(record.getName().replace('.', '/'))) {
-        return OptionalInt.empty();
-      }
-      return fieldNamed(record, lambda.getImplMethodName());
-    } catch (ReflectiveOperationException e) {
-      return OptionalInt.empty();
-    }
+    return Accessors.describe(accessor)
+        .filter(lambda ->
+            lambda.getCapturedArgCount() == 0
+                && lambda.getImplMethodSignature().startsWith("()")
+                && lambda.getImplClass().equals(record.getName().replace('.', '/')))
+        .map(lambda -> fieldNamed(record, lambda.getImplMethodName()))
+        .orElse(OptionalInt.empty());
   }
 
   @SuppressWarnings("unchecked") // long.class is a Class<Long> already.

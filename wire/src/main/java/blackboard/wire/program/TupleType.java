@@ -37,7 +37,7 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
   private final Class<?> recordClass;
   private final List<RecordComponent> fields;
   private final boolean bag;
-  private final Placement<?> placement;
+  private final Keying<?> keying;
   private final boolean longKeys;
   private final Field<Object, Object> key;
   private final OptionalInt keyField;
@@ -51,7 +51,7 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
       int id,
       Class<?> recordClass,
       boolean bag,
-      Placement<?> placement,
+      Keying<?> keying,
       Field<Object, Object> key,
       @Nullable ToLongFunction<Object> row,
       Codec<Object> codec) {
@@ -61,8 +61,8 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
     this.recordClass = recordClass;
     this.fields = List.of(recordClass.getRecordComponents());
     this.bag = bag;
-    this.placement = placement;
-    this.longKeys = placement.type() == Long.class;
+    this.keying = keying;
+    this.longKeys = keying.type() == Long.class;
     this.key = key;
     this.keyField = Shapes.fieldOf(recordClass, key);
     this.row = row;
@@ -101,12 +101,12 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
   }
 
   public Class<?> keyClass() {
-    return placement.type();
+    return keying.type();
   }
 
   /** Whether equal keys of the two types are always on one partition. */
   public boolean placedWith(TupleType other) {
-    return placement.equals(other.placement);
+    return keying.equals(other.keying);
   }
 
   /** The key as the program computes it. */
@@ -119,7 +119,7 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
   }
 
   public Key key(Object rawKey) {
-    return longKeys && rawKey instanceof Long value ? new Key(value, 0) : placement.key(rawKey);
+    return longKeys && rawKey instanceof Long value ? new Key(value, 0) : keying.key(rawKey);
   }
 
   /**
@@ -128,12 +128,12 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
    * @throws IllegalArgumentException for a key outside a range
    */
   public int partitionOf(Key key, int partitions) {
-    return placement.partitionOf(key.high(), partitions);
+    return keying.partitionOf(key.high(), partitions);
   }
 
   /** The partition that holds the key with this {@link Key#high}; the rest of it plays no part. */
   public int partitionOf(long keyHigh, int partitions) {
-    return placement.partitionOf(keyHigh, partitions);
+    return keying.partitionOf(keyHigh, partitions);
   }
 
   /** The tuple's row, or 0 without a row function. */
@@ -154,11 +154,6 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
   /** The index of the field with this name. */
   public OptionalInt field(String fieldName) {
     return Shapes.fieldNamed(recordClass, fieldName);
-  }
-
-  /** The index of the field that a plain accessor such as {@code Account::id} reads. */
-  public OptionalInt field(Field<?, ?> accessor) {
-    return Shapes.fieldOf(recordClass, accessor);
   }
 
   /** The part of a filter that asks for a value, which must have the field's (boxed) type. */
@@ -215,8 +210,8 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
     return name;
   }
 
-  Placement<?> placement() {
-    return placement;
+  Keying<?> keying() {
+    return keying;
   }
 
   boolean belongsTo(Declarations declarations) {

@@ -12,9 +12,8 @@ import java.security.NoSuchAlgorithmException;
  *
  * @param end the end of a range of keys, or 0 if they are hashed
  */
-record Placement<K>(Class<K> type, long end) implements Keys<K> {
-  private static final ThreadLocal<MessageDigest> SHA_256 =
-      ThreadLocal.withInitial(Placement::sha256);
+record Keying<K>(Class<K> type, long end) implements Keys<K> {
+  private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(Keying::sha256);
 
   static MessageDigest sha256() {
     try {

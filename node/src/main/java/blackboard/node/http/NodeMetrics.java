@@ -1,38 +1,26 @@
 package blackboard.node.http;
 
 import blackboard.node.data.SpaceFigures;
+import blackboard.web.Metrics;
 import blackboard.web.Response;
 import blackboard.wire.control.NodeStatus;
-import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
-import io.prometheus.metrics.model.snapshots.CounterSnapshot;
-import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
-import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
-import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
-import io.prometheus.metrics.model.snapshots.MetricSnapshot;
-import io.prometheus.metrics.model.snapshots.MetricSnapshots;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** One node's figures in Prometheus's text format. */
-final class Metrics {
+/** What one node reports at {@code /metrics}. */
+final class NodeMetrics {
   private static final String PREFIX = "blackboard_";
 
-  private final Map<String, GaugeSnapshot.Builder> gauges = new HashMap<>();
-  private final Map<String, CounterSnapshot.Builder> counters = new HashMap<>();
+  private final Metrics metrics = new Metrics();
 
-  private Metrics() {}
+  private NodeMetrics() {}
 
   static Response of(NodeStatus status, List<Map.Entry<String, SpaceFigures>> spaces) {
-    var metrics = new Metrics();
-    metrics.addNode(status);
-    spaces.forEach(space -> metrics.addSpace(Labels.of("space", space.getKey()), space.getValue()));
-    return metrics.response();
+    var node = new NodeMetrics();
+    node.addNode(status);
+    spaces.forEach(space -> node.addSpace(Labels.of("space", space.getKey()), space.getValue()));
+    return node.metrics.response();
   }
 
   private void addNode(NodeStatus status) {
@@ -104,40 +92,21 @@ final class Metrics {
           labels,
           rule.blocked());
     }
-    // A count starts again with its partition's leader, so a sum over partitions would be no
-    // counter.
+    // A count starts again with its partition's leader, so a sum of them would be no counter.
     for (SpaceFigures.PartitionFigures partition : figures.partitions()) {
       if (!partition.answered()) continue;
       Labels labels = space.add("partition", String.valueOf(partition.partition()));
-      counter("tasks", "Tasks committed under this leader.", labels, (double) partition.fired());
+      counter("tasks", "Tasks committed under this leader.", labels, partition.fired());
       counter(
           "busy_seconds", "Time that this leader has worked.", labels, partition.busyNanos() / 1e9);
     }
   }
 
   private void gauge(String name, String help, Labels labels, Number value) {
-    gauges
-        .computeIfAbsent(name, _ -> GaugeSnapshot.builder().name(PREFIX + name).help(help))
-        .dataPoint(
-            GaugeDataPointSnapshot.builder().labels(labels).value(value.doubleValue()).build());
+    metrics.gauge(PREFIX + name, help, labels, value);
   }
 
-  private void counter(String name, String help, Labels labels, double value) {
-    counters
-        .computeIfAbsent(name, _ -> CounterSnapshot.builder().name(PREFIX + name).help(help))
-        .dataPoint(CounterDataPointSnapshot.builder().labels(labels).value(value).build());
-  }
-
-  private Response response() {
-    List<MetricSnapshot> all = new ArrayList<>();
-    gauges.values().forEach(gauge -> all.add(gauge.build()));
-    counters.values().forEach(counter -> all.add(counter.build()));
-    var text = new ByteArrayOutputStream();
-    try {
-      PrometheusTextFormatWriter.create().write(text, new MetricSnapshots(all));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return Response.of(PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
+  private void counter(String name, String help, Labels labels, Number value) {
+    metrics.counter(PREFIX + name, help, labels, value);
   }
 }

@@ -1,0 +1,39 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their numbers, the choice, and what went
+wrong. The figures are those of the time; [performance.md](../docs/performance.md) has the current ones.
+
+## Programs
+
+- [What deploy checks, and how](checking-programs.md)
+- [Stopping a rule that loops](stopping-a-looping-rule.md)
+- [One codec for tuples, messages and disk records](record-codec.md)
+
+## Partitions
+
+- [A log entry is the difference between two frozen states](entries-are-differences.md)
+- [Patching large rows by the amounts added to them](patching-rows.md)
+- [Tasks with keys on several partitions reserve them in rounds](reserving-in-rounds.md)
+- [The end of a run is found with hashed channel counts](finding-the-end.md)
+- [Snapshots: the state on leaving a version, plus late chunks](snapshots-without-stopping.md)
+
+## Replication and nodes
+
+- [Writing our own Raft](our-own-raft.md)
+- [Replicas that may have forgotten](the-restart-rule.md)
+- [Noticing failure without heartbeats in every group](liveness-by-pairs-of-nodes.md)
+- [Running partitions beside one loop thread](machines-as-actors.md)
+- [One log for all groups, and a witness outside it](one-log-and-a-witness.md)
+- [Which JVM a node gets](jvm-flags.md)
+
+## Meridian
+
+- [A task per vertex, or per cell](task-per-vertex-or-per-cell.md)
+- [A contraction hierarchy, computed cell by cell, in place of an overlay](hierarchy-or-overlay.md)
+- [Cutting 17 million vertices in under a minute](finding-cuts.md)
+- [A generated country that does not flatter the index](generated-roads.md)
+
+## Checking and measuring
+
+- [The baseline](baseline.md)
+- [How the main job is measured](measuring-the-main-job.md)

@@ -1,0 +1,5 @@
+/** The {@code meridian} command. */
+@NullMarked
+package meridian;
+
+import org.jspecify.annotations.NullMarked;
