@@ -54,8 +54,7 @@ final class RuleDraft implements Rule<Object> {
       refuseIf(
           input.key() == null && !type.placedWith(trigger),
           "%s is named at the trigger's key, but has keys %s while %s has %s"
-              .formatted(
-                  type, type.keying().describe(), trigger, trigger.keying().describe()));
+              .formatted(type, type.keying().describe(), trigger, trigger.keying().describe()));
       if (input.kind() == Kind.ALL) {
         type.markGuarded();
       }
