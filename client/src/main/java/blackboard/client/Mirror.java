@@ -43,8 +43,11 @@ public final class Mirror implements AutoCloseable {
    */
   private static final Duration FREE_RUNNING_PACE = Duration.ofMillis(100);
 
-  /** How long a step may wait for one partition before it is given up, or goes on without it. */
+  /** How long a step may wait for one partition before it is given up. */
   private static final long STEP_MILLIS = 3000;
+
+  /** Long, since in an outage the old view with its rows serves better than a new one without. */
+  private static final long REFETCH_MILLIS = 600_000;
 
   private static final long PIN_MILLIS = 15_000;
   private static final long RETRY_NANOS = 20_000_000;
@@ -230,7 +233,7 @@ public final class Mirror implements AutoCloseable {
     MirrorTable.Epoch[] epochs = epochs(next.version());
     List<CompletableFuture<Boolean>> warming = new ArrayList<>();
     for (int i = 0; i < tables.length; i++) {
-      warming.add(tables[i].advance(old.epochs[i], epochs[i], changes.get(i), STEP_MILLIS));
+      warming.add(tables[i].advance(old.epochs[i], epochs[i], changes.get(i), REFETCH_MILLIS));
     }
     // A key that could not be fetched is only a miss in the new view.
     Futures.ended(warming).join();
