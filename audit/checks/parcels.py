@@ -2,13 +2,18 @@
 
 from collections import defaultdict
 
-from checks.verdict import Verdict, answered, ids, received, scanned, sent
+from checks.verdict import Highest, Verdict, answered, ids, received, scanned, sent
 from loads.parcels import LANES, LAPSE_SECONDS
 
 
 def check(record):
     taken, lapsed = ids(received(record["parcel.take"])), ids(scanned(record["parcel.lapsed"]))
-    return [takes(record, taken, lapsed), watches(record, taken, lapsed), timers(record)]
+    return [
+        takes(record, taken, lapsed),
+        nones(record),
+        watches(record, taken, lapsed),
+        timers(record),
+    ]
 
 
 def takes(record, taken, lapsed):
@@ -23,6 +28,27 @@ def takes(record, taken, lapsed):
     verdict.saw("taken", len(taken))
     verdict.saw("consumed by the rule", len(lapsed))
     verdict.saw("takes that were retried", sum(len(e["tries"]) > 1 for e in record["parcel.take"]))
+    return verdict
+
+
+def nones(record):
+    verdict = Verdict("take-none", "a take finds nothing only if at some moment nothing matched")
+    sought = {
+        number: take["begin"] for take in record["parcel.take"] for number in ids(received([take]))
+    }
+    # A saved parcel is certainly there until its take begins or its timer is due.
+    stays = defaultdict(list)
+    for write in answered(record["parcel.send"] + record["parcel.probe"]):
+        for parcel in write["sent"]:
+            until = min(write["begin"] + LAPSE_SECONDS, sought.get(parcel["id"], float("inf")))
+            for lane in parcel["lane"], None:
+                stays[lane].append((write["end"], until))
+    stays = {lane: Highest(times) for lane, times in stays.items()}
+    for take in answered(record["parcel.take"]):
+        if not take["got"]["tuples"] and take["lane"] in stays:
+            missed = stays[take["lane"]].before(take["begin"]) > take["end"]
+            verdict.require(not missed, f"a parcel was there throughout {take}")
+            verdict.saw("empty takes", 1)
     return verdict
 
 
