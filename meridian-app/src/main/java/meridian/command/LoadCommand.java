@@ -2,6 +2,7 @@ package meridian.command;
 
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
+import blackboard.wire.control.ControlRequest;
 import java.nio.file.Path;
 import java.util.List;
 import meridian.graph.Graph;
@@ -40,7 +41,8 @@ public final class LoadCommand implements Runnable {
     Deployment deployment =
         partitions == null
             ? Deployment.DEFAULT
-            : Deployment.withPartitions(Flags.within("--partitions", partitions, 1, 1 << 16));
+            : Deployment.withPartitions(
+                Flags.within("--partitions", partitions, 1, ControlRequest.MAX_PARTITIONS));
     var progress = new Progress();
     try (Blackboard connected = cluster.connect()) {
       Graph graph = graphs.read(file, progress);

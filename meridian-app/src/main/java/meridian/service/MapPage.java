@@ -4,12 +4,8 @@ import blackboard.web.Call;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
 import blackboard.web.Routes;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import meridian.index.Box;
 import meridian.index.Road;
@@ -22,23 +18,15 @@ final class MapPage {
   private MapPage() {}
 
   static void addTo(Routes routes, Link link) {
-    serve(routes, "/", "map.html", "text/html; charset=utf-8");
-    serve(routes, "/map.css", "map.css", "text/css");
-    serve(routes, "/map.js", "map.js", "text/javascript");
+    serve(routes, "/", "map.html");
+    serve(routes, "/map.css", "map.css");
+    serve(routes, "/map.js", "map.js");
     routes.get("/v1/roads", call -> roads(call, link));
   }
 
-  private static void serve(Routes routes, String path, String file, String type) {
-    try (InputStream in = Objects.requireNonNull(MapPage.class.getResourceAsStream(file), file)) {
-      Response response =
-          Response.of(type, in.readAllBytes())
-              .with(
-                  "content-security-policy",
-                  "default-src 'self'; img-src data:; frame-ancestors 'none'");
-      routes.get(path, _ -> response.now());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  private static void serve(Routes routes, String path, String file) {
+    Response response = Response.page(MapPage.class, file);
+    routes.get(path, _ -> response.now());
   }
 
   private static CompletableFuture<Response> roads(Call call, Link link) {

@@ -63,8 +63,7 @@ public final class Service implements AutoCloseable {
     link = new Link(cluster, space, options, log);
     lookups = new Lookups(link);
     traffic = new Traffic(link);
-    var security =
-        options.credentials().map(c -> new WebServer.Security(c.sslContext(), c.token()));
+    var security = options.credentials().map(WebServer.Security::of);
     try {
       server =
           WebServer.start(

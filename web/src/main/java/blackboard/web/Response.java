@@ -1,7 +1,12 @@
 package blackboard.web;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.URLConnection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -36,5 +41,18 @@ public record Response(int status, String contentType, byte[] body, Map<String, 
   /** This reply, for a handler that has no need to wait. */
   public CompletableFuture<Response> now() {
     return CompletableFuture.completedFuture(this);
+  }
+
+  /** A file of a web page, kept beside a class. The page may load nothing from other sites. */
+  public static Response page(Class<?> beside, String file) {
+    String type = URLConnection.guessContentTypeFromName(file);
+    try (InputStream in = Objects.requireNonNull(beside.getResourceAsStream(file), file)) {
+      return of(type + "; charset=utf-8", in.readAllBytes())
+          .with(
+              "content-security-policy",
+              "default-src 'self'; img-src data:; frame-ancestors 'none'");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -1,5 +1,6 @@
 package blackboard.web;
 
+import blackboard.net.Credentials;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -33,7 +34,11 @@ public final class WebServer implements AutoCloseable {
   private static final int BODIES_HELD = 8;
 
   /** The server's identity, and the token that every request must carry. */
-  public record Security(SSLContext tls, String token) {}
+  public record Security(SSLContext tls, String token) {
+    public static Security of(Credentials credentials) {
+      return new Security(credentials.sslContext(), credentials.token());
+    }
+  }
 
   /**
    * Where and how to listen.

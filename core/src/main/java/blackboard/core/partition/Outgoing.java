@@ -16,13 +16,13 @@ final class Outgoing {
   static final Codec<Message.Mail> MAIL = Codec.of(Message.Mail.class);
   static final Codec<Reply> REPLIES = Codec.of(Reply.class);
 
-  private record Letter(int partition, Message message) {}
+  private record Addressed(int partition, Message message) {}
 
   private record Answer(Caller caller, byte[] body, boolean confirmed) {}
 
   private final Leadership leadership;
   private final int space;
-  private final List<Letter> letters = new ArrayList<>();
+  private final List<Addressed> messages = new ArrayList<>();
   private final List<Answer> answers = new ArrayList<>();
 
   Outgoing(Leadership leadership, int space) {
@@ -31,7 +31,7 @@ final class Outgoing {
   }
 
   void send(int partition, Message message) {
-    letters.add(new Letter(partition, message));
+    messages.add(new Addressed(partition, message));
   }
 
   /** For what stays true whoever leads, such as the outcome of a logged change. */
@@ -49,11 +49,12 @@ final class Outgoing {
   }
 
   void flush(Phase phase) {
-    for (Letter letter : letters) {
+    for (Addressed addressed : messages) {
       leadership.sendAfterCommit(
-          new Group(space, letter.partition), MAIL.encode(new Message.Mail(phase, letter.message)));
+          new Group(space, addressed.partition),
+          MAIL.encode(new Message.Mail(phase, addressed.message)));
     }
-    letters.clear();
+    messages.clear();
     for (Answer answer : answers) {
       if (answer.confirmed) {
         leadership.answerConfirmed(answer.caller, answer.body);

@@ -4,6 +4,7 @@ import blackboard.client.Backup;
 import blackboard.client.Blackboard;
 import blackboard.client.Restore;
 import blackboard.node.ClusterOption;
+import blackboard.node.SpaceOption;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -30,13 +31,7 @@ public final class BackupCommands {
   public static final class Save implements Callable<Integer> {
     @Mixin private ClusterOption cluster;
 
-    @Option(
-        names = "--space",
-        required = true,
-        defaultValue = "${env:BLACKBOARD_SPACE}",
-        paramLabel = "NAME",
-        description = "Default: $BLACKBOARD_SPACE.")
-    private String name;
+    @Mixin private SpaceOption spaceOption;
 
     @Parameters(paramLabel = "FILE", description = "Replaced only once the backup is whole.")
     private Path file;
@@ -46,7 +41,7 @@ public final class BackupCommands {
     @Override
     public Integer call() throws IOException {
       try (Blackboard connection = cluster.connect()) {
-        return report(command, Backup.save(connection, name, file));
+        return report(command, Backup.save(connection, spaceOption.name(), file));
       }
     }
   }

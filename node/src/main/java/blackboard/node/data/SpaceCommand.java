@@ -6,6 +6,7 @@ import blackboard.client.Blackboard;
 import blackboard.client.Match;
 import blackboard.client.Space;
 import blackboard.node.ClusterOption;
+import blackboard.node.SpaceOption;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -30,13 +31,7 @@ abstract class SpaceCommand implements Callable<Integer> {
 
   @Mixin private ClusterOption cluster;
 
-  @Option(
-      names = "--space",
-      required = true,
-      defaultValue = "${env:BLACKBOARD_SPACE}",
-      paramLabel = "NAME",
-      description = "Default: $BLACKBOARD_SPACE.")
-  private String name;
+  @Mixin private SpaceOption spaceOption;
 
   @Option(
       names = "--timeout",
@@ -104,7 +99,7 @@ abstract class SpaceCommand implements Callable<Integer> {
   public final Integer call() throws IOException {
     Thread.ofPlatform().daemon().start(TupleJson::warmUp);
     try (Blackboard connection = cluster.connect()) {
-      Space space = connection.space(name).within(timeout);
+      Space space = connection.space(spaceOption.name()).within(timeout);
       json = new TupleJson(space.async());
       return run(space) ? 0 : NOTHING;
     }

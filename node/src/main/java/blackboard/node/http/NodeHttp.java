@@ -14,10 +14,7 @@ import blackboard.web.Routes;
 import blackboard.web.WebServer;
 import blackboard.wire.control.ClusterMap;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -61,8 +58,7 @@ public final class NodeHttp implements AutoCloseable {
             Math.min(usual.pendingBytes(), HEAP_BYTES / 16));
     cluster = Blackboard.open(node, credentials, settings);
     spaces = new OpenSpaces(cluster.client());
-    var security =
-        credentials.map(given -> new WebServer.Security(given.sslContext(), given.token()));
+    var security = credentials.map(WebServer.Security::of);
     try {
       server =
           WebServer.start(
@@ -121,25 +117,15 @@ public final class NodeHttp implements AutoCloseable {
         .get("/healthz", monitoring::health)
         .get("/readyz", monitoring::readiness)
         .get("/metrics", monitoring::metrics)
-        .get("/", asset("dashboard.html", "text/html"))
-        .get("/dashboard.css", asset("dashboard.css", "text/css"))
-        .get("/dashboard.js", asset("dashboard.js", "text/javascript"))
-        .get("/graph.js", asset("graph.js", "text/javascript"))
-        .get("/page.js", asset("page.js", "text/javascript"));
+        .get("/", asset("dashboard.html"))
+        .get("/dashboard.css", asset("dashboard.css"))
+        .get("/dashboard.js", asset("dashboard.js"))
+        .get("/graph.js", asset("graph.js"))
+        .get("/page.js", asset("page.js"));
   }
 
-  private static Routes.Handler asset(String name, String type) {
-    return _ -> {
-      try (InputStream in = Objects.requireNonNull(NodeHttp.class.getResourceAsStream(name))) {
-        return Response.of(type + "; charset=utf-8", in.readAllBytes())
-            .with(
-                "content-security-policy",
-                "default-src 'self'; img-src data:; frame-ancestors 'none'")
-            .now();
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    };
+  private static Routes.Handler asset(String file) {
+    return _ -> Response.page(NodeHttp.class, file).now();
   }
 
   private Routes.Handler inSpace(Function<SpaceCall, CompletableFuture<Response>> verb) {
