@@ -85,6 +85,12 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
     return groups.stream().allMatch(group -> group.problem().isEmpty());
   }
 
+  /** Whether it is healthy, and each group is led by the node that should lead it. */
+  public boolean isAtRest() {
+    return healthy()
+        && groups.stream().allMatch(each -> each.leader() == each.placement().leader());
+  }
+
   /** Whether every group has a leader. */
   public boolean available() {
     return groups.stream().allMatch(group -> group.leader() != 0);

@@ -296,6 +296,11 @@ public final class LocalCluster implements AutoCloseable {
       launch(addNodes(nodeCount), Deadline.inSeconds(600), true);
       new Moves(probe, progress).await();
     }
+    // Leadership follows the replicas within seconds, unless a node is down.
+    Deadline deadline = Deadline.inSeconds(10);
+    while (!probe.requireHealth().isAtRest() && !deadline.hasPassed()) {
+      Deadline.sleep(200);
+    }
   }
 
   /** Makes room in the folder for more nodes, under the lowest free ids, and returns those. */

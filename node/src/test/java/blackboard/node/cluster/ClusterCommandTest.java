@@ -132,6 +132,7 @@ class ClusterCommandTest {
   void growsFromOneNodeAndShrinksAgainWhileNodesDie() {
     start(1);
     succeed("scale", "--nodes", "3");
+    assertThat(status().get("nodes")).allMatch(node -> node.get("leaders").asInt() == 2);
     scaleUnderLoad(5, 1);
     cluster.awaitHealthy(PATIENCE);
     assertThat(status().get("nodes")).hasSize(5).allMatch(n -> n.get("replicas").asInt() >= 3);

@@ -1,0 +1,48 @@
+# What broke on the way to 1,000 nodes
+
+All figures are from one 32-core, 128 GB machine that other work was also using, so rates are rough.
+Counts of sockets and bytes are not affected.
+
+## Links: a full mesh, or a grid
+
+Relay with uniform keys makes every partition talk to every other.
+
+| nodes | routing | sockets a node | tasks/s | peers wrongly found silent during the run |
+|---|---|---|---|---|
+| 100 | direct | about 200 | 1,060,000 | 0 |
+| 300 | direct | 601 | 498,000 | about 2,000 |
+| 300 | grid | 74 | 537,000 | 0 |
+| 1,000 | grid | 130 | see docs/performance.md | |
+
+With direct links the 300 nodes' profile was writes, polls and reads, with no sample in a rule. At 1,000
+that would be a million connections and five million beats a second. Now a post goes along its sender's
+row and its receiver's column. The rate at 300 barely changed, since each message is handled twice; the
+gain is that a node's links grow with the square root of the cluster. The direct version is 3f6433f.
+
+Reminders for unacknowledged chunks were every 200 ms for each channel, which with a million channels
+and slow answers could only make them slower. Their interval now grows with the number waiting. That was
+reasoned, not measured.
+
+## The control leader ran out of memory, twice
+
+The map already went down a tree, and at rest that was enough: a node used 5 ms of CPU a second among
+1,000, and had a median of 4 sockets. The wrong guess was that the rare paths could go straight to the
+leader. They are rare for one node, but all nodes take them at the same moment.
+
+| what all nodes did at once | seen | now |
+|---|---|---|
+| Reported a finished placement, or their load | 601 sockets at the leader of 300 | Reports go up the tree. |
+| Found their parent slow, while 1,000 JVMs loaded a program, and called the leader for the map and the jar | 2,070 sockets; out of memory with a 44 MB heap | They go round by a random node above them. |
+| Were marked down for that slowness, and rejoined | Out of memory with 58 MB. The likely cause is that each reply held a whole map of 55 KB or more | A node that has a map gets none; a large cluster waits 15 s before marking a node down. |
+
+Both times the cluster elected another control leader and went on, but the deploy had timed out.
+
+## Sharing one machine
+
+Each node runs in its own session, so that it outlives the terminal. Linux shares time by session, so
+1,000 nodes left their own clients almost none. At the lowest priority the opposite happened: with other
+work filling the machine, one empty run of 1,000 partitions took 12 to 52 s, because each of its steps
+waits for the slowest node. They now run at priority 10.
+
+The 50-million-edge graph puts 8 MB on the median node and 16 MB on the one with the top cells. With a
+44 MB heap the last write of the load was refused as full; the least default is now 58 MB.
