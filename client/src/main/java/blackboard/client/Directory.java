@@ -115,7 +115,9 @@ final class Directory {
   }
 
   private Optional<String> absorb(byte[] answer) {
-    NodeReply reply = Codec.of(NodeReply.class).decode(answer);
+    NodeReply reply;
+try { reply = Codec.of(NodeReply.class).decode(answer); } catch (MalformedException e) {
+return Optional.of("this client cannot read its map, so their releases may differ"); }
     if (reply instanceof NodeReply.Refused(String message)) return Optional.of(message);
     reply.advance(map).ifPresent(this::learn);
     return Optional.empty();

@@ -48,6 +48,7 @@ class RouterTest {
     final long[] wakesMillis = new long[4];
     final int[] calls = new int[4];
     int leader = 1;
+boolean garbled;
     long millis;
     private long order;
 
@@ -95,7 +96,8 @@ class RouterTest {
             ? new Envelope.Answer(ask.call(), Codec.of(ControlReply.class).encode(DONE))
             : new Envelope.Redirect(ask.call(), leader, "");
       }
-      List<Member> members =
+      if (garbled) return new Envelope.Answer(((Envelope.ToNode) call).call(), new byte[] {99});
+List<Member> members =
           Stream.of(1, 2, 3)
               .map(id ->
                   new Member(id, new Member.Profile("" + id, "", "", "", 1, 0), id, true, false))
@@ -159,7 +161,12 @@ class RouterTest {
   }
 
   @Test
-  void aChangeIsUnknownOnlyIfItWasSent() {
+void aMapThatCannotBeReadFailsTheCallInsteadOfHanging() {
+nodes.garbled = true;
+assertThat(nodes.run(client.map()).exceptionNow()).hasMessageContaining("cannot read its map");
+}
+
+@Test void aChangeIsUnknownOnlyIfItWasSent() {
     change().join();
     Arrays.fill(nodes.wakesMillis, NEVER);
     assertThat(change().exceptionNow())

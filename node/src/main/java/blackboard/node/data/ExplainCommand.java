@@ -74,8 +74,7 @@ public final class ExplainCommand extends SpaceCommand {
     for (SpaceFigures.RuleFigures rule : figures.rules()) {
       if (rule.blocked() > 0) {
         say(
-            "%d triggers of '%s' wait for an input, a guard or a timer."
-                .formatted(rule.blocked(), rule.name()));
+            "Triggers of '%s' that wait for an input, a guard or a timer: %d".formatted(rule.name(), rule.blocked()));
       }
     }
     space.spec().pausedRules().forEach(rule -> say("The rule '" + rule + "' is paused."));
