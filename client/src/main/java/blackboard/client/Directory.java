@@ -5,6 +5,7 @@ import blackboard.client.BlackboardException.Refused;
 import blackboard.wire.Envelope;
 import blackboard.wire.Network;
 import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.MalformedException;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
@@ -116,8 +117,11 @@ final class Directory {
 
   private Optional<String> absorb(byte[] answer) {
     NodeReply reply;
-try { reply = Codec.of(NodeReply.class).decode(answer); } catch (MalformedException e) {
-return Optional.of("this client cannot read its map, so their releases may differ"); }
+    try {
+      reply = Codec.of(NodeReply.class).decode(answer);
+    } catch (MalformedException e) {
+      return Optional.of("this client cannot read its map, so their releases may differ");
+    }
     if (reply instanceof NodeReply.Refused(String message)) return Optional.of(message);
     reply.advance(map).ifPresent(this::learn);
     return Optional.empty();

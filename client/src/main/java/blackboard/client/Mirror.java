@@ -175,6 +175,10 @@ public final class Mirror implements AutoCloseable {
     return bytes;
   }
 
+  boolean isCrowded() {
+    return sizeBytes() > maxBytes / 4 * 3;
+  }
+
   private void follow() {
     while (ended == null) {
       second = (int) ((System.nanoTime() - startNanos) / 1_000_000_000);

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * point only to later ones, so old rows live exactly as long as somebody holds an old view.
  */
 final class MirrorTable {
-  /** A key that changes is refetched ahead of the next view only if it was read this lately. */
+  /** In a crowded mirror, a key that changes is fetched again only if it was read this lately. */
   private static final int WARM_SECONDS = 120;
 
   private static final int KEYS_PER_FETCH = 1024;
@@ -128,7 +128,7 @@ final class MirrorTable {
           rows.throughVersion = old.version;
           old.replaced.put(key, rows);
         }
-        if (mirror.second - rows.usedSecond > WARM_SECONDS) {
+        if (mirror.second - rows.usedSecond > WARM_SECONDS && mirror.isCrowded()) {
           evict(key);
         } else if (current && !changes.unknown().get(partitionOf(key))) {
           warming.add(want(key, rows, next, patched));

@@ -48,7 +48,7 @@ class RouterTest {
     final long[] wakesMillis = new long[4];
     final int[] calls = new int[4];
     int leader = 1;
-boolean garbled;
+    boolean garbled;
     long millis;
     private long order;
 
@@ -97,7 +97,7 @@ boolean garbled;
             : new Envelope.Redirect(ask.call(), leader, "");
       }
       if (garbled) return new Envelope.Answer(((Envelope.ToNode) call).call(), new byte[] {99});
-List<Member> members =
+      List<Member> members =
           Stream.of(1, 2, 3)
               .map(id ->
                   new Member(id, new Member.Profile("" + id, "", "", "", 1, 0), id, true, false))
@@ -161,12 +161,13 @@ List<Member> members =
   }
 
   @Test
-void aMapThatCannotBeReadFailsTheCallInsteadOfHanging() {
-nodes.garbled = true;
-assertThat(nodes.run(client.map()).exceptionNow()).hasMessageContaining("cannot read its map");
-}
+  void aMapThatCannotBeReadFailsTheCallInsteadOfHanging() {
+    nodes.garbled = true;
+    assertThat(nodes.run(client.map()).exceptionNow()).hasMessageContaining("cannot read its map");
+  }
 
-@Test void aChangeIsUnknownOnlyIfItWasSent() {
+  @Test
+  void aChangeIsUnknownOnlyIfItWasSent() {
     change().join();
     Arrays.fill(nodes.wakesMillis, NEVER);
     assertThat(change().exceptionNow())

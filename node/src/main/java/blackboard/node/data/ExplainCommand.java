@@ -74,7 +74,8 @@ public final class ExplainCommand extends SpaceCommand {
     for (SpaceFigures.RuleFigures rule : figures.rules()) {
       if (rule.blocked() > 0) {
         say(
-            "Triggers of '%s' that wait for an input, a guard or a timer: %d".formatted(rule.name(), rule.blocked()));
+            "Triggers of '%s' that wait for an input, a guard or a timer: %d"
+                .formatted(rule.name(), rule.blocked()));
       }
     }
     space.spec().pausedRules().forEach(rule -> say("The rule '" + rule + "' is paused."));
