@@ -79,6 +79,7 @@ public final class Engine {
     this.version = version;
     this.mayStartTasks = mayStartTasks;
     runner.nodeIsFull = nodeIsFull;
+    tally.beginBatch();
     agenda.open(stage, timerMillis);
     agenda.releaseHeld(to -> to == Agenda.THIS_NODE ? !nodeIsFull : !post.isFull(to));
   }

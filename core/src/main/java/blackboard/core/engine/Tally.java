@@ -15,6 +15,9 @@ final class Tally {
   /** A prime, so that a program's own periods do not hide keys from the sample. */
   private static final int TASKS_PER_SAMPLE = 31;
 
+  /** Sampling all through a large batch cost a sixth of a tiny task. */
+  private static final int SAMPLES_PER_BATCH = 4;
+
   private static final int SAMPLES = 128;
   private static final int HOT_KEYS = 5;
   private static final int MOST_KEY_CHARS = 200;
@@ -27,11 +30,16 @@ final class Tally {
   private final @Nullable Sample[] samples = new Sample[SAMPLES];
   private int nextSample;
   private int untilSample;
+  private int samplesLeft;
 
   Tally(Schema schema) {
     this.schema = schema;
     fired = new long[schema.rules().size()];
     emits = new boolean[fired.length][Schema.MAX_TYPES];
+  }
+
+  void beginBatch() {
+    samplesLeft = SAMPLES_PER_BATCH;
   }
 
   void fired(RuleDef rule) {
@@ -44,7 +52,8 @@ final class Tally {
 
   /** Runs the key function, which is user code. */
   void sample(TupleType type, Object trigger) {
-    if (--untilSample < 0) {
+    if (samplesLeft > 0 && --untilSample < 0) {
+      samplesLeft--;
       untilSample = TASKS_PER_SAMPLE - 1;
       samples[nextSample] = new Sample(type, type.rawKeyOf(trigger));
       nextSample = (nextSample + 1) % SAMPLES;

@@ -61,6 +61,6 @@ final class Snapshot {
           }
           return true;
         });
-    return whole;
+    return whole.fork();
   }
 }

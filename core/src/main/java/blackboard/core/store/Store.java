@@ -21,11 +21,8 @@ public final class Store {
   private long[] byteCounts;
   private long putBytes;
 
-  /** The owned leaf that was last read, since a put is mostly of the row just read. */
-  private @Nullable Leaf lastLeaf;
-
-  private int lastTree;
-  private int lastIndex;
+  /** Made by the first change, so a frozen store, which many threads may read, has none. */
+  private @Nullable Shortcuts shortcuts;
 
   public Store() {
     this(new Page[0], new long[0], new long[0]);
@@ -46,23 +43,23 @@ public final class Store {
   /** A copy. From now on neither store sees the other's changes. */
   public Store fork() {
     owner = new Object();
-    lastLeaf = null;
+    forgetShortcuts();
     return new Store(roots.clone(), rowCounts.clone(), byteCounts.clone());
   }
 
   public byte @Nullable [] get(int tree, long high, long low, long row) {
-    Leaf leaf = leaf(tree, high, low, row);
-    if (leaf == null) {
+    int slot = Shortcuts.slot(tree, high, row);
+    Leaf leaf = shortcuts == null ? null : shortcuts.leaf(slot, tree, high, low, row);
+    if (shortcuts != null && leaf != null) {
+      return leaf.bytes(shortcuts.index(slot));
+    }
+    leaf = leaf(tree, high, low, row);
+    int index = leaf == null ? -1 : leaf.find(0, high, low, row);
+    if (leaf == null || index < 0) {
       return null;
     }
-    int index = leaf.find(0, high, low, row);
-    if (index < 0) {
-      return null;
-    }
-    if (leaf.owner == owner) {
-      lastLeaf = leaf;
-      lastTree = tree;
-      lastIndex = index;
+    if (shortcuts != null && leaf.owner == owner) {
+      shortcuts.note(slot, tree, leaf, index);
     }
     return leaf.bytes(index);
   }
@@ -74,12 +71,13 @@ public final class Store {
 
   public void put(int tree, long high, long low, long row, byte[] bytes) {
     putBytes += bytes.length;
-    Leaf last = lastLeaf;
-    if (last != null
-        && lastTree == tree
-        && lastIndex < last.count
-        && last.compare(lastIndex, high, low, row) == 0) {
-      byteCounts[tree] += last.overwrite(lastIndex, bytes);
+    if (shortcuts == null) {
+      shortcuts = new Shortcuts();
+    }
+    int slot = Shortcuts.slot(tree, high, row);
+    Leaf known = shortcuts.leaf(slot, tree, high, low, row);
+    if (known != null) {
+      byteCounts[tree] += known.overwrite(shortcuts.index(slot), bytes);
       return;
     }
     if (tree >= roots.length) {
@@ -109,7 +107,7 @@ public final class Store {
   }
 
   public void clear(int tree) {
-    lastLeaf = null;
+    forgetShortcuts();
     if (tree < roots.length) {
       roots[tree] = null;
       rowCounts[tree] = 0;
@@ -191,6 +189,12 @@ public final class Store {
   /** Visits, in order, the rows of a tree that differ from an older store's. */
   public void differences(int tree, Store older, Difference.Visitor visitor) {
     Difference.between(older.root(tree), root(tree), visitor);
+  }
+
+  private void forgetShortcuts() {
+    if (shortcuts != null) {
+      shortcuts.clear();
+    }
   }
 
   private @Nullable Page root(int tree) {

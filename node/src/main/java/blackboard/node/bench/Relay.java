@@ -22,7 +22,7 @@ public final class Relay implements Program {
     static final int KEYS = 100_000;
 
     private static final double SKEW = 0.99;
-    private static final int BUCKET_SHIFT = 16;
+    private static final int BUCKET_SHIFT = 14;
 
     /** Key k is drawn for hashes below {@code bounds[k]} and not below the bound before it. */
     private final long[] bounds = new long[KEYS];
