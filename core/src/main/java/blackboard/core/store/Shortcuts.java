@@ -15,7 +15,7 @@ final class Shortcuts {
   private final byte[] indexes = new byte[1 << SLOT_BITS];
 
   static int slot(int tree, long high, long row) {
-    return (int) ((high + 31 * row + tree) * 0x9E3779B97F4A7C15L >>> (Long.SIZE - SLOT_BITS));
+    return (int) (((high + 31 * row + tree) * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - SLOT_BITS));
   }
 
   /** The leaf that holds a row at {@link #index}, if its slot knows. */
