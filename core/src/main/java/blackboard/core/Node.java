@@ -76,7 +76,13 @@ public final class Node implements Network.Receiver, AutoCloseable {
       BiFunction<Group, Machine, Machine> wrap,
       Supplier<Optional<String>> heapFull,
       LongSupplier cpuNanos,
-      Events events) {}
+      Events events) {
+    /** Why the disk or the heap has no room for more tuples, if so. Any thread may ask. */
+    public Optional<String> full() {
+      Optional<String> disk = storage.full();
+      return disk.isPresent() ? disk : heapFull.get();
+    }
+  }
 
   /** What the process around a node hears, on the loop thread. */
   public interface Events {
@@ -131,7 +137,8 @@ public final class Node implements Network.Receiver, AutoCloseable {
       agent.host().frame(from, frame);
     } else if (!Handshake.isHandshake(frame)
         && Codec.of(Envelope.class).decode(frame) instanceof Envelope.ToNode(long call, byte[] body)
-        && Codec.of(NodeRequest.class).decode(body) instanceof NodeRequest.GetStatus) {
+        && Codec.of(NodeRequest.class).decodeAtMost(Envelope.MAX_ITEMS, body)
+            instanceof NodeRequest.GetStatus) {
       // The node that this one waits to join may itself wait to hear that it holds nothing.
       byte[] refusal =
           Codec.of(NodeReply.class)

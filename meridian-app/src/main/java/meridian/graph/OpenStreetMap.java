@@ -5,6 +5,7 @@ import crosby.binary.BinaryParser;
 import crosby.binary.Osmformat;
 import crosby.binary.file.BlockInputStream;
 import crosby.binary.file.FileBlock;
+import crosby.binary.file.FileBlockPosition;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
@@ -25,6 +26,8 @@ import java.util.stream.IntStream;
  */
 public final class OpenStreetMap {
   private static final Set<String> KNOWN_FEATURES = Set.of("OsmSchema-V0.6", "DenseNodes");
+
+  private static final Set<String> KNOWN_BLOCKS = Set.of("OSMHeader", "OSMData");
 
   private record Way(long[] nodes, CarProfile profile) {}
 
@@ -123,8 +126,24 @@ public final class OpenStreetMap {
       this.forWays = forWays;
     }
 
+    /** The format allows other kinds, but a damaged name looks the same and would lose roads. */
+    @Override
+    public boolean skipBlock(FileBlockPosition block) {
+      if (!KNOWN_BLOCKS.contains(block.getType())) {
+        throw new BadInputException(
+            "%s: damaged after byte %d, or it has blocks of the unknown kind \"%s\""
+                .formatted(file, wholeBytes, Numbers.shown(block.getType())));
+      }
+      return false;
+    }
+
     @Override
     public void handleBlock(FileBlock block) {
+      if (block.getData() == null) {
+        throw new BadInputException(
+            file
+                + ": only zlib compression is supported; write the file again, as with osmium cat");
+      }
       super.handleBlock(block);
       try {
         wholeBytes = channel.position();

@@ -1,17 +1,22 @@
 package meridian.graph;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.google.protobuf.ByteString;
+import crosby.binary.Fileformat;
 import crosby.binary.Osmformat;
 import crosby.binary.file.BlockOutputStream;
 import crosby.binary.file.FileBlock;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,6 +27,12 @@ class OpenStreetMapTest {
   private final Osmformat.StringTable.Builder strings =
       Osmformat.StringTable.newBuilder().addS(ByteString.EMPTY);
   private Path file;
+
+  /** The library leaves one check to an assertion, and users run without those. */
+  @BeforeAll
+  static void runTheLibraryAsUsersDo() {
+    OpenStreetMapTest.class.getClassLoader().setPackageAssertionStatus("crosby", false);
+  }
 
   /** Six nodes in a row on the equator, 111 metres apart. */
   @BeforeEach
@@ -67,6 +78,55 @@ class OpenStreetMapTest {
     assertThat(graph.weights()[graph.edge(2, 1)]).isCloseTo(14_635, withinPercentage(1));
     assertThat(graph.weights()[graph.edge(2, 3)]).isCloseTo(4003, withinPercentage(1));
     assertThat(graph.coordinates().longitudes()).containsExactly(1000, 2000, 3000, 4000);
+  }
+
+  @Test
+  void aBlockWhoseKindIsDamagedIsNotPassedOver() throws IOException {
+    String whole = Files.readString(file, ISO_8859_1);
+    Files.writeString(file, whole.replace("OSMData", "OSMDat_") + whole, ISO_8859_1);
+    assertThatThrownBy(() -> OpenStreetMap.read(file)).hasMessageContaining("unknown kind");
+  }
+
+  @Test
+  void anotherCompressionIsNamed() throws IOException {
+    byte[] blob =
+        Fileformat.Blob.newBuilder()
+            .setRawSize(1)
+            .setLz4Data(ByteString.copyFromUtf8("x"))
+            .build()
+            .toByteArray();
+    byte[] head =
+        Fileformat.BlobHeader.newBuilder()
+            .setType("OSMData")
+            .setDatasize(blob.length)
+            .build()
+            .toByteArray();
+    Files.write(
+        file,
+        ByteBuffer.allocate(4 + head.length + blob.length)
+            .putInt(head.length)
+            .put(head)
+            .put(blob)
+            .array());
+    assertThatThrownBy(() -> OpenStreetMap.read(file)).hasMessageContaining("only zlib");
+  }
+
+  @Test
+  void aDamagedFileIsReadOrRefused() throws IOException {
+    byte[] whole = Files.readAllBytes(file);
+    var random = new SplittableRandom(1);
+    int refused = 0;
+    for (int round = 0; round < 3000; round++) {
+      byte[] damaged = whole.clone();
+      damaged[random.nextInt(damaged.length)] = (byte) random.nextInt();
+      Files.write(file, damaged);
+      try {
+        assertThat(OpenStreetMap.read(file).heads()).containsExactly(1, 0, 1, 3);
+      } catch (BadInputException _) {
+        refused++;
+      }
+    }
+    assertThat(refused).isGreaterThan(2000);
   }
 
   @Test

@@ -30,9 +30,14 @@ final class FrameDecoder {
   private byte @Nullable [] partial;
   private int partialBytes;
   private int frameBytes;
+  private int mostFrameBytes = NioNetwork.MAX_FRAME_BYTES;
 
   static byte[] greeting() {
     return ByteBuffer.allocate(2 * Integer.BYTES).putInt(MAGIC).putInt(VERSION).array();
+  }
+
+  void limitFrames(int mostBytes) {
+    mostFrameBytes = mostBytes;
   }
 
   boolean greeted() {
@@ -47,10 +52,10 @@ final class FrameDecoder {
       }
       if (!greeted()) {
         checkGreeting();
-      } else if (word < 0 || word > NioNetwork.MAX_FRAME_BYTES) {
+      } else if (word < 0 || word > mostFrameBytes) {
         throw new MalformedException(
             "a frame of %d bytes is over the limit of %d"
-                .formatted(Integer.toUnsignedLong(word), NioNetwork.MAX_FRAME_BYTES));
+                .formatted(Integer.toUnsignedLong(word), mostFrameBytes));
       } else if (word <= input.remaining()) {
         ByteBuffer whole = input.slice(input.position(), word);
         input.position(input.position() + word);
@@ -69,7 +74,7 @@ final class FrameDecoder {
     byte[] bytes =
         partialBytes + count <= soFar.length
             ? soFar
-            : Arrays.copyOf(soFar, Math.min(frameBytes, 4 * (partialBytes + count)));
+            : Arrays.copyOf(soFar, (int) Math.min(frameBytes, 4L * (partialBytes + count)));
     input.get(bytes, partialBytes, count);
     partialBytes += count;
     partial = partialBytes < frameBytes ? bytes : null;

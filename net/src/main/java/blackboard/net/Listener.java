@@ -8,6 +8,7 @@ import java.net.StandardSocketOptions;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
+import java.nio.channels.UnsupportedAddressTypeException;
 
 /** A bound port. Connections wait in the operating system's queue until {@link #accept}. */
 public final class Listener implements AutoCloseable {
@@ -27,6 +28,9 @@ public final class Listener implements AutoCloseable {
     } catch (IOException e) {
       socket.close();
       throw new IOException("cannot listen on " + wanted + ": " + e.getMessage(), e);
+    } catch (UnsupportedAddressTypeException e) {
+      socket.close();
+      throw new IOException("cannot listen on " + wanted + ": this machine has no IPv6", e);
     }
     this.address = new Address(wanted.host(), socket.socket().getLocalPort());
   }

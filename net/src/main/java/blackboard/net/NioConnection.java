@@ -8,6 +8,7 @@ import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
+import java.nio.channels.UnsupportedAddressTypeException;
 import java.util.Objects;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ final class NioConnection implements Network.Connection {
   private final SendQueue queue = new SendQueue();
   private @Nullable SelectionKey key;
   private @Nullable Transport transport;
+  private int mostSentBytes = NioNetwork.MAX_FRAME_BYTES;
   private boolean reading = true;
   private long receivedBytes;
   private boolean writeUnfinished;
@@ -50,12 +52,12 @@ final class NioConnection implements Network.Connection {
     for (byte[] part : parts) {
       length += part.length;
     }
-    if (length > NioNetwork.MAX_FRAME_BYTES) {
+    if (length > mostSentBytes) {
       // The other end would refuse it, and throwing here would stop the whole loop.
       String reason = "a frame of " + length + " bytes is over the limit of ";
       if (!closed) {
         close();
-        network.execute(() -> receiver.closed(this, reason + NioNetwork.MAX_FRAME_BYTES));
+        network.execute(() -> receiver.closed(this, reason + mostSentBytes));
       }
     } else if (!closed) {
       queue.add(ByteBuffer.allocate(Integer.BYTES).putInt((int) length).array());
@@ -67,6 +69,12 @@ final class NioConnection implements Network.Connection {
         flushSoon();
       }
     }
+  }
+
+  @Override
+  public void allowLargeFrames() {
+    mostSentBytes = NioNetwork.MAX_LARGE_FRAME_BYTES;
+    decoder.limitFrames(NioNetwork.MAX_LARGE_FRAME_BYTES);
   }
 
   @Override
@@ -116,12 +124,15 @@ final class NioConnection implements Network.Connection {
       if (socket.connect(address)) {
         connected(socket);
       }
+    } catch (UnsupportedAddressTypeException _) {
+      fail("this machine has no IPv6");
     } catch (IOException e) {
       fail(e);
     }
   }
 
   void accept(SocketChannel socket) {
+    decoder.limitFrames(NioNetwork.MAX_CALL_BYTES);
     try {
       register(socket, 0);
       begin(socket, true);

@@ -27,6 +27,16 @@ import java.util.function.Consumer;
 public final class NioNetwork implements Network, AutoCloseable {
   public static final int MAX_FRAME_BYTES = 128 << 20;
 
+  /**
+   * A call is copied several times on its way to the log, so a stranger's must be far smaller than
+   * the heap.
+   */
+  static final int MAX_CALL_BYTES =
+      (int) Math.min(MAX_FRAME_BYTES, Runtime.getRuntime().maxMemory() / 8);
+
+  /** The largest array. */
+  static final int MAX_LARGE_FRAME_BYTES = Integer.MAX_VALUE - 8;
+
   private static final int BUFFER_BYTES = 256 << 10;
   private static final int JOBS_PER_TURN = 4096;
   private static final long NANOS_PER_MILLI = 1_000_000;

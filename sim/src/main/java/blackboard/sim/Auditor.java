@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -274,6 +275,11 @@ final class Auditor {
       @Override
       public long term() {
         return leadership.term();
+      }
+
+      @Override
+      public Optional<String> followerFull() {
+        return leadership.followerFull();
       }
 
       @Override

@@ -53,6 +53,14 @@ final class Conversation extends ChannelInboundHandlerAdapter {
 
   private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
 
+  /** Whether the client holds its body back until it is told to go on. */
+  private boolean owesContinue;
+
+  /**
+   * Whether a reply will close the connection. A later request could get none, so it must not run.
+   */
+  private boolean closing;
+
   Conversation(Routes routes, WebServer.Options options, AtomicLong room) {
     this.routes = routes;
     this.guard = new Guard(options.security());
@@ -64,6 +72,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     try {
+      if (closing) return;
       if (message instanceof HttpRequest head) begin(context, head);
       if (message instanceof HttpContent content && request != null) {
         gather(context, request, content);
@@ -86,7 +95,14 @@ final class Conversation extends ChannelInboundHandlerAdapter {
       return;
     }
     request = head;
-    if (asksFirst && exchanges.isEmpty()) {
+    owesContinue = asksFirst;
+    sayContinue(context);
+  }
+
+  /** It is a reply like any other, so it waits for those before it. */
+  private void sayContinue(ChannelHandlerContext context) {
+    if (owesContinue && exchanges.isEmpty()) {
+      owesContinue = false;
       var _ =
           context.writeAndFlush(
               new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -124,6 +140,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
 
   private byte[] takeBody() {
     request = null;
+    owesContinue = false;
     if (body.size() == 0) return EMPTY;
     byte[] whole = body.toByteArray();
     body = new ByteArrayOutputStream(0);
@@ -149,6 +166,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
 
   private void enqueue(ChannelHandlerContext context, Exchange exchange) {
     exchanges.add(exchange);
+    closing |= !exchange.keepAlive();
     if (!exchange.reply().isDone()) {
       var _ =
           exchange
@@ -167,6 +185,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     while (!exchanges.isEmpty() && exchanges.getFirst().reply().isDone()) {
       write(context, exchanges.removeFirst());
     }
+    sayContinue(context);
     pushBack(context);
   }
 

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Which handler answers which method and path. A segment written {@code {name}} matches any. */
@@ -25,6 +26,14 @@ public final class Routes {
   private record Route(HttpMethod method, List<String> segments, Handler handler) {}
 
   private static final System.Logger LOG = System.getLogger(Routes.class.getName());
+
+  /**
+   * By default a semicolon would end a value, and parameters after the 1,024th would be dropped.
+   */
+  private static final QueryStringDecoder.Builder TARGETS =
+      QueryStringDecoder.builder().semicolonIsNormalChar(true).maxParams(Integer.MAX_VALUE);
+
+  private static final Pattern UNESCAPED = Pattern.compile("[\\x80-\\xff]");
 
   private final List<Route> routes = new ArrayList<>();
   private final Map<String, Handler> plainGets = new HashMap<>();
@@ -70,7 +79,7 @@ public final class Routes {
 
   private CompletableFuture<Response> dispatch(
       HttpRequest request, byte[] body, Call.Caller caller) {
-    var target = new QueryStringDecoder(request.uri());
+    QueryStringDecoder target = TARGETS.build(escapeBytes(request.uri()));
     String path = target.rawPath();
     HttpMethod method =
         request.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : request.method();
@@ -107,6 +116,13 @@ public final class Routes {
       }
     }
     return values;
+  }
+
+  /** curl sends a query's UTF-8 bytes as they are, and Netty makes a character of each. */
+  private static String escapeBytes(String target) {
+    return UNESCAPED
+        .matcher(target)
+        .replaceAll(found -> "%" + Integer.toHexString(found.group().charAt(0)));
   }
 
   private static String decode(String segment) {

@@ -38,6 +38,8 @@ class WebServerTest {
           .get("/slow", _ -> slow)
           .post("/slow", _ -> slow)
           .get("/echo/{word}", call -> Response.json(call.path("word")).now())
+          .get("/query", call -> Response.json(call.parameters()).now())
+          .post("/size", call -> Response.json(call.body().length).now())
           .get("/release", _ -> Response.json(slow.complete(Response.json("first"))).now())
           .post("/write", _ -> Response.json(writes.incrementAndGet()).now());
   private WebServer server;
@@ -135,6 +137,56 @@ class WebServerTest {
     assertThat(exchange(full.repeat(9), request("GET /release", ""), full))
         .containsOnlyOnce("429 Too Many")
         .containsSubsequence("busy", "true", "\"first\"");
+  }
+
+  @Test
+  void aTargetsTextArrivesAsItWasMeant() throws IOException {
+    assertThat(
+            exchange(
+                request("GET /query?a=x;b=y&name=Zoë+%C3%AB", ""),
+                request("GET /echo/Zoë", ""),
+                request("GET /query?" + "a=1&".repeat(1024) + "last=2", "")))
+        .containsSubsequence("{\"a\":[\"x;b=y\"],\"name\":[\"Zoë ë\"]}", "\"Zoë\"", "\"last\"");
+  }
+
+  @Test
+  void nothingRunsAfterARequestThatClosesTheConnection() throws IOException {
+    assertThat(
+            exchange(request("GET /echo/a", "", "Connection: close"), request("POST /write", "")))
+        .containsOnlyOnce("200 OK");
+    // The one thread has then finished with the first connection.
+    exchange();
+    assertThat(writes).hasValue(0);
+  }
+
+  @Test
+  void chunkedBodiesAreJoinedAndLimitedAndHeadHasNoBody() throws IOException {
+    String head = "POST /size HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n";
+    String chunk = "12c\r\n" + "x".repeat(300) + "\r\n";
+    assertThat(
+            exchange(
+                head + chunk.repeat(3) + "0\r\n\r\n",
+                head + chunk.repeat(5) + "0\r\n\r\n",
+                request("HEAD /echo/hidden", "")))
+        .containsSubsequence("\r\n\r\n900", "413", "content-length: 8", "\"end\"")
+        .doesNotContain("hidden");
+  }
+
+  @Test
+  void aClientThatAsksFirstIsToldToGoOnAfterTheEarlierReplies() throws IOException {
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
+      socket.setSoTimeout(20_000);
+      String asking = request("POST /size", "?", "Expect: 100-continue", "Connection: close");
+      String held = request("GET /slow", "") + request("POST /write", "") + asking.replace("?", "");
+      socket.getOutputStream().write(held.getBytes(UTF_8));
+      while (writes.get() == 0) Thread.onSpinWait();
+      exchange(request("GET /release", ""));
+      var heard = new StringBuilder();
+      while (heard.indexOf("100 Continue") < 0) heard.append((char) socket.getInputStream().read());
+      socket.getOutputStream().write('?');
+      heard.append(new String(socket.getInputStream().readAllBytes(), UTF_8));
+      assertThat(heard).containsSubsequence("\"first\"", "100 Continue", "200 OK").endsWith("1");
+    }
   }
 
   @Test

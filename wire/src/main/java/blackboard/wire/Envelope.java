@@ -2,6 +2,11 @@ package blackboard.wire;
 
 /** One frame between a client and a node. The body belongs to whoever is addressed. */
 public sealed interface Envelope {
+  /**
+   * The most items, such as tuples or keys, that the lists in one call's body may have together.
+   */
+  int MAX_ITEMS = 100_000;
+
   /** For a group's leader. Any other node answers {@link Redirect}. */
   record ToLeader(long call, Group group, byte[] body) implements Envelope {}
 

@@ -4,6 +4,7 @@ import blackboard.core.Node;
 import blackboard.core.host.Host;
 import blackboard.core.host.Owner;
 import blackboard.core.machine.Caller;
+import blackboard.wire.Envelope;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.MalformedException;
@@ -251,6 +252,11 @@ public final class Agent implements Owner {
   }
 
   @Override
+  public Optional<String> full() {
+    return parts.full();
+  }
+
+  @Override
   public void changed(Group group) {
     if (!closed && replicas.isMoving(group)) {
       replicas.reportSettled();
@@ -266,7 +272,7 @@ public final class Agent implements Owner {
   public void call(Caller caller, byte[] body) {
     NodeRequest request;
     try {
-      request = Codec.of(NodeRequest.class).decode(body);
+      request = Codec.of(NodeRequest.class).decodeAtMost(Envelope.MAX_ITEMS, body);
     } catch (MalformedException malformed) {
       answer(caller, new NodeReply.Refused("unreadable request: " + malformed.getMessage()));
       return;
@@ -287,6 +293,8 @@ public final class Agent implements Owner {
         replicas.handOver(node, groups);
         answer(caller, new NodeReply.Noted());
       }
+      case NodeRequest.Forward forward when forward.request().isReport() && caller.isClient() ->
+          answer(caller, new NodeReply.Refused("only a node may report that"));
       case NodeRequest.Forward(int hops, ControlRequest report) ->
           calls.forward(hops, report, reply -> answer(caller, new NodeReply.Forwarded(reply)));
       case NodeRequest.Abandon(List<Integer> nodes, List<Group> groups) -> {

@@ -20,6 +20,13 @@ import java.util.regex.Pattern;
 final class Changes {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
 
+  private static final int MOST_SPEC_BYTES = 1 << 20;
+
+  /**
+   * Each partition's leader keeps a few bytes for every other, so the cost grows with the square.
+   */
+  private static final int MOST_PARTITIONS_PER_NODE = 1024;
+
   /** The reply to a change, and the jar that must be stored with it. */
   record Outcome(ControlReply reply, Optional<Jar> jar) {}
 
@@ -52,6 +59,16 @@ final class Changes {
           "a space has 1 to %d partitions, not %d"
               .formatted(ControlRequest.MAX_PARTITIONS, create.partitions()));
     }
+    if (create.partitions() > MOST_PARTITIONS_PER_NODE * map.members().size()) {
+      throw new Refusal(
+          Why.INVALID,
+          "a space has at most %d partitions for each node, and this cluster has %d; ask for fewer or add nodes"
+              .formatted(MOST_PARTITIONS_PER_NODE, map.members().size()));
+    }
+    if (create.firstVersion() < 0 || create.firstVersion() > Long.MAX_VALUE / 2) {
+      throw new Refusal(Why.INVALID, "a space cannot start at version " + create.firstVersion());
+    }
+    checkSize(create.layout(), create.pausedRules());
     if (map.space(create.name()).isPresent()) {
       throw new Refusal(Why.CONFLICT, "space " + create.name() + " already exists");
     }
@@ -101,7 +118,9 @@ final class Changes {
   }
 
   private static ControlReply revise(
-      Draft draft, SpaceSpec old, String program, byte[] layout, List<String> pausedRules) {
+      Draft draft, SpaceSpec old, String program, byte[] layout, List<String> pausedRules)
+      throws Refusal {
+    checkSize(layout, pausedRules);
     var spec =
         new SpaceSpec(
             old.id(),
@@ -136,6 +155,17 @@ final class Changes {
       }
     }
     return done(draft);
+  }
+
+  /** Every node holds these, and gets them with every whole map. */
+  private static void checkSize(byte[] layout, List<String> pausedRules) throws Refusal {
+    long bytes = layout.length + pausedRules.stream().mapToLong(rule -> 1L + rule.length()).sum();
+    if (bytes > MOST_SPEC_BYTES) {
+      throw new Refusal(
+          Why.INVALID,
+          "the names of the program's types, fields and paused rules take %,d bytes; the most is %,d"
+              .formatted(bytes, MOST_SPEC_BYTES));
+    }
   }
 
   private static Outcome done(Draft draft) {

@@ -7,6 +7,7 @@ import blackboard.core.control.ControlState.Jar;
 import blackboard.core.control.ControlState.Receipt;
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Leadership;
+import blackboard.wire.Envelope;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.control.ClusterMap;
@@ -102,7 +103,7 @@ final class ControlLeader {
 
   void call(Caller caller, byte[] body) {
     try {
-      handle(caller, REQUESTS.decode(body));
+      handle(caller, REQUESTS.decodeAtMost(Envelope.MAX_ITEMS, body));
     } catch (MalformedException malformed) {
       answer(
           caller,
@@ -113,6 +114,9 @@ final class ControlLeader {
   }
 
   private void handle(Caller caller, ControlRequest request) throws Refusal {
+    if (request.isReport() && caller.isClient()) {
+      throw new Refusal(Why.INVALID, "only a node may report that");
+    }
     switch (request) {
       case ControlRequest.Change change -> change(caller, change);
       case ControlRequest.GetMap _ -> confirm(caller, new ControlReply.Current(latest.map()));

@@ -113,8 +113,7 @@ final class LocalSpace implements Surroundings {
 
   @Override
   public Optional<String> full() {
-    Optional<String> disk = parts.storage().full();
-    return disk.isPresent() ? disk : parts.heapFull().get();
+    return parts.full();
   }
 
   @Override

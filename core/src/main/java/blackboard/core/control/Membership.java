@@ -124,7 +124,9 @@ final class Membership {
             ? join.node()
             : atAddress.map(Member::id).orElse(map.members().getLast().id() + 1);
     Member old = map.member(id).orElse(null);
-    if (old != null && old.up() && !old.address().equals(address)) {
+    // A cluster's only node is the one that is deciding this, so it answers nowhere else.
+    boolean alone = join.cluster() != 0 && map.members().size() == 1;
+    if (old != null && old.up() && !old.address().equals(address) && !alone) {
       throw new Refusal(
           Why.NOT_YET,
           "node %d still answers at %s; stop it, or give this node another id"

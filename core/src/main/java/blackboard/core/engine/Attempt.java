@@ -112,6 +112,13 @@ final class Attempt implements Out {
       return false;
     }
     chosen = binding.chosen();
+    if (context.traced
+        && chosen.stream().flatMap(List::stream).mapToLong(bytes -> bytes.length).sum()
+            > MOST_OUTPUT_BYTES) {
+      throw new IllegalStateException(
+          "in a traced space a task may see %d bytes of bag tuples at most"
+              .formatted(MOST_OUTPUT_BYTES));
+    }
     inBody = true;
     task.rule.body().run(trigger, binding.arguments, this);
     return true;

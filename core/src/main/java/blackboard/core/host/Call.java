@@ -15,6 +15,8 @@ final class Call implements Caller {
   interface Origin {
     void reply(Envelope envelope);
 
+    boolean isClient();
+
     /** The body of a call made no sense. */
     void malformed(long call, String reason);
   }
@@ -40,6 +42,11 @@ final class Call implements Caller {
   @Override
   public void answer(byte[] body) {
     loop.execute(() -> answerOnLoop(body));
+  }
+
+  @Override
+  public boolean isClient() {
+    return origin.isClient();
   }
 
   void answerOnLoop(byte[] body) {

@@ -18,6 +18,8 @@ import java.util.Map;
 final class Clients {
   private static final Codec<Envelope> CODEC = Codec.of(Envelope.class);
   private static final int RECHECK_MILLIS = 2;
+  private static final int LARGE_ANSWER_BYTES = 4 << 10;
+  private static final long LEAST_UNREAD_BYTES = 8 << 20;
 
   private final Host host;
   private final Map<Connection, Client> clients = new LinkedHashMap<>();
@@ -69,9 +71,26 @@ final class Clients {
 
     @Override
     public void reply(Envelope envelope) {
-      if (open) {
-        connection.send(CODEC.encode(envelope));
+      if (!open) {
+        return;
       }
+      // Calls that were read before the pause can have answers far larger than themselves.
+      boolean swamped =
+          envelope instanceof Answer answer
+              && answer.body().length > LARGE_ANSWER_BYTES
+              && connection.queuedBytes()
+                  > Math.max(LEAST_UNREAD_BYTES, 2 * host.limits.queueBytes());
+      connection.send(
+          CODEC.encode(
+              swamped
+                  ? new Redirect(
+                      ((Answer) envelope).call(), 0, "this client has left too many answers unread")
+                  : envelope));
+    }
+
+    @Override
+    public boolean isClient() {
+      return true;
     }
 
     @Override

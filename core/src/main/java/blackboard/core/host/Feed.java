@@ -16,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class Feed {
   private static final int MOST_PORTION_BYTES = 1 << 20;
 
-  /** Entries may have to be read from disk, and the loop thread has beats to send. */
-  private static final int MOST_TURN_BYTES = 8 << 20;
-
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
   /** The machine's committed state as of an entry. */
@@ -61,12 +58,13 @@ final class Feed {
       restore();
     }
     while (index < commitIndex && portionsInMailbox < 2) {
-      if (host.fedThisTurnBytes > MOST_TURN_BYTES) {
-        host.execute(replica::flushSoon);
+
+      if (!replica.isAtHand(index + 1)) {
         return;
       }
-      if (log.kind(++index) == Raft.DATA) {
-        apply(log.entry(index));
+      Entry entry = log.entry(++index);
+      if (entry.kind() == Raft.DATA) {
+        apply(entry);
       }
     }
   }
@@ -86,9 +84,7 @@ final class Feed {
 
   private void apply(Entry entry) {
     actor.tell(() -> machine.apply(entry.body()));
-    int bytes = entry.body().length + ENTRY_OVERHEAD_BYTES;
-    host.fedThisTurnBytes += bytes;
-    portionBytes += bytes;
+    portionBytes += entry.body().length + ENTRY_OVERHEAD_BYTES;
     if (portionBytes >= Math.min(MOST_PORTION_BYTES, host.limits.windowBytes() / 2)) {
       portionBytes = 0;
       portionsInMailbox++;

@@ -23,8 +23,9 @@ public sealed interface Handshake {
    * The answer to a hello, repeated at every beat. Nothing else travels in that direction.
    *
    * @param starved in an answer to a hello, whether the sender has just been kept from running
+   * @param full why the sender has no room for more tuples, or empty
    */
-  record Beat(long session, boolean starved) implements Handshake {}
+  record Beat(long session, boolean starved, String full) implements Handshake {}
 
   record Refusal(String reason) implements Handshake {}
 

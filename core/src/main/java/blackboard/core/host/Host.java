@@ -67,9 +67,6 @@ public final class Host implements Network.Receiver {
   /** The bytes of committed entries that stay in memory for a slow reader. */
   long retainedBytes;
 
-  /** The bytes of entries given to machines in this turn of the loop. */
-  long fedThisTurnBytes;
-
   final SnapshotQueue snapshots = new SnapshotQueue();
   private final Clients clients;
   private final NodeCalls calls;
@@ -302,6 +299,10 @@ public final class Host implements Network.Receiver {
     calls.peerLost(peer);
   }
 
+  void peersRoomChanged() {
+    replicas.forEach(Replica::reviewRoom);
+  }
+
   void peerFound(int peer) {
     for (Replica replica : replicas) {
       replica.raft.peerFound(peer);
@@ -354,13 +355,13 @@ public final class Host implements Network.Receiver {
       }
     }
     turnEndScheduled = false;
-    fedThisTurnBytes = 0;
   }
 
   private void tick() {
     schedule(limits.beatMillis(), this::tick);
     links.tick();
     replicas.forEach(Replica::keepLogForFollowers);
+    replicas.forEach(Replica::reviewRoom);
     for (GroupLog due : storage.dueForCheckpoint()) {
       withReplica(due.group(), Replica::checkpoint);
     }

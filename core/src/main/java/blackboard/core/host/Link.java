@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class Link implements Network.Receiver {
   private static final int FRAME_BYTES = 1 << 20;
   private static final long ROOM_BYTES = 4 << 20;
-  private static final long LARGEST_MESSAGE_BYTES = 128 << 20;
+  private static final long UNREAD_BYTES = 128 << 20;
   private static final int FIRST_RETRY_MILLIS = 10;
   private static final int MOST_RETRY_MILLIS = 1000;
 
@@ -50,6 +50,8 @@ final class Link implements Network.Receiver {
   private int patienceTicks;
   private int ticksSinceSilence = Integer.MAX_VALUE / 2;
   private int idleTicks;
+  private long largestFrameBytes;
+  private String full = "";
 
   Link(int node, Links links, Limits limits) {
     this.node = node;
@@ -84,6 +86,7 @@ final class Link implements Network.Receiver {
       links.flushAtEndOfTurn(this);
     }
     batch.add(message);
+    largestFrameBytes = Math.max(largestFrameBytes, batch.sizeBytes());
     if (batch.sizeBytes() >= FRAME_BYTES && outbound != null) {
       outbound.send(batch.take());
     }
@@ -131,9 +134,7 @@ final class Link implements Network.Receiver {
     if (++ticksSinceSilence % FORGIVING_TICKS == 0 && patienceTicks > limits.silentBeats()) {
       patienceTicks--;
     }
-    if (inbound != null) {
-      inbound.send(beat);
-    }
+    sendBack(beat);
     if (outbound == null) {
       return;
     }
@@ -144,9 +145,21 @@ final class Link implements Network.Receiver {
       fail("it has stopped answering");
     } else if (silentTicks > patienceTicks) {
       goDown("it does not answer");
-    } else if (queuedBytes() > 2 * limits.queueBytes() + LARGEST_MESSAGE_BYTES) {
+    } else if (queuedBytes() > 2 * limits.queueBytes() + UNREAD_BYTES + largestFrameBytes) {
       fail("it has stopped reading");
     }
+  }
+
+  void sendBack(byte[] beat) {
+    if (inbound != null) {
+      inbound.send(beat);
+    }
+  }
+
+  Optional<String> full() {
+    return down || full.isEmpty()
+        ? Optional.empty()
+        : Optional.of("node " + node + " holds a replica, and " + full);
   }
 
   void retire() {
@@ -189,6 +202,10 @@ final class Link implements Network.Receiver {
 
   private void heard(Beat beat) {
     silentTicks = 0;
+    if (!beat.full().equals(full)) {
+      full = beat.full();
+      links.roomChanged();
+    }
     if (!welcomed) {
       if (beat.starved() && ticksSinceSilence <= limits.silentBeats()) {
         // It was only starved of time, and may be again. Elections would add to its load.

@@ -25,11 +25,15 @@ final class Links {
   private final long cluster;
   private final String address;
   private final long session;
-  private final byte[] beat;
+
   private final Map<Integer, Link> byNode = new LinkedHashMap<>();
   private final Map<Connection, Link> byInbound = new HashMap<>();
   private final List<Link> unflushed = new ArrayList<>();
   private long lastTickNanos;
+  private byte[] beat;
+
+  /** Why this node has no room, as its peers last heard it, or empty. */
+  private String full = "";
 
   /** For how many more ticks this node counts itself as lately starved of time. */
   private int starvedTicks;
@@ -39,7 +43,7 @@ final class Links {
     this.cluster = cluster;
     this.address = address;
     session = host.random.nextLong(1, Long.MAX_VALUE);
-    beat = new Beat(session, false).frame();
+    beat = new Beat(session, false, full).frame();
     lastTickNanos = host.network.nanos();
   }
 
@@ -47,6 +51,12 @@ final class Links {
   boolean reachable(int node) {
     Link link = byNode.get(node);
     return link == null || !link.isDown();
+  }
+
+  /** Why a node that answers has no room for more tuples, if so. */
+  Optional<String> full(int node) {
+    Link link = byNode.get(node);
+    return link == null ? Optional.empty() : link.full();
   }
 
   boolean hasRoom(int node) {
@@ -67,6 +77,7 @@ final class Links {
   void tick() {
     starvedTicks = isTickOverdue() ? 2 * host.limits.silentBeats() : Math.max(0, starvedTicks - 1);
     lastTickNanos = host.network.nanos();
+    announceRoom();
     for (Link link : List.copyOf(byNode.values())) {
       link.tick(beat);
       if (link.idleTicks() >= IDLE_TICKS && !retireIfUnneeded(link)) {
@@ -112,6 +123,7 @@ final class Links {
 
   Connection connect(String to, Link link) {
     Connection connection = host.network.connect(to, link);
+    connection.allowLargeFrames();
     connection.send(new Hello(cluster, host.node, link.node, session, address).frame());
     return connection;
   }
@@ -145,6 +157,20 @@ final class Links {
     host.peerFound(node);
   }
 
+  void roomChanged() {
+    host.peersRoomChanged();
+  }
+
+  /** A small heap can run out between two beats, so a change is told at once. */
+  private void announceRoom() {
+    Optional<String> why = host.owner.full();
+    if (why.isEmpty() != full.isEmpty()) {
+      full = why.orElse("");
+      beat = new Beat(session, false, full).frame();
+      byNode.values().forEach(link -> link.sendBack(beat));
+    }
+  }
+
   private boolean isTickOverdue() {
     return host.network.nanos() - lastTickNanos > 2_000_000L * host.limits.beatMillis();
   }
@@ -169,6 +195,7 @@ final class Links {
       return;
     }
     link.markUsed();
+    announceRoom();
     for (PeerMessage message : messages) {
       host.receive(link.node, message);
     }
@@ -191,7 +218,8 @@ final class Links {
       } else {
         Link link = link(hello.from());
         byInbound.put(from, link);
-        from.send(new Beat(session, starvedTicks > 0 || isTickOverdue()).frame());
+        from.allowLargeFrames();
+        from.send(new Beat(session, starvedTicks > 0 || isTickOverdue(), full).frame());
         link.accept(from, hello);
       }
     } catch (MalformedException e) {

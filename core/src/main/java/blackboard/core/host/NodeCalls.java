@@ -93,6 +93,11 @@ final class NodeCalls {
     }
 
     @Override
+    public boolean isClient() {
+      return false;
+    }
+
+    @Override
     public void malformed(long call, String reason) {
       reply(new Redirect(call, 0, "the request was not understood: " + reason));
     }

@@ -18,6 +18,11 @@ public interface Owner {
     return node;
   }
 
+  /** Why the node has no room for more tuples, in words for a user, or empty if it has. */
+  default Optional<String> full() {
+    return Optional.empty();
+  }
+
   /** A call to the node itself, from a client or another node. */
   void call(Caller caller, byte[] body);
 

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** One group's replica on this node: its consensus, its log and its machine, joined together. */
 final class Replica implements Environment {
   private static final int ROOM_RECHECK_MILLIS = 1;
+  private static final int MOST_READ_AHEAD_BYTES = 4 << 20;
   private static final Codec<Members> MEMBERS = Codec.of(Members.class);
 
   /** The parts of the status whose change the node wants to hear of. */
@@ -34,6 +35,7 @@ final class Replica implements Environment {
   final Gate gate;
   private final Feed feed;
   private final Retention retention;
+  private final Runnable entriesRead = this::flushSoon;
   private final Map<Integer, SnapshotSender> senders = new TreeMap<>();
   private @Nullable SnapshotReceiver receiver;
   private @Nullable Tenure tenure;
@@ -171,6 +173,14 @@ final class Replica implements Environment {
     log.log().retainFrom(needed);
   }
 
+  /** Tells a leading machine whether every follower has room for more tuples. */
+  void reviewRoom() {
+    if (tenure != null) {
+      tenure.setFollowerFull(
+          raft.peers().stream().flatMap(peer -> host.links.full(peer.node()).stream()).findFirst());
+    }
+  }
+
   void checkpoint() {
     if (checkpointing || feed.index() <= log.checkpointIndex()) {
       return;
@@ -248,6 +258,12 @@ final class Replica implements Environment {
   }
 
   @Override
+  public boolean isAtHand(long index) {
+    int aheadBytes = Math.min(MOST_READ_AHEAD_BYTES, host.limits.windowBytes() / 2);
+    return log.log().isAtHand(index, aheadBytes, host.threads.background(), entriesRead);
+  }
+
+  @Override
   public void schedule(long delayMillis, Runnable job) {
     host.schedule(
         delayMillis,
@@ -311,6 +327,7 @@ final class Replica implements Environment {
     feed.advanceTo(raft.commitIndex());
     if (raft.isEstablished() && feed.index() == raft.commitIndex()) {
       tenure = new Tenure(host, this, raft.term());
+      reviewRoom();
       actor.lead(tenure);
     }
     if (receiver != null && receiver.leader != raft.leader()) {

@@ -7,6 +7,7 @@ import blackboard.wire.Group;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One term of a machine's leadership. The machine's thread queues what it wants done; the loop
@@ -32,6 +33,7 @@ final class Tenure implements Leadership {
   private final Replica replica;
   private final long term;
   private final Runnable flushReplica;
+  private volatile Optional<String> followerFull = Optional.empty();
 
   // Only the machine's thread uses these.
   private final List<Wish> gathered = new ArrayList<>();
@@ -57,6 +59,15 @@ final class Tenure implements Leadership {
   @Override
   public long term() {
     return term;
+  }
+
+  @Override
+  public Optional<String> followerFull() {
+    return followerFull;
+  }
+
+  void setFollowerFull(Optional<String> why) {
+    followerFull = why;
   }
 
   @Override

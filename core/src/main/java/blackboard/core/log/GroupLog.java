@@ -3,6 +3,7 @@ package blackboard.core.log;
 import blackboard.core.machine.Image;
 import blackboard.wire.Group;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
@@ -17,6 +18,7 @@ public final class GroupLog {
   private final Storage storage;
   private final Group group;
   private final EntryIndex entries;
+  private final ReadAhead readAhead;
   private final long bootId;
   private boolean sure;
   private byte[] state;
@@ -36,6 +38,7 @@ public final class GroupLog {
     this.state = replica.state();
     this.checkpoint = replica.checkpoint();
     this.entries = entries;
+    this.readAhead = new ReadAhead(storage, entries);
     this.firstCachedIndex = entries.last() + 1;
   }
 
@@ -91,11 +94,25 @@ public final class GroupLog {
     return entries.size(index);
   }
 
-  /** An entry, from memory until it is released and then by a blocking read. */
+  /**
+   * Whether {@link #entry} can give an entry without waiting for the disk. If not, about {@code
+   * aheadBytes} from it on are read by {@code reader}, and {@code ready} runs when it is worth
+   * asking again. Only one read is under way at a time, so every caller must give the same {@code
+   * ready}.
+   */
+  public boolean isAtHand(long index, int aheadBytes, Executor reader, Runnable ready) {
+    if (entries.body(index) != null || readAhead.holds(entries.position(index))) {
+      return true;
+    }
+    readAhead.start(index, aheadBytes, reader, ready);
+    return false;
+  }
+
+  /** An entry, from memory if it is at hand and else by a blocking read. */
   public Entry entry(long index) {
     byte[] body = entries.body(index);
     if (body == null) {
-      body = storage.log().read(entries.position(index), entries.size(index));
+      body = readAhead.take(index);
     }
     return new Entry(entries.term(index), entries.kind(index), body);
   }
@@ -244,7 +261,13 @@ public final class GroupLog {
     }
   }
 
-  void evict() {
+  /** Frees memory that is no longer needed. */
+  void tidy() {
+    evict();
+    readAhead.age();
+  }
+
+  private void evict() {
     firstCachedIndex = Math.max(firstCachedIndex, firstIndex());
     long last = Math.min(releasedIndex, lastIndex());
     while (firstCachedIndex <= last

@@ -7,6 +7,7 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -107,15 +108,26 @@ final class SharedLog {
     return syncer.outOfRoom();
   }
 
-  /** Reads a durable entry's body back. Throws if the disk has changed it. */
-  byte[] read(long position, int bodyBytes) {
+  /** Whether a position's segment is still in use. */
+  boolean holds(long position) {
+    return !closed && segments.containsKey(Segment.numberAt(position));
+  }
+
+  /**
+   * Prepares to read a durable entry's body back, on any thread. The read throws if the disk has
+   * changed the entry, and may throw once the log no longer {@link #holds} it.
+   */
+  Supplier<byte[]> reading(long position, int bodyBytes) {
     Segment segment = segments.get(Segment.numberAt(position));
     if (segment == null) {
       throw new IllegalStateException("position " + Long.toHexString(position) + " was trimmed");
     }
     Disk.File file =
         openForReading.computeIfAbsent(segment.number(), _ -> disk.open(segment.name()));
-    long offset = Segment.offsetAt(position);
+    return () -> read(file, segment, Segment.offsetAt(position), bodyBytes);
+  }
+
+  private static byte[] read(Disk.File file, Segment segment, long offset, int bodyBytes) {
     long end = offset + Frames.HEAD_BYTES + EntryHead.BYTES + bodyBytes;
     byte[] payload = new FrameReader(file, segment.salt(), offset, end, 4096).next();
     if (payload == null) {

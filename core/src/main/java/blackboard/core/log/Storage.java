@@ -194,7 +194,7 @@ public final class Storage implements AutoCloseable {
       nextFreeSpaceNanos = now + FREE_SPACE_PERIOD_NANOS;
       checkFreeSpace();
     }
-    groups.values().forEach(GroupLog::evict);
+    groups.values().forEach(GroupLog::tidy);
     long budgetBytes = budgetBytes();
     trim(budgetBytes);
     images.hurry(log.sizeBytes() > budgetBytes * 3 / 2);
@@ -228,6 +228,10 @@ public final class Storage implements AutoCloseable {
 
   Disk disk() {
     return disk;
+  }
+
+  Network loop() {
+    return loop;
   }
 
   SharedLog log() {

@@ -4,4 +4,9 @@ package blackboard.core.machine;
 public interface Caller {
   /** Answers at once. Only for facts that are already committed, and for refusals. */
   void answer(byte[] body);
+
+  /** Whether the call came on a client's connection, and not from a node of the cluster. */
+  default boolean isClient() {
+    return false;
+  }
 }

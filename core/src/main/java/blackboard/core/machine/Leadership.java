@@ -1,6 +1,7 @@
 package blackboard.core.machine;
 
 import blackboard.wire.Group;
+import java.util.Optional;
 
 /**
  * What a leading machine may do during one term, from within its own methods. After the term ends
@@ -8,6 +9,9 @@ import blackboard.wire.Group;
  */
 public interface Leadership {
   long term();
+
+  /** Why some follower that answers has no room for more tuples, in words for a user, or empty. */
+  Optional<String> followerFull();
 
   /** Appends an entry to the group's log. */
   void propose(byte[] entry);

@@ -9,7 +9,6 @@ import blackboard.core.store.Row;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -39,8 +38,11 @@ final class Calls {
   private final Changes changes;
   private final ArrayDeque<Call> arrived = new ArrayDeque<>();
   private final Set<Call> queuingForKeys = new LinkedHashSet<>();
-  private final List<Call> waitingForRun = new ArrayList<>();
+  private final ArrayDeque<Call> waitingForRun = new ArrayDeque<>();
   private long heldBytes;
+
+  /** Of all replies stored so far. A small take can put megabytes of them into the entry. */
+  private long replyBytes;
 
   /** One call. Two with the same request are still two. */
   static final class Call {
@@ -101,8 +103,10 @@ final class Calls {
   /** Makes the changes that had to see a finished run, before the next one's writes enter. */
   void admitRun(Engine engine) {
     changes.expireLeases(engine);
-    waitingForRun.forEach(call -> attempt(call, new Turn(engine, Set.of())));
-    waitingForRun.clear();
+    long mostReplyBytes = replyBytes + Math.max(queueBytes, Search.MOST_BYTES);
+    while (!waitingForRun.isEmpty() && replyBytes < mostReplyBytes) {
+      attempt(waitingForRun.remove(), new Turn(engine, Set.of()));
+    }
   }
 
   /** Serves calls up to so many bytes of them. */
@@ -111,7 +115,8 @@ final class Calls {
     if (!inRuns) {
       changes.expireLeases(engine);
     }
-    for (long bytes = 0; bytes < mostBytes && !arrived.isEmpty(); ) {
+    long mostReplyBytes = replyBytes + Math.max(mostBytes, Search.MOST_BYTES);
+    for (long bytes = 0; bytes < mostBytes && replyBytes < mostReplyBytes && !arrived.isEmpty(); ) {
       Call call = arrived.remove();
       bytes += call.sizeBytes;
       if (inRuns && call.request instanceof Request.Change c && Changes.needsFinishedRun(c)) {
@@ -181,6 +186,7 @@ final class Calls {
     }
     byte[] reply = Outgoing.REPLIES.encode(changes.make(change, turn));
     sessions.record(change.id(), reply);
+    replyBytes += reply.length;
     return reply;
   }
 

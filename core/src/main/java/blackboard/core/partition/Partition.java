@@ -7,6 +7,7 @@ import blackboard.core.machine.Machine;
 import blackboard.core.store.Delta;
 import blackboard.core.store.Pieces;
 import blackboard.core.store.Store;
+import blackboard.wire.Envelope;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Input;
@@ -78,7 +79,11 @@ public final class Partition implements Machine {
   @Override
   public void lead(Leadership leadership) {
     var log = new Log(leadership, committed);
-    term = new Term(new Leader(group, spec, surroundings, leadership, log), log);
+    term =
+        new Term(
+            new Leader(
+                group, spec, new LeadersSurroundings(surroundings, leadership), leadership, log),
+            log);
   }
 
   @Override
@@ -108,8 +113,16 @@ public final class Partition implements Machine {
 
   @Override
   public void receive(Group from, byte[] body) {
-    if (term != null && from.space() == group.space()) {
+    if (term == null
+        || from.space() != group.space()
+        || from.partition() < 0
+        || from.partition() >= spec.partitions()) {
+      return;
+    }
+    try {
       term.leader.receive(from.partition(), Outgoing.MAIL.decode(body));
+    } catch (MalformedException _) {
+      // It counts as lost, and its sender repeats it.
     }
   }
 
@@ -206,7 +219,7 @@ public final class Partition implements Machine {
 
   private static Request request(byte[] body) {
     try {
-      return REQUESTS.decode(body);
+      return REQUESTS.decodeAtMost(Envelope.MAX_ITEMS, body);
     } catch (MalformedException malformed) {
       throw Refusal.invalid("the request cannot be read: %s".formatted(malformed.getMessage()));
     }

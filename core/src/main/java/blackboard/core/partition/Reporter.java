@@ -55,6 +55,9 @@ final class Reporter {
   }
 
   void heard(int from, Phase theirs, Report report, Phase ours) {
+    if (from < firstChild || from >= firstChild + children.length) {
+      return;
+    }
     Heard last = children[from - firstChild];
     if (last == null || !theirs.isBehind(last.phase)) {
       children[from - firstChild] = new Heard(theirs, report);

@@ -29,6 +29,7 @@ final class Watches {
 
   private static final Codec<Stored> STORED = Codec.of(Stored.class);
   private static final int MOST_WATCHES = 1000;
+  private static final int MOST_POLLS = 10 * MOST_WATCHES;
   private static final long IDLE_MILLIS = 10 * 60_000;
 
   /** A poll alone is worth an entry only this often. */
@@ -119,6 +120,9 @@ final class Watches {
     Watch watch = watches.get(poll.watch());
     if (watch == null || poll.from() < watch.first) {
       throw gone();
+    }
+    if (polls.size() >= MOST_POLLS) {
+      throw new Refusal(Reply.Why.BUSY, "too many calls wait for watches; try again");
     }
     if (poll.from() > watch.next) {
       throw Refusal.invalid(

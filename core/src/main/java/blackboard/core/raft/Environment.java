@@ -13,6 +13,9 @@ public interface Environment {
   /** Whether more entries may be queued for a node. After a no, a flush must follow. */
   boolean hasRoom(int node);
 
+  /** Whether an entry can be had without waiting for the disk. After a no, a flush must follow. */
+  boolean isAtHand(long index);
+
   void schedule(long delayMillis, Runnable job);
 
   int random(int bound);

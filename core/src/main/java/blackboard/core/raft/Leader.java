@@ -238,7 +238,8 @@ final class Leader {
     while (follower.mode == Mode.STREAMING
         && follower.nextIndex <= log.lastIndex()
         && follower.inFlightBytes() < windowBytes
-        && environment.hasRoom(follower.node)) {
+        && environment.hasRoom(follower.node)
+        && environment.isAtHand(follower.nextIndex)) {
       sendEntries(follower);
     }
     boolean owedNotice =
@@ -256,7 +257,9 @@ final class Leader {
     List<Entry> entries = new ArrayList<>();
     long index = follower.nextIndex;
     long bytes = 0;
-    while (index <= log.lastIndex() && bytes < Math.min(MOST_BATCH_BYTES, windowBytes)) {
+    while (index <= log.lastIndex()
+        && bytes < Math.min(MOST_BATCH_BYTES, windowBytes)
+        && environment.isAtHand(index)) {
       Entry entry = log.entry(index++);
       entries.add(entry);
       bytes += entry.body().length + ENTRY_OVERHEAD_BYTES;

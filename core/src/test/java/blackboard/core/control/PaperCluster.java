@@ -166,4 +166,9 @@ final class PaperCluster implements Leadership {
   public void answerConfirmed(Caller caller, byte[] body) {
     caller.answer(body);
   }
+
+  @Override
+  public Optional<String> followerFull() {
+    return Optional.empty();
+  }
 }

@@ -28,6 +28,7 @@ final class MemoryDisk implements Disk {
   long operationsLeft = Long.MAX_VALUE;
   boolean failSyncs;
   int syncs;
+  int reads;
 
   /** Keeps a random half of the unsynced sectors and names, and forgets the witness. */
   void cutPower(RandomGenerator random) {
@@ -139,6 +140,7 @@ final class MemoryDisk implements Disk {
 
     @Override
     public void read(long position, ByteBuffer into) {
+      reads++;
       if (position < size()) {
         into.put(
             content.bytes, (int) position, (int) Math.min(into.remaining(), size() - position));

@@ -51,6 +51,26 @@ class StorageTest {
   }
 
   @Test
+  void oldEntriesAreReadBackByAnotherThread() {
+    sureGroup(A, 100);
+    GroupLog log = rig.restart().group(A);
+    List<Runnable> reads = new ArrayList<>();
+    int[] ready = {0};
+    for (int index = 1; index <= 100; index++) {
+      if (!log.isAtHand(index, 3000, reads::add, () -> ready[0]++)) {
+        assertThat(log.isAtHand(index, 3000, reads::add, () -> ready[0]++)).isFalse();
+        assertThat(reads).hasSize(ready[0] + 1);
+        reads.getLast().run();
+        rig.settle();
+      }
+      int before = disk.reads;
+      assertThat(log.entry(index).body()).isEqualTo(body(index));
+      assertThat(disk.reads).isEqualTo(before);
+    }
+    assertThat(ready[0]).isBetween(2, 50);
+  }
+
+  @Test
   void aRebootMakesEveryReplicaUnsureAndLosesNothing() {
     long bootId = sureGroup(A, 100).bootId();
     disk.cutPower(rig.random);

@@ -244,6 +244,11 @@ final class Stage {
     }
 
     @Override
+    public boolean isAtHand(long index) {
+      return true;
+    }
+
+    @Override
     public boolean hasRoom(int node) {
       return true;
     }

@@ -125,6 +125,10 @@ final class ClusterFolder {
     List<String> addresses = settings.nodes().stream().map(settings::address).toList();
     replace("addresses", String.join("\n", addresses) + "\n");
     replace("cluster.json", JsonMapper.shared().writeValueAsString(settings) + "\n");
+    // Until its folder is synced, a power cut can take a rename back.
+    try (FileChannel names = FileChannel.open(path)) {
+      names.force(true);
+    }
   }
 
   private void replace(String name, String text) throws IOException {

@@ -94,6 +94,15 @@ public abstract class Codec<T> {
     return readAll(new Input(bytes, offset, length));
   }
 
+  /**
+   * Decodes a stranger's bytes. An item of one byte may take fifty in memory, so they are counted.
+   */
+  public final T decodeAtMost(int items, byte[] bytes) {
+    var in = new Input(bytes);
+    in.itemsLeft = items;
+    return readAll(in);
+  }
+
   /** Decodes a buffer's remaining bytes without moving its position. */
   public final T decode(ByteBuffer buffer) {
     return readAll(Input.of(buffer));

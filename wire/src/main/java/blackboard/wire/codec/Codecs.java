@@ -149,6 +149,11 @@ final class Codecs {
       if (count == 0) {
         return List.of();
       }
+      in.itemsLeft -= count;
+      if (in.itemsLeft < 0) {
+        throw new MalformedException(
+            "a list of " + count + " items is more than one call may have");
+      }
       var list = new ArrayList<>(Math.min(count, 4096));
       for (int i = 0; i < count; i++) {
         int before = in.position();

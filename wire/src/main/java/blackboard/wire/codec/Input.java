@@ -16,6 +16,9 @@ public final class Input {
   private final int end;
   int depth;
 
+  /** How many more items all lists together may have. */
+  long itemsLeft = Long.MAX_VALUE;
+
   public Input(byte[] bytes) {
     this(bytes, 0, bytes.length);
   }

@@ -14,6 +14,13 @@ public sealed interface ControlRequest {
   /** The most partitions that one space may have. */
   int MAX_PARTITIONS = 16_384;
 
+  /**
+   * Whether this is a node's word, which the control group cannot check and takes from no client.
+   */
+  default boolean isReport() {
+    return this instanceof Suspect || this instanceof Settled || this instanceof ReportLoad;
+  }
+
   /** A change that applies once, however often it is sent. */
   sealed interface Change extends ControlRequest {
     long token();

@@ -16,8 +16,10 @@ import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.ExceptionCatch;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
+import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
 import java.lang.classfile.instruction.NewReferenceArrayInstruction;
 import java.lang.constant.ClassDesc;
@@ -43,6 +45,7 @@ public final class Checks {
   /** One larger array could leave the node's other threads without memory. */
   private static final long MAX_ARRAY_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
+  private static final int GUESSED_BYTES = 512;
   private static final ClassDesc SELF = ClassDesc.of(Checks.class.getName());
   private static final ClassDesc FATAL = ClassDesc.of(VirtualMachineError.class.getName());
   private static final DynamicCallSiteDesc CHECK =
@@ -61,7 +64,17 @@ public final class Checks {
     if ((long) length * elementBytes > MAX_ARRAY_BYTES) {
       throw tooLarge(length);
     }
+    if (Watchdog.HEAP_IS_SMALL && length > 0) {
+      Watchdog.allocating(length * elementBytes);
+    }
     return length;
+  }
+
+  /**
+   * Comes before each new object, and each call that leaves the program, where the heap is small.
+   */
+  public static void allocating() {
+    Watchdog.allocating(GUESSED_BYTES);
   }
 
   private static Budget.Exceeded tooLarge(int length) {
@@ -98,7 +111,7 @@ public final class Checks {
                 method,
                 (rewritten, part) -> {
                   if (part instanceof CodeModel body) {
-                    rewritten.withCode(to -> rewrite(body, method, to));
+                    rewritten.withCode(to -> rewrite(body, method, code, to));
                   } else {
                     rewritten.with(part);
                   }
@@ -107,7 +120,8 @@ public final class Checks {
         });
   }
 
-  private static void rewrite(CodeModel body, MethodModel method, CodeBuilder to) {
+  private static void rewrite(
+      CodeModel body, MethodModel method, ProgramCode code, CodeBuilder to) {
     // These come first in the exception table, so they win over the program's own handlers.
     var rethrows = new ArrayList<Label>();
     for (ExceptionCatch handler : body.exceptionHandlers()) {
@@ -131,9 +145,21 @@ public final class Checks {
           }
         }
       }
+      if (Watchdog.HEAP_IS_SMALL && mayAllocate(element, code)) {
+        to.invokestatic(SELF, "allocating", MTD_void);
+      }
       to.with(element);
     }
     rethrows.forEach(label -> to.labelBinding(label).athrow());
+  }
+
+  /** Arithmetic is left alone, so that a tight loop costs what it did. */
+  private static boolean mayAllocate(CodeElement element, ProgramCode code) {
+    if (element instanceof InvokeInstruction call) {
+      String owner = call.owner().asInternalName();
+      return !owner.equals("java/lang/Math") && !code.classes().containsKey(owner);
+    }
+    return element instanceof NewObjectInstruction || element instanceof InvokeDynamicInstruction;
   }
 
   private static void checkLength(CodeBuilder to, int elementBytes) {

@@ -45,7 +45,7 @@ final class ProgramLoader extends ClassLoader {
     }
   }
 
-  void setChecking(boolean on) {
+  synchronized void setChecking(boolean on) {
     if (on == checking) {
       return;
     }

@@ -36,6 +36,20 @@ final class Watchdog {
 
   private static final AtomicInteger BUDGETS = new AtomicInteger();
 
+  /** A task can fill a heap this small between two ticks, so tasks keep watch themselves. */
+  static final boolean HEAP_IS_SMALL = HEAP_BYTES < 256 << 20;
+
+  private static final int BYTES_PER_GLANCE = 64 << 10;
+  private static final int INTS_PER_CACHE_LINE = 16;
+  private static final int COUNTERS = 64;
+
+  /**
+   * Bytes since a glance, by thread. Finding the thread's budget would cost more than allocating.
+   */
+  private static final int[] ALLOCATED = new int[COUNTERS * INTS_PER_CACHE_LINE];
+
+  private static volatile long freeBytesAtLastLook;
+
   private Watchdog() {}
 
   static Budget newBudget() {
@@ -52,6 +66,27 @@ final class Watchdog {
     if (!STARTED.getAndSet(true)) {
       Thread.ofPlatform().name("task-watchdog").daemon().start(Watchdog::run);
     }
+  }
+
+  /**
+   * On a small heap, a program's code calls this before all that may take about this much memory.
+   */
+  static void allocating(int bytes) {
+    int counter = ((int) Thread.currentThread().threadId() & (COUNTERS - 1)) * INTS_PER_CACHE_LINE;
+    ALLOCATED[counter] += bytes;
+    if (ALLOCATED[counter] > BYTES_PER_GLANCE) {
+      ALLOCATED[counter] = 0;
+      glance();
+    }
+  }
+
+  private static void glance() {
+    long freeBytes = Runtime.getRuntime().freeMemory();
+    if (Math.abs(freeBytes - freeBytesAtLastLook) > HEAP_BYTES / 16) {
+      freeBytesAtLastLook = freeBytes;
+      THREADS.forEach(Watched::lookClosely);
+    }
+    Budget.check();
   }
 
   private static void run() {
@@ -113,8 +148,15 @@ final class Watchdog {
     long leastUsed;
     long nextWeighing;
 
+    /** Starts the clocks of a task that is seen for the first time, too. */
+    synchronized void lookClosely() {
+      if (!look()) {
+        look();
+      }
+    }
+
     /** Returns whether the thread is still in the task that it was in last time. */
-    boolean look() {
+    synchronized boolean look() {
       long running = budget.running();
       if (running == 0 || running != piece) {
         piece = running;

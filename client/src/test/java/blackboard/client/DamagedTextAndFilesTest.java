@@ -1,0 +1,90 @@
+package blackboard.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import blackboard.client.BlackboardException.Refused;
+import blackboard.wire.space.Key;
+import blackboard.wire.space.Lease;
+import blackboard.wire.space.Position;
+import blackboard.wire.space.SpaceSpec;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DamagedTextAndFilesTest {
+  private static final SpaceSpec SPEC =
+      new SpaceSpec(1, "shop", 4, false, 0, 1, "", new byte[3], List.of());
+  private static final Position POSITION = new Position(new Key(5, -6), 7);
+
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @Test
+  void aMistypedCursorOrLeaseIsRefusedOrNamesAPartitionOfTheSpace() {
+    var partitions = new Partitions(null, random, null, null, SPEC);
+    List<Tokens.Token> tokens =
+        List.of(
+            new Tokens.ScanCursor(1, 9, 8, 3, Optional.of(POSITION)),
+            new Tokens.WatchCursor(1, 9, 0, 1, List.of(1L, 2L, 3L)),
+            new Tokens.Leasehold(1, new Lease(2, 0, POSITION, 11)),
+            new Tokens.ParkedTask(1, 3, 0, POSITION));
+    String letters = "ABCZabcz0189-_=+ %é";
+    int refused = 0;
+    for (int round = 0; round < 50_000; round++) {
+      var text = new StringBuilder(Tokens.write(tokens.get(round % tokens.size())));
+      int at = random.nextInt(text.length());
+      text.replace(
+          at,
+          at + random.nextInt(3),
+          String.valueOf(letters.charAt(random.nextInt(letters.length())))
+              .repeat(random.nextInt(3)));
+      try {
+        int last =
+            switch (Tokens.read(text.toString(), Tokens.Token.class, "a token", partitions)) {
+              case Tokens.ScanCursor cursor -> cursor.partition();
+              case Tokens.WatchCursor cursor -> cursor.first() + cursor.from().size() - 1;
+              case Tokens.Leasehold held -> held.lease().partition();
+              case Tokens.ParkedTask task -> task.partition();
+            };
+        assertThat(last).isBetween(0, SPEC.partitions() - 1);
+      } catch (Refused _) {
+        refused++;
+      }
+    }
+    assertThat(refused).isGreaterThan(10_000);
+  }
+
+  @Test
+  void everyChangedByteAndEveryCutOfABackupIsNoticed(@TempDir Path folder) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    var writer = new BackupFile.Writer(bytes);
+    writer.add(new BackupFile.Head(SPEC, 3, new byte[20]));
+    writer.add(new BackupFile.Tuples(0, List.of(new byte[9], new byte[4])));
+    writer.add(new BackupFile.WaitingRemoval(1, POSITION));
+    writer.add(new BackupFile.End());
+    byte[] whole = bytes.toByteArray();
+    Path file = Files.write(folder.resolve("backup"), whole);
+    List<BackupFile.Part> parts = new ArrayList<>();
+    BackupFile.read(file, parts::add);
+    assertThat(parts).hasSize(3);
+
+    for (int at = 0; at < whole.length; at++) {
+      byte[] changed = whole.clone();
+      changed[at] ^= (byte) random.nextInt(1, 256);
+      for (byte[] damaged : List.of(changed, Arrays.copyOf(whole, at))) {
+        Files.write(file, damaged);
+        assertThatThrownBy(() -> BackupFile.read(file, _ -> {}))
+            .isInstanceOf(IOException.class)
+            .hasMessageStartingWith(file.toString());
+      }
+    }
+  }
+}

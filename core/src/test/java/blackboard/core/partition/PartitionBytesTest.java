@@ -1,0 +1,170 @@
+package blackboard.core.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.api.Program;
+import blackboard.core.Damage;
+import blackboard.core.engine.Parcel;
+import blackboard.core.machine.Caller;
+import blackboard.core.machine.Leadership;
+import blackboard.wire.Group;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.Output;
+import blackboard.wire.program.Schema;
+import blackboard.wire.space.Filter;
+import blackboard.wire.space.Key;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.RequestId;
+import blackboard.wire.space.SpaceSpec;
+import blackboard.wire.space.Tuple;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** What a partition makes of damaged bytes, and how many it puts into one entry. */
+class PartitionBytesTest {
+  private static final Group GROUP = new Group(1, 0);
+  private static final SpaceSpec SPEC =
+      new SpaceSpec(1, "boxes", 1, false, 0, 1, "", new byte[0], List.of());
+
+  record Box(long id, byte[] content) {}
+
+  private static final Program BOXES =
+      rules -> rules.bag(Box.class, rules.hashed(Long.class), Box::id);
+
+  private final Alone alone = new Alone();
+  private final Partition partition = new Partition(GROUP, SPEC, alone);
+  private int calls;
+  private int committed;
+
+  @Test
+  void manyTakesAtOnceDoNotPutAllTheirTuplesIntoOneEntry() {
+    partition.lead(alone);
+    for (int id = 0; id < 40; id++) {
+      write(id, 1 << 20);
+    }
+    for (int id = 0; id < 40; id++) {
+      call(new Request.Take(nextId(), new Filter(0, Optional.empty(), List.of()), 1, 0));
+    }
+    settle();
+    assertThat(alone.answers).filteredOn(answer -> answer.length > 1 << 20).hasSize(40);
+    assertThat(alone.entries).allMatch(entry -> entry.length < 10 << 20);
+  }
+
+  @Test
+  void aDamagedEntryOrPieceIsAppliedOrRefused() {
+    partition.lead(alone);
+    write(1, 10);
+    Damage.assertSurvives(
+        alone.entries.getLast(), bytes -> new Partition(GROUP, SPEC, alone).apply(bytes));
+    Damage.assertSurvives(
+        partition.image().pieces().next(), bytes -> partition.restore().add(bytes));
+  }
+
+  @Test
+  void aDamagedChunkOrMessageIsReadOrRefused() {
+    var parcels = new Output();
+    new Parcel(0, 1, 0, 0, new byte[12]).write(parcels);
+    new Parcel(3, -1, 99, 7, new byte[200]).write(parcels);
+    byte[] chunk = Chunk.encode(new Chunk.Header(1, 2, List.of()), parcels);
+    Damage.assertSurvives(chunk, bytes -> new Chunk(bytes).readParcels(_ -> {}));
+    byte[] mail =
+        Outgoing.MAIL.encode(new Message.Mail(Phase.first(0), new Message.Data(0, chunk)));
+    Damage.assertSurvives(mail, Outgoing.MAIL::decode);
+  }
+
+  @Test
+  void aMessageThatMakesNoSenseCountsAsLost() {
+    partition.lead(alone);
+    byte[] poke = Outgoing.MAIL.encode(new Message.Mail(Phase.first(0), new Message.Poke(1)));
+    partition.receive(GROUP, new byte[] {-1, -1});
+    partition.receive(new Group(1, 5), poke);
+    partition.receive(new Group(1, -1), poke);
+    write(1, 10);
+    assertThat(alone.answers).hasSize(1);
+  }
+
+  private void write(long id, int bytes) {
+    var tuple =
+        new Tuple(0, alone.schema.types().getFirst().codec().encode(new Box(id, new byte[bytes])));
+    call(new Request.Write(nextId(), List.of(tuple)));
+    settle();
+  }
+
+  private RequestId nextId() {
+    return new RequestId(new Key(1, 1), calls++, 0, 0);
+  }
+
+  private void call(Request request) {
+    partition.call(alone.answers::add, Codec.of(Request.class).encode(request));
+  }
+
+  private void settle() {
+    long waitMillis;
+    do {
+      waitMillis = partition.step();
+      for (; committed < alone.entries.size(); committed++) {
+        partition.committed();
+      }
+    } while (waitMillis == 0);
+  }
+
+  /** A node and a group that do all that they are asked at once. */
+  private static final class Alone implements Surroundings, Leadership {
+    final Schema schema = Schema.of(BOXES, null);
+    final List<byte[]> entries = new ArrayList<>();
+    final List<byte[]> answers = new ArrayList<>();
+
+    @Override
+    public long nanos() {
+      return 0;
+    }
+
+    @Override
+    public Optional<Loaded> program() {
+      return Optional.of(new Loaded(SPEC, schema));
+    }
+
+    @Override
+    public Optional<String> full() {
+      return Optional.empty();
+    }
+
+    @Override
+    public long queueBytes() {
+      return 32 << 20;
+    }
+
+    @Override
+    public long term() {
+      return 1;
+    }
+
+    @Override
+    public Optional<String> followerFull() {
+      return Optional.empty();
+    }
+
+    @Override
+    public void propose(byte[] entry) {
+      entries.add(entry);
+    }
+
+    @Override
+    public void send(Group to, byte[] body) {}
+
+    @Override
+    public void sendAfterCommit(Group to, byte[] body) {}
+
+    @Override
+    public void answerAfterCommit(Caller caller, byte[] body) {
+      caller.answer(body);
+    }
+
+    @Override
+    public void answerConfirmed(Caller caller, byte[] body) {
+      caller.answer(body);
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package blackboard.sim;
+
+import static blackboard.sim.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import blackboard.sim.TreeSum.Note;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FullFollowerTest {
+  private final Script script = new Script(3, 1, new TreeSum(false));
+  private final SimNode follower =
+      script.cluster.node(script.leader(script.partition(0)).id() % 3 + 1);
+
+  @Test
+  void itsLeaderRefusesWritesUntilItHasRoomOrIsGone() {
+    fill();
+    follower.setHeapFull(false);
+    script.runFor(SECONDS);
+    write(1);
+    fill();
+    follower.kill();
+    script.runFor(2 * SECONDS);
+    write(2);
+    assertThat(script.readAll(Note.class)).map(Note::key).containsExactlyInAnyOrder(1L, 2L);
+  }
+
+  private void fill() {
+    follower.setHeapFull(true);
+    script.runFor(SECONDS);
+    assertThatThrownBy(() -> write(0))
+        .rootCause()
+        .hasMessageContaining(follower + " holds a replica, and its simulated heap is full");
+  }
+
+  private void write(long key) {
+    script.await(
+        script.space.within(Duration.ofSeconds(2)).write(List.of(new Note(key, new long[1]))));
+  }
+}
