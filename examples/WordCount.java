@@ -19,7 +19,7 @@ public class WordCount implements Program {
   public record Top(List<Count> counts) {}
 
   private static final Pattern WORD = Pattern.compile("\\p{L}+");
-  private static final Comparator<Count> MOST_FIRST =
+  private static final Comparator<Count> MAX_FIRST =
       Comparator.comparingLong(Count::times).reversed().thenComparing(Count::word);
 
   @Override
@@ -65,7 +65,7 @@ public class WordCount implements Program {
             latest.merge(
                 next.count().word(), next.count(), (a, b) -> a.times() > b.times() ? a : b);
           }
-          best.set(new Top(latest.values().stream().sorted(MOST_FIRST).limit(10).toList()));
+          best.set(new Top(latest.values().stream().sorted(MAX_FIRST).limit(10).toList()));
         });
   }
 }

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * A connection to a cluster, to be shared by all of a process's threads.
  *
  * {@snippet :
- * try (var cluster = Blackboard.connect("127.0.0.1:7000")) {
+ * try (var cluster = Blackboard.connect("127.0.0.1:7100")) {
  *   Space bank = cluster.space("bank");
  *   bank.write(new Transfer(1, 7, 8, 100));
  *   bank.take(Match.of(Receipt.class).where(Receipt::id, 1L), Duration.ofSeconds(5));

@@ -2,19 +2,27 @@ package blackboard.client;
 
 /** A call that did not succeed. Its kind says whether it may have changed anything. */
 public abstract sealed class BlackboardException extends RuntimeException {
-  private final String advice;
+  private final Reason reason;
+  private final String message;
 
-  private BlackboardException(String message) {
+  private BlackboardException(Reason reason, String message) {
     super(message);
-    this.advice = message;
+    this.reason = reason;
+    this.message = message;
   }
 
+  /** Why it was refused, or what stopped it from finishing. */
+  public Reason reason() {
+    return reason;
+  }
+
+  /** Never null. */
   @Override
   public String getMessage() {
-    return advice;
+    return message;
   }
 
-  /** Why a call was refused. */
+  /** Why a call did not succeed. */
   public enum Reason {
     /** The call is wrong, and will stay wrong. */
     INVALID,
@@ -34,15 +42,8 @@ public abstract sealed class BlackboardException extends RuntimeException {
 
   /** The call changed nothing, and never will. */
   public static final class Refused extends BlackboardException {
-    private final Reason reason;
-
     public Refused(Reason reason, String message) {
-      super(message);
-      this.reason = reason;
-    }
-
-    public Reason reason() {
-      return reason;
+      super(reason, message);
     }
   }
 
@@ -51,16 +52,8 @@ public abstract sealed class BlackboardException extends RuntimeException {
    * made through {@link Space#once}.
    */
   public static final class Unknown extends BlackboardException {
-    private final Reason reason;
-
     public Unknown(Reason reason, String message) {
-      super(message);
-      this.reason = reason;
-    }
-
-    /** What stopped it from finishing. */
-    public Reason reason() {
-      return reason;
+      super(reason, message);
     }
   }
 }

@@ -30,7 +30,7 @@ final class Hints {
   private static final int MAX_TEMPLATES = 256;
   private static final long RETRY_MILLIS = 100;
 
-  private record Spot(String template, boolean takeable, int partition) {}
+  private record Lookout(String template, boolean takeable, int partition) {}
 
   private final Partitions partitions;
   private final Reads reads;
@@ -38,7 +38,7 @@ final class Hints {
   /**
    * The peeks that are waiting. Waiters for one template share them, so that they cannot pile up.
    */
-  private final Map<Spot, List<CompletableFuture<OptionalInt>>> waiters = new HashMap<>();
+  private final Map<Lookout, List<CompletableFuture<OptionalInt>>> waiters = new HashMap<>();
 
   /** For each template, a partition for each match that was lately seen and not yet tried. */
   private final LinkedHashMap<String, ArrayDeque<Integer>> seen = new LinkedHashMap<>();
@@ -131,14 +131,14 @@ final class Hints {
     var result = new CompletableFuture<OptionalInt>();
     String template = search.identity();
     for (int partition = search.first(); partition < search.end(); partition++) {
-      var spot = new Spot(template, takeable, partition);
-      List<CompletableFuture<OptionalInt>> others = waiters.get(spot);
+      var lookout = new Lookout(template, takeable, partition);
+      List<CompletableFuture<OptionalInt>> others = waiters.get(lookout);
       if (others != null) {
         others.removeIf(CompletableFuture::isDone);
         others.add(result);
       } else {
-        waiters.put(spot, new ArrayList<>(List.of(result)));
-        peek(spot, search.filter());
+        waiters.put(lookout, new ArrayList<>(List.of(result)));
+        peek(lookout, search.filter());
       }
     }
     partitions.network.schedule(
@@ -146,33 +146,33 @@ final class Hints {
     return result;
   }
 
-  private void peek(Spot spot, Filter filter) {
+  private void peek(Lookout lookout, Filter filter) {
     Futures.when(
-        reads.peek(spot.partition(), filter, 1, spot.takeable(), PEEK_MILLIS, PEEK_MILLIS),
+        reads.peek(lookout.partition(), filter, 1, lookout.takeable(), PEEK_MILLIS, PEEK_MILLIS),
         found -> {
           if (found.isEmpty()) {
-            peekAgain(spot, filter);
+            peekAgain(lookout, filter);
           } else {
-            Objects.requireNonNull(waiters.remove(spot))
-                .forEach(waiter -> waiter.complete(OptionalInt.of(spot.partition())));
+            Objects.requireNonNull(waiters.remove(lookout))
+                .forEach(waiter -> waiter.complete(OptionalInt.of(lookout.partition())));
           }
         },
         failure -> {
           if (Futures.isRefusal(failure, Reason.NOT_FOUND)
               || Futures.isRefusal(failure, Reason.INVALID)) {
-            Objects.requireNonNull(waiters.remove(spot))
+            Objects.requireNonNull(waiters.remove(lookout))
                 .forEach(waiter -> waiter.completeExceptionally(failure));
           } else {
-            partitions.network.schedule(RETRY_MILLIS, () -> peekAgain(spot, filter));
+            partitions.network.schedule(RETRY_MILLIS, () -> peekAgain(lookout, filter));
           }
         });
   }
 
-  private void peekAgain(Spot spot, Filter filter) {
-    if (Objects.requireNonNull(waiters.get(spot)).stream().allMatch(CompletableFuture::isDone)) {
-      waiters.remove(spot);
+  private void peekAgain(Lookout lookout, Filter filter) {
+    if (Objects.requireNonNull(waiters.get(lookout)).stream().allMatch(CompletableFuture::isDone)) {
+      waiters.remove(lookout);
     } else {
-      peek(spot, filter);
+      peek(lookout, filter);
     }
   }
 }

@@ -37,10 +37,10 @@ final class HttpPool {
   static final int NO_REPLY = 0;
 
   /** Enough for a lane whose replies all take 20 ms. More would slow a service that is behind. */
-  private static final int MOST_CONNECTIONS = 300;
+  private static final int MAX_CONNECTIONS = 300;
 
-  private static final int MOST_WAITING = 100_000;
-  private static final int MOST_REPLY_BYTES = 64 << 20;
+  private static final int MAX_WAITING = 100_000;
+  private static final int MAX_REPLY_BYTES = 64 << 20;
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final byte[] NOTHING = {};
 
@@ -90,11 +90,11 @@ final class HttpPool {
     var request = new Request(text, listener, System.nanoTime() + TIMEOUT_NANOS);
     if (!idle.isEmpty()) {
       idle.removeLast().start(request);
-    } else if (waiting.size() == MOST_WAITING) {
+    } else if (waiting.size() == MAX_WAITING) {
       listener.replied(NO_REPLY, NOTHING);
     } else {
       waiting.add(request);
-      if (connecting < waiting.size() && connections.size() + connecting < MOST_CONNECTIONS) {
+      if (connecting < waiting.size() && connections.size() + connecting < MAX_CONNECTIONS) {
         connect();
       }
     }
@@ -140,7 +140,7 @@ final class HttpPool {
       }
       channel
           .pipeline()
-          .addLast(new HttpResponseDecoder(), new HttpObjectAggregator(MOST_REPLY_BYTES));
+          .addLast(new HttpResponseDecoder(), new HttpObjectAggregator(MAX_REPLY_BYTES));
     }
   }
 

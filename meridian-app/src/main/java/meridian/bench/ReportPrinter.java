@@ -11,7 +11,7 @@ import tools.jackson.databind.node.ObjectNode;
 public record ReportPrinter(Report report, PrintStream out) {
   private static final int MAIN_JOB_EDGES = 49_000_000;
   private static final int MAIN_JOB_SECONDS = 600;
-  private static final int MOST_FAULTS_SHOWN = 10;
+  private static final int MAX_FAULTS_SHOWN = 10;
 
   public void json(boolean withTimeline) {
     ObjectNode json =
@@ -71,7 +71,7 @@ public record ReportPrinter(Report report, PrintStream out) {
     out.printf(
         "%,d answers checked against Dijkstra, each at its own run: %d wrong%n",
         report.check().checked(), report.check().wrong().size());
-    report.check().wrong().stream().limit(MOST_FAULTS_SHOWN).forEach(out::println);
+    report.check().wrong().stream().limit(MAX_FAULTS_SHOWN).forEach(out::println);
   }
 
   public void verdict() {

@@ -18,8 +18,8 @@ import tools.jackson.databind.json.JsonMapper;
  * requests in flight name the same edge: their order would be open, and with it the right answers.
  */
 final class TrafficLane {
-  private static final int MOST_ROWS = 200;
-  private static final int LEAST_REQUESTS_PER_SECOND = 50;
+  private static final int MAX_ROWS = 200;
+  private static final int MIN_REQUESTS_PER_SECOND = 50;
   private static final int RETRY_MILLIS = 100;
 
   /** How many updates may be drawn for each row before a request goes out short. */
@@ -60,7 +60,7 @@ final class TrafficLane {
     this.services = services;
     this.updates = updates;
     rowsPerRequest =
-        Math.clamp((long) shared.plan.updatesPerSecond() / LEAST_REQUESTS_PER_SECOND, 1, MOST_ROWS);
+        Math.clamp((long) shared.plan.updatesPerSecond() / MIN_REQUESTS_PER_SECOND, 1, MAX_ROWS);
     due = shared.plan.updatesPerSecond() > 0 ? -shared.plan.warmUpSeconds() : shared.plan.seconds();
   }
 

@@ -16,7 +16,7 @@ import meridian.graph.TrafficRow;
  * Every acknowledged row by its run, from which any run's graph can be rebuilt to check answers.
  */
 public final class History {
-  private static final int MOST_THREADS = 12;
+  private static final int MAX_THREADS = 12;
 
   private final Graph graph;
   private final int[] firstWeights;
@@ -45,7 +45,7 @@ public final class History {
     long threadBytes = 4L * graph.edgeCount() + 24L * graph.vertexCount();
     long threads = Runtime.getRuntime().maxMemory() / 4 / threadBytes;
     var next = new AtomicInteger();
-    return IntStream.range(0, Math.clamp(threads, 1, MOST_THREADS))
+    return IntStream.range(0, Math.clamp(threads, 1, MAX_THREADS))
         .parallel()
         .mapToObj(_ -> new Replay(backward.fork()).check(byRun, next))
         .flatMap(List::stream)

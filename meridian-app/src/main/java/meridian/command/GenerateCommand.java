@@ -91,7 +91,7 @@ public final class GenerateCommand implements Callable<Integer> {
   }
 
   private Graph draw(Progress progress) throws IOException {
-    int size = Flags.within("--edges", edges, Country.LEAST_EDGES, Country.MOST_EDGES);
+    int size = Flags.within("--edges", edges, Country.MIN_EDGES, Country.MAX_EDGES);
     int hubCount = Flags.within("--hubs", hubs, 0, 16);
     int hubSize =
         hubEdges == null

@@ -23,7 +23,7 @@ import tools.jackson.databind.JsonNode;
     description = "Apply a file of traffic; exits with 1 if a row is rejected.")
 public final class TrafficCommand implements Callable<Integer> {
   private static final int ROWS_PER_REQUEST = 10_000;
-  private static final int MOST_REJECTIONS_SHOWN = 20;
+  private static final int MAX_REJECTIONS_SHOWN = 20;
 
   @Parameters(
       paramLabel = "FILE",
@@ -77,7 +77,7 @@ public final class TrafficCommand implements Callable<Integer> {
               .mapToLong(run -> run.asLong(0))
               .reduce(lastRun, Math::max);
       for (JsonNode rejection : reply.path("rejected")) {
-        if (++rejected <= MOST_REJECTIONS_SHOWN) {
+        if (++rejected <= MAX_REJECTIONS_SHOWN) {
           long line = lines.get(i * ROWS_PER_REQUEST + rejection.path("row").asInt() - 1);
           System.err.printf("%s, line %d: %s%n", file, line, rejection.path("reason").asString());
         }

@@ -19,7 +19,7 @@ public final class Dissection {
   /** A vertex with this many neighbours joins places that are far apart, and is cut first. */
   private static final int HUB_DEGREE = 200;
 
-  private static final int MOST_HUBS = 64;
+  private static final int MAX_HUBS = 64;
 
   /** From this size up, a region's directions are tried side by side. */
   private static final int LARGE = 200_000;
@@ -47,7 +47,7 @@ public final class Dissection {
             .filter(v -> whole.degree(v) >= HUB_DEGREE)
             .boxed()
             .sorted(Comparator.comparingInt(v -> -whole.degree(v)))
-            .limit(MOST_HUBS)
+            .limit(MAX_HUBS)
             .mapToInt(Integer::intValue)
             .sorted()
             .toArray();

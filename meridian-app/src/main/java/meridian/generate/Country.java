@@ -14,8 +14,8 @@ import meridian.graph.Graph;
  * cities of several tiles, motorways, railways and hubs. Weights are milliseconds.
  */
 public final class Country {
-  public static final int LEAST_EDGES = 1000;
-  public static final int MOST_EDGES = 1_500_000_000;
+  public static final int MIN_EDGES = 1000;
+  public static final int MAX_EDGES = 1_500_000_000;
 
   private static final int CITY_SIDE = 80;
   private static final int EDGES_PER_TILE = 6_500;
@@ -135,7 +135,7 @@ public final class Country {
       urban[i] = inCity(i % width + 0.5, Math.floorDiv(i, width) + 0.5);
       sides[i] = urban[i] ? CITY_SIDE : Math.clamp(36 * Math.exp(dice.gaussian() * 0.45), 10, 76);
     }
-    double streetEdges = Math.max(LEAST_EDGES / 2, plan.edges() - plan.hubs() * plan.hubEdges());
+    double streetEdges = Math.max(MIN_EDGES / 2, plan.edges() - plan.hubs() * plan.hubEdges());
     double points = Arrays.stream(sides).map(side -> side * side).sum();
     double scale = Math.sqrt(streetEdges / Tile.EDGES_PER_VERTEX / points);
     for (int i = 0; i < sides.length; i++) {

@@ -17,7 +17,7 @@ import meridian.graph.Graph;
 /** The properties of a graph that decide how hard it is to keep routes in it fresh. */
 public final class Statistics {
   private static final int SAMPLED_TRIPS = 200;
-  private static final int LEAST_CUT_VERTICES = 181;
+  private static final int MIN_CUT_VERTICES = 181;
 
   private final Graph graph;
   private final Roads roads;
@@ -155,7 +155,7 @@ public final class Statistics {
 
   /** Inertial flow: the least cut between the outer quarters, in the best of four directions. */
   private void bisect(int[] vertices, Graph part, Graph.Coordinates at) {
-    if (vertices.length < LEAST_CUT_VERTICES) {
+    if (vertices.length < MIN_CUT_VERTICES) {
       return;
     }
     Cut best =

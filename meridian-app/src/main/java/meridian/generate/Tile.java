@@ -17,7 +17,7 @@ final class Tile {
   private static final double STREET_KMH = 33;
   private static final double MAIN_STREET_KMH = 45;
   private static final double COUNTRY_ROAD_KMH = 62;
-  private static final int LEAST_BARRIER_SPAN = 11;
+  private static final int MIN_BARRIER_SPAN = 11;
 
   final int side;
   final boolean city;
@@ -142,11 +142,11 @@ final class Tile {
   private void addBarriers(boolean[] barred, int[] low, int[] high, Dice dice) {
     int axis = high[0] - low[0] >= high[1] - low[1] ? 0 : 1;
     int span = high[axis] - low[axis];
-    if (span < LEAST_BARRIER_SPAN) {
+    if (span < MIN_BARRIER_SPAN) {
       return;
     }
     int split = low[axis] + (int) (span * dice.between(0.3, 0.7));
-    double solidity = dice.chance(0.55) ? (span > 2 * LEAST_BARRIER_SPAN ? 0.85 : 0.6) : 0;
+    double solidity = dice.chance(0.55) ? (span > 2 * MIN_BARRIER_SPAN ? 0.85 : 0.6) : 0;
     for (int along = low[1 - axis]; along < high[1 - axis]; along++) {
       int point = axis == 0 ? along * side + split - 1 : (split - 1) * side + along;
       barred[point * 2 + axis] = dice.chance(solidity);

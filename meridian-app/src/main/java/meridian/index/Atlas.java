@@ -13,7 +13,7 @@ import meridian.rules.Shape;
 /** Searches by position. The tree of cells, with a box around each subtree, serves as an R-tree. */
 final class Atlas {
   /** The most cells that one search for roads reads, however many its box holds. */
-  private static final int MOST_CELLS = 4000;
+  private static final int MAX_CELLS = 4000;
 
   private record Subtree(long cell, double rank) {}
 
@@ -107,7 +107,7 @@ final class Atlas {
     var queue = new PriorityQueue<>(Comparator.comparingDouble(Subtree::rank).reversed());
     var kept = new PriorityQueue<>(Comparator.comparingDouble(Ranked::speed));
     queue.add(new Subtree(root, Double.POSITIVE_INFINITY));
-    for (int read = 0; read < MOST_CELLS && !queue.isEmpty(); read++) {
+    for (int read = 0; read < MAX_CELLS && !queue.isEmpty(); read++) {
       Subtree next = queue.remove();
       if (kept.size() == most && (most == 0 || kept.element().speed() >= next.rank())) {
         break;

@@ -12,7 +12,7 @@ import meridian.rules.Shape;
  * @param next where the next page starts, if there may be one; a page can be empty and still go on
  */
 public record ChangePage(List<TrafficRow> rows, OptionalLong next) {
-  private static final int MOST_CELLS = 2000;
+  private static final int MAX_CELLS = 2000;
 
   /** Reads whole cells from {@code firstCell} on, until it has enough rows. */
   static ChangePage read(Tables tables, long root, long firstCell, int enough) {
@@ -46,7 +46,7 @@ public record ChangePage(List<TrafficRow> rows, OptionalLong next) {
       }
       if (next.isEmpty()) {
         EdgeVisitor.visit(shape, tables.weights(cell), this::note);
-        if (++cellCount == MOST_CELLS || rows.size() >= enough) {
+        if (++cellCount == MAX_CELLS || rows.size() >= enough) {
           next = OptionalLong.of(cell + 1);
         }
       }

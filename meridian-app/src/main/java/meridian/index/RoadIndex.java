@@ -44,7 +44,7 @@ public final class RoadIndex {
           Clique.class,
           Places.class);
 
-  public static final int MOST_MEMBERS = 1_000_000;
+  public static final int MAX_MEMBERS = 1_000_000;
 
   private static final long UNKNOWN = -1;
 
@@ -197,10 +197,10 @@ public final class RoadIndex {
   }
 
   static Standing standing(Origin origin, LongUnaryOperator names) {
-    if (origin.vertices().length == 0 || origin.vertices().length > MOST_MEMBERS) {
+    if (origin.vertices().length == 0 || origin.vertices().length > MAX_MEMBERS) {
       throw new BadInputException(
           "origin %s has %d vertices; it needs from 1 to %d"
-              .formatted(origin.name(), origin.vertices().length, MOST_MEMBERS));
+              .formatted(origin.name(), origin.vertices().length, MAX_MEMBERS));
     }
     long[] members = Arrays.stream(origin.vertices()).map(names).distinct().sorted().toArray();
     return new Standing(

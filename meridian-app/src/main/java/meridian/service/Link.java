@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  * gives each request the run that it asks for, and bounds how many requests may wait.
  */
 final class Link implements AutoCloseable {
-  private static final int MOST_WAITING = 50_000;
-  private static final int MOST_LONG_JOBS = 64;
+  private static final int MAX_WAITING = 50_000;
+  private static final int MAX_LONG_JOBS = 64;
   private static final int USUAL_WAIT_MILLIS = 15_000;
   private static final int LONGEST_WAIT_MILLIS = 600_000;
   private static final Duration POLL = Duration.ofMillis(200);
@@ -46,7 +46,7 @@ final class Link implements AutoCloseable {
   private final Consumer<String> log;
   private final Thread follower;
   private final AtomicInteger waiting = new AtomicInteger();
-  private final Semaphore longJobs = new Semaphore(MOST_LONG_JOBS);
+  private final Semaphore longJobs = new Semaphore(MAX_LONG_JOBS);
   private final ExecutorService longJobThreads =
       Executors.newFixedThreadPool(2, Thread.ofPlatform().daemon().name("long-job").factory());
   private volatile @Nullable Open open;
@@ -198,7 +198,7 @@ final class Link implements AutoCloseable {
 
   /** Starts a request unless too many are waiting already. */
   <T> CompletableFuture<T> admit(Supplier<CompletableFuture<T>> request) {
-    if (waiting.get() >= MOST_WAITING) {
+    if (waiting.get() >= MAX_WAITING) {
       throw HttpError.busy("too many requests are waiting for the cluster; retry soon");
     }
     CompletableFuture<T> result = request.get();

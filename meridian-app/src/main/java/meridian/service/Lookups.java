@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Routes and tables of times. */
 final class Lookups {
-  private static final int MOST_TABLE_SIDE = 1000;
-  private static final int MOST_TABLE_CELLS = 10_000;
+  private static final int MAX_TABLE_SIDE = 1000;
+  private static final int MAX_TABLE_CELLS = 10_000;
 
   /** A trip from an origin if it is named, and otherwise from a place. */
   private record Trip(
@@ -92,11 +92,11 @@ final class Lookups {
   CompletableFuture<Response> table(Call call) {
     List<Place> from = places(call, "from");
     List<Place> to = places(call, "to");
-    if (Math.max(from.size(), to.size()) > MOST_TABLE_SIDE
-        || from.size() * to.size() > MOST_TABLE_CELLS) {
+    if (Math.max(from.size(), to.size()) > MAX_TABLE_SIDE
+        || from.size() * to.size() > MAX_TABLE_CELLS) {
       throw HttpError.tooLarge(
           "a table has at most %d places a side and %d times in all; ask for it in parts"
-              .formatted(MOST_TABLE_SIDE, MOST_TABLE_CELLS));
+              .formatted(MAX_TABLE_SIDE, MAX_TABLE_CELLS));
     }
     return link.longJob(
         link.view(call),

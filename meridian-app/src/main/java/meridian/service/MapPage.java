@@ -13,7 +13,7 @@ import meridian.index.RoadIndex;
 
 /** The map's files, and the roads that it draws. */
 final class MapPage {
-  private static final int MOST_ROADS = 100_000;
+  private static final int MAX_ROADS = 100_000;
 
   private MapPage() {}
 
@@ -40,7 +40,7 @@ final class MapPage {
             Place.latitude(sides[1]),
             Place.longitude(sides[2]),
             Place.latitude(sides[3]));
-    int most = (int) call.number("most", 1, MOST_ROADS).orElse(10_000);
+    int most = (int) call.number("most", 1, MAX_ROADS).orElse(10_000);
     return link.longJob(
         link.view(call),
         view -> {

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Meridian over HTTP. It holds only a cache, so any number may run, and any may be killed. */
 public final class Service implements AutoCloseable {
-  private static final int MOST_BODY_BYTES = 8 << 20;
+  private static final int MAX_BODY_BYTES = 8 << 20;
 
   /**
    * How to serve.
@@ -68,7 +68,7 @@ public final class Service implements AutoCloseable {
       server =
           WebServer.start(
               new WebServer.Options(
-                  options.host(), options.port(), options.threads(), MOST_BODY_BYTES, security),
+                  options.host(), options.port(), options.threads(), MAX_BODY_BYTES, security),
               routes());
     } catch (IOException e) {
       link.close();

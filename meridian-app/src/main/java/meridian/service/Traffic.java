@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** Takes traffic in, and lists what it has changed. */
 final class Traffic {
   private static final String SOURCE = "the request's body";
-  private static final int MOST_ROWS = 200_000;
+  private static final int MAX_ROWS = 200_000;
   private static final int LARGE_BODY_BYTES = 32 << 10;
   private static final int CHANGES_PER_PAGE = 100_000;
 
@@ -65,8 +65,8 @@ final class Traffic {
   }
 
   private static <T> void add(List<T> rows, T row) {
-    if (rows.size() == MOST_ROWS) {
-      throw HttpError.tooLarge("a request has at most " + MOST_ROWS + " rows; send it in parts");
+    if (rows.size() == MAX_ROWS) {
+      throw HttpError.tooLarge("a request has at most " + MAX_ROWS + " rows; send it in parts");
     }
     rows.add(row);
   }

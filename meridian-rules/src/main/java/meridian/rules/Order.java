@@ -8,16 +8,16 @@ import java.util.BitSet;
  * the arcs that this makes. It gives up on a cell whose task or tuples would be too large.
  */
 final class Order {
-  private static final int MOST_VERTICES = 4096;
+  private static final int MAX_VERTICES = 4096;
 
   /** At 16 bytes each when times are wide, this many arcs fill half of the largest tuple. */
-  private static final long MOST_ARCS = 1 << 20;
+  private static final long MAX_ARCS = 1 << 20;
 
   /** About 50 ms of work. */
-  private static final long MOST_TRIANGLES = 150_000_000;
+  private static final long MAX_TRIANGLES = 150_000_000;
 
   /** A clique may have this many entries for each edge or entry that it stands for. */
-  private static final long MOST_GROWTH = 64;
+  private static final long MAX_GROWTH = 64;
 
   /** A clique of up to this many vertices is worth having whatever it stands for. */
   private static final int SMALL_BOUNDARY = 128;
@@ -70,10 +70,10 @@ final class Order {
       inputs += (long) children.size(c) * children.real()[c];
     }
     long boundary = (long) real - own;
-    return size <= MOST_VERTICES
+    return size <= MAX_VERTICES
         && boundary <= widestBoundary
-        && boundary * (size - own) <= MOST_ARCS
-        && (boundary <= SMALL_BOUNDARY || boundary * boundary <= MOST_GROWTH * inputs);
+        && boundary * (size - own) <= MAX_ARCS
+        && (boundary <= SMALL_BOUNDARY || boundary * boundary <= MAX_GROWTH * inputs);
   }
 
   private void connect(BitSet clique) {
@@ -87,7 +87,7 @@ final class Order {
     // Ties go to the vertex with the shortest chain beneath it, so that a change reaches few rows.
     int[] depths = new int[own];
     int[] scores = new int[own];
-    Arrays.setAll(scores, v -> neighbours[v].cardinality() * MOST_VERTICES);
+    Arrays.setAll(scores, v -> neighbours[v].cardinality() * MAX_VERTICES);
     Arrays.setAll(ranks, v -> v);
     long arcs = 0;
     long triangles = 0;
@@ -97,7 +97,7 @@ final class Order {
       long degree = around.cardinality();
       arcs += degree;
       triangles += degree * degree / 2;
-      if (arcs > MOST_ARCS || triangles > MOST_TRIANGLES) {
+      if (arcs > MAX_ARCS || triangles > MAX_TRIANGLES) {
         return false;
       }
       ranks[next] = rank;
@@ -106,7 +106,7 @@ final class Order {
       for (int v = around.nextSetBit(0); v >= 0 && v < own; v = around.nextSetBit(v + 1)) {
         neighbours[v].clear(next);
         depths[v] = Math.max(depths[v], depths[next] + 1);
-        scores[v] = neighbours[v].cardinality() * MOST_VERTICES + depths[v];
+        scores[v] = neighbours[v].cardinality() * MAX_VERTICES + depths[v];
       }
     }
     return true;

@@ -28,7 +28,7 @@ public final class Credentials {
   /** The key store's format demands a password. The file's permissions are what protect it. */
   static final String STORE_PASSWORD = "blackboard";
 
-  private static final int LEAST_TOKEN_CHARS = 16;
+  private static final int MIN_TOKEN_CHARS = 16;
 
   private final SSLContext sslContext;
   private final String token;
@@ -49,8 +49,8 @@ public final class Credentials {
   public static Credentials load(Path folder) {
     try {
       String token = Files.readString(folder.resolve(TOKEN_FILE)).strip();
-      if (token.length() < LEAST_TOKEN_CHARS) {
-        throw new IOException("the token is shorter than " + LEAST_TOKEN_CHARS + " characters");
+      if (token.length() < MIN_TOKEN_CHARS) {
+        throw new IOException("the token is shorter than " + MIN_TOKEN_CHARS + " characters");
       }
       SSLContext context = SSLContext.getInstance("TLSv1.3");
       context.init(keys(folder).getKeyManagers(), trust(folder).getTrustManagers(), null);

@@ -38,8 +38,8 @@ public final class Embedded implements AutoCloseable {
   /** More than one, so that a test meets tuples that cross partitions. */
   private static final int PARTITIONS = 4;
 
-  private static final int MOST_CORES = 4;
-  private static final long MOST_HEAP_BYTES = 512L << 20;
+  private static final int MAX_CORES = 4;
+  private static final long MAX_HEAP_BYTES = 512L << 20;
   private static final System.Logger LOG = System.getLogger(Embedded.class.getName());
 
   private final Path data;
@@ -144,8 +144,8 @@ public final class Embedded implements AutoCloseable {
         "",
         "",
         "",
-        Math.min(MOST_CORES, Runtime.getRuntime().availableProcessors()),
-        Math.min(MOST_HEAP_BYTES, Runtime.getRuntime().maxMemory()),
+        Math.min(MAX_CORES, Runtime.getRuntime().availableProcessors()),
+        Math.min(MAX_HEAP_BYTES, Runtime.getRuntime().maxMemory()),
         false,
         Tuning.DEFAULT,
         Optional.empty());

@@ -18,7 +18,7 @@ public final class JvmFlags {
   /** The same with both compilers, before the collector's tables. */
   private static final long LARGE_OVERHEAD_BYTES = 160L << 20;
 
-  private static final long LEAST_HEAP_BYTES = 44L << 20;
+  private static final long MIN_HEAP_BYTES = 44L << 20;
 
   private JvmFlags() {}
 
@@ -45,7 +45,7 @@ public final class JvmFlags {
     flags.add("-XX:+PerfDisableSharedMem");
     flags.add("-XX:ActiveProcessorCount=" + Math.max(cores, 1));
     if (memoryBytes < OPTIMIZING_BYTES) {
-      flags.addAll(small(Math.max(memoryBytes - SMALL_OVERHEAD_BYTES, LEAST_HEAP_BYTES)));
+      flags.addAll(small(Math.max(memoryBytes - SMALL_OVERHEAD_BYTES, MIN_HEAP_BYTES)));
     } else {
       flags.addAll(large((memoryBytes - LARGE_OVERHEAD_BYTES) * 15 / 16));
       if (Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage"))) {

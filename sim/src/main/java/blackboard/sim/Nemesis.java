@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * is the design's assumption: it spoils a disk only once the last spoilt one has been repaired.
  */
 final class Nemesis {
-  static final int MOST_NODES = 8;
+  static final int MAX_NODES = 8;
 
   private static final List<Fault> NEED_THREE_REPLICAS =
       List.of(Fault.OLD_DISK, Fault.EMPTY_DISK, Fault.DAMAGED_DISK, Fault.LOSE_NODE);
@@ -164,7 +164,7 @@ final class Nemesis {
       case EMPTY_DISK, DAMAGED_DISK -> maySpoil(node);
       case OUTAGE -> isReplicated();
       // A node that joined during an outage would be outside it.
-      case JOIN -> cluster.nodes().size() < MOST_NODES && outages.stream().allMatch(this::isOver);
+      case JOIN -> cluster.nodes().size() < MAX_NODES && outages.stream().allMatch(this::isOver);
       case DRAIN -> isReplicated() && operator.canSpare(node, leastNodes);
       case LOSE_NODE -> maySpoil(node) && operator.canSpare(node, 3);
       case PASSING_SPACE -> isReplicated();

@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Writes, reads and takes at random under a {@link RandomProgram}. The serial replay judges it. */
 final class RandomWorkload implements Workload {
-  private static final int MOST_FUEL = 4;
+  private static final int MAX_FUEL = 4;
 
   private final List<RandomProgram> programs = new ArrayList<>();
   private final int mostTuplesPerWrite;
@@ -66,7 +66,7 @@ final class RandomWorkload implements Workload {
       int type = random.nextInt(RandomProgram.TYPES.size());
       long value = random.nextLong(1L << 32);
       tuples.add(
-          RandomProgram.make(type, random.nextInt(keyCount), random.nextInt(MOST_FUEL + 1), value));
+          RandomProgram.make(type, random.nextInt(keyCount), random.nextInt(MAX_FUEL + 1), value));
     }
     return session.write(tuples);
   }

@@ -44,7 +44,7 @@ final class SimClients {
             });
     // Nodes that have yet to join are listed too, since all the first ones may go.
     List<String> seeds =
-        IntStream.rangeClosed(1, Nemesis.MOST_NODES).mapToObj(SimNode::addressOf).toList();
+        IntStream.rangeClosed(1, Nemesis.MAX_NODES).mapToObj(SimNode::addressOf).toList();
     for (int i = 0; i < CLIENT_COUNT; i++) {
       var settings = new Client.Settings(5000, world.dice().spread(500, 2000), 1 << 20);
       clients.add(

@@ -26,8 +26,8 @@ import java.util.stream.IntStream;
 final class HostCluster {
   /** Where a group should be, and who holds a replica until it is there. */
   static final class Placement {
-    long revision;
-    long reachedRevision;
+    long epoch;
+    long reachedEpoch;
     List<Integer> voters;
     List<Founder> founders;
     final TreeSet<Integer> holders = new TreeSet<>();
@@ -66,7 +66,7 @@ final class HostCluster {
 
   void move(Group group, List<Integer> voters) {
     Placement placement = map.get(group);
-    placement.revision++;
+    placement.epoch++;
     placement.voters = voters;
     placement.founders = List.of();
     placement.holders.addAll(voters);
@@ -201,16 +201,16 @@ final class HostCluster {
         machines.put(group, new ListMachine(group, next, HostCluster.this::history));
         host.open(group, machines.get(group), placement.founders);
       }
-      host.fence(group, placement.reachedRevision);
-      host.place(group, placement.revision, placement.voters);
+      host.fence(group, placement.reachedEpoch);
+      host.place(group, placement.epoch, placement.voters);
       GroupStatus status = host.status(group).orElseThrow();
       if (status.waitingFor().contains(gone)) {
         nodes.stream()
             .filter(survivor -> survivor.process.alive())
             .forEach(survivor -> survivor.host.forceRemove(group, gone));
       }
-      if (status.serving() && status.placementRevision() == placement.revision) {
-        placement.reachedRevision = placement.revision;
+      if (status.serving() && status.placementEpoch() == placement.epoch) {
+        placement.reachedEpoch = placement.epoch;
         placement.holders.retainAll(placement.voters);
       }
     }

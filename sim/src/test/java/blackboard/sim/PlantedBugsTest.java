@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 /** Each checker must catch the bug that breaks its promise. The bugs wrap the real partition. */
 class PlantedBugsTest {
   private static final Codec<Request> REQUESTS = Codec.of(Request.class);
-  private static final int MOST_SEEDS = 200;
+  private static final int MAX_SEEDS = 200;
 
   @Test
   void acknowledgingBeforeTheSyncLosesASavedTuple() {
@@ -105,7 +105,7 @@ class PlantedBugsTest {
   private static void assertCaught(
       Promise promise, Fault fault, BiFunction<World, Machine, Machine> bug) {
     long seed =
-        LongStream.rangeClosed(1, MOST_SEEDS)
+        LongStream.rangeClosed(1, MAX_SEEDS)
             .filter(each -> !run(each, fault, bug).violations(promise).isEmpty())
             .findFirst()
             .orElseThrow(() -> new AssertionError("no seed showed that " + promise + " broke"));

@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 /** An agent's calls to the control group and to other nodes. A failure comes back as a refusal. */
 final class Calls {
   /** Maps that disagree could make a cycle of parents. */
-  private static final int MOST_HOPS = 16;
+  private static final int MAX_HOPS = 16;
 
   private final Host host;
   private final long timeoutMillis;
@@ -42,7 +42,7 @@ final class Calls {
   }
 
   void forward(int hops, ControlRequest request, Consumer<ControlReply> then) {
-    if (upstream == Tree.ROOT || hops >= MOST_HOPS) {
+    if (upstream == Tree.ROOT || hops >= MAX_HOPS) {
       control(request, then);
       return;
     }

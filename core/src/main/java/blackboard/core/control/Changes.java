@@ -1,6 +1,7 @@
 package blackboard.core.control;
 
 import blackboard.core.control.ControlState.Jar;
+import blackboard.wire.Digests;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlReply.Why;
@@ -8,8 +9,6 @@ import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.MapDelta;
 import blackboard.wire.control.Member;
 import blackboard.wire.space.SpaceSpec;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -20,12 +19,12 @@ import java.util.regex.Pattern;
 final class Changes {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
 
-  private static final int MOST_SPEC_BYTES = 1 << 20;
+  private static final int MAX_SPEC_BYTES = 1 << 20;
 
   /**
    * Each partition's leader keeps a few bytes for every other, so the cost grows with the square.
    */
-  private static final int MOST_PARTITIONS_PER_NODE = 1024;
+  private static final int MAX_PARTITIONS_PER_NODE = 1024;
 
   /** The reply to a change, and the jar that must be stored with it. */
   record Outcome(ControlReply reply, Optional<Jar> jar) {}
@@ -59,11 +58,11 @@ final class Changes {
           "a space has 1 to %d partitions, not %d"
               .formatted(ControlRequest.MAX_PARTITIONS, create.partitions()));
     }
-    if (create.partitions() > MOST_PARTITIONS_PER_NODE * map.members().size()) {
+    if (create.partitions() > MAX_PARTITIONS_PER_NODE * map.members().size()) {
       throw new Refusal(
           Why.INVALID,
           "a space has at most %d partitions for each node, and this cluster has %d; ask for fewer or add nodes"
-              .formatted(MOST_PARTITIONS_PER_NODE, map.members().size()));
+              .formatted(MAX_PARTITIONS_PER_NODE, map.members().size()));
     }
     if (create.firstVersion() < 0 || create.firstVersion() > Long.MAX_VALUE / 2) {
       throw new Refusal(Why.INVALID, "a space cannot start at version " + create.firstVersion());
@@ -160,11 +159,11 @@ final class Changes {
   /** Every node holds these, and gets them with every whole map. */
   private static void checkSize(byte[] layout, List<String> pausedRules) throws Refusal {
     long bytes = layout.length + pausedRules.stream().mapToLong(rule -> 1L + rule.length()).sum();
-    if (bytes > MOST_SPEC_BYTES) {
+    if (bytes > MAX_SPEC_BYTES) {
       throw new Refusal(
           Why.INVALID,
           "the names of the program's types, fields and paused rules take %,d bytes; the most is %,d"
-              .formatted(bytes, MOST_SPEC_BYTES));
+              .formatted(bytes, MAX_SPEC_BYTES));
     }
   }
 
@@ -190,10 +189,6 @@ final class Changes {
 
   /** A program's name is the hash of its jar. */
   static String nameOf(byte[] jar) {
-    try {
-      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(jar));
-    } catch (NoSuchAlgorithmException impossible) {
-      throw new IllegalStateException(impossible);
-    }
+    return HexFormat.of().formatHex(Digests.sha256().digest(jar));
   }
 }

@@ -8,7 +8,7 @@ import java.util.List;
 
 /** A map with the last deltas that led to it, for bringing others up to date cheaply. */
 final class MapHistory {
-  private static final int MOST_DELTAS = 64;
+  private static final int MAX_DELTAS = 64;
 
   private final ArrayDeque<MapDelta> deltas = new ArrayDeque<>();
   private volatile ClusterMap map;
@@ -25,7 +25,7 @@ final class MapHistory {
   void add(MapDelta delta, ClusterMap result) {
     map = result;
     deltas.addLast(delta);
-    if (deltas.size() > MOST_DELTAS) {
+    if (deltas.size() > MAX_DELTAS) {
       deltas.removeFirst();
     }
   }

@@ -162,7 +162,7 @@ final class Replicas {
       return group.space() <= map.lastSpace();
     }
     // A replica that has seen a later placement knows better than this map.
-    long reached = host.status(group).map(GroupStatus::placementRevision).orElse(-1L);
+    long reached = host.status(group).map(GroupStatus::placementEpoch).orElse(-1L);
     return !placement.holds(self) && reached <= placement.epoch();
   }
 
@@ -175,7 +175,7 @@ final class Replicas {
     open.forEach((group, replica) -> {
       long epoch = replica.placement.epoch();
       if (!replica.placement.settled()
-          && leading(group).filter(s -> s.placementRevision() == epoch).isPresent()) {
+          && leading(group).filter(s -> s.placementEpoch() == epoch).isPresent()) {
         done.add(new ControlRequest.GroupEpoch(group, epoch));
       }
     });

@@ -18,7 +18,7 @@ import java.util.TreeMap;
  * al., "Copysets").
  */
 final class Ring {
-  private static final int LEAST_DEFAULT_PARTITIONS = 12;
+  private static final int MIN_DEFAULT_PARTITIONS = 12;
   private static final int DEFAULT_PARTITIONS_PER_NODE = 4;
 
   /** Past this many partitions, room to grow costs more in channels than it is worth. */
@@ -66,7 +66,7 @@ final class Ring {
   int defaultPartitions() {
     int wanted =
         Math.clamp(
-            (long) DEFAULT_PARTITIONS_PER_NODE * size(), LEAST_DEFAULT_PARTITIONS, MANY_PARTITIONS);
+            (long) DEFAULT_PARTITIONS_PER_NODE * size(), MIN_DEFAULT_PARTITIONS, MANY_PARTITIONS);
     return Math.ceilDiv(wanted, size()) * size();
   }
 

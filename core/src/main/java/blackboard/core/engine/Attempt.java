@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  * effects. It only reads the stores. Its methods run user code and may throw anything.
  */
 final class Attempt implements Out {
-  static final int MOST_OUTPUTS = 1_000_000;
-  static final int MOST_OUTPUT_BYTES = 64 << 20;
-  static final int MOST_KEYS = 1000;
+  static final int MAX_OUTPUTS = 1_000_000;
+  static final int MAX_OUTPUT_BYTES = 64 << 20;
+  static final int MAX_KEYS = 1000;
 
   /** A bag tuple with the partition that it comes from or goes to. */
   record Placed(Parcel parcel, int partition) {}
@@ -81,9 +81,9 @@ final class Attempt implements Out {
         needs.add(new Need(spot, context.partition, i, most));
       } else if (input.kind() == InputDef.Kind.TAKE_ANY) {
         List<?> keys = (List<?>) input.key().apply(trigger);
-        if (keys.size() > MOST_KEYS) {
+        if (keys.size() > MAX_KEYS) {
           throw new IllegalArgumentException(
-              "takeAny named %d keys; the limit is %d".formatted(keys.size(), MOST_KEYS));
+              "takeAny named %d keys; the limit is %d".formatted(keys.size(), MAX_KEYS));
         }
         for (Object key : keys) {
           need(input.type(), key, i, most);
@@ -114,10 +114,10 @@ final class Attempt implements Out {
     chosen = binding.chosen();
     if (context.traced
         && chosen.stream().flatMap(List::stream).mapToLong(bytes -> bytes.length).sum()
-            > MOST_OUTPUT_BYTES) {
+            > MAX_OUTPUT_BYTES) {
       throw new IllegalStateException(
           "in a traced space a task may see %d bytes of bag tuples at most"
-              .formatted(MOST_OUTPUT_BYTES));
+              .formatted(MAX_OUTPUT_BYTES));
     }
     inBody = true;
     task.rule.body().run(trigger, binding.arguments, this);
@@ -196,10 +196,10 @@ final class Attempt implements Out {
 
   /** Called again after the body, which may have caught the first complaint. */
   void checkLimits() {
-    if (outputs > MOST_OUTPUTS || outputBytes > MOST_OUTPUT_BYTES) {
+    if (outputs > MAX_OUTPUTS || outputBytes > MAX_OUTPUT_BYTES) {
       throw new IllegalStateException(
           "a task may write %d tuples and %d bytes at most; go on in another task"
-              .formatted(MOST_OUTPUTS, MOST_OUTPUT_BYTES));
+              .formatted(MAX_OUTPUTS, MAX_OUTPUT_BYTES));
     }
   }
 

@@ -4,7 +4,7 @@ import blackboard.wire.program.Lines;
 
 /** Why a tuple is parked. */
 public record Failure(String rule, String error) {
-  private static final int MOST_CHARS = 1000;
+  private static final int MAX_CHARS = 1000;
 
   static Failure of(String rule, Throwable thrown) {
     return new Failure(rule, describe(thrown));
@@ -16,7 +16,7 @@ public record Failure(String rule, String error) {
     try {
       String message = thrown.getMessage();
       if (message != null) {
-        text.append(": ").append(message, 0, Math.min(message.length(), MOST_CHARS));
+        text.append(": ").append(message, 0, Math.min(message.length(), MAX_CHARS));
       }
       text.append(" at ").append(Lines.of(thrown));
     } catch (RuntimeException | Error unreadable) {

@@ -18,7 +18,7 @@ public sealed interface Letter {
    * @param withheld the keys whose rows did not fit
    */
   record Grant(long round, byte[] rows, List<Spot> withheld) implements Letter {
-    static final int MOST_BYTES = 40 << 20;
+    static final int MAX_BYTES = 40 << 20;
   }
 
   /** Applies a delta to the granted rows, asks for a {@link Wake} for some keys, and frees all. */

@@ -127,7 +127,7 @@ final class Reservations {
     var rows = new Delta(out);
     var withheld = new ArrayList<Spot>();
     for (Wanted wanted : keys) {
-      if (!lend(wanted, rows, Letter.Grant.MOST_BYTES - out.size())) {
+      if (!lend(wanted, rows, Letter.Grant.MAX_BYTES - out.size())) {
         withheld.add(wanted.spot());
       }
     }

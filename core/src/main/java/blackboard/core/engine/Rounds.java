@@ -21,7 +21,7 @@ import java.util.function.Predicate;
  * tells every partition that it had dealings with to forget them, and starts again from the tuples.
  */
 final class Rounds {
-  private static final int MOST_TASKS = 8192;
+  private static final int MAX_TASKS = 8192;
 
   private final Context context;
   private final Locks locks;
@@ -73,7 +73,7 @@ final class Rounds {
       do {
         tasks.add(waiting.remove());
       } while (!waiting.isEmpty()
-          && tasks.size() < MOST_TASKS
+          && tasks.size() < MAX_TASKS
           && !tasks.getFirst().needsOwnRound
           && !waiting.element().needsOwnRound);
       var round = new Round(context.newNumber(), version, entry.getKey(), tasks);

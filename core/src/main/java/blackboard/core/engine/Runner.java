@@ -121,7 +121,7 @@ final class Runner {
     if (round != null && round.lacksRowsOf(task)) {
       throw new IllegalStateException(
           "a task may see at most %d bytes of tuples on another partition"
-              .formatted(Letter.Grant.MOST_BYTES));
+              .formatted(Letter.Grant.MAX_BYTES));
     }
     tally.sample(role.type(), trigger);
     if (!attempt.fire(trigger)) {

@@ -20,7 +20,7 @@ final class Tally {
 
   private static final int SAMPLES = 128;
   private static final int HOT_KEYS = 5;
-  private static final int MOST_KEY_CHARS = 200;
+  private static final int MAX_KEY_CHARS = 200;
 
   private record Sample(TupleType type, Object key) {}
 
@@ -75,7 +75,7 @@ final class Tally {
     for (Sample sample : samples) {
       if (sample != null) {
         String key = UserCode.orElse(sample.key::toString, error -> error);
-        key = key.substring(0, Math.min(key.length(), MOST_KEY_CHARS));
+        key = key.substring(0, Math.min(key.length(), MAX_KEY_CHARS));
         counts.merge(List.of(sample.type.name(), key), 1, Integer::sum);
         total++;
       }

@@ -22,7 +22,7 @@ final class Actor {
   }
 
   private static final long NEVER = Long.MAX_VALUE;
-  private static final long MOST_SLEEP_MILLIS = 3_600_000;
+  private static final long MAX_SLEEP_MILLIS = 3_600_000;
   private static final long NANOS_PER_MILLI = 1_000_000;
 
   private final Host host;
@@ -200,7 +200,7 @@ final class Actor {
     if (sleepMillis == NEVER) {
       return;
     }
-    long delayMillis = Math.min(sleepMillis, MOST_SLEEP_MILLIS);
+    long delayMillis = Math.min(sleepMillis, MAX_SLEEP_MILLIS);
     long dueNanos = host.network.nanos() + delayMillis * NANOS_PER_MILLI;
     if (alarmNanos == NEVER || alarmNanos - dueNanos > NANOS_PER_MILLI) {
       alarmNanos = dueNanos;

@@ -133,7 +133,7 @@ final class Batch {
     head.unsigned(append.previousIndex());
     head.unsigned(append.previousTerm());
     head.unsigned(append.commitIndex());
-    head.varLong(append.reachedRevision());
+    head.varLong(append.reachedEpoch());
     head.unsigned(append.round());
     head.bool(append.probe());
   }

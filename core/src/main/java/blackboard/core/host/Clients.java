@@ -19,7 +19,7 @@ final class Clients {
   private static final Codec<Envelope> CODEC = Codec.of(Envelope.class);
   private static final int RECHECK_MILLIS = 2;
   private static final int LARGE_ANSWER_BYTES = 4 << 10;
-  private static final long LEAST_UNREAD_BYTES = 8 << 20;
+  private static final long MIN_UNREAD_BYTES = 8 << 20;
 
   private final Host host;
   private final Map<Connection, Client> clients = new LinkedHashMap<>();
@@ -79,7 +79,7 @@ final class Clients {
           envelope instanceof Answer answer
               && answer.body().length > LARGE_ANSWER_BYTES
               && connection.queuedBytes()
-                  > Math.max(LEAST_UNREAD_BYTES, 2 * host.limits.queueBytes());
+                  > Math.max(MIN_UNREAD_BYTES, 2 * host.limits.queueBytes());
       connection.send(
           CODEC.encode(
               swamped

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * images of it. Only two portions of entries are in the mailbox at once; the rest wait in the log.
  */
 final class Feed {
-  private static final int MOST_PORTION_BYTES = 1 << 20;
+  private static final int MAX_PORTION_BYTES = 1 << 20;
 
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
@@ -85,7 +85,7 @@ final class Feed {
   private void apply(Entry entry) {
     actor.tell(() -> machine.apply(entry.body()));
     portionBytes += entry.body().length + ENTRY_OVERHEAD_BYTES;
-    if (portionBytes >= Math.min(MOST_PORTION_BYTES, host.limits.windowBytes() / 2)) {
+    if (portionBytes >= Math.min(MAX_PORTION_BYTES, host.limits.windowBytes() / 2)) {
       portionBytes = 0;
       portionsInMailbox++;
       actor.then(() -> {

@@ -10,8 +10,8 @@ import java.util.List;
  * @param serving whether this replica leads and its machine is taking calls
  * @param sure whether this replica's disk counts towards a majority
  * @param voters the newest voters that this replica knows of; none before it has heard of any
- * @param placementRevision the revision of the last placement that the group has fully reached, as
- *     a committed fact, or -1 during a move; a new group's is 0
+ * @param placementEpoch the epoch of the last placement that the group has fully reached, as a
+ *     committed fact, or -1 during a move; a new group's is 0
  * @param followers how far the others have got; only a leader knows
  * @param waitingFor the voters that are unreachable, or silent, while the group has no leader
  * @param reason what the group waits for, in words for a user; empty if it has a leader
@@ -27,7 +27,7 @@ public record GroupStatus(
     long appliedIndex,
     List<Integer> voters,
     List<Integer> learners,
-    long placementRevision,
+    long placementEpoch,
     List<Follower> followers,
     List<Integer> waitingFor,
     String reason) {

@@ -67,7 +67,7 @@ public final class Host implements Network.Receiver {
   /** The bytes of committed entries that stay in memory for a slow reader. */
   long retainedBytes;
 
-  final SnapshotQueue snapshots = new SnapshotQueue();
+  final ImageQueue images = new ImageQueue();
   private final Clients clients;
   private final NodeCalls calls;
   private final Founding founding;
@@ -150,18 +150,18 @@ public final class Host implements Network.Receiver {
   /**
    * Names the voters that a group should have. Whichever replica leads adds the newcomers as
    * learners, promotes them, hands over if it must leave, and removes the rest. It is done when
-   * {@link GroupStatus#placementRevision} says so.
+   * {@link GroupStatus#placementEpoch} says so.
    */
-  public void place(Group group, long revision, List<Integer> voters) {
-    withReplica(group, replica -> replica.raft.place(revision, voters));
+  public void place(Group group, long epoch, List<Integer> voters) {
+    withReplica(group, replica -> replica.raft.place(epoch, voters));
   }
 
   /**
    * Names the last placement that a group is known to have reached, so that this replica ignores
    * any that missed it. Call it in the turn in which the replica opens, and at every change.
    */
-  public void fence(Group group, long reachedRevision) {
-    withReplica(group, replica -> replica.raft.fence(reachedRevision));
+  public void fence(Group group, long reachedEpoch) {
+    withReplica(group, replica -> replica.raft.fence(reachedEpoch));
   }
 
   /**
@@ -243,8 +243,8 @@ public final class Host implements Network.Receiver {
         Replica replica = replica(group);
         if (replica != null) {
           replica.receive(from, said);
-        } else if (said instanceof Message.SnapshotPiece piece) {
-          links.send(from, new ForReplica(group, new Message.SnapshotEnded(piece.stream(), false)));
+        } else if (said instanceof Message.ImagePiece piece) {
+          links.send(from, new ForReplica(group, new Message.ImageEnded(piece.stream(), false)));
         } else if (said instanceof Message.Seek) {
           links.send(from, new ForReplica(group, new Message.NotLeading(Long.MAX_VALUE)));
         }
@@ -254,7 +254,7 @@ public final class Host implements Network.Receiver {
       case Hint(Group group, int leader) -> router.learn(group, leader);
       case Reconnected() -> {
         calls.peerLost(from);
-        replicas.forEach(replica -> replica.abortSnapshot(from));
+        replicas.forEach(replica -> replica.abortImage(from));
       }
       case Enveloped(Envelope envelope) -> calls.receive(from, envelope);
     }
@@ -293,7 +293,7 @@ public final class Host implements Network.Receiver {
 
   void peerLost(int peer) {
     for (Replica replica : replicas) {
-      replica.abortSnapshot(peer);
+      replica.abortImage(peer);
       replica.raft.peerLost(peer);
     }
     calls.peerLost(peer);

@@ -24,12 +24,12 @@ final class Link implements Network.Receiver {
   private static final long ROOM_BYTES = 4 << 20;
   private static final long UNREAD_BYTES = 128 << 20;
   private static final int FIRST_RETRY_MILLIS = 10;
-  private static final int MOST_RETRY_MILLIS = 1000;
+  private static final int MAX_RETRY_MILLIS = 1000;
 
   /** A connection has this many times the usual patience to open, since TLS starts slowly. */
   private static final int OPENING_FACTOR = 4;
 
-  private static final int MOST_PATIENCE_FACTOR = 4;
+  private static final int MAX_PATIENCE_FACTOR = 4;
   private static final int FORGIVING_TICKS = 25;
 
   final int node;
@@ -209,7 +209,7 @@ final class Link implements Network.Receiver {
     if (!welcomed) {
       if (beat.starved() && ticksSinceSilence <= limits.silentBeats()) {
         // It was only starved of time, and may be again. Elections would add to its load.
-        int most = MOST_PATIENCE_FACTOR * limits.silentBeats();
+        int most = MAX_PATIENCE_FACTOR * limits.silentBeats();
         patienceTicks = Math.min(most, patienceTicks + limits.silentBeats());
       }
       if (noted) {
@@ -248,7 +248,7 @@ final class Link implements Network.Receiver {
             connect();
           }
         });
-    retryMillis = Math.clamp(2L * retryMillis, FIRST_RETRY_MILLIS, MOST_RETRY_MILLIS);
+    retryMillis = Math.clamp(2L * retryMillis, FIRST_RETRY_MILLIS, MAX_RETRY_MILLIS);
   }
 
   private void goDown(String reason) {

@@ -6,10 +6,10 @@ import blackboard.core.machine.Machine;
 import blackboard.core.raft.Environment;
 import blackboard.core.raft.Members;
 import blackboard.core.raft.Message;
-import blackboard.core.raft.Message.SnapshotEnded;
-import blackboard.core.raft.Message.SnapshotOffer;
-import blackboard.core.raft.Message.SnapshotPiece;
-import blackboard.core.raft.Message.SnapshotProgress;
+import blackboard.core.raft.Message.ImageEnded;
+import blackboard.core.raft.Message.ImageOffer;
+import blackboard.core.raft.Message.ImagePiece;
+import blackboard.core.raft.Message.ImageProgress;
 import blackboard.core.raft.Raft;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Codec;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** One group's replica on this node: its consensus, its log and its machine, joined together. */
 final class Replica implements Environment {
   private static final int ROOM_RECHECK_MILLIS = 1;
-  private static final int MOST_READ_AHEAD_BYTES = 4 << 20;
+  private static final int MAX_READ_AHEAD_BYTES = 4 << 20;
   private static final Codec<Members> MEMBERS = Codec.of(Members.class);
 
   /** The parts of the status whose change the node wants to hear of. */
@@ -36,8 +36,8 @@ final class Replica implements Environment {
   private final Feed feed;
   private final Retention retention;
   private final Runnable entriesRead = this::flushSoon;
-  private final Map<Integer, SnapshotSender> senders = new TreeMap<>();
-  private @Nullable SnapshotReceiver receiver;
+  private final Map<Integer, ImageSender> senders = new TreeMap<>();
+  private @Nullable ImageReceiver receiver;
   private @Nullable Tenure tenure;
   private Standing reported = new Standing(0, false, false, Members.NONE);
   private boolean flushDue;
@@ -106,22 +106,22 @@ final class Replica implements Environment {
   }
 
   void receive(int from, Message message) {
-    SnapshotSender sender = senders.isEmpty() ? null : senders.get(from);
+    ImageSender sender = senders.isEmpty() ? null : senders.get(from);
     switch (message) {
-      case SnapshotOffer offer -> offered(from, offer);
-      case SnapshotPiece piece -> {
+      case ImageOffer offer -> offered(from, offer);
+      case ImagePiece piece -> {
         if (receiver != null && receiver.expects(piece)) {
           receiver.add(piece);
         } else {
-          send(from, new SnapshotEnded(piece.stream(), false));
+          send(from, new ImageEnded(piece.stream(), false));
         }
       }
-      case SnapshotProgress progress -> {
+      case ImageProgress progress -> {
         if (sender != null && sender.stream == progress.stream()) {
           sender.written(progress.pieceCount());
         }
       }
-      case SnapshotEnded ended -> {
+      case ImageEnded ended -> {
         if (sender != null && sender.stream == ended.stream()) {
           sender.end(ended.installed());
         }
@@ -131,8 +131,8 @@ final class Replica implements Environment {
   }
 
   /** A stream cannot go on once any of its messages may have been lost. */
-  void abortSnapshot(int node) {
-    SnapshotSender sender = senders.get(node);
+  void abortImage(int node) {
+    ImageSender sender = senders.get(node);
     if (sender != null) {
       sender.end(false);
     }
@@ -164,7 +164,7 @@ final class Replica implements Environment {
   void keepLogForFollowers() {
     long needed = Long.MAX_VALUE;
     for (Raft.Peer peer : raft.peers()) {
-      SnapshotSender sender = senders.get(peer.node());
+      ImageSender sender = senders.get(peer.node());
       if (peer.answering()) {
         needed =
             Math.min(needed, sender != null ? sender.firstIndexNeeded() : peer.matchIndex() + 1);
@@ -218,7 +218,7 @@ final class Replica implements Environment {
         feed.isRestoring() ? 0 : feed.index(),
         raft.members().voters(),
         raft.members().learners(),
-        committed.atRest() && raft.members().atRest() ? committed.revision() : -1,
+        committed.atRest() && raft.members().atRest() ? committed.epoch() : -1,
         followers,
         raft.leader() == 0 ? missingVoters() : List.of(),
         reason());
@@ -259,7 +259,7 @@ final class Replica implements Environment {
 
   @Override
   public boolean isAtHand(long index) {
-    int aheadBytes = Math.min(MOST_READ_AHEAD_BYTES, host.limits.windowBytes() / 2);
+    int aheadBytes = Math.min(MAX_READ_AHEAD_BYTES, host.limits.windowBytes() / 2);
     return log.log().isAtHand(index, aheadBytes, host.threads.background(), entriesRead);
   }
 
@@ -300,18 +300,18 @@ final class Replica implements Environment {
   }
 
   @Override
-  public void startSnapshot(int node) {
-    SnapshotSender sender = new SnapshotSender(host, this, feed, node);
+  public void startImage(int node) {
+    ImageSender sender = new ImageSender(host, this, feed, node);
     senders.put(node, sender);
-    host.snapshots.add(sender);
+    host.images.add(sender);
   }
 
   @Override
-  public void stopSnapshot(int node) {
-    SnapshotSender sender = senders.remove(node);
+  public void stopImage(int node) {
+    ImageSender sender = senders.remove(node);
     if (sender != null) {
       sender.stop();
-      host.snapshots.remove(sender);
+      host.images.remove(sender);
     }
   }
 
@@ -336,9 +336,9 @@ final class Replica implements Environment {
     }
   }
 
-  private void offered(int from, SnapshotOffer offer) {
+  private void offered(int from, ImageOffer offer) {
     if (raft.leader() != from || raft.term() != offer.term()) {
-      send(from, new SnapshotEnded(offer.stream(), false));
+      send(from, new ImageEnded(offer.stream(), false));
       return;
     }
     if (receiver != null) {
@@ -346,9 +346,9 @@ final class Replica implements Environment {
       receiver = null;
     }
     if (offer.index() < log.firstIndex() || raft.holds(offer.index(), offer.indexTerm())) {
-      send(from, new SnapshotEnded(offer.stream(), true));
+      send(from, new ImageEnded(offer.stream(), true));
     } else {
-      receiver = new SnapshotReceiver(this, log, from, offer);
+      receiver = new ImageReceiver(this, log, from, offer);
     }
   }
 

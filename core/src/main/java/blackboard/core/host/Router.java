@@ -13,8 +13,8 @@ import java.util.Map;
  * where to send the next; a replica in an election holds posts until it knows the winner.
  */
 final class Router {
-  private static final int MOST_HOPS = 3;
-  private static final int MOST_HINTS = 1 << 16;
+  private static final int MAX_HOPS = 3;
+  private static final int MAX_HINTS = 1 << 16;
 
   private final Host host;
   private final Map<Group, Integer> hints = new HashMap<>();
@@ -45,7 +45,7 @@ final class Router {
       dispatch(post.origin(), new Hint(post.to(), leader));
     }
     int next = leader != 0 ? leader : otherReplica(post.to(), post.hops());
-    if (next != 0 && post.hops() < MOST_HOPS) {
+    if (next != 0 && post.hops() < MAX_HOPS) {
       Post onward = new Post(post.from(), post.to(), post.origin(), post.hops() + 1, post.body());
       // Only the first hop is relayed, so that a post can get round a link that is cut.
       if (post.hops() == 0) {
@@ -77,7 +77,7 @@ final class Router {
   void learn(Group group, int leader) {
     if (leader == 0 || leader == host.node) {
       hints.remove(group);
-    } else if (hints.put(group, leader) == null && hints.size() > MOST_HINTS) {
+    } else if (hints.put(group, leader) == null && hints.size() > MAX_HINTS) {
       hints.clear();
     }
   }

@@ -8,13 +8,13 @@ final class EntryIndex {
   /** The position of an entry that recovery knows of and has not found. */
   static final long MISSING = 0;
 
-  private static final int LEAST_CAPACITY = 8;
+  private static final int MIN_CAPACITY = 8;
 
-  private long[] terms = new long[LEAST_CAPACITY];
-  private long[] positions = new long[LEAST_CAPACITY];
-  private int[] sizes = new int[LEAST_CAPACITY];
-  private byte[] kinds = new byte[LEAST_CAPACITY];
-  private byte[] @Nullable [] bodies = new byte[LEAST_CAPACITY][];
+  private long[] terms = new long[MIN_CAPACITY];
+  private long[] positions = new long[MIN_CAPACITY];
+  private int[] sizes = new int[MIN_CAPACITY];
+  private byte[] kinds = new byte[MIN_CAPACITY];
+  private byte[] @Nullable [] bodies = new byte[MIN_CAPACITY][];
   private int firstSlot;
   private int count;
   private long first = 1;
@@ -84,7 +84,7 @@ final class EntryIndex {
     firstSlot += dropped;
     count -= dropped;
     first = index + 1;
-    if (count < terms.length / 4 && terms.length > LEAST_CAPACITY) {
+    if (count < terms.length / 4 && terms.length > MIN_CAPACITY) {
       resize(count * 2);
     }
   }
@@ -101,7 +101,7 @@ final class EntryIndex {
   }
 
   private void resize(int wanted) {
-    int end = firstSlot + Math.max(wanted, LEAST_CAPACITY);
+    int end = firstSlot + Math.max(wanted, MIN_CAPACITY);
     terms = Arrays.copyOfRange(terms, firstSlot, end);
     positions = Arrays.copyOfRange(positions, firstSlot, end);
     sizes = Arrays.copyOfRange(sizes, firstSlot, end);

@@ -11,9 +11,9 @@ final class ImageWriter {
   private static final long NANOS_PER_MILLI = 1_000_000;
 
   /** Small checkpoints cost a sync each, however few their bytes. */
-  private static final long LEAST_COST_BYTES = 1 << 20;
+  private static final long MIN_COST_BYTES = 1 << 20;
 
-  private static final long MOST_AT_ONCE_BYTES = 64 << 20;
+  private static final long MAX_AT_ONCE_BYTES = 64 << 20;
 
   private final Network loop;
   private final Chores chores;
@@ -31,11 +31,11 @@ final class ImageWriter {
 
   /** How many more bytes of checkpoints to start now. A frozen image holds memory as it waits. */
   long roomBytes() {
-    return MOST_AT_ONCE_BYTES - underWayBytes;
+    return MAX_AT_ONCE_BYTES - underWayBytes;
   }
 
   static long costBytes(long sizeBytes) {
-    return Math.max(sizeBytes, LEAST_COST_BYTES);
+    return Math.max(sizeBytes, MIN_COST_BYTES);
   }
 
   /** Lifts the limit, while the log grows faster than checkpoints let it be trimmed. */

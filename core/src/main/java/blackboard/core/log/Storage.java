@@ -38,7 +38,7 @@ public final class Storage implements AutoCloseable {
   }
 
   private static final long FREE_SPACE_PERIOD_NANOS = 100_000_000;
-  private static final int MOST_BALLAST_BYTES = 4 << 20;
+  private static final int MAX_BALLAST_BYTES = 4 << 20;
   private static final long CHECKPOINT_RETRY_NANOS = 1_000_000_000;
 
   /** What an entry costs beside its body, in memory and in time to read, as bytes of checkpoint. */
@@ -76,7 +76,7 @@ public final class Storage implements AutoCloseable {
     this.chores = new Chores(loop, background);
     this.images = new ImageWriter(loop, chores, options.checkpointBytesPerSecond());
     this.blobs = new Blobs(disk, chores);
-    this.ballast = new Ballast(disk, chores, Math.min(options.segmentBytes(), MOST_BALLAST_BYTES));
+    this.ballast = new Ballast(disk, chores, Math.min(options.segmentBytes(), MAX_BALLAST_BYTES));
     this.doubt = recovered.doubt();
     this.bootId = doubt.isEmpty() ? recovered.bootId() : newBootId();
     this.identity = recovered.identity();

@@ -11,7 +11,7 @@ final class Batch {
   /** After this no more arrivals are taken in, so that their tasks can finish unwritten. */
   private static final long INTAKE_NANOS = 1_500_000;
 
-  private static final long MOST_NANOS = 4_000_000;
+  private static final long MAX_NANOS = 4_000_000;
 
   /** Storing a small task's trigger for the next batch costs more than running it in this one. */
   private static final long OVERTIME_NANOS = 12_000_000;
@@ -19,12 +19,12 @@ final class Batch {
   /**
    * So much is taken in even behind a backlog, since it may be what another partition waits for.
    */
-  private static final int LEAST_INTAKE_BYTES = 32 << 10;
+  private static final int MIN_INTAKE_BYTES = 32 << 10;
 
   /** Reading the clock costs a fifth of a tiny task, so it is read about this often. */
   private static final long CLOCK_NANOS = 20_000;
 
-  private static final int MOST_STRIDE = 64;
+  private static final int MAX_STRIDE = 64;
 
   final long mostBytes;
   private final Surroundings surroundings;
@@ -48,7 +48,7 @@ final class Batch {
   }
 
   boolean hasRoom() {
-    return hasRoom(MOST_NANOS);
+    return hasRoom(MAX_NANOS);
   }
 
   private boolean hasRoom(long nanos) {
@@ -60,7 +60,7 @@ final class Batch {
   /** Accepts chunks and runs tasks. */
   void run(Engine engine, Receivers receivers) {
     long intakeBytes = 0;
-    long leastBytes = Math.min(LEAST_INTAKE_BYTES, mostBytes);
+    long leastBytes = Math.min(MIN_INTAKE_BYTES, mostBytes);
     while (intakeBytes < leastBytes && receivers.hasUrgentArrivals()) {
       intakeBytes += receivers.acceptNext(engine);
     }
@@ -82,7 +82,7 @@ final class Batch {
     if (--untilClock == 0) {
       long before = nowNanos;
       nowNanos = surroundings.nanos();
-      stride = nowNanos - before < CLOCK_NANOS ? Math.min(MOST_STRIDE, stride * 2) : 1;
+      stride = nowNanos - before < CLOCK_NANOS ? Math.min(MAX_STRIDE, stride * 2) : 1;
       untilClock = stride;
     }
   }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Clients' calls that read or change a leader's tuples, from their arrival to their answer. */
 final class Calls {
-  static final long MOST_WAIT_MILLIS = 10 * 60_000;
+  static final long MAX_WAIT_MILLIS = 10 * 60_000;
 
   /** What a call costs in memory besides its bytes. */
   private static final int CALL_BYTES = 100;
@@ -26,7 +26,7 @@ final class Calls {
   private static final int WATCH_QUEUES = 8;
 
   /** All of it could come in one entry, beside the largest task. */
-  private static final int MOST_WATCH_BYTES = 48 << 20;
+  private static final int MAX_WATCH_BYTES = 48 << 20;
 
   private final Context context;
   private final Outgoing outgoing;
@@ -72,7 +72,7 @@ final class Calls {
     leases = new Leases(context);
     watches =
         new Watches(
-            context, outgoing, Math.clamp(WATCH_QUEUES * queueBytes, 1 << 20, MOST_WATCH_BYTES));
+            context, outgoing, Math.clamp(WATCH_QUEUES * queueBytes, 1 << 20, MAX_WATCH_BYTES));
     changes = new Changes(context, ledger, surroundings, leases, watches, peeks, isBacklogged);
   }
 
@@ -82,7 +82,7 @@ final class Calls {
       throw new Refusal(
           Reply.Why.BUSY, "partition %d has too many calls waiting".formatted(context.partition));
     }
-    long deadline = context.clockMillis + Math.clamp(waitMillis, 0, MOST_WAIT_MILLIS);
+    long deadline = context.clockMillis + Math.clamp(waitMillis, 0, MAX_WAIT_MILLIS);
     var call = new Call(caller, request, (long) sizeBytes + CALL_BYTES, deadline);
     heldBytes += call.sizeBytes;
     arrived.add(call);
@@ -103,7 +103,7 @@ final class Calls {
   /** Makes the changes that had to see a finished run, before the next one's writes enter. */
   void admitRun(Engine engine) {
     changes.expireLeases(engine);
-    long mostReplyBytes = replyBytes + Math.max(queueBytes, Search.MOST_BYTES);
+    long mostReplyBytes = replyBytes + Math.max(queueBytes, Search.MAX_BYTES);
     while (!waitingForRun.isEmpty() && replyBytes < mostReplyBytes) {
       attempt(waitingForRun.remove(), new Turn(engine, Set.of()));
     }
@@ -115,7 +115,7 @@ final class Calls {
     if (!inRuns) {
       changes.expireLeases(engine);
     }
-    long mostReplyBytes = replyBytes + Math.max(mostBytes, Search.MOST_BYTES);
+    long mostReplyBytes = replyBytes + Math.max(mostBytes, Search.MAX_BYTES);
     for (long bytes = 0; bytes < mostBytes && replyBytes < mostReplyBytes && !arrived.isEmpty(); ) {
       Call call = arrived.remove();
       bytes += call.sizeBytes;

@@ -16,9 +16,9 @@ import java.util.List;
  */
 final class Coordinator {
   /** Even a space that has finished needs a moment to prove it. */
-  private static final long LEAST_WAIT_MILLIS = 250;
+  private static final long MIN_WAIT_MILLIS = 250;
 
-  private static final int MOST_WAITERS = 100_000;
+  private static final int MAX_WAITERS = 100_000;
 
   /** {@code version} must be readable, or for the end left, before the request is answered. */
   private record Waiter(Caller caller, Request request, long version, long deadlineMillis) {}
@@ -61,11 +61,11 @@ final class Coordinator {
   void waitFor(Caller caller, Request request, long waitMillis, Phase phase, boolean inRuns) {
     long version = inRuns ? phase.nextRun() : phase.version();
     wantedVersion = Math.max(wantedVersion, version);
-    add(new Waiter(caller, request, version, deadline(Math.max(waitMillis, LEAST_WAIT_MILLIS))));
+    add(new Waiter(caller, request, version, deadline(Math.max(waitMillis, MIN_WAIT_MILLIS))));
   }
 
   private void add(Waiter waiter) {
-    if (waiters.size() >= MOST_WAITERS) {
+    if (waiters.size() >= MAX_WAITERS) {
       throw new Refusal(Reply.Why.BUSY, "too many calls wait for a version; try again");
     }
     waiters.add(waiter);
@@ -73,7 +73,7 @@ final class Coordinator {
   }
 
   private long deadline(long waitMillis) {
-    return context.clockMillis + Math.clamp(waitMillis, 0, Calls.MOST_WAIT_MILLIS);
+    return context.clockMillis + Math.clamp(waitMillis, 0, Calls.MAX_WAIT_MILLIS);
   }
 
   /**

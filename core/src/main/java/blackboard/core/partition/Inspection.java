@@ -16,7 +16,7 @@ import java.util.List;
 
 /** A leader's answers to those who want to see into it, between two batches. */
 record Inspection(Context context, Engine engine, Phase phase, String waitsFor) {
-  private static final int MOST_LISTED = 1000;
+  private static final int MAX_LISTED = 1000;
 
   Reply stats(long term, long busyNanos, long loggedBytes) {
     Store store = context.store;
@@ -44,7 +44,7 @@ record Inspection(Context context, Engine engine, Phase phase, String waitsFor) 
     var search = new Search(engine.schema(), explain.filter(), false);
     String otherwise = waitsFor.isEmpty() ? "it is about to run" : waitsFor;
     return new Reply.Explained(
-        search.first(context.store, Math.min(explain.most(), MOST_LISTED), _ -> true).stream()
+        search.first(context.store, Math.min(explain.most(), MAX_LISTED), _ -> true).stream()
             .map(row ->
                 new Reply.Explanation(
                     Search.found(row), engine.explain(Parcel.of(search.type.id(), row), otherwise)))
@@ -61,8 +61,8 @@ record Inspection(Context context, Engine engine, Phase phase, String waitsFor) 
             byte[] tuple =
                 context.store.get(Trees.tuples(type.id()), row.high(), row.low(), row.row());
             if (tuple == null
-                || tasks.size() >= Math.min(most, MOST_LISTED)
-                || bytes[0] > Search.MOST_BYTES) {
+                || tasks.size() >= Math.min(most, MAX_LISTED)
+                || bytes[0] > Search.MAX_BYTES) {
               return false;
             }
             bytes[0] += tuple.length;

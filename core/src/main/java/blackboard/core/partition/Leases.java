@@ -21,7 +21,7 @@ final class Leases {
   record Held(Spot spot, long row, Term term) {}
 
   private static final Codec<Term> TERMS = Codec.of(Term.class);
-  private static final long MOST_MILLIS = 365L * 24 * 60 * 60 * 1000;
+  private static final long MAX_MILLIS = 365L * 24 * 60 * 60 * 1000;
 
   private final Context context;
   private final TreeSet<Held> byEnd =
@@ -87,7 +87,7 @@ final class Leases {
   }
 
   private void store(Spot spot, long row, long token, long millis) {
-    var term = new Term(token, context.clockMillis + 1 + Math.min(millis, MOST_MILLIS));
+    var term = new Term(token, context.clockMillis + 1 + Math.min(millis, MAX_MILLIS));
     context.store.put(Trees.leased(spot.type()), spot.high(), spot.low(), row, TERMS.encode(term));
     byEnd.add(new Held(spot, row, term));
   }

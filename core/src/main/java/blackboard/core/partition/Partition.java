@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Partition implements Machine {
   private static final Codec<Request> REQUESTS = Codec.of(Request.class);
-  private static final int MOST_PIECE_BYTES = 1 << 20;
+  private static final int MAX_PIECE_BYTES = 1 << 20;
   private static final long TRIM_MILLIS = 1000;
 
   /**
@@ -173,7 +173,7 @@ public final class Partition implements Machine {
   @Override
   public Image image() {
     Store frozen = committed.fork();
-    int pieceBytes = (int) Math.min(MOST_PIECE_BYTES, surroundings.queueBytes() / 4 + 1);
+    int pieceBytes = (int) Math.min(MAX_PIECE_BYTES, surroundings.queueBytes() / 4 + 1);
     return new Image() {
       @Override
       public Iterator<byte[]> pieces() {

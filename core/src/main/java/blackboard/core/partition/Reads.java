@@ -25,7 +25,7 @@ final class Reads {
   private static final Codec<TraceEvent> EVENTS = Codec.of(TraceEvent.class);
 
   /** A page ends after so many tuples were looked at, so that a rare match cannot hog a thread. */
-  private static final int MOST_EXAMINED = 500_000;
+  private static final int MAX_EXAMINED = 500_000;
 
   private final Snapshots snapshots;
   private final Surroundings.Loaded program;
@@ -73,7 +73,7 @@ final class Reads {
 
   private Reply scan(Store state, Request.Scan scan) {
     var search = new Search(program.schema(), scan.filter(), scan.takeable());
-    int most = Math.clamp(scan.most(), 1, Search.MOST_TUPLES);
+    int most = Math.clamp(scan.most(), 1, Search.MAX_TUPLES);
     var found = new ArrayList<Found>();
     boolean[] more = {false};
     search.candidates(
@@ -81,9 +81,7 @@ final class Reads {
         scan.after(),
         row -> {
           more[0] =
-              found.size() >= most
-                  || replyBytes >= Search.MOST_BYTES
-                  || examined++ >= MOST_EXAMINED;
+              found.size() >= most || replyBytes >= Search.MAX_BYTES || examined++ >= MAX_EXAMINED;
           if (!more[0]) {
             lastSeen = row;
             if (search.matches(state, row)) {
@@ -135,7 +133,7 @@ final class Reads {
     var keys = new ArrayList<List<Reply.Row>>();
     var patch = new Output();
     for (Key key : fetch.keys()) {
-      if (replyBytes >= Search.MOST_BYTES) {
+      if (replyBytes >= Search.MAX_BYTES) {
         break;
       }
       var rows = new ArrayList<Reply.Row>(1);
@@ -170,7 +168,7 @@ final class Reads {
         0,
         from,
         row -> {
-          if (replyBytes >= Search.MOST_BYTES) {
+          if (replyBytes >= Search.MAX_BYTES) {
             next[0] = OptionalLong.of(row.row());
             return false;
           }

@@ -20,8 +20,8 @@ import java.util.function.Predicate;
 
 /** A client's template, ready to be run against the live store or a snapshot. */
 final class Search {
-  static final int MOST_TUPLES = 100_000;
-  static final int MOST_BYTES = 4 << 20;
+  static final int MAX_TUPLES = 100_000;
+  static final int MAX_BYTES = 4 << 20;
 
   final TupleType type;
   final Optional<Key> key;
@@ -99,7 +99,7 @@ final class Search {
   /** The first matches that also pass a test, within the limits of one reply. */
   List<Row> first(Store store, int most, Predicate<Row> allowed) {
     var rows = new ArrayList<Row>();
-    int limit = Math.clamp(most, 1, MOST_TUPLES);
+    int limit = Math.clamp(most, 1, MAX_TUPLES);
     long[] bytes = {0};
     candidates(
         store,
@@ -109,7 +109,7 @@ final class Search {
             rows.add(row);
             bytes[0] += row.bytes().length;
           }
-          return rows.size() < limit && bytes[0] < MOST_BYTES;
+          return rows.size() < limit && bytes[0] < MAX_BYTES;
         });
     return rows;
   }

@@ -25,7 +25,7 @@ final class Sessions {
   /** Each sweep sees this share of the rows, so all are seen within about a minute. */
   private static final int SWEEPS_PER_PASS = 600;
 
-  private static final int LEAST_ROWS_PER_SWEEP = 32;
+  private static final int MIN_ROWS_PER_SWEEP = 32;
 
   private final Context context;
   private final Store store;
@@ -79,7 +79,7 @@ final class Sessions {
       return;
     }
     sweptMillis = context.clockMillis;
-    long most = sweeps * (LEAST_ROWS_PER_SWEEP + store.rowCount(Trees.SESSIONS) / SWEEPS_PER_PASS);
+    long most = sweeps * (MIN_ROWS_PER_SWEEP + store.rowCount(Trees.SESSIONS) / SWEEPS_PER_PASS);
     var rows = new ArrayList<Row>();
     Store.Visitor collect = row -> rows.add(row) && rows.size() < most;
     boolean ended =

@@ -11,13 +11,13 @@ import org.jspecify.annotations.Nullable;
 /** The closed versions that one replica can serve. Readers' threads share it with the replica's. */
 final class Snapshots {
   static final int USUALLY_KEPT = 3;
-  private static final int MOST_KEPT = 512;
+  private static final int MAX_KEPT = 512;
 
   /** Long enough for a reader who was told of a version to come and read or pin it. */
   private static final long KEEP_NANOS = 1_500_000_000L;
 
-  private static final int MOST_PINS = 10_000;
-  private static final long MOST_PIN_MILLIS = 10 * 60_000;
+  private static final int MAX_PINS = 10_000;
+  private static final long MAX_PIN_MILLIS = 10 * 60_000;
 
   private record Pin(Snapshot snapshot, long endNanos) {}
 
@@ -88,10 +88,10 @@ final class Snapshots {
       pins.remove(holder);
       return;
     }
-    if (pins.size() >= MOST_PINS && !pins.containsKey(holder)) {
+    if (pins.size() >= MAX_PINS && !pins.containsKey(holder)) {
       throw new Refusal(Reply.Why.BUSY, "too many snapshots are being read; try again");
     }
-    long endNanos = nanos.getAsLong() + Math.min(millis, MOST_PIN_MILLIS) * 1_000_000;
+    long endNanos = nanos.getAsLong() + Math.min(millis, MAX_PIN_MILLIS) * 1_000_000;
     pins.put(holder, new Pin(get(version), endNanos));
   }
 
@@ -102,7 +102,7 @@ final class Snapshots {
    */
   synchronized boolean trim(int kept) {
     long now = nanos.getAsLong();
-    while (recent.size() > MOST_KEPT
+    while (recent.size() > MAX_KEPT
         || (recent.size() > kept
             && now - recent.firstEntry().getValue().closedNanos > KEEP_NANOS)) {
       recent.pollFirstEntry();

@@ -28,8 +28,8 @@ final class Watches {
   private record Poll(Caller caller, Watch watch, long from, long deadlineMillis) {}
 
   private static final Codec<Stored> STORED = Codec.of(Stored.class);
-  private static final int MOST_WATCHES = 1000;
-  private static final int MOST_POLLS = 10 * MOST_WATCHES;
+  private static final int MAX_WATCHES = 1000;
+  private static final int MAX_POLLS = 10 * MAX_WATCHES;
   private static final long IDLE_MILLIS = 10 * 60_000;
 
   /** A poll alone is worth an entry only this often. */
@@ -86,9 +86,9 @@ final class Watches {
     if (watches.containsKey(id)) {
       return;
     }
-    if (watches.size() >= MOST_WATCHES) {
+    if (watches.size() >= MAX_WATCHES) {
       throw Refusal.invalid(
-          "a space may have %d watches at most; close some".formatted(MOST_WATCHES));
+          "a space may have %d watches at most; close some".formatted(MAX_WATCHES));
     }
     var watch = new Watch(id, new Stored(filter, 0, 0, context.clockMillis));
     watch.search = search;
@@ -121,7 +121,7 @@ final class Watches {
     if (watch == null || poll.from() < watch.first) {
       throw gone();
     }
-    if (polls.size() >= MOST_POLLS) {
+    if (polls.size() >= MAX_POLLS) {
       throw new Refusal(Reply.Why.BUSY, "too many calls wait for watches; try again");
     }
     if (poll.from() > watch.next) {
@@ -181,7 +181,7 @@ final class Watches {
         row -> {
           events.add(row.bytes());
           bytes[0] += row.bytes().length;
-          return events.size() < Search.MOST_TUPLES && bytes[0] < Search.MOST_BYTES;
+          return events.size() < Search.MAX_TUPLES && bytes[0] < Search.MAX_BYTES;
         });
     outgoing.answerIfLeading(poll.caller, new Reply.Events(events));
     return true;

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Elections {
   private static final int TURN_MILLIS = 40;
   private static final int RETRY_MILLIS = 100;
-  private static final int MOST_DOUBLINGS = 3;
+  private static final int MAX_DOUBLINGS = 3;
   private static final int GRACE_MILLIS = 300;
 
   private final Raft raft;
@@ -44,7 +44,7 @@ final class Elections {
 
   /** Whether an election has gone on for longer than a healthy one takes. */
   boolean isStuck() {
-    return attempts > MOST_DOUBLINGS;
+    return attempts > MAX_DOUBLINGS;
   }
 
   /** A new group's first voter stands at once. Any other replica first listens for a leader. */
@@ -169,7 +169,7 @@ final class Elections {
   }
 
   private void retryLater() {
-    int delayMillis = RETRY_MILLIS << Math.min(attempts++, MOST_DOUBLINGS);
+    int delayMillis = RETRY_MILLIS << Math.min(attempts++, MAX_DOUBLINGS);
     standAfter(delayMillis + environment.random(delayMillis));
   }
 
@@ -218,7 +218,7 @@ final class Elections {
         raft.log.bootId(),
         lastIndex,
         raft.log.term(lastIndex),
-        raft.members().reachedRevision());
+        raft.members().reachedEpoch());
   }
 
   private Vote vote(long term, boolean isTrial, boolean granted, long candidateBootId) {
@@ -227,7 +227,7 @@ final class Elections {
 
   /** Positive if the candidate's log is ahead of this replica's. */
   private int compareLog(AskVote ask) {
-    if (raft.memory.isOutdated(ask.reachedRevision())) {
+    if (raft.memory.isOutdated(ask.reachedEpoch())) {
       return -1;
     }
     long lastIndex = raft.log.lastIndex();

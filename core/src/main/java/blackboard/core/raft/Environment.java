@@ -26,8 +26,8 @@ public interface Environment {
   /** This replica has stopped leading. Its log and commit index are still as it left them. */
   void deposed();
 
-  /** Starts to stream the state to a node; {@link Raft#snapshotEnded} reports the outcome. */
-  void startSnapshot(int node);
+  /** Starts to stream the state to a node; {@link Raft#imageEnded} reports the outcome. */
+  void startImage(int node);
 
-  void stopSnapshot(int node);
+  void stopImage(int node);
 }

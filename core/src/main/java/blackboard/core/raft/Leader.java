@@ -24,7 +24,7 @@ final class Leader {
   private static final int PATIENCE_TICKS = 20;
   private static final int NO_QUORUM_TICKS = 2;
   private static final int HANDOVER_TICKS = 5;
-  private static final int MOST_BATCH_BYTES = 512 << 10;
+  private static final int MAX_BATCH_BYTES = 512 << 10;
   private static final int ENTRY_OVERHEAD_BYTES = 32;
 
   private final Raft raft;
@@ -80,7 +80,7 @@ final class Leader {
   void adopt(Members next) {
     for (Progress follower : followers) {
       if (!next.contains(follower.node)) {
-        environment.stopSnapshot(follower.node);
+        environment.stopImage(follower.node);
         members.remove(follower);
       }
     }
@@ -99,7 +99,7 @@ final class Leader {
 
   void end() {
     ended = true;
-    followers.forEach(follower -> environment.stopSnapshot(follower.node));
+    followers.forEach(follower -> environment.stopImage(follower.node));
   }
 
   long requestRound() {
@@ -161,7 +161,7 @@ final class Leader {
 
   void receive(int from, Rejected rejected) {
     Progress follower = heard(from, rejected.bootId(), rejected.sure());
-    if (follower == null || follower.mode == Mode.SNAPSHOT) {
+    if (follower == null || follower.mode == Mode.IMAGE) {
       return;
     }
     boolean stale =
@@ -186,9 +186,9 @@ final class Leader {
     }
   }
 
-  void snapshotEnded(int node, long index, boolean installed) {
+  void imageEnded(int node, long index, boolean installed) {
     Progress follower = find(node);
-    if (follower != null && follower.mode == Mode.SNAPSHOT) {
+    if (follower != null && follower.mode == Mode.IMAGE) {
       restart(follower, Mode.PROBING, (installed ? index : log.lastIndex()) + 1);
       // After a failure the next tick asks, which keeps a full disk from causing a busy loop.
       follower.probeDue = installed;
@@ -230,10 +230,10 @@ final class Leader {
   }
 
   private void feed(Progress follower) {
-    if (follower.mode != Mode.SNAPSHOT && follower.nextIndex < log.firstIndex()) {
-      restart(follower, Mode.SNAPSHOT, follower.nextIndex);
+    if (follower.mode != Mode.IMAGE && follower.nextIndex < log.firstIndex()) {
+      restart(follower, Mode.IMAGE, follower.nextIndex);
       follower.probeDue = true;
-      environment.startSnapshot(follower.node);
+      environment.startImage(follower.node);
     }
     while (follower.mode == Mode.STREAMING
         && follower.nextIndex <= log.lastIndex()
@@ -258,7 +258,7 @@ final class Leader {
     long index = follower.nextIndex;
     long bytes = 0;
     while (index <= log.lastIndex()
-        && bytes < Math.min(MOST_BATCH_BYTES, windowBytes)
+        && bytes < Math.min(MAX_BATCH_BYTES, windowBytes)
         && environment.isAtHand(index)) {
       Entry entry = log.entry(index++);
       entries.add(entry);
@@ -270,7 +270,7 @@ final class Leader {
 
   private void send(Progress follower, List<Entry> entries) {
     // Every log matches at index 0, so a member that is being sent the state can still answer.
-    long previous = follower.mode == Mode.SNAPSHOT ? 0 : follower.nextIndex - 1;
+    long previous = follower.mode == Mode.IMAGE ? 0 : follower.nextIndex - 1;
     long previousTerm = previous == 0 ? 0 : log.term(previous);
     long commit = raft.commitIndex();
     environment.send(
@@ -280,7 +280,7 @@ final class Leader {
             previous,
             previousTerm,
             commit,
-            raft.members().reachedRevision(),
+            raft.members().reachedEpoch(),
             round,
             follower.probeDue,
             entries));
@@ -369,8 +369,8 @@ final class Leader {
   }
 
   private void restart(Progress follower, Mode mode, long nextIndex) {
-    if (follower.mode == Mode.SNAPSHOT) {
-      environment.stopSnapshot(follower.node);
+    if (follower.mode == Mode.IMAGE) {
+      environment.stopImage(follower.node);
     }
     follower.restart(mode, nextIndex);
   }

@@ -5,14 +5,14 @@ import java.util.List;
 /**
  * Who belongs to a group. It takes effect on a replica as soon as it is in that replica's log.
  *
- * @param revision the revision of the placement that {@code target} came from
+ * @param epoch the epoch of the placement that {@code target} came from
  * @param target the voters that the group is moving towards
- * @param reachedRevision the revision of the last target that an earlier, committed entry reached.
- *     A deposed leader can write that it has reached any target, but cannot commit that.
+ * @param reachedEpoch the epoch of the last target that an earlier, committed entry reached. A
+ *     deposed leader can write that it has reached any target, but cannot commit that.
  * @param commitIndex the leader's commit index when it wrote this
  */
 public record Members(
-    List<Member> all, long revision, List<Integer> target, long reachedRevision, long commitIndex) {
+    List<Member> all, long epoch, List<Integer> target, long reachedEpoch, long commitIndex) {
   /** What a replica knows before it has heard from a leader. */
   public static final Members NONE = new Members(List.of(), -1, List.of(), -1, 0);
 
@@ -42,7 +42,7 @@ public record Members(
 
   /** Whether the group has reached its target, and this entry says so. */
   public boolean atRest() {
-    return settled() && reachedRevision == revision;
+    return settled() && reachedEpoch == epoch;
   }
 
   boolean settled() {

@@ -14,7 +14,7 @@ final class Memory {
   private final Log log;
   private Saved saved;
   private int votesBeingSaved;
-  private long fencedRevision = -1;
+  private long fencedEpoch = -1;
 
   /** The founders are kept only if the log has no saved state. */
   Memory(Log log, Members founders) {
@@ -67,10 +67,10 @@ final class Memory {
     return log.lastIndex() < saved.floorIndex();
   }
 
-  void fence(long reachedRevision, boolean isEmpty) {
-    fencedRevision = Math.max(fencedRevision, reachedRevision);
-    if (isEmpty && reachedRevision > saved.bornRevision()) {
-      save(saved.withBirth(reachedRevision));
+  void fence(long reachedEpoch, boolean isEmpty) {
+    fencedEpoch = Math.max(fencedEpoch, reachedEpoch);
+    if (isEmpty && reachedEpoch > saved.bornEpoch()) {
+      save(saved.withBirth(reachedEpoch));
     }
   }
 
@@ -79,9 +79,8 @@ final class Memory {
    * gone accepts that the latest move may have gone with it. Even then, a replica never stands in
    * for an earlier one on its node.
    */
-  boolean isOutdated(long reachedRevision) {
-    return reachedRevision < saved.bornRevision()
-        || (reachedRevision < fencedRevision && gone().isEmpty());
+  boolean isOutdated(long reachedEpoch) {
+    return reachedEpoch < saved.bornEpoch() || (reachedEpoch < fencedEpoch && gone().isEmpty());
   }
 
   void declareGone(int node) {

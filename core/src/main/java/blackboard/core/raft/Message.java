@@ -8,7 +8,7 @@ public sealed interface Message {
   /**
    * Entries from the leader, or just its commit index.
    *
-   * @param reachedRevision as in the leader's {@link Members}
+   * @param reachedEpoch as in the leader's {@link Members}
    * @param round the leader's newest request to be confirmed as leader
    * @param probe whether to answer at once, even with nothing new to say
    */
@@ -17,7 +17,7 @@ public sealed interface Message {
       long previousIndex,
       long previousTerm,
       long commitIndex,
-      long reachedRevision,
+      long reachedEpoch,
       long round,
       boolean probe,
       List<Entry> entries)
@@ -35,7 +35,7 @@ public sealed interface Message {
 
   /** A trial asks whether the vote would be given, and changes nobody's term. */
   record AskVote(
-      long term, boolean trial, long bootId, long lastIndex, long lastTerm, long reachedRevision)
+      long term, boolean trial, long bootId, long lastIndex, long lastTerm, long reachedEpoch)
       implements Message {}
 
   /** A vote names the boot id that it is for. A refusal carries the voter's own term. */
@@ -53,14 +53,14 @@ public sealed interface Message {
   record NotLeading(long term) implements Message {}
 
   /** Opens a stream of the leader's state as it was at an index. */
-  record SnapshotOffer(long term, long stream, long index, long indexTerm, Members members)
+  record ImageOffer(long term, long stream, long index, long indexTerm, Members members)
       implements Message {}
 
   /** The pieces of a stream are numbered from 0. The last one holds no bytes. */
-  record SnapshotPiece(long stream, int number, boolean last, byte[] bytes) implements Message {}
+  record ImagePiece(long stream, int number, boolean last, byte[] bytes) implements Message {}
 
   /** The receiver has written this many pieces. */
-  record SnapshotProgress(long stream, int pieceCount) implements Message {}
+  record ImageProgress(long stream, int pieceCount) implements Message {}
 
-  record SnapshotEnded(long stream, boolean installed) implements Message {}
+  record ImageEnded(long stream, boolean installed) implements Message {}
 }

@@ -10,7 +10,7 @@ final class Progress extends Seat {
     /** Sending entries without waiting, as far as the window allows. */
     STREAMING,
     /** Sending the state, because the entries that the member needs are gone. */
-    SNAPSHOT
+    IMAGE
   }
 
   private record Batch(long lastIndex, long bytes) {}

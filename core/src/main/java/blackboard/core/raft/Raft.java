@@ -4,13 +4,13 @@ import blackboard.core.log.Entry;
 import blackboard.core.raft.Message.Accepted;
 import blackboard.core.raft.Message.Append;
 import blackboard.core.raft.Message.AskVote;
+import blackboard.core.raft.Message.ImageEnded;
+import blackboard.core.raft.Message.ImageOffer;
+import blackboard.core.raft.Message.ImagePiece;
+import blackboard.core.raft.Message.ImageProgress;
 import blackboard.core.raft.Message.NotLeading;
 import blackboard.core.raft.Message.Rejected;
 import blackboard.core.raft.Message.Seek;
-import blackboard.core.raft.Message.SnapshotEnded;
-import blackboard.core.raft.Message.SnapshotOffer;
-import blackboard.core.raft.Message.SnapshotPiece;
-import blackboard.core.raft.Message.SnapshotProgress;
 import blackboard.core.raft.Message.TakeOver;
 import blackboard.core.raft.Message.Vote;
 import blackboard.wire.codec.Codec;
@@ -55,7 +55,7 @@ public final class Raft {
   private @Nullable Follower follower;
 
   private long commitIndex;
-  private long wantedRevision = -1;
+  private long wantedEpoch = -1;
   private List<Integer> wantedVoters = List.of();
   private boolean reviewDue = true;
   private boolean steering;
@@ -129,7 +129,7 @@ public final class Raft {
 
   /** Whether this replica knows of committed entries that it does not hold. */
   public boolean lacksCommitted() {
-    return memory.isBelowFloor() || memory.isOutdated(members().reachedRevision());
+    return memory.isBelowFloor() || memory.isOutdated(members().reachedEpoch());
   }
 
   /** The voters that an operator has declared gone, and that are not yet removed. */
@@ -191,9 +191,9 @@ public final class Raft {
   }
 
   /** Sets the voters to move towards, whenever this replica leads. */
-  public void place(long revision, List<Integer> voters) {
-    if (revision > wantedRevision) {
-      wantedRevision = revision;
+  public void place(long epoch, List<Integer> voters) {
+    if (epoch > wantedEpoch) {
+      wantedEpoch = epoch;
       wantedVoters = List.copyOf(voters);
       reviewMembers();
     }
@@ -204,8 +204,8 @@ public final class Raft {
    * replicas, and may since have started empty ones. Were they to heed a replica that missed the
    * move, together they could bring the old members back to life.
    */
-  public void fence(long reachedRevision) {
-    memory.fence(reachedRevision, members().all().isEmpty());
+  public void fence(long reachedEpoch) {
+    memory.fence(reachedEpoch, members().all().isEmpty());
   }
 
   /** Says no while the log of a sole, unsure voter may be from before its group grew. */
@@ -242,7 +242,7 @@ public final class Raft {
     environment.flushSoon();
     switch (message) {
       case Append append -> {
-        if (!memory.isOutdated(append.reachedRevision())
+        if (!memory.isOutdated(append.reachedEpoch())
             && acceptLeader(from, append.term())
             && follower != null) {
           follower.receive(append);
@@ -276,8 +276,8 @@ public final class Raft {
           loseLeader();
         }
       }
-      case SnapshotOffer _, SnapshotPiece _, SnapshotProgress _, SnapshotEnded _ ->
-          throw new IllegalArgumentException("snapshots are streamed by the host");
+      case ImageOffer _, ImagePiece _, ImageProgress _, ImageEnded _ ->
+          throw new IllegalArgumentException("images are streamed by the host");
     }
   }
 
@@ -314,15 +314,15 @@ public final class Raft {
     }
   }
 
-  public void snapshotEnded(int node, long index, boolean installed) {
+  public void imageEnded(int node, long index, boolean installed) {
     if (leader != null) {
-      leader.snapshotEnded(node, index, installed);
+      leader.imageEnded(node, index, installed);
       environment.flushSoon();
     }
   }
 
-  /** The log has adopted a leader's snapshot, and dropped any entries that contradict it. */
-  public void snapshotInstalled(long index, Members members) {
+  /** The log has adopted a leader's image, and dropped any entries that contradict it. */
+  public void imageInstalled(long index, Members members) {
     if (index > commitIndex) {
       durability.discardedAfter(commitIndex);
       history.truncateAfter(log.lastIndex());
@@ -476,7 +476,7 @@ public final class Raft {
 
   private void steer(Leader leading) {
     if (steering && commitIndex >= history.latestIndex() && !leading.isHandingOver()) {
-      new Steering(this, leading).next(wantedRevision, wantedVoters).ifPresent(this::propose);
+      new Steering(this, leading).next(wantedEpoch, wantedVoters).ifPresent(this::propose);
       steering = !members().atRest();
     }
   }

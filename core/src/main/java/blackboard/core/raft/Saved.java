@@ -8,7 +8,7 @@ import java.util.List;
  * @param votedFor the node that has this replica's vote in this term, or 0
  * @param floorIndex an index known to be committed. A replica whose log is shorter does not stand
  *     for election: it may know only long-gone members, among whom it could win.
- * @param bornRevision the placement that the group had reached when this replica started empty
+ * @param bornEpoch the placement that the group had reached when this replica started empty
  * @param founders the members before the first entry
  * @param gone the voters that an operator has declared gone for good
  */
@@ -17,23 +17,23 @@ record Saved(
     int votedFor,
     long votedForBootId,
     long floorIndex,
-    long bornRevision,
+    long bornEpoch,
     Members founders,
     List<Integer> gone) {
 
   Saved withVote(long newTerm, int node, long bootId) {
-    return new Saved(newTerm, node, bootId, floorIndex, bornRevision, founders, gone);
+    return new Saved(newTerm, node, bootId, floorIndex, bornEpoch, founders, gone);
   }
 
   Saved withFloor(long index) {
-    return new Saved(term, votedFor, votedForBootId, index, bornRevision, founders, gone);
+    return new Saved(term, votedFor, votedForBootId, index, bornEpoch, founders, gone);
   }
 
-  Saved withBirth(long revision) {
-    return new Saved(term, votedFor, votedForBootId, floorIndex, revision, founders, gone);
+  Saved withBirth(long epoch) {
+    return new Saved(term, votedFor, votedForBootId, floorIndex, epoch, founders, gone);
   }
 
   Saved withGone(List<Integer> nodes) {
-    return new Saved(term, votedFor, votedForBootId, floorIndex, bornRevision, founders, nodes);
+    return new Saved(term, votedFor, votedForBootId, floorIndex, bornEpoch, founders, nodes);
   }
 }

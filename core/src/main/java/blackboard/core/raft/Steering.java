@@ -15,19 +15,18 @@ final class Steering {
   private final Leader leader;
   private final Members current;
   private final List<Member> all = new ArrayList<>();
-  private final long reachedRevision;
-  private long revision;
+  private final long reachedEpoch;
+  private long epoch;
   private List<Integer> target;
 
   Steering(Raft raft, Leader leader) {
     this.raft = raft;
     this.leader = leader;
     current = raft.members();
-    revision = current.revision();
+    epoch = current.epoch();
     target = current.target();
     Members committed = raft.membersAt(raft.commitIndex());
-    reachedRevision =
-        Math.max(current.reachedRevision(), committed.settled() ? committed.revision() : -1);
+    reachedEpoch = Math.max(current.reachedEpoch(), committed.settled() ? committed.epoch() : -1);
     for (Member member : current.all()) {
       Progress progress = progress(member.node());
       long bootId = progress.sure ? member.bootId() : progress.bootId;
@@ -37,13 +36,13 @@ final class Steering {
 
   /** The same members, naming the boot id of each that is unsure. */
   Members named() {
-    return new Members(List.copyOf(all), revision, target, reachedRevision, raft.commitIndex());
+    return new Members(List.copyOf(all), epoch, target, reachedEpoch, raft.commitIndex());
   }
 
   /** The next members, if any change is due. It may start a handover instead. */
-  Optional<Members> next(long wantedRevision, List<Integer> wanted) {
-    if (wantedRevision > revision) {
-      revision = wantedRevision;
+  Optional<Members> next(long wantedEpoch, List<Integer> wanted) {
+    if (wantedEpoch > epoch) {
+      epoch = wantedEpoch;
       target = wanted;
     }
     target = target.stream().filter(node -> !raft.gone().contains(node)).toList();
@@ -59,8 +58,8 @@ final class Steering {
     changeOneVoter();
     boolean same =
         all.equals(current.all())
-            && revision == current.revision()
-            && reachedRevision == current.reachedRevision()
+            && epoch == current.epoch()
+            && reachedEpoch == current.reachedEpoch()
             && target.equals(current.target());
     if (same && !target.contains(raft.self) && current.learners().isEmpty()) {
       handOver();

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An inner page. Key {@code i} is a lower bound of child {@code i}; key 0 is not consulted. */
 final class Branch extends Page {
-  private static final int ROOM = MOST_ENTRIES + 1;
+  private static final int ROOM = MAX_ENTRIES + 1;
 
   final Page[] children;
 
@@ -45,7 +45,7 @@ final class Branch extends Page {
       return null;
     }
     insert(index + 1, sibling);
-    return count > MOST_ENTRIES ? split(splitIndex(index + 1)) : null;
+    return count > MAX_ENTRIES ? split(splitIndex(index + 1)) : null;
   }
 
   @Override

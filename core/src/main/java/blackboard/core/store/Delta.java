@@ -23,7 +23,7 @@ public final class Delta {
   /** Set in a tag if the second and third parts of the key follow; else they are as before. */
   private static final int WIDE = 4;
 
-  private static final int MOST_TREES = 1 << 16;
+  private static final int MAX_TREES = 1 << 16;
 
   private final Output out;
   private int tree = -1;
@@ -118,7 +118,7 @@ public final class Delta {
       int tag = in.fixedByte();
       if (tag == TREE) {
         long named = in.unsigned();
-        if (named < 0 || named >= MOST_TREES) {
+        if (named < 0 || named >= MAX_TREES) {
           throw new MalformedException("a delta names tree " + named);
         }
         tree = (int) named;

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * share, so it is never copied because a neighbour changed.
  */
 final class Leaf extends Page {
-  private static final int MOST_PACKED_BYTES = 128;
+  private static final int MAX_PACKED_BYTES = 128;
   private static final int GROWTH_ENTRIES = 4;
 
   /** Row {@code i} ends at {@code ends[i]} in {@link #data}. A large row takes no room there. */
@@ -115,7 +115,7 @@ final class Leaf extends Page {
     }
     insertKey(index, high, low, row);
     set(index, bytes);
-    return count > MOST_ENTRIES ? split(splitIndex(index)) : null;
+    return count > MAX_ENTRIES ? split(splitIndex(index)) : null;
   }
 
   @Override
@@ -158,10 +158,10 @@ final class Leaf extends Page {
   }
 
   private void set(int index, byte[] bytes) {
-    if (bytes.length > MOST_PACKED_BYTES) {
+    if (bytes.length > MAX_PACKED_BYTES) {
       resize(index, 0);
       if (large == null) {
-        large = new byte[MOST_ENTRIES + 1][];
+        large = new byte[MAX_ENTRIES + 1][];
       }
       large[index] = bytes;
     } else {

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * page that two stores share never changes.
  */
 abstract sealed class Page extends PageKeys permits Leaf, Branch {
-  static final int MOST_ENTRIES = 32;
+  static final int MAX_ENTRIES = 32;
 
   final Object owner;
 

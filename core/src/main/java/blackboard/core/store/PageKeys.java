@@ -114,7 +114,7 @@ abstract sealed class PageKeys permits Page {
 
   /** The length for an array of a page that must hold so many entries. */
   static int room(int entries) {
-    return Math.min(Page.MOST_ENTRIES + 1, entries + GROWTH);
+    return Math.min(Page.MAX_ENTRIES + 1, entries + GROWTH);
   }
 
   private void own(int entries) {

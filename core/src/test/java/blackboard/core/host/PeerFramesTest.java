@@ -28,8 +28,8 @@ class PeerFramesTest {
             post,
             new PeerMessage.Relayed(9, post),
             new PeerMessage.Relayed(9, new PeerMessage.Hint(GROUP, 2)),
-            new ForReplica(GROUP, new Message.SnapshotOffer(5, 1, 10, 4, Members.NONE)),
-            new ForReplica(GROUP, new Message.SnapshotPiece(1, 0, false, new byte[20])),
+            new ForReplica(GROUP, new Message.ImageOffer(5, 1, 10, 4, Members.NONE)),
+            new ForReplica(GROUP, new Message.ImagePiece(1, 0, false, new byte[20])),
             new PeerMessage.Enveloped(new Envelope.ToLeader(1, GROUP, new byte[5])));
     var batch = new Batch();
     messages.forEach(batch::add);

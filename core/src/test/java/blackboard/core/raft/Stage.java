@@ -272,11 +272,11 @@ final class Stage {
     public void deposed() {}
 
     @Override
-    public void startSnapshot(int node) {
+    public void startImage(int node) {
       throw new AssertionError("no log here is ever trimmed");
     }
 
     @Override
-    public void stopSnapshot(int node) {}
+    public void stopImage(int node) {}
   }
 }

@@ -59,7 +59,7 @@ final class BankBench extends Bench {
 
   @Override
   Program program() {
-    return new Ledger();
+    return new Bank();
   }
 
   @Override
@@ -71,7 +71,7 @@ final class BankBench extends Bench {
 
   @Override
   void prepare(Space space) {
-    writeAll(space, accounts, id -> new Ledger.Account(id, OPENING_BALANCE));
+    writeAll(space, accounts, id -> new Bank.Account(id, OPENING_BALANCE));
   }
 
   @Override
@@ -127,7 +127,7 @@ final class BankBench extends Bench {
         () -> {
           while (secondsSince(start) < forSeconds) {
             long first = nextId.getAndAdd(batch);
-            List<Ledger.Transfer> transfers =
+            List<Bank.Transfer> transfers =
                 LongStream.range(first, first + batch)
                     .mapToObj(id -> draw(space, id, changes))
                     .toList();
@@ -135,8 +135,7 @@ final class BankBench extends Bench {
             long sent = System.nanoTime();
             space.write(transfers);
             if (space
-                .read(
-                    Match.of(Ledger.Receipt.class).where(Ledger.Receipt::id, sampled), RECEIPT_WAIT)
+                .read(Match.of(Bank.Receipt.class).where(Bank.Receipt::id, sampled), RECEIPT_WAIT)
                 .isEmpty()) {
               throw new CommandException("transfer " + sampled + " got no receipt");
             }
@@ -146,7 +145,7 @@ final class BankBench extends Bench {
     finish(space);
   }
 
-  private Ledger.Transfer draw(Space space, long id, AtomicLongArray changes) {
+  private Bank.Transfer draw(Space space, long id, AtomicLongArray changes) {
     var random = ThreadLocalRandom.current();
     TupleType type = space.async().schema().types().getFirst();
     int partitions = space.spec().partitions();
@@ -161,7 +160,7 @@ final class BankBench extends Bench {
     int amount = 1 + random.nextInt(MAX_AMOUNT);
     changes.addAndGet(one, out ? -amount : amount);
     changes.addAndGet(other, out ? amount : -amount);
-    return new Ledger.Transfer(id, out ? one : other, out ? other : one, amount);
+    return new Bank.Transfer(id, out ? one : other, out ? other : one, amount);
   }
 
   private static long oldestWaitMillis(Space space, AtomicBoolean sending) {
@@ -176,7 +175,7 @@ final class BankBench extends Bench {
   private void check(Space space, AtomicLongArray changes, long firstId, long transfers) {
     long right =
         space
-            .scan(Match.of(Ledger.Account.class))
+            .scan(Match.of(Bank.Account.class))
             .filter(
                 account -> account.balance() == OPENING_BALANCE + changes.get((int) account.id()))
             .count();
@@ -184,7 +183,7 @@ final class BankBench extends Bench {
       throw new CommandException((accounts - right) + " accounts have a wrong balance");
     var seen = new BitSet();
     space
-        .scan(Match.of(Ledger.Receipt.class))
+        .scan(Match.of(Bank.Receipt.class))
         .forEach(receipt -> {
           int index = Math.toIntExact(receipt.id() - firstId);
           if (!receipt.paid() || seen.get(index))

@@ -3,9 +3,9 @@ package blackboard.node.bench;
 import blackboard.api.Program;
 import blackboard.client.Space;
 import blackboard.node.CommandException;
+import blackboard.node.bench.Bank.Account;
+import blackboard.node.bench.Bank.Receipt;
 import blackboard.node.bench.Door.Where;
-import blackboard.node.bench.Ledger.Account;
-import blackboard.node.bench.Ledger.Receipt;
 import blackboard.node.data.Documents;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -26,7 +26,7 @@ import picocli.CommandLine.Option;
         "The median milliseconds of each verb in Java, over HTTP and on the command line.")
 final class VerbsBench extends Bench {
   private static final int PAGE = 1000;
-  private static final int LEAST_CALLS = 3;
+  private static final int MIN_CALLS = 3;
   private static final double SECONDS_EACH = 0.5;
 
   /** A call, given a door and an id that exists, with the count that it must give. */
@@ -43,7 +43,7 @@ final class VerbsBench extends Bench {
 
   @Override
   Program program() {
-    return new Ledger();
+    return new Bank();
   }
 
   @Override
@@ -158,7 +158,7 @@ final class VerbsBench extends Bench {
   private double medianMillis(Space space, Door door, Verb verb, double seconds) {
     var micros = new Histogram(2);
     long start = System.nanoTime();
-    while (micros.getTotalCount() < LEAST_CALLS || secondsSince(start) < seconds) {
+    while (micros.getTotalCount() < MIN_CALLS || secondsSince(start) < seconds) {
       long id = random.nextLong(tuples);
       if (verb.takes()) space.write(new Receipt(id, true));
       long called = System.nanoTime();

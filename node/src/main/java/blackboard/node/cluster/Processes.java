@@ -30,14 +30,14 @@ final class Processes {
   private static final String JAVA_OPTIONS = "BLACKBOARD_NODE_JAVA_OPTS";
 
   /** About 30 MB of this are the JDK's own pages, which all nodes share. */
-  private static final long LEAST_MEMORY_BYTES = 124L << 20;
+  private static final long MIN_MEMORY_BYTES = 124L << 20;
 
-  private static final long LEAST_OWN_BYTES = 95L << 20;
+  private static final long MIN_OWN_BYTES = 95L << 20;
 
   /** With less than this, only a few nodes carry an HTTP server. */
   private static final long HTTP_MEMORY_BYTES = 512L << 20;
 
-  private static final int LEAST_HTTP_NODES = 3;
+  private static final int MIN_HTTP_NODES = 3;
   private static final Path SETSID = Path.of("/usr/bin/setsid");
   private static final int CROWDED_NODES = 64;
   private static final String LOW_PRIORITY = "10";
@@ -60,9 +60,7 @@ final class Processes {
   /** Leaves two fifths of the machine for the page cache, for clients and for nodes added later. */
   private static long memoryBytes(Settings settings) {
     long share = machineBytes() * 3 / 5 / Math.max(4, settings.nodes().size());
-    return settings.memoryBytes() > 0
-        ? settings.memoryBytes()
-        : Math.max(LEAST_MEMORY_BYTES, share);
+    return settings.memoryBytes() > 0 ? settings.memoryBytes() : Math.max(MIN_MEMORY_BYTES, share);
   }
 
   private static int cores(Settings settings) {
@@ -72,14 +70,14 @@ final class Processes {
 
   static boolean servesHttp(Settings settings, int node) {
     return memoryBytes(settings) >= HTTP_MEMORY_BYTES
-        || settings.nodes().indexOf(node) < LEAST_HTTP_NODES;
+        || settings.nodes().indexOf(node) < MIN_HTTP_NODES;
   }
 
   static void checkRoom(int nodeCount) {
-    if (nodeCount * LEAST_OWN_BYTES > machineBytes()) {
+    if (nodeCount * MIN_OWN_BYTES > machineBytes()) {
       throw new CommandException(
           "%,d nodes need %,d MB, and this machine has %,d MB"
-              .formatted(nodeCount, (nodeCount * LEAST_OWN_BYTES) >> 20, machineBytes() >> 20));
+              .formatted(nodeCount, (nodeCount * MIN_OWN_BYTES) >> 20, machineBytes() >> 20));
     }
   }
 

@@ -13,12 +13,12 @@ import java.util.function.Consumer;
  * own, so that a stalled disk or a full pipe cannot stop the node's heartbeats.
  */
 public final class NodeLog implements Consumer<String> {
-  private static final int MOST_WAITING = 1000;
+  private static final int MAX_WAITING = 1000;
   private static final long FLUSH_MILLIS = 2000;
 
   private final PrintStream out;
   private final Pool writer = new Pool("log", 1, Throwable::printStackTrace);
-  private final Semaphore room = new Semaphore(MOST_WAITING);
+  private final Semaphore room = new Semaphore(MAX_WAITING);
   private final AtomicInteger dropped = new AtomicInteger();
 
   public NodeLog(PrintStream out) {
@@ -40,8 +40,8 @@ public final class NodeLog implements Consumer<String> {
   /** Waits a little for the lines so far to be written. */
   public void flush() {
     try {
-      if (room.tryAcquire(MOST_WAITING, FLUSH_MILLIS, TimeUnit.MILLISECONDS)) {
-        room.release(MOST_WAITING);
+      if (room.tryAcquire(MAX_WAITING, FLUSH_MILLIS, TimeUnit.MILLISECONDS)) {
+        room.release(MAX_WAITING);
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();

@@ -1,11 +1,11 @@
 package blackboard.wire.program;
 
 import blackboard.api.Keys;
+import blackboard.wire.Digests;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Input;
 import blackboard.wire.space.Key;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 
 /**
  * How keys are identified and spread over partitions. Stored data depends on every detail of it.
@@ -13,15 +13,8 @@ import java.security.NoSuchAlgorithmException;
  * @param end the end of a range of keys, or 0 if they are hashed
  */
 record Keying<K>(Class<K> type, long end) implements Keys<K> {
-  private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(Keying::sha256);
-
-  static MessageDigest sha256() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JDK has SHA-256", e);
-    }
-  }
+  private static final ThreadLocal<MessageDigest> SHA_256 =
+      ThreadLocal.withInitial(Digests::sha256);
 
   boolean isInteger() {
     return type == Long.class || type == Integer.class;

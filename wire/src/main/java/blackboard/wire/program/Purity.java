@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
  * is no sandbox for hostile code.
  */
 final class Purity {
-  private static final int MOST_REPORTED = 10;
+  private static final int MAX_REPORTED = 10;
   private static final String NO_LOCKS = "synchronized is for threads; a task has its inputs alone";
 
   /** What the compiler uses for lambdas, strings, records and switches. */
@@ -41,7 +41,7 @@ final class Purity {
     purity.problems.addAll(HiddenState.find(code));
     if (!purity.problems.isEmpty()) {
       throw new ProgramException(
-          purity.problems.stream().limit(MOST_REPORTED).collect(Collectors.joining("\n")));
+          purity.problems.stream().limit(MAX_REPORTED).collect(Collectors.joining("\n")));
     }
   }
 

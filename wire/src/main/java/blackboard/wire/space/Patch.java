@@ -23,7 +23,7 @@ import java.util.Arrays;
  */
 public final class Patch {
   /** Below this a patch saves too little to pay for finding it. */
-  private static final int LEAST_BYTES = 256;
+  private static final int MIN_BYTES = 256;
 
   private static final int WORD = Integer.BYTES;
   private static final int LONG_GAP = 7;
@@ -39,7 +39,7 @@ public final class Patch {
 
   /** Whether a patch can describe this change and is worth making. */
   public static boolean suits(byte[] before, byte[] after) {
-    return before.length == after.length && after.length >= LEAST_BYTES;
+    return before.length == after.length && after.length >= MIN_BYTES;
   }
 
   public static void write(byte[] before, byte[] after, Output out) {

@@ -1,7 +1,7 @@
 package blackboard.core.host;
 
-import blackboard.core.raft.Message.SnapshotOffer;
-import blackboard.core.raft.Message.SnapshotPiece;
+import blackboard.core.raft.Message.ImageOffer;
+import blackboard.core.raft.Message.ImagePiece;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * Streams a frozen image of the leader's state to one follower. Pieces are cut in the background,
  * and only a window ahead of what the follower has written.
  */
-final class SnapshotSender {
-  private static final int MOST_BYTES_AHEAD = 4 << 20;
+final class ImageSender {
+  private static final int MAX_BYTES_AHEAD = 4 << 20;
   private static final int PATIENCE_MILLIS = 30_000;
 
   /** A copy at full speed would fill the disk's queue, and every commit would wait behind it. */
@@ -31,7 +31,7 @@ final class SnapshotSender {
   private boolean cutting;
   private boolean stopped;
 
-  SnapshotSender(Host host, Replica replica, Feed feed, int node) {
+  ImageSender(Host host, Replica replica, Feed feed, int node) {
     this.feed = feed;
     this.host = host;
     this.replica = replica;
@@ -48,7 +48,7 @@ final class SnapshotSender {
     feed.freeze(frozen -> {
       if (!stopped) {
         long term = replica.raft.term();
-        replica.send(node, new SnapshotOffer(term, stream, index, frozen.term(), frozen.members()));
+        replica.send(node, new ImageOffer(term, stream, index, frozen.term(), frozen.members()));
         pieces = frozen.image().pieces();
         cutNext();
         watch();
@@ -66,7 +66,7 @@ final class SnapshotSender {
 
   void end(boolean installed) {
     if (!stopped) {
-      replica.raft.snapshotEnded(node, index, installed);
+      replica.raft.imageEnded(node, index, installed);
     }
   }
 
@@ -77,7 +77,7 @@ final class SnapshotSender {
 
   private void cutNext() {
     Iterator<byte[]> source = pieces;
-    int aheadBytes = Math.min(host.limits.windowBytes(), MOST_BYTES_AHEAD);
+    int aheadBytes = Math.min(host.limits.windowBytes(), MAX_BYTES_AHEAD);
     if (source == null || cutting || unwrittenBytes >= aheadBytes) {
       return;
     }
@@ -93,7 +93,7 @@ final class SnapshotSender {
 
   private void send(boolean last, byte[] bytes) {
     if (!stopped) {
-      replica.send(node, new SnapshotPiece(stream, sentCount++, last, bytes));
+      replica.send(node, new ImagePiece(stream, sentCount++, last, bytes));
       unwrittenSizes.add(bytes.length);
       unwrittenBytes += bytes.length;
       pieces = last ? null : pieces;

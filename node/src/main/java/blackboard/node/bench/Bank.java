@@ -5,7 +5,7 @@ import blackboard.api.Rules;
 import blackboard.api.Slot;
 
 /** Transfers between accounts: each is one task whose inputs are on two partitions. */
-public final class Ledger implements Program {
+public final class Bank implements Program {
   public record Account(long id, long balance) {}
 
   public record Transfer(long id, long from, long to, long amount) {}
