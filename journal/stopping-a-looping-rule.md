@@ -64,4 +64,5 @@ Above 120 MB the misses were a single array doubling, where the request that fai
 heap looks full. That error reaches only the task's thread, so the flag went, and the task is parked
 with it; the node's own threads still stop the node on any error. After that, 8 of 8 hoards at 600
 and 2,500 MB were parked. At 120 MB the small arrays still fill the heap between two ticks and stop
-the node. A faster tick would cost too much with 1,000 such nodes on one machine.
+the node. A faster tick would cost too much with 1,000 such nodes on one machine. Tasks there
+now [count their own allocations](reading-against-the-documentation.md#hoarding-on-the-smallest-nodes).

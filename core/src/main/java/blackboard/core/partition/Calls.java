@@ -77,8 +77,7 @@ final class Calls {
   }
 
   void add(Caller caller, Request request, int sizeBytes, long waitMillis) {
-    if (heldBytes > queueBytes
-        || (waitMillis > 0 && peeks.count() * (long) CALL_BYTES > queueBytes)) {
+    if (heldBytes > queueBytes || (waitMillis > 0 && peeks.sizeBytes() > queueBytes)) {
       throw new Refusal(
           Reply.Why.BUSY, "partition %d has too many calls waiting".formatted(context.partition));
     }

@@ -32,6 +32,12 @@ final class Leader {
   /** Where writes start tasks at once, a batch takes few enough to run them all unwritten. */
   private static final int CALL_BYTES_PER_BATCH = 256 << 10;
 
+  /**
+   * For calls that are stored whole even on a full node: a watch's template, in every entry that it
+   * touches.
+   */
+  private static final int MOST_KEPT_CALL_BYTES = 16 << 10;
+
   /** What a waiting task is taken to cost in memory. */
   private static final int TASK_BYTES = 64;
 
@@ -89,6 +95,11 @@ final class Leader {
   /** Takes a call, or throws its {@link Refusal}. */
   void call(Caller caller, Request request, int sizeBytes) {
     readClock();
+    if (sizeBytes > MOST_KEPT_CALL_BYTES
+        && (request instanceof Request.StartWatch || request instanceof Request.Remember)) {
+      throw Refusal.invalid(
+          "this call has %d bytes; the limit is %d".formatted(sizeBytes, MOST_KEPT_CALL_BYTES));
+    }
     switch (request) {
       case Request.Change _ -> calls.add(caller, request, sizeBytes, 0);
       case Request.Peek peek -> calls.add(caller, peek, sizeBytes, peek.waitMillis());

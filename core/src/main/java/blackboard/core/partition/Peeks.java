@@ -24,15 +24,17 @@ final class Peeks {
               .thenComparingLong(Waiter::number));
   private final List<Calls.Call> stirred = new ArrayList<>();
   private long nextNumber;
+  private long sizeBytes;
 
   void add(Calls.Call call, Search search) {
     var waiter = new Waiter(call, search, nextNumber++);
     bySpot.computeIfAbsent(spot(search), _ -> new LinkedHashSet<>()).add(waiter);
     byDeadline.add(waiter);
+    sizeBytes += call.sizeBytes;
   }
 
-  int count() {
-    return byDeadline.size();
+  long sizeBytes() {
+    return sizeBytes;
   }
 
   void arrived(Parcel parcel) {
@@ -65,6 +67,7 @@ final class Peeks {
 
   private void stir(Waiter waiter) {
     byDeadline.remove(waiter);
+    sizeBytes -= waiter.call.sizeBytes;
     bySpot.computeIfPresent(
         spot(waiter.search),
         (_, waiters) -> waiters.remove(waiter) && waiters.isEmpty() ? null : waiters);

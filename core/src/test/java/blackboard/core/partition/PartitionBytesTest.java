@@ -13,6 +13,7 @@ import blackboard.wire.codec.Output;
 import blackboard.wire.program.Schema;
 import blackboard.wire.space.Filter;
 import blackboard.wire.space.Key;
+import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
 import blackboard.wire.space.SpaceSpec;
@@ -83,6 +84,26 @@ class PartitionBytesTest {
     partition.receive(new Group(1, -1), poke);
     write(1, 10);
     assertThat(alone.answers).hasSize(1);
+  }
+
+  @Test
+  void largeTemplatesCannotPileUp() {
+    partition.lead(alone);
+    var filter =
+        new Filter(
+            0,
+            Optional.empty(),
+            List.of(alone.schema.types().getFirst().equal(1, new byte[1 << 20])));
+    call(new Request.StartWatch(nextId(), 1, filter));
+    for (int i = 0; i < 40; i++) {
+      call(new Request.Peek(filter, 1, false, 60_000));
+      settle();
+    }
+    assertThat(alone.answers)
+        .map(answer -> ((Reply.Refused) Outgoing.REPLIES.decode(answer)).why())
+        .startsWith(Reply.Why.INVALID)
+        .endsWith(Reply.Why.BUSY)
+        .hasSize(9);
   }
 
   private void write(long id, int bytes) {

@@ -1,0 +1,104 @@
+# Reading the code against what it relies on, and feeding it nonsense
+
+The simulator and the fault campaigns drive well-behaved clients, small tuples and equal nodes. They
+cannot find a wrong belief about a library, or an input that nobody thought to send. So the finished
+code was read once more by someone who had not written it, and each decoder was given bad bytes.
+
+## What was read
+
+The sources of tls-channel and of the PBF library, and Netty's Javadoc for query strings, were looked up.
+The rest was read against the JDK's, POSIX's and HTTP/1.1's rules as remembered.
+
+| Relied on | Found | Done |
+|---|---|---|
+| Sync and rename: log, checkpoints, blobs, backups | In order: file, then name, then the record. Recovery syncs what it reads. A failed sync is never retried. | Nothing. |
+| The same, in a local cluster's folder | `cluster.json` was renamed with no sync of the folder. | Synced. No test: it needs a power cut. |
+| NIO | `connect` and `bind` throw an *unchecked* exception for an IPv6 address on a machine without IPv6. One such address would have ended the loop. | Caught. No test: it needs a JVM without IPv6. |
+| tls-channel | A write of an empty buffer does flush what is left inside, as we assume. Clients must show a certificate. | Nothing. |
+| Netty's query decoder | By default `;` ends a value, and parameters after the 1,024th are dropped. `?name=a;b` matched `a`. | Both off. |
+| Netty's request line | Each byte becomes one character, so the raw UTF-8 that curl sends, as in `?name=Zoë`, matched nothing. | Escaped before decoding. |
+| `Connection: close` | A request pipelined after it ran, and got no reply. | It no longer runs. |
+| `Expect: 100-continue` | Behind an unanswered request, the go-ahead never came. | Sent in its turn. |
+| Chunked bodies, `HEAD`, the origin guard | Right. | Tests added for the first two. |
+| PBF blocks | The library passes over a block of unknown kind, as the format says. But one damaged letter in `OSMData` looks the same, and that block's roads vanished. | Refused: we depart from the format here. |
+| PBF compression | An LZ4 block gave a null pointer. | The message names the cause. |
+| DIMACS | Right. | Nothing. |
+
+The three HTTP tests were run against the old code, and failed.
+
+## Nonsense
+
+Frames, the codec, patches, deltas and the log had fuzz tests. Peers' batches, hellos, partitions' messages,
+chunks, entries, checkpoint pieces, backups, cursors, leases and PBF files now have them too. None of our
+decoders failed: they all rest on one `Input` that checks every length.
+
+Well-formed calls were the richer source. `BadCallsTest` builds every kind of request by reflection, with
+extreme numbers, and sends 44,000 to a simulated cluster. It found one fault, on the third of five seeds:
+a client that sent `Settled`, a node's report that a move has ended, made the leader's node delete its
+replica, and the partition never had a leader again. Nodes' reports are now refused on clients' connections,
+and that seed is the test's.
+
+Reading found more than the fuzzer did, because these need size and not strangeness. They were worked out
+from the code, not seen on a cluster:
+
+| One client could | Now |
+|---|---|
+| Send a 128 MiB frame to a node with a 44 MiB heap | A call is at most an eighth of the heap. |
+| Send millions of two-byte tuples, each some forty bytes once decoded | A call's lists hold 100,000 items. |
+| Ask for thousands of 4 MiB pages in one packet, and read none | Past a bound it is told to ask again. Closing its connection could starve an honest reader for ever. |
+| Park waiting reads with huge templates, which were counted and not weighed | They are weighed. |
+| Deploy 16,384 partitions on one node: 2 GiB of channel tables, again at every restart | 1,024 for each node. |
+
+## An entry too large to send
+
+A frame was at most 128 MiB, and an entry that did not fit would have been offered for ever. Three inputs could
+make one: a traced task (60 MiB of outputs, again in the trace, and its trigger), one large write to a traced
+space, and a few dozen takes in one batch, whose replies are stored but whose requests were all that was counted.
+
+Bounding each source would have meant a sum over outputs, traces, watches and loans that any new feature
+could break unnoticed. Cutting entries into fragments would have meant a second framing. Instead the limit is
+lifted between nodes, where it protected nothing, and the two sources with no bound at all got one. A 150 MiB
+entry now replicates on three real nodes.
+
+## A follower with less room
+
+Only a leader looked at its heap and disk. The follower's verdict now rides on its beats, which are per node and
+not per group, and a change is sent at once, since a small heap can fill between two beats. The price is that one
+full node stops writes which the other two could have taken. A node that is down does not count, so stopping
+it is the way out.
+
+## Reading for a follower that is behind
+
+Those entries were read on the loop thread. Now Raft asks whether an entry is at hand, and a background thread
+reads ahead if not. Bodies are kept by position in the log and not by index, so a truncation during the read
+needs no handling. A machine that replays its own log goes the same way.
+
+## Hoarding on the smallest nodes
+
+The watchdog looks every 25 ms, and a rule fills 44 MiB in less than two looks.
+
+| Tried, on a 44 MiB heap | Result |
+|---|---|
+| Tasks notice each collection, by a weak reference | The first hoard still ran the heap out, in both runs. A likely cause is that the reference was promoted. |
+| The same, with a lower threshold as the heap fills | No change; the guess that old garbage hid the growth was wrong. |
+| Every 256th loop step looks at the heap | Stops small objects, but a tight loop took 540 to 1,170 ms against 210, and 96 KB arrays got through in 2 runs of 3. |
+| Count at each `new`, and at each call out of the program but to `Math` | All 12 hoards stopped, against 3 of 9 before. The tight loop took 170 to 260 ms. |
+
+The last is used on heaps under 256 MiB. The timings are from a busy machine.
+
+## An embedded node's second start
+
+It took five seconds because its port is new, and the control group would not believe that until the old address
+had been silent. A cluster's only node is the one deciding, so it now believes itself. The test that starts twice
+takes 0.4 s.
+
+## Left as it is
+
+- Pipelined HTTP requests run at the same time, writes included; only their replies are ordered.
+- A request target in absolute form gets 404, and a client that half-closes its socket counts as gone.
+- Many clients, each part-way through a large frame, can together fill a heap.
+- A call over an eighth of the heap gets a closed connection, and so a timeout, not a message.
+- The loop thread still asks for free space, reads programs' jars, and copies a quiet group's few entries forward.
+- Nodes trust each other's well-formed messages.
+- The PBF library allocates the size that a block claims, up to 2 GiB.
+- `blackboard credentials` does not sync its files.
