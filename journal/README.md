@@ -26,6 +26,13 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [One log for all groups, and a witness outside it](one-log-and-a-witness.md)
 - [Which JVM a node gets](jvm-flags.md)
 
+## Clusters and clients
+
+- [The control group says where; each group's leader does the moving](moves-belong-to-the-group.md)
+- [What broke on the way to 1,000 nodes](a-thousand-nodes.md)
+- [Retrying calls safely, in order, without piling up](retrying-calls-safely.md)
+- [Reading large rows in nanoseconds, at one version](mirroring-tables.md)
+
 ## Meridian
 
 - [A task per vertex, or per cell](task-per-vertex-or-per-cell.md)
@@ -37,3 +44,4 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 
 - [The baseline](baseline.md)
 - [How the main job is measured](measuring-the-main-job.md)
+- [Reading the code against what it relies on, and feeding it nonsense](reading-against-the-documentation.md)

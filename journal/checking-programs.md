@@ -28,7 +28,7 @@ enclosing class is replaced by an empty shell, which the JVM needs for nested cl
 An upgrade that changes a key strands the stored tuples on the wrong partitions, silently. Keys are
 lambdas, so there is no declaration to compare.
 
-- Comparing bytecode refuses a harmless rewrite, such as `a / 2` to `a >> 1` or a renamed helper,
+- Comparing bytecode refuses a harmless rewrite, such as `a / 2` to `a >> 1` or a renamed private method,
   and must follow every call to be of use.
 - Allowing only plain accessors rules out computed keys such as a constant or a cell number.
 - **Running both functions on the same eight made-up tuples** compares what they do. The layout
