@@ -33,8 +33,8 @@ chunks, entries, checkpoint pieces, backups, cursors, leases and PBF files now h
 decoders failed: they all rest on one `Input` that checks every length.
 
 Well-formed calls were the richer source. `BadCallsTest` builds every kind of request by reflection, with
-extreme numbers, and sends 44,000 to a simulated cluster. It found one fault, on the third of five seeds:
-a client that sent `Settled`, a node's report that a move has ended, made the leader's node delete its
+extreme numbers, and sends over 40,000 to a simulated cluster. It found one fault, on the third of five seeds:
+a client that sent `Settled`, a node's report that a move has ended, made a node delete its
 replica, and the partition never had a leader again. Nodes' reports are now refused on clients' connections,
 and that seed is the test's.
 
@@ -79,7 +79,7 @@ The watchdog looks every 25 ms, and a rule fills 44 MiB in less than two looks.
 
 | Tried, on a 44 MiB heap | Result |
 |---|---|
-| Tasks notice each collection, by a weak reference | The first hoard still ran the heap out, in both runs. A likely cause is that the reference was promoted. |
+| Tasks notice each collection, by a weak reference | The first hoard still ran the heap out. A likely cause is that the reference was promoted. |
 | The same, with a lower threshold as the heap fills | No change; the guess that old garbage hid the growth was wrong. |
 | Every 256th loop step looks at the heap | Stops small objects, but a tight loop took 540 to 1,170 ms against 210, and 96 KB arrays got through in 2 runs of 3. |
 | Count at each `new`, and at each call out of the program but to `Math` | All 12 hoards stopped, against 3 of 9 before. The tight loop took 170 to 260 ms. |

@@ -10,10 +10,12 @@ import blackboard.client.Match;
 import blackboard.client.Space;
 import blackboard.node.cluster.LocalCluster;
 import blackboard.node.process.Shelf.Box;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,7 +46,38 @@ class FullHeapTest {
     }
   }
 
-  private void fillAndEmpty(Space space) throws InterruptedException {
+  @Test
+  void aFollowerWithLessRoomMakesItsLeaderRefuse(@TempDir Path folder) throws Exception {
+    var options = new LocalCluster.Options(3, 0, 1000L << 20, 1);
+    try (LocalCluster cluster = LocalCluster.create(folder, options, _ -> {})) {
+      try {
+        cluster.up();
+        try (Blackboard client = Blackboard.connect(folder.toString())) {
+          client.deploy("shelf", Shelf.class, Deployment.withPartitions(1));
+          cluster.awaitHealthy(Duration.ofMinutes(1));
+          int small =
+              cluster.health().orElseThrow().groups().getLast().placement().leader() % 3 + 1;
+          cluster.kill(small);
+          Path settings = folder.resolve("cluster.json");
+          Files.writeString(
+              settings,
+              Files.readString(settings).replace("" + options.memoryBytes(), "" + (140 << 20)));
+          cluster.start(small);
+          cluster.awaitHealthy(Duration.ofMinutes(1));
+          OptionalLong pid = cluster.pid(small);
+
+          assertThat(fillAndEmpty(client.space("shelf", new Shelf())))
+              .contains("node " + small + " holds a replica");
+          assertThat(cluster.pid(small)).isEqualTo(pid);
+        }
+      } finally {
+        cluster.kill(cluster.nodes());
+      }
+    }
+  }
+
+  /** Returns the words of the refusal. */
+  private String fillAndEmpty(Space space) throws InterruptedException {
     BlackboardException.Refused refusal =
         catchThrowableOfType(
             BlackboardException.Refused.class,
@@ -66,5 +99,6 @@ class FullHeapTest {
       Thread.sleep(100);
     }
     assertThat(space.count(Match.of(Box.class))).isEqualTo(left + 1);
+    return refusal.getMessage();
   }
 }
