@@ -47,3 +47,21 @@ starts from zero. Up to five seconds of a killed node's use is lost.
   12,500.
 - Two benchmarks at once on one machine gave lookup delays of 17 s with the servers using 2.5 cores. Only figures from an
   otherwise idle machine are reported.
+- A first 10-minute run was abandoned after a minute, because other work held the machine's load near 70. The reported run
+  followed on the same cluster, and so started from that minute's traffic.
+- A disturbance's figures first covered a fixed 10 s. A join looked harmless in those (worst freshness 350 ms), and hurt from
+  the 11th second to the 22nd (2.2 s). The window now lasts until freshness has recovered.
+
+## Checks on real data
+
+- New York on five nodes for five minutes at 1,000 updates a second, with a node killed and restarted: 8,866 answers
+  checked, none wrong, no request failed. The machine was overloaded, so its delays (lookups p99 3.3 s) say nothing.
+- p2p-31's 30,000 changes, sent as traffic, ended on the published distance or unreachability of all 62,586 vertices.
+- In Chromium, a closure changed the route on the map of Monaco or Andorra in 78 to 778 ms. With a whole country of 5 million
+  edges in view, on an overloaded machine, it took 1.7 s.
+
+## Where the service's time goes
+
+At 30,000 lookups a second on 5 million edges, 61% of its samples were in the search, about 20% in socket calls, and under 5%
+in following the runs. Lookups run on the HTTP threads, so there is no hand-off. The price is that a service short of processor
+time shows it as delay, not as 429: only requests that wait for the cluster are counted and refused.

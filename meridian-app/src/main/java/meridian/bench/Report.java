@@ -43,7 +43,7 @@ public record Report(
   private static final int WORST_FRESHNESS_MILLIS = 10_000;
   private static final int ACKNOWLEDGEMENT_MILLIS = 100;
   private static final int LOOKUP_MILLIS = 20;
-  private static final int AFTERMATH_SECONDS = 10;
+  static final int AFTERMATH_SECONDS = 10;
 
   /**
    * How the sampled answers compared with Dijkstra's.
@@ -58,7 +58,10 @@ public record Report(
 
   record Second(int second, Summary freshness, Summary acknowledgements, Summary lookups) {}
 
-  /** The ten seconds from an event, and how long until freshness p99 stayed under a second. */
+  /**
+   * How long after an event freshness p99 stayed under a second, and the delays until then, or for
+   * ten seconds if that is longer.
+   */
   record Aftermath(
       String event, int second, int recoverySeconds, Summary freshness, Summary lookups) {}
 
@@ -158,11 +161,12 @@ public record Report(
             .map(second -> second + 1)
             .max()
             .orElse(from);
+    int end = Math.max(from + AFTERMATH_SECONDS, recovered);
     return new Aftermath(
         event.kind().name().toLowerCase(Locale.ROOT),
         from,
         recovered - from,
-        fresh.between(from, from + AFTERMATH_SECONDS),
-        answered.between(from, from + AFTERMATH_SECONDS));
+        fresh.between(from, end),
+        answered.between(from, end));
   }
 }

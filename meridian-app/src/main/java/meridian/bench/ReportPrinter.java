@@ -58,10 +58,11 @@ public record ReportPrinter(Report report, PrintStream out) {
     row("driver's own delay", report.driverLateness());
     for (Report.Aftermath event : report.events()) {
       out.printf(
-          "%s at %d s: freshness under 1 s %s; in the next 10 s:%n",
+          "%s at %d s: freshness under 1 s %s; in the next %d s:%n",
           event.event(),
           event.second(),
-          event.recoverySeconds() == 0 ? "throughout" : "after " + event.recoverySeconds() + " s");
+          event.recoverySeconds() == 0 ? "throughout" : "after " + event.recoverySeconds() + " s",
+          Math.max(Report.AFTERMATH_SECONDS, event.recoverySeconds()));
       row("  freshness", event.freshness());
       row("  lookups", event.lookups());
     }
