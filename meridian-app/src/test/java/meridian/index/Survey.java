@@ -7,7 +7,9 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import meridian.generate.Country;
 import meridian.generate.Lookup;
@@ -73,6 +75,22 @@ final class Survey extends Interpreter {
         "hub's", Stream.generate(() -> traffic.nextAtHub().row()).limit(lone).toList());
     survey.loneUpdates("busiest roads' closure", survey.busiestRoads(workload, seed, lone));
     survey.lookups(workload.lookups(origins, seed), Integer.getInteger("lookups", 100_000));
+    var random = new SplittableRandom(seed);
+    Supplier<TrafficRow> newEdge =
+        () ->
+            new TrafficRow(
+                graph.ids()[random.nextInt(graph.vertexCount())],
+                graph.ids()[random.nextInt(graph.vertexCount())],
+                3_600_000);
+    survey.loneUpdates("new edge's", Stream.generate(newEdge).limit(lone / 20).toList());
+    if (words.contains("new-edges")) {
+      for (int count : new int[] {250, 700, 9000}) {
+        survey.apply(Stream.generate(newEdge).limit(count).toList());
+        System.out.printf("after %d more new edges between distant places:%n", count);
+        survey.describeCells();
+        survey.lookups(workload.lookups(origins, seed), 1000);
+      }
+    }
   }
 
   private static Graph graph(List<String> words, long seed) {
