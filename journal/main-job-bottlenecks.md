@@ -38,7 +38,7 @@ load just after starting the processes, then 30 s measured; no wrong answer. Tim
 
 1. **The service's collector.** Each run replaces tens of MB of mirrored rows, which live until their cell next
    changes: the worst case for a copying collector. G1 paused for up to 167 ms against a goal of 10. The service runs on ZGC.
-2. **The service's time for a lookup.** At 80,000 updates its 16 threads were about two thirds busy, and queues set the p99.
+2. **The service's time for a lookup.** At 80,000 updates its 16 threads were more than half busy, and queues set the p99.
    Half of its profile was the search. Two near places on either side of a high cut swept the large cells above them
    with no bound, since they meet only there. Their low cells share vertices of that cut, though, which bounds the route
    early. With that, and three fewer cache misses for each row read from the mirror, the service went from 12.1 cores to
