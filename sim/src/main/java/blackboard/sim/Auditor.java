@@ -45,7 +45,6 @@ final class Auditor {
   private final UnaryOperator<Machine> tamper;
   private final Map<Group, Truth> groups = new TreeMap<>();
   private long lateCount;
-  private long pieceCount;
 
   /** {@code tamper} may wrap each partition's machine, to plant a bug in it. */
   Auditor(World world, UnaryOperator<Machine> tamper) {
@@ -56,11 +55,6 @@ final class Auditor {
   Replica watch(SimNode node, Group group, Machine machine) {
     Machine watched = group.equals(Group.CONTROL) ? machine : tamper.apply(machine);
     return new Replica(node, group, watched, groups.computeIfAbsent(group, _ -> new Truth()));
-  }
-
-  /** How many pieces of images have been cut, for checkpoints and for followers. */
-  long pieceCount() {
-    return pieceCount;
   }
 
   /** A machine under watch. Each of its calls is also a point at which its node may crash. */
@@ -219,7 +213,6 @@ final class Auditor {
 
             @Override
             public byte[] next() {
-              pieceCount++;
               return pieces.isEmpty() ? rest.next() : pieces.removeFirst();
             }
           };

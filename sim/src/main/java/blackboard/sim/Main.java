@@ -14,6 +14,7 @@ import picocli.CommandLine.Option;
     description = "Runs a campaign of simulations, or replays one seed and tells its story.")
 public final class Main implements Callable<Integer> {
   private static final int REPORT_LINES = 12;
+  private static final int PROGRESS_SEEDS = 5000;
 
   @Option(names = "--seed", description = "The one seed to replay.")
   private @Nullable Long seed;
@@ -32,6 +33,8 @@ public final class Main implements Callable<Integer> {
 
   @Option(names = "--fingerprints", description = "Print each seed's fingerprint, and no counts.")
   private boolean fingerprints;
+
+  private long doneCount;
 
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new Main()).execute(arguments));
@@ -66,6 +69,9 @@ public final class Main implements Callable<Integer> {
   }
 
   private void print(Campaign.Outcome outcome) {
+    if (++doneCount % PROGRESS_SEEDS == 0) {
+      System.err.printf("%,d seeds done%n", doneCount);
+    }
     if (fingerprints) {
       System.out.println(outcome.seed() + " " + Long.toHexString(outcome.fingerprint()));
     } else if (outcome.failure().isPresent()) {

@@ -26,7 +26,6 @@ import java.util.function.UnaryOperator;
 /** The nodes of one simulation, and what an observer of all of them at once can tell. */
 final class SimCluster {
   private static final long LOOK_NANOS = 50 * MILLIS;
-  private static final long PIECE_NANOS = 100 * MILLIS;
 
   private record Loading(int program, Layout layout) {}
 
@@ -167,16 +166,11 @@ final class SimCluster {
     return atRest ? Optional.empty() : Optional.of(group + " is not at rest in " + placement);
   }
 
-  /**
-   * Runs until there is no complaint, or fails with the last one. An image in tiny pieces takes a
-   * round trip for each, so every piece earns a little more time, up to ten times the limit.
-   */
+  /** Runs until there is no complaint, or fails with the last one. */
   void await(String goal, long limitNanos, Supplier<Optional<String>> complaint) {
-    long began = world.timeline().nanos();
-    long piecesBefore = auditor.pieceCount();
+    long end = world.timeline().nanos() + limitNanos;
     for (var last = complaint.get(); last.isPresent(); last = complaint.get()) {
-      long earnedNanos = (auditor.pieceCount() - piecesBefore) * PIECE_NANOS;
-      if (world.timeline().nanos() - began >= Math.min(10 * limitNanos, limitNanos + earnedNanos)) {
+      if (world.timeline().nanos() >= end) {
         throw new Failure("no progress towards " + goal + ": " + last.get() + describe());
       }
       world.timeline().runFor(LOOK_NANOS);

@@ -1,0 +1,71 @@
+# What the simulator and the chaos runs found
+
+Seeds replay only on the commit where they failed, so each fault is described by its steps. Rates are for
+the campaign in which it first showed.
+
+## An old disk of a one-node cluster started a second history
+
+*One seed in 2,000. Saved data lost.* Every cluster is born with one voter. Copy that node's disk, let the
+cluster grow, and restore the copy. The replica is rightly unsure, and an unsure replica may lead with every
+voter's consent. Its log lists one voter, itself. So it led term 1 again and became sure.
+
+The design's models had assumed three voters throughout. With two in the old log, the other one refuses.
+
+| option | trouble |
+|---|---|
+| A sole unsure voter never leads. | A one-node cluster would not survive a reboot. |
+| It waits a few seconds for a peer to call. | A cut of that length defeats it. |
+| It asks the members in its map. | The old map has none. |
+| **It asks every `--join` address.** | It needs the operator to give them. `cluster up` does. |
+
+The command line is the only thing that a restore leaves alone. A node that is still waiting to join now
+answers a request for its status, or the two would wait for each other. The remaining case is stated in the
+guarantees.
+
+## A write slipped past a reservation during an upgrade
+
+*Two seeds in 16,000. No serial order.* A task holds a remote key of a bag that it reads with `all`, so
+clients' writes to that key must queue. The owner's leader restarts after an upgrade has been announced, and
+can load only the newer program, in which no rule reads that bag whole. It let three writes in. The task,
+still under the old program, then committed on a view without them.
+
+A leader that is ahead of its space now queues every write to a reserved key, and puts off completing
+leases. No workload written by hand had two programs that differ in this way.
+
+## A follower followed a dead leader for ever
+
+*One in 16,000. A partition stuck.* Groups at rest have no election timer; the link says when a node is lost,
+once. A leader was destroyed, the link said so, and then its last frame arrived, late. The follower took it
+for the leader again and refused every trial vote. With a dead voter, the other follower needed that vote.
+
+A follower now drops a leader whose link is down: half a second after such a frame, whenever another replica
+doubts the leader, and at each periodic audit.
+
+## A node never loaded the new program
+
+*One seed in a campaign of tens of thousands. A whole space stuck.* A node restarts on a saved map and starts to fetch that map's
+jar. The newer map arrives, and its request is ignored because a load is under way. The fetch is then
+cancelled, since no space uses that jar, and nothing asked again. The cancellation now starts the next load.
+
+## A trace was out of order across an upgrade
+
+*One in 1,000. A false alarm.* One revision tests for absence, and the next emits into that bag freely. The
+drain between them orders their tasks, but no chunk does, so logical clocks did not. The revision is now the
+high bits of the clock.
+
+## The JVM turned a live object into null
+
+*Real processes, 20 s into the first run. A leader crashed.* The store's diff threw a
+`NullPointerException` on a parameter that is always a new object. The line before was
+`(a.height >= b.height ? older : newer).open()`, with both objects allocated by the caller and never escaping.
+
+A loop of puts and diffs over trees of changing height, on Temurin 25.0.3:
+
+| flags | runs that crashed |
+|---|---|
+| None | 7 of 24 |
+| ZGC and compact headers | 6 of 24 |
+| The same, and `-XX:-ReduceAllocationMerges` | 0 of 24 |
+
+The line is now an `if`. The flag is set as well, for nodes and both launchers, because a user's rule can
+have the same shape, and there the result would be a task parked for no reason. Its cost was not measured.
