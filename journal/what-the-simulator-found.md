@@ -69,3 +69,24 @@ A loop of puts and diffs over trees of changing height, on Temurin 25.0.3:
 
 The line is now an `if`. The flag is set as well, for nodes and both launchers, because a user's rule can
 have the same shape, and there the result would be a task parked for no reason. Its cost was not measured.
+
+## What was hidden by an easy explanation
+
+The first campaign showed wrong totals in `tally`. They were put down to the simulator's pausing of rules,
+since runs went on ending without the paused rule's tasks, and pausing was then kept to random programs. But
+that is a breach of promise 4, and the outside check later met it as inexact routes. A paused rule now holds
+up the end, and the simulator pauses rules in every workload again.
+
+## The long runs on real processes
+
+Three nodes each, all three runs at once, on a machine whose load average ranged from 50 to 800. A fault
+came every 10 s, and a sixth or seventh of them killed every node.
+
+| run, 20 minutes each | faults | result |
+|---|---|---|
+| `chaos --workload relay,flood` | 121 | 65 rounds; all five promises held |
+| `chaos --workload bank,jobs,tally` | 120 | 71 rounds; all five promises held |
+| `chaos --cluster` beside `meridian bench`: 1 million edges, 5,000 updates a second offered, all at the hub | 117 | 5,489 answers checked against Dijkstra, none wrong |
+
+Meridian kept up 3,633 updates a second through this. Its worst freshness was 49 s, across two kills of
+every node 20 s apart. After one such kill it often needed 10 to 15 s; the cause was not looked into.

@@ -193,9 +193,7 @@ final class Simulation {
   /** Now and then pauses a rule for a moment, or deploys the next revision, up to the last. */
   private CompletableFuture<SpaceSpec> revise(SpaceSpec spec, List<Schema> remaining) {
     Dice dice = world.dice();
-    // The other workloads count on "finished" meaning that every rule has had its turn.
-    boolean mayPause = plan.workload instanceof RandomWorkload;
-    if (remaining.size() == 1 && (stopping || !mayPause || dice.chance(0.7))) {
+    if (remaining.size() == 1 && (stopping || dice.chance(0.75))) {
       return spec.revision() == 1
           ? completedFuture(spec)
           : clients.insist(() -> clients.operator().awaitRevision(spec));
@@ -204,7 +202,7 @@ final class Simulation {
     return clients
         .sleep(stopping ? 0 : dice.nextLong(stormMillis / remaining.size()))
         .thenCompose(_ -> {
-          if (remaining.size() > 1 && (!mayPause || dice.chance(0.8))) {
+          if (remaining.size() > 1 && dice.chance(0.8)) {
             remaining.removeFirst();
             world.coverage().count("program: upgrade");
             return clients.upgrade(spec, remaining.getFirst().program());
