@@ -165,7 +165,7 @@ final class Nemesis {
       case OUTAGE -> isReplicated();
       // A node that joined during an outage would be outside it.
       case JOIN -> cluster.nodes().size() < MAX_NODES && outages.stream().allMatch(this::isOver);
-      case DRAIN -> isReplicated() && operator.canSpare(node, leastNodes);
+      case DRAIN -> isReplicated() && !node.isAskingForId() && operator.canSpare(node, leastNodes);
       case LOSE_NODE -> maySpoil(node) && operator.canSpare(node, 3);
       case PASSING_SPACE -> isReplicated();
       default -> true;

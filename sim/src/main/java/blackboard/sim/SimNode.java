@@ -24,6 +24,8 @@ final class SimNode {
   private final Map<Group, Auditor.Replica> replicas = new TreeMap<>();
   private @Nullable SimProcess process;
   private @Nullable Node node;
+  private boolean served;
+  private boolean askingForId;
   private boolean left;
   private boolean heapFull;
   private int diskSlowdown = 1;
@@ -56,6 +58,11 @@ final class SimNode {
   /** Whether it was drained or destroyed, and so is gone for good. */
   boolean hasLeft() {
     return left;
+  }
+
+  /** Whether it has started without being told its id, and has yet to find it out. */
+  boolean isAskingForId() {
+    return askingForId;
   }
 
   SimProcess process() {
@@ -106,11 +113,12 @@ final class SimNode {
         .count(storage.doubt().isPresent() ? "node: started unsure" : "node: started sure");
     List<String> others =
         cluster.nodes().stream().filter(other -> other.id != id).map(SimNode::address).toList();
+    askingForId = mayGoByAddress() && dice.nextBoolean();
     boolean create = id == 1 && !cluster.isCreated();
     node =
         new Node(
             new Node.Config(
-                id,
+                askingForId ? 0 : id,
                 create,
                 create ? List.of() : others,
                 address(),
@@ -134,6 +142,11 @@ final class SimNode {
                 () -> 0,
                 new Events()));
     world.network().listen(self, node);
+  }
+
+  /** Whether the cluster is sure to know the node's id from its address, even on an empty disk. */
+  private boolean mayGoByAddress() {
+    return served && !cluster.sizes().forgetsNodes() && !cluster.wasDrained(id);
   }
 
   private Machine watch(Group group, Machine machine) {
@@ -233,6 +246,11 @@ final class SimNode {
     @Override
     public void serving(int given) {
       world.note(SimNode.this + " serves");
+      if (given != id) {
+        throw new Failure(SimNode.this + " was given the id " + given);
+      }
+      served = true;
+      askingForId = false;
       cluster.markCreated();
     }
 

@@ -7,6 +7,13 @@ import java.util.List;
 
 /** The settings of all of one cluster's nodes. */
 record Sizes(Storage.Options storage, Limits limits, Tuning tuning, long partitionQueueBytes) {
+  private static final long HOUR_MILLIS = 3_600_000;
+
+  /** Whether a node that holds nothing may be forgotten within a simulation. */
+  boolean forgetsNodes() {
+    return tuning.forgetAfterMillis() < HOUR_MILLIS;
+  }
+
   /** Mostly so tiny that checkpoints, images for followers and pushing back are everyday events. */
   static Sizes draw(Dice dice) {
     int segmentBytes = (int) dice.spread(2 << 10, 64 << 10);
@@ -25,7 +32,7 @@ record Sizes(Storage.Options storage, Limits limits, Tuning tuning, long partiti
         new Tuning(
             dice.spread(200, 1000),
             dice.spread(1000, 30_000),
-            dice.chance(0.3) ? dice.spread(2000, 10_000) : 3_600_000,
+            dice.chance(0.3) ? dice.spread(2000, 10_000) : HOUR_MILLIS,
             1000,
             dice.nextInt(1, 4),
             dice.nextBoolean() ? 2 : 80),
