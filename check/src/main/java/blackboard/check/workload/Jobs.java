@@ -94,16 +94,20 @@ public final class Jobs implements Workload {
                 ? completedFuture(false)
                 : session
                     .sleep(session.random.nextLong(millis * 5 / 4))
-.thenCompose(_ -> maybeRenew(session, leased.get().lease()))
+                    .thenCompose(_ -> maybeRenew(session, leased.get().lease()))
                     .thenCompose(_ ->
                         session.complete(
                             leased.get(), List.of(new Done(leased.get().tuple().id())))));
   }
 
-  /** Now and then extends a lease or gives it back. Whatever comes of that, a completion follows. */
+  /**
+   * Now and then extends a lease or gives it back. Whatever comes of that, a completion follows.
+   */
   private CompletableFuture<Boolean> maybeRenew(Session session, String lease) {
     Duration more = Duration.ofMillis(session.random.nextInt(2) * 200L);
-    return session.random.nextInt(4) == 0 ? session.any().renew(lease, more).handle((_, _) -> true) : completedFuture(false);
+    return session.random.nextInt(4) == 0
+        ? session.any().renew(lease, more).handle((_, _) -> true)
+        : completedFuture(false);
   }
 
   /** Tells whether there were any events. */
