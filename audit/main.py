@@ -31,6 +31,7 @@ def parse():
     parser.add_argument("--keep", type=Path, metavar="DIR", help="work here, and keep the record")
     parser.add_argument("--port", type=int, help="the first of 21 ports; default: free ones")
     parser.add_argument("--faults", type=comma_list, help="only these, by name")
+    parser.add_argument("--power", action="store_true", help="add power cuts; needs root")
     parser.add_argument("--bench", type=int, metavar="RATE", help="run meridian bench beside it")
     parser.set_defaults(run=whole.run)
     parts = parser.add_subparsers(title="parts, for a cluster and faults of your own")

@@ -8,16 +8,18 @@ WRITES = ["parcel.probe", "parcel.send", "dial.set", "bank.transfer", "job.add",
 def check(record):
     outages = [(outage["begin"], outage["end"]) for outage in record["outage"]]
 
-    def first_tries(calls):
+    def first_tries(calls, windows=outages):
         """Each first attempt that reached a server in an outage, and whether it worked in it."""
         for call in calls:
             tried = call["tries"][0]
-            for begin, end in outages:
+            for begin, end in windows:
                 if begin < tried["begin"] < end and tried["status"] != 0:
                     yield tried, tried["status"] == 200 and tried["end"] < end
 
     refusal = Verdict("no-majority", "without a majority no write is acknowledged")
-    for tried, worked in first_tries(call for op in WRITES for call in record[op]):
+    writes = [call for op in WRITES for call in record[op]]
+    stalls = [(stall["begin"], stall["end"]) for stall in record["stall"]]
+    for tried, worked in first_tries(writes, outages + stalls):
         refusal.require(not worked, f"a write was acknowledged in an outage: {tried}")
         refusal.saw("writes tried", 1)
     refusal.saw("outages", len(outages))

@@ -26,7 +26,7 @@ class Cluster:
     def __init__(self, folder, ports, recorder, heap_mb):
         self.folder, self.recorder = folder, recorder
         self.environment = os.environ | {"BLACKBOARD_JAVA_OPTS": JAVA_OPTIONS.format(heap_mb)}
-        self.running, self.witnesses = {}, {}
+        self.running, self.witnesses, self.disks = {}, {}, {}
         self.network = Network(lambda: {n: p.pid for n, p in list(self.running.items())})
         ports = iter(ports)
         self.slots = [f"node-{number}" for number in range(1, SLOTS + 1)]
@@ -39,6 +39,9 @@ class Cluster:
         for slot in self.slots:
             self.network.expose(slot, port_of(self.advertised[slot]), port_of(self.listen[slot]))
 
+    def data(self, slot):
+        return self.folder / slot / "data"
+
     def create(self):
         self.start(self.members[0], "--create")
         for slot in self.members[1:]:
@@ -50,7 +53,7 @@ class Cluster:
     def start(self, slot, how=None):
         others = ",".join(self.advertised[other] for other in self.members if other != slot)
         where = "--listen", self.listen[slot], "--advertise", self.advertised[slot]
-        where += "--http", self.http[slot], "--data", self.folder / slot, "--host", slot
+        where += "--http", self.http[slot], "--data", self.data(slot), "--host", slot
         self.launch(slot, "blackboard", "node", *where, how or f"--join={others}")
 
     def serve(self, name, space="audit-roads"):
@@ -101,8 +104,18 @@ class Cluster:
         """What a reboot does to a stopped node, but for losing its unsynced writes."""
         self.witnesses[slot].unlink(missing_ok=True)
 
+    def cut_power(self, slots):
+        for slot in slots:
+            self.pause(slot)
+        for slot in slots:
+            self.disks[slot].cut_power()
+        self.kill(*slots)
+        for slot in slots:
+            self.forget_memory(slot)
+            self.disks[slot].restore_power()
+
     def wipe(self, slot):
-        shutil.rmtree(self.folder / slot)
+        shutil.rmtree(self.data(slot))
 
     def status(self, timeout=30):
         words = "blackboard", "cluster", "status", "--json", "--cluster", self.addresses
@@ -125,6 +138,8 @@ class Cluster:
         self.kill(*self.running)
         for slot in self.witnesses:
             self.forget_memory(slot)
+        for disk in self.disks.values():
+            disk.close()
 
 
 def port_of(address):

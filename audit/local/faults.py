@@ -3,7 +3,7 @@
 import random
 import shutil
 import time
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 
 from local.cluster import SERVICES
 from record import now
@@ -30,6 +30,7 @@ NAMES = [
     "kill_service",
     "lose_for_long",
 ]
+DISK_NAMES = ["power_one", "power_majority", "power_all", "stall_disk", "stall_majority"]
 
 
 class Faults:
@@ -174,17 +175,43 @@ class Faults:
         self.hold("one.lost", REBUILD_SECONDS)
         self.start([victim])
 
+    def cut_power(self, count, seconds):
+        victims = self.shuffled()[:count]
+        self.cluster.cut_power(victims)
+        time.sleep(seconds)
+        self.start(victims)
+
+    def power_one(self):
+        self.cut_power(1, 3)
+
+    def power_majority(self):
+        self.cut_power(3, 3)
+
+    def power_all(self):
+        self.cut_power(len(self.cluster.members), 0)
+
+    def stall_disk(self):
+        with self.cluster.disks[self.shuffled()[0]].stalled():
+            time.sleep(SHORT_SECONDS)
+
+    def stall_majority(self):
+        """With every disk but one stalled, nothing can be saved on a majority."""
+        with ExitStack() as stalls:
+            for slot in self.shuffled()[1:]:
+                stalls.enter_context(self.cluster.disks[slot].stalled())
+            self.hold("stall", 3)
+
     def copy_disk(self, slot):
         copy = self.cluster.folder / f"{slot}.old"
         shutil.rmtree(copy, ignore_errors=True)
         self.cluster.pause(slot)
         time.sleep(0.1)
-        shutil.copytree(self.cluster.folder / slot, copy)
+        shutil.copytree(self.cluster.data(slot), copy)
         self.cluster.resume(slot)
 
     def put_back_disk(self, slot):
         """Restores the files in place, so that the folder looks as little changed as it can."""
-        folder, copy = self.cluster.folder / slot, self.cluster.folder / f"{slot}.old"
+        folder, copy = self.cluster.data(slot), self.cluster.folder / f"{slot}.old"
         for file in folder.iterdir():
             if not (copy / file.name).exists():
                 file.unlink()

@@ -16,6 +16,7 @@ import commands
 import report
 from local import faults
 from local.cluster import PORTS, SERVICES, Cluster
+from local.disk import Disk
 from local.proxy import LOOPBACK
 from record import Recorder, now
 
@@ -23,8 +24,10 @@ BENCH_EDGES = 1_000_000
 
 
 def run(options):
-    if unknown := set(options.faults or []) - set(faults.NAMES):
-        sys.exit(f"no fault is called {', '.join(unknown)}; choose from {', '.join(faults.NAMES)}")
+    known = faults.NAMES + (faults.DISK_NAMES if options.power else [])
+    options.faults = options.faults or known
+    if unknown := set(options.faults) - set(known):
+        sys.exit(f"no fault is called {', '.join(unknown)}; choose from {', '.join(known)}")
     os.environ.pop("BLACKBOARD_CREDENTIALS", None)
     folder = (options.keep or Path(tempfile.mkdtemp(prefix="audit-"))).resolve()
     folder.mkdir(parents=True, exist_ok=True)
@@ -51,6 +54,8 @@ def exercise(options, folder, cleanup):
     cluster = Cluster(folder, ports, recorder, heap_mb=2000 if options.bench else 700)
     cleanup.callback(remove_disks, folder)
     cleanup.callback(cluster.close)
+    for slot in cluster.slots if options.power else []:
+        cluster.disks[slot] = Disk(folder / slot)
     cluster.create()
     clients = start_clients(options, cluster, cleanup)
     # The record's folder is the clients' to make; the open file follows the rename.
@@ -103,7 +108,7 @@ def inject(options, cluster, recorder):
     end, dealer = now() + options.minutes * 60, random.Random(options.seed)
     time.sleep(3)
     injector = faults.Faults(cluster, recorder, options.seed)
-    names = options.faults or faults.NAMES
+    names = options.faults
     deck = dealer.sample(names, len(names))
     while deck or now() < end:
         name, begin, trouble = deck.pop() if deck else dealer.choice(names), now(), None

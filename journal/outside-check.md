@@ -1,0 +1,43 @@
+# A check from outside
+
+## The problem
+
+The simulator and `blackboard chaos` were written beside the product, so they share its idea of what is right.
+A mistake in that idea passes both. `audit/` was designed from the brief and the manual only, in another
+language, and talks to the product as a user does.
+
+## Choices
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| How to prove a serial order without the product's trace | Search for one; have the program write it down | Each receipt carries its step at both accounts. The check is then a topological sort and a replay, and every scan can be placed in that history. |
+| What to do with a call whose outcome is unknown | Allow both outcomes; retry under its key until it is answered | Retry. Every account is then exact, and the keys get tested thousands of times. One stream of writes has no key and no retry, and may land once at most. |
+| How to cut nodes off | Network namespaces; proxies | Proxies need no root and no credentials. A proxy must know who is calling: it asks the kernel for the one socket, since `/proc/net/tcp` lists every socket of the machine. A cut holds bytes back and delivers them on healing, as TCP does. |
+| How to know that a checker can fail | Handwritten histories; a real record, doctored | A real record, so that the test cannot drift from what the clients write. A verdict also fails when any of its counts is 0. |
+
+## What it found
+
+**Pausing a rule gave wrong answers.** The first run, a minute long, found 27 of 967 Meridian answers inexact. All
+fell in the seconds in which one of its rules was paused. The runtime treated a paused rule as absent, so runs
+went on ending without its tasks, and `await` said `finished` with tokens still waiting. The simulator paused
+rules too, and saw nothing wrong, and one test and the manual stated this behaviour as intended. Only a check
+that holds "exact for its run" against everything an operator may do could see it.
+
+A partition that holds a trigger of a paused rule now says so in its report, in the place of its next stage. The
+coordinator then opens no stage and ends nothing. The price is that reads of a space with runs wait until the rule
+is resumed. Holding every run while any rule is paused was simpler, but would stop a space for a rule that has nothing
+to do. A restore creates its space with all rules paused and needs runs to take its tuples in, so a space's first
+revision is exempt. `UpgradeTest` has the case.
+
+**`stale=ok` lookups hung in an outage.** 7 of 206 got no answer in 3 s while four of five nodes were dead. A
+service that called itself warm had not fetched the origins, so the first lookup from each needed the cluster.
+Warming now includes them. Reading that code showed a second cause: a mirror published a new view after 3 s even if it
+could not fetch the rows that had changed. It now keeps the old view. A third was that it dropped a changed row that
+had gone two minutes unread, even with room to spare.
+
+A row that is not cached still needs one replica of its partition. That is so for a graph larger than the cache,
+and for an origin that was added since the service started and has not been asked for.
+
+## The runs
+
+RUNS
