@@ -38,6 +38,3 @@ had gone two minutes unread, even with room to spare.
 A row that is not cached still needs one replica of its partition. That is so for a graph larger than the cache,
 and for an origin that was added since the service started and has not been asked for.
 
-## The runs
-
-RUNS

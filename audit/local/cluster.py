@@ -27,7 +27,7 @@ class Cluster:
         self.folder, self.recorder = folder, recorder
         self.environment = os.environ | {"BLACKBOARD_JAVA_OPTS": JAVA_OPTIONS.format(heap_mb)}
         self.running, self.witnesses, self.disks = {}, {}, {}
-        self.network = Network(lambda: {n: p.pid for n, p in list(self.running.items())})
+        self.network = Network(self.cuttable)
         ports = iter(ports)
         self.slots = [f"node-{number}" for number in range(1, SLOTS + 1)]
         self.listen, self.advertised, self.http = (
@@ -38,6 +38,11 @@ class Cluster:
         self.addresses = ",".join(self.advertised.values())
         for slot in self.slots:
             self.network.expose(slot, port_of(self.advertised[slot]), port_of(self.listen[slot]))
+
+    def cuttable(self):
+        """Not the benchmark and its service, whose many sockets are slow to search."""
+        running = list(self.running.items())
+        return {name: process.pid for name, process in running if name in self.slots + SERVICES}
 
     def data(self, slot):
         return self.folder / slot / "data"

@@ -1,0 +1,250 @@
+"""Each checker accepts a real record, and rejects that record with one thing changed.
+
+sample-record.zip holds the record of `audit/run --minutes 0 --edges 3000 --faults
+kill_majority,kill_one --keep DIR`. It needs making again only if the record's form changes.
+"""
+
+import tempfile
+import unittest
+import zipfile
+from collections import defaultdict
+from pathlib import Path
+
+import record as records
+import report
+from checks.verdict import answered, ids, received, scanned, sent
+
+DOCTORS = []
+
+
+def breaks(promise):
+    return lambda doctor: DOCTORS.append((promise, doctor))
+
+
+def with_tuples(events):
+    return [event for event in answered(events) if event["got"].get("tuples")]
+
+
+def last_route(record, wanted):
+    return [route for route in answered(record["road.route"]) if wanted(route)][-1]
+
+
+@breaks("task-once")
+def a_receipt_is_doubled(record):
+    receipts = record["bank.receipts"][0]["tuples"]
+    receipts.append(receipts[0])
+
+
+@breaks("task-once")
+def a_receipt_is_lost(record):
+    record["bank.receipts"][0]["tuples"].pop()
+
+
+@breaks("serial")
+def money_is_made(record):
+    scanned(record["bank.accounts"])[0]["balance"] += 1
+
+
+@breaks("serial")
+def a_transfer_is_wrongly_refused(record):
+    next(r for r in scanned(record["bank.receipts"]) if r["paid"])["paid"] = False
+
+
+@breaks("serial")
+def two_transfers_read_one_balance(record):
+    next(r for r in scanned(record["bank.receipts"]) if r["fromStep"])["fromStep"] -= 1
+
+
+@breaks("snapshot")
+def a_scan_mixes_two_states(record):
+    early, late = record["bank.scan"][0], record["bank.scan"][-1]
+    early["tuples"] = [a for a in early["tuples"] if a["id"]]
+    early["tuples"] += [a for a in late["tuples"] if not a["id"]]
+    record["bank.scan"] = [early]
+
+
+@breaks("snapshot")
+def a_scan_is_stale(record):
+    record["bank.scan"][-1]["tuples"] = record["bank.scan"][0]["tuples"]
+
+
+@breaks("read-output")
+def neither_a_transfer_nor_its_receipt_is_seen(record):
+    record["bank.output"][0]["got"]["tuples"] = []
+
+
+@breaks("upgrade")
+def old_code_runs_after_new(record):
+    for upgrade in record["bank.upgrade"]:
+        del upgrade["tries"][1:]
+    max(scanned(record["bank.receipts"]), key=lambda r: r["fromStep"]).update(edition=1, added=0)
+
+
+@breaks("backup")
+def a_backup_holds_half_a_task(record):
+    record["copy.receipts"][0]["tuples"].pop()
+
+
+@breaks("finish")
+def a_round_is_called_finished_early(record):
+    record["relay.round"][-1]["counters"] = record["relay.round"][-2]["counters"]
+
+
+@breaks("failed-task")
+def a_failed_task_leaves_its_change(record):
+    played = next(r for r in record["relay.round"] if r["tokens"][-1]["hops"] < 0)
+    played["counters"][0]["sum"] += played["tokens"][-1]["seed"]
+
+
+@breaks("read-write")
+def a_read_is_stale(record):
+    (dial,) = received(record["dial.read"][-1:])
+    dial["value"] = [d["value"] for d in sent(record["dial.set"]) if d["id"] == dial["id"]][-2]
+
+
+@breaks("take-once")
+def a_parcel_is_taken_and_also_lapses(record):
+    record["parcel.lapsed"][0]["tuples"].append(received(record["parcel.take"])[0])
+
+
+@breaks("take-once")
+def a_take_loses_its_parcel(record):
+    saved = ids(sent(record["parcel.send"]))
+    take = next(t for t in with_tuples(record["parcel.take"]) if ids(received([t]))[0] in saved)
+    take["got"]["tuples"].pop(0)
+
+
+@breaks("take-none")
+def a_take_overlooks_a_parcel(record):
+    for take in record["parcel.take"]:
+        take["got"]["tuples"].clear()
+
+
+@breaks("watch")
+def a_watch_skips(record):
+    with_tuples(record["bank.watch"])[0]["got"]["tuples"].pop()
+
+
+@breaks("watch")
+def a_watch_reorders(record):
+    record["parcel.watch"].reverse()
+
+
+@breaks("timer")
+def a_timer_fires_early(record):
+    with_tuples(record["lapsed.watch"])[0]["end"] = record["parcel.send"][0]["end"]
+
+
+@breaks("lease-once")
+def a_refused_completion_counts(record):
+    late = next(event for event in record["job.complete"] if event["status"] == 404)
+    next(d for d in scanned(record["job.done"]) if d["id"] == late["job"])["sha256"] = late["lease"]
+
+
+@breaks("lease-alone")
+def two_workers_hold_one_job(record):
+    record["job.release"].clear()
+    first = min(with_tuples(record["job.lease"]), key=lambda lease: lease["end"] - lease["begin"])
+    record["job.lease"].append(first | {"got": first["got"] | {"lease": "another"}})
+
+
+@breaks("no-majority")
+def a_minority_accepts_a_write(record):
+    write = next(event for event in record["dial.set"] if len(event["tries"]) == 1)
+    record["outage"].append({"begin": write["begin"] - 0.001, "end": write["end"] + 0.001})
+
+
+@breaks("stale-ok")
+def a_stale_lookup_fails(record):
+    for route in record["road.route"]:
+        route["tries"][0]["status"] = None
+
+
+@breaks("same-key")
+def a_repeated_take_gets_something_else(record):
+    with_tuples(record["repeat"])[0]["got"]["tuples"].pop()
+
+
+@breaks("errors")
+def a_fault_causes_a_500(record):
+    record["dial.set"][0]["tries"][0].update(status=500, error={"error": "x", "message": "y"})
+
+
+@breaks("progress")
+def a_workload_never_ends(record):
+    record["finished"].pop()
+
+
+@breaks("route-exact")
+def a_time_is_off_by_one(record):
+    last_route(record, lambda route: route["got"]["reachable"])["got"]["time"] += 1
+
+
+@breaks("route-exact")
+def a_path_skips_vertices(record):
+    del last_route(record, lambda route: len(route["got"].get("path") or []) > 9)["got"]["path"][
+        1:8
+    ]
+
+
+@breaks("route-exact")
+def an_answer_names_the_wrong_run(record):
+    record["road.reach"][-1]["got"]["run"] = record["road.origin"][0]["got"]["run"]
+
+
+@breaks("route-fresh")
+def a_default_lookup_is_stale(record):
+    route = last_route(record, lambda route: not {"stale", "min_run"} & route["ask"].keys())
+    route["got"]["run"] = record["road.origin"][0]["got"]["run"]
+
+
+@breaks("traffic")
+def a_row_is_lost(record):
+    record["road.changes"][0]["got"]["rows"].pop(0)
+
+
+@breaks("recovery")
+def a_node_dies(record):
+    record["death"].append({"name": "node-1", "exit": 1})
+
+
+@breaks("minority")
+def one_lost_node_stops_the_writes(record):
+    record["one.lost"].append(record["outage"][0])
+
+
+@breaks("status")
+def status_is_slow(record):
+    record["status"][0]["seconds"] = 5.1
+
+
+@breaks("bench")
+def the_benchmark_finds_a_wrong_answer(record):
+    record["bench"].append({"exit": 1, "rate": 1000, "said": "1 wrong"})
+
+
+class CheckersTest(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        cls.folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
+        with zipfile.ZipFile(Path(__file__).with_name("sample-record.zip")) as sample:
+            sample.extractall(cls.folder)
+
+    def judge(self, record):
+        return {verdict.name: verdict for verdict in report.judge(record, self.folder)}
+
+    def test_the_real_record_keeps_every_promise(self):
+        verdicts = self.judge(records.read(self.folder))
+        self.assertEqual([], [name for name, verdict in verdicts.items() if not verdict.kept])
+        self.assertLessEqual(verdicts.keys(), {promise for promise, _ in DOCTORS})
+
+    def test_an_empty_record_keeps_none(self):
+        verdicts = self.judge(defaultdict(list))
+        self.assertEqual([], [name for name, verdict in verdicts.items() if verdict.kept])
+
+    def test_each_doctored_record_is_rejected(self):
+        for promise, doctor in DOCTORS:
+            with self.subTest(doctor.__name__):
+                record = records.read(self.folder)
+                doctor(record)
+                self.assertTrue(self.judge(record)[promise].violations)
