@@ -72,3 +72,6 @@ and schemas shared within a seed, 16,000 seeds took 51 ms each.
   node should not have earned extra patience, and an image should not have travelled one piece a round trip.
 - The simulator runs with the same JIT, and never met the compiler fault that real processes hit in their
   first 20 seconds. Neither kind of test replaces the other.
+- The same text broke determinism a second time. A random guard divided by zero, and once that code was hot the
+  JVM threw a shared exception with no message and no stack. Users' parked tasks would have lost their line
+  in the same way, so nodes now run with `-XX:-OmitStackTraceInFastThrow`.

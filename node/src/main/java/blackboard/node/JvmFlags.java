@@ -37,6 +37,8 @@ public final class JvmFlags {
     flags.add("--enable-native-access=ALL-UNNAMED");
     flags.add("--sun-misc-unsafe-memory-access=allow");
     flags.add("-XX:+UseCompactObjectHeaders");
+    // Or a rule that fails often would be parked with neither its message nor its line.
+    flags.add("-XX:-OmitStackTraceInFastThrow");
     // In JDK 25 this optimization can turn a live object into null, in a rule's code as in ours.
     flags.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-ReduceAllocationMerges"));
     // No ExitOnOutOfMemoryError: a rule that asks for too much must be parked, or it would stop one

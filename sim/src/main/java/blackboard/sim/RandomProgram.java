@@ -101,6 +101,13 @@ record RandomProgram(long seed, int revision, int keyCount, boolean inRuns, bool
     return (mixed ^ (mixed >>> 31)) & 0xFFFF_FFFFL;
   }
 
+  /** Thrown by hand: the text of the JVM's own exceptions depends on what it has compiled. */
+  private static void failIf(boolean condition) {
+    if (condition) {
+      throw new ArithmeticException("a planted failure");
+    }
+  }
+
   /** One input of a rule, whose key is the trigger's own if {@code salt} is 0. */
   private record Input(Kind kind, int type, long salt, boolean picky) {}
 
@@ -163,9 +170,13 @@ record RandomProgram(long seed, int revision, int keyCount, boolean inRuns, bool
       long salt = dice.nextLong();
       Rule<Cell> rule = rules.rule(name, bag(dice.nextInt(BAGS)));
       if (dice.chance(0.3)) {
-        // Some guards divide by zero now and then, which parks the trigger.
-        int least = dice.chance(0.2) ? 0 : 1;
-        rule = rule.when(trigger -> 12 / (least + mix(salt, trigger.value()) % 9) > 1);
+        boolean fragile = dice.chance(0.2);
+        rule =
+            rule.when(trigger -> {
+              long digest = mix(salt, trigger.value());
+              failIf(fragile && digest % 10 == 0);
+              return digest % 3 != 0;
+            });
       }
       if (dice.chance(0.2)) {
         rule = rule.priority(trigger -> trigger.value() % 5);
@@ -312,9 +323,7 @@ record RandomProgram(long seed, int revision, int keyCount, boolean inRuns, bool
           }
         }
         // Last, so that there is something to undo.
-        if (fragile && digest % 5 == 0) {
-          throw new ArithmeticException("a planted failure");
-        }
+        failIf(fragile && digest % 5 == 0);
       }
 
       private void change(Input input, Cell trigger, Object argument, long digest, Out out) {

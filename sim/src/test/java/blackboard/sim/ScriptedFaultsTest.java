@@ -83,13 +83,17 @@ class ScriptedFaultsTest {
     List<Part> leaves = TreeSum.leaves(100_000, 100_000);
     script.await(script.space.write(leaves.subList(0, 90_000)));
     script.finish();
-    script.cluster.add();
-    script.cluster.add();
-    script.runFor(SECONDS);
-    script.operator.drain(script.cluster.node(1));
 
     int kills = 0;
     for (int written = 90_000; written < leaves.size(); written += 250) {
+      if (script.cluster.unrest().isEmpty()) {
+        // The cluster goes from three nodes to four and back, so there is always a move to spoil.
+        if (script.cluster.staying().size() == 3) {
+          script.cluster.add();
+        } else {
+          script.operator.drain(script.cluster.staying().getFirst());
+        }
+      }
       script.world.timeline().runUntil(() -> !script.moves().isEmpty(), 3 * SECONDS);
       script.runFor(script.world.dice().spread(MILLIS, 200 * MILLIS));
       for (Placement move : script.moves().stream().limit(1).toList()) {
@@ -108,7 +112,7 @@ class ScriptedFaultsTest {
     }
 
     script.rest();
-    assertThat(kills).isGreaterThanOrEqualTo(6);
+    assertThat(kills).isGreaterThanOrEqualTo(9);
     assertThat(script.readAll(Subtotal.class).stream().filter(it -> it.vertex() >= 100_000))
         .hasSize(leaves.size())
         .allMatch(it -> it.amount() == it.vertex());
