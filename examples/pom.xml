@@ -23,6 +23,11 @@
         <configuration><includes><include>*.java</include></includes></configuration>
       </plugin>
       <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <!-- These tests share one cluster, and two of them write dist/. -->
+        <configuration><forkCount>1</forkCount></configuration>
+      </plugin>
+      <plugin>
         <groupId>com.diffplug.spotless</groupId>
         <artifactId>spotless-maven-plugin</artifactId>
         <configuration><java><includes><include>*.java</include><include>tests/*.java</include></includes></java></configuration>
