@@ -39,9 +39,13 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [A contraction hierarchy, computed cell by cell, in place of an overlay](hierarchy-or-overlay.md)
 - [Cutting 17 million vertices in under a minute](finding-cuts.md)
 - [A generated country that does not flatter the index](generated-roads.md)
+- [What limited the main job, one thing after another](main-job-bottlenecks.md)
 
 ## Checking and measuring
 
 - [The baseline](baseline.md)
 - [How the main job is measured](measuring-the-main-job.md)
+- [One simulator for the real nodes, and checkers that also judge real processes](the-simulator.md)
+- [What the simulator and the chaos runs found](what-the-simulator-found.md)
+- [A check from outside](outside-check.md)
 - [Reading the code against what it relies on, and feeding it nonsense](reading-against-the-documentation.md)

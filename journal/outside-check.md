@@ -3,7 +3,7 @@
 ## The problem
 
 The simulator and `blackboard chaos` were written beside the product, so they share its idea of what is right.
-A mistake in that idea passes both. `audit/` was designed from the brief and the manual only, in another
+A mistake in that idea passes both. `audit/` was designed from the requirements and the manual only, in another
 language, and talks to the product as a user does.
 
 ## Choices
