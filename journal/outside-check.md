@@ -38,3 +38,31 @@ had gone two minutes unread, even with room to spare.
 A row that is not cached still needs one replica of its partition. That is so for a graph larger than the cache,
 and for an origin that was added since the service started and has not been asked for.
 
+## What was wrong with the check
+
+Two runs with `--bench` never became healthy again: nodes connected and dropped each other for minutes. The first
+was put down to a load average of 1,100. The second was on a half-idle machine, where the nodes were nearly idle
+and the check's own process used two cores. Its proxy searched every process's open files for each new connection, so
+after a cut the greetings timed out and the connections were made again. One search now serves all that wait.
+
+`cluster status` once took 7.9 s against its promised 5, at a load average of about 500. It kept the limit in every
+other run.
+
+## The runs
+
+All but the first had the fixes to the product. The check also tried the tutorial, credentials, backups, `scale`
+and `remove` as the manual gives them, and found nothing untrue.
+
+| Run | Faults | Calls | Transfers | Meridian answers | Result |
+|---|---|---|---|---|---|
+| One overloaded machine, 8 minutes | all 15 | 110,280 | 8,203 | 7,796 | The two findings above. |
+| `audit/run` on 8 cores, 4 min 54 s | all 15 | 104,093 | 13,330 | 6,971 | 26 of 26 kept. |
+| Five machines of 2 cores and a client's, TLS, 10 minutes | see below | 149,131 | 15,474 | 13,068 | 23 of 23 kept; the other three need the check's own faults. |
+
+The separate machines were virtual. They lost power, with their unsynced writes, singly, three at once, and three times all
+at once. They were split, cut off one way in each direction, and each cut off from each; given slow disks and
+a lossy link; paused; and one was wiped. Beside the check ran `meridian bench` at 1,500 updates a second with nine
+storms at the hub (2,847 answers checked, none wrong), and `bench relay` over and over: 32 runs of two million tasks
+were exact, and one could not start because every node was off.
+
+Not done: twenty minutes on separate machines, and faults beside the main job's 40,000 updates a second.

@@ -16,6 +16,8 @@ class Network:
         """processes() gives the pid of each running process that can be cut off, by its name."""
         self.processes = processes
         self.cuts = frozenset()
+        self.search = threading.Lock()
+        self.owners, self.searched_at = {}, 0
 
     def cut(self, pairs):
         """From now on nothing passes from the first of a pair to the second."""
@@ -60,11 +62,15 @@ class Network:
 
     def owner(self, accepted):
         """The name of the process at the other end, or None for a client that is never cut off."""
-        link = f"socket:[{peer_inode(accepted)}]"
-        for name, pid in self.processes().items():
-            if link in open_files(pid):
-                return name
-        return None
+        asked_at, link = time.monotonic(), f"socket:[{peer_inode(accepted)}]"
+        # One search serves all who wait. With one each, a burst of connections would time out
+        # before their greetings, and be made again for ever.
+        with self.search:
+            if link not in self.owners and self.searched_at < asked_at:
+                self.searched_at = time.monotonic()
+                processes = self.processes().items()
+                self.owners = {file: name for name, pid in processes for file in open_files(pid)}
+            return self.owners.get(link)
 
 
 def peer_inode(accepted):
