@@ -7,14 +7,14 @@ Counts of sockets and bytes are not affected.
 
 Relay with uniform keys makes every partition talk to every other.
 
-| nodes | routing | sockets a node | tasks/s | peers wrongly found silent during the run |
-|---|---|---|---|---|
-| 100 | direct | about 200 | 1,060,000 | 0 |
-| 300 | direct | 601 | 498,000 | about 2,000 |
-| 300 | grid | 74 | 537,000 | 0 |
-| 1,000 | grid | 130 | see docs/performance.md | |
+| nodes | routing | sockets a node | tasks/s |
+|---|---|---|---|
+| 100 | direct | not counted | 1,060,000 |
+| 300 | direct | 601 | 498,000 |
+| 300 | grid, and beats at 500 ms for 200 | 74 | 537,000 |
+| 1,000 | the same | 130 | under 120,000: 10 million tasks had not ended after some 85 s in cold JVMs |
 
-With direct links the 300 nodes' profile was writes, polls and reads, with no sample in a rule. At 1,000
+With direct links a short profile of one of the 300 was all writes, polls and reads. At 1,000
 that would be a million connections and five million beats a second. Now a post goes along its sender's
 row and its receiver's column. The rate at 300 barely changed, since each message is handled twice; the
 gain is that a node's links grow with the square root of the cluster. The direct version is 3f6433f.
