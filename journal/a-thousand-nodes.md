@@ -46,3 +46,5 @@ waits for the slowest node. They now run at priority 10.
 
 The 50-million-edge graph puts 8 MB on the median node and 16 MB on the one with the top cells. With a
 44 MB heap the last write of the load was refused as full; the least default is now 58 MB.
+That was still too little under traffic: in the 10-minute run, 800 of 600,000 updates were refused as
+full. Placement counts replicas and weighs work, but not bytes; that is the next thing to add.
