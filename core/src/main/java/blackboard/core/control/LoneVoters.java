@@ -11,8 +11,10 @@ import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.NodeStatus;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -30,7 +32,7 @@ final class LoneVoters {
   private final long callMillis;
   private final Set<String> unheard = new TreeSet<>();
   private final Set<String> beingAsked = new TreeSet<>();
-  private final Set<Group> outgrown = new TreeSet<>();
+  private final Map<Group, Set<Integer>> votersHeardOf = new TreeMap<>();
   private final Set<Group> held = new TreeSet<>();
 
   LoneVoters(int self, long cluster, Node.Config config, Network network, Host host) {
@@ -68,7 +70,7 @@ final class LoneVoters {
   }
 
   private boolean release(Group group) {
-    boolean safe = unheard.isEmpty() && !outgrown.contains(group);
+    boolean safe = unheard.isEmpty() && !isOutgrown(group);
     host.allowLeadingAlone(group, safe);
     return safe;
   }
@@ -77,13 +79,22 @@ final class LoneVoters {
     beingAsked.remove(address);
     if (reply.orElse(null) instanceof NodeReply.Status(NodeStatus status)
         && status.cluster() == cluster) {
-      status.replicas().stream()
-          .filter(replica -> replica.voters().stream().anyMatch(voter -> voter != self))
-          .forEach(replica -> outgrown.add(replica.group()));
+      for (NodeStatus.Replica replica : status.replicas()) {
+        votersHeardOf
+            .computeIfAbsent(replica.group(), _ -> new TreeSet<>())
+            .addAll(replica.voters());
+      }
     }
     if (reply.isPresent() && unheard.remove(address) && unheard.isEmpty()) {
       beat();
     }
+  }
+
+  /** A learner that it knows of is asked in its election, which tells whose log is the later. */
+  private boolean isOutgrown(Group group) {
+    List<Integer> learners = host.status(group).orElseThrow().learners();
+    return votersHeardOf.getOrDefault(group, Set.of()).stream()
+        .anyMatch(voter -> voter != self && !learners.contains(voter));
   }
 
   private boolean isLone(Group group) {

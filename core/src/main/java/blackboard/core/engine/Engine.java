@@ -78,6 +78,7 @@ public final class Engine {
       long version, int stage, long timerMillis, boolean mayStartTasks, boolean nodeIsFull) {
     this.version = version;
     this.mayStartTasks = mayStartTasks;
+    matcher.mayStartTasks = mayStartTasks;
     runner.nodeIsFull = nodeIsFull;
     tally.beginBatch();
     agenda.open(stage, timerMillis);

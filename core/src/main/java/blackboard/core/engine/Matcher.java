@@ -38,6 +38,11 @@ final class Matcher {
   private final ArrayDeque<TupleType> toRebuild = new ArrayDeque<>();
   private @Nullable Row rebuildFrom;
 
+  /**
+   * While false, an older revision's tasks may run elsewhere, and borrow what this one never lends.
+   */
+  boolean mayStartTasks;
+
   Matcher(
       Context context,
       Plan plan,
@@ -68,7 +73,7 @@ final class Matcher {
       Tuples.add(store, plan.schema, parcel, context::newNumber);
       return;
     }
-    if (role.fleeting()) {
+    if (role.fleeting() && mayStartTasks) {
       addFleeting(role.rules()[0], parcel);
     } else if (role.type().merge() != null) {
       addMerged(role, parcel);

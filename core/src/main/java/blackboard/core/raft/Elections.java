@@ -201,13 +201,13 @@ final class Elections {
   }
 
   private Poll open(long term, boolean isTrial) {
-    List<Integer> voters = raft.members().voters();
-    for (int node : voters) {
-      if (node != raft.self) {
-        raft.send(node, request(term, isTrial));
+    Poll opened = new Poll(term, raft.members(), raft.gone());
+    for (Poll.Ballot ballot : opened.ballots) {
+      if (ballot.node != raft.self) {
+        raft.send(ballot.node, request(term, isTrial));
       }
     }
-    return new Poll(term, voters, raft.gone());
+    return opened;
   }
 
   private AskVote request(long term, boolean isTrial) {

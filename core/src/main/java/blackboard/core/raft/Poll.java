@@ -17,11 +17,16 @@ final class Poll {
   final long term;
   final List<Ballot> ballots = new ArrayList<>();
 
-  Poll(long term, List<Integer> voters, List<Integer> gone) {
+  Poll(long term, Members members, List<Integer> gone) {
     this.term = term;
-    for (int node : voters) {
+    List<Integer> voters = members.voters();
+    for (Members.Member member : members.all()) {
+      int node = member.node();
+      if (!member.voter() && voters.size() > 2) {
+        continue;
+      }
       Ballot ballot = new Ballot(node);
-      ballot.voter = true;
+      ballot.voter = member.voter();
       ballot.gone = gone.contains(node);
       ballots.add(ballot);
     }
@@ -41,7 +46,13 @@ final class Poll {
     return ballots.stream().anyMatch(ballot -> ballot.node == node && ballot.bootId != 0);
   }
 
+  /**
+   * A learner of one or two voters may have been promoted by an entry that only it and one voter
+   * hold. If that voter has forgotten it, only the learner knows, so it must agree too.
+   */
   boolean won() {
-    return Seat.quorumValue(ballots, ballot -> ballot.granted ? 1 : 0) == 1;
+    return Seat.quorumValue(ballots, ballot -> ballot.granted ? 1 : 0) == 1
+        && (ballots.stream().allMatch(ballot -> !ballot.voter || ballot.gone || ballot.sure)
+            || ballots.stream().allMatch(ballot -> ballot.voter || ballot.gone || ballot.granted));
   }
 }

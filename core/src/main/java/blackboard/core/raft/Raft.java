@@ -271,8 +271,9 @@ public final class Raft {
         }
         peerFound(from);
       }
-      case NotLeading notLeading -> {
-        if (notLeading.term() >= term() && leader() == from) {
+      case NotLeading _ -> {
+        // Whatever its term: it may have been removed since it led, and have started again empty.
+        if (leader() == from) {
           loseLeader();
         }
       }
