@@ -43,7 +43,10 @@ and for an origin that was added since the service started and has not been aske
 Two runs with `--bench` never became healthy again: nodes connected and dropped each other for minutes. The first
 was put down to a load average of 1,100. The second was on a half-idle machine, where the nodes were nearly idle
 and the check's own process used two cores. Its proxy searched every process's open files for each new connection, so
-after a cut the greetings timed out and the connections were made again. One search now serves all that wait.
+after a cut the greetings timed out and the connections were made again. The search is now made only during a
+cut, and one serves all that wait. Neither run reached its verdicts; the second had come through 15 faults, and its
+benchmark found 2,995 answers exact. Two more runs failed with "address already in use", on machines whose
+kernel hands out ports from 16,384; the check now reads that range.
 
 `cluster status` once took 7.9 s against its promised 5, at a load average of about 500. It kept the limit in every
 other run.
@@ -57,6 +60,8 @@ and `remove` as the manual gives them, and found nothing untrue.
 |---|---|---|---|---|---|
 | One overloaded machine, 8 minutes | all 15 | 110,280 | 8,203 | 7,796 | The two findings above. |
 | `audit/run` on 8 cores, 4 min 54 s | all 15 | 104,093 | 13,330 | 6,971 | 26 of 26 kept. |
+| `--power`, 90 s | power cuts of one, three and all; four disks stalled; four nodes killed | 17,786 | | | 25 kept; `minority` was not exercised. |
+| `--bench 3000`, 2 minutes | two cuts; four nodes killed | | | | 27 of 27 kept. |
 | Five machines of 2 cores and a client's, TLS, 10 minutes | see below | 149,131 | 15,474 | 13,068 | 23 of 23 kept; the other three need the check's own faults. |
 
 The separate machines were virtual. They lost power, with their unsynced writes, singly, three at once, and three times all

@@ -6,6 +6,7 @@ import struct
 import threading
 import time
 from contextlib import suppress
+from functools import cache
 from pathlib import Path
 
 LOOPBACK = "127.0.0.1"
@@ -36,28 +37,37 @@ class Network:
         spawn(accept)
 
     def carry(self, near, target, real_port):
+        # Finding the owner is slow enough to make a greeting late, so it is left until a cut.
+        source = cache(lambda: self.owner(near))
+
+        def inward():
+            return source(), target
+
+        def outward():
+            return target, source()
+
         with near, suppress(OSError):
-            source = self.owner(near)
-            self.hold(source, target)
+            self.hold(inward)
             with socket.create_connection((LOOPBACK, real_port)) as far:
                 for end in near, far:
                     end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                back = spawn(self.pump, far, near, target, source)
-                self.pump(near, far, source, target)
+                back = spawn(self.pump, far, near, outward)
+                self.pump(near, far, inward)
                 back.join()
 
-    def pump(self, reader, writer, source, target):
+    def pump(self, reader, writer, direction):
         with suppress(OSError):
             while data := reader.recv(1 << 18):
-                self.hold(source, target)
+                self.hold(direction)
                 writer.sendall(data)
         # A cut also hides that the other end has closed.
-        self.hold(source, target)
+        with suppress(OSError):
+            self.hold(direction)
         with suppress(OSError):
             writer.shutdown(socket.SHUT_RDWR)
 
-    def hold(self, source, target):
-        while (source, target) in self.cuts:
+    def hold(self, direction):
+        while self.cuts and direction() in self.cuts:
             time.sleep(0.02)
 
     def owner(self, accepted):

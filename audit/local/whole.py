@@ -128,8 +128,9 @@ def inject(options, cluster, recorder):
 
 def free_ports():
     """They lie below the kernel's own range, so no connection takes one while its node is down."""
+    lowest = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
     while True:
-        first = random.randrange(22_000, 32_000)
+        first = random.randrange(max(1024, lowest - 10_000), max(1025, lowest - PORTS))
         with suppress(OSError), ExitStack() as held:
             for port in range(first, first + PORTS):
                 held.enter_context(socket.create_server((LOOPBACK, port)))
