@@ -1,5 +1,6 @@
 package blackboard.node.process;
 
+import blackboard.wire.program.Budget;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
@@ -60,13 +61,28 @@ final class HeapBudget {
     if (!looksFull()) {
       full = Optional.empty();
     } else if (start - nextCollectionNanos >= 0) {
-      System.gc();
-      full = looksFull() ? Optional.of(reason()) : Optional.empty();
-      long end = System.nanoTime();
-      nextCollectionNanos =
-          end + (end - start) * (full.isPresent() ? GAP_WHEN_FULL : GAP_WHEN_ROOMY);
+      int hoarders = Budget.hoardersStopped();
+      Budget.awaitRunningTasks();
+      collect(hoarders);
     }
     looking.set(false);
+  }
+
+  private void collect(int hoardersBefore) {
+    long start = System.nanoTime();
+    System.gc();
+    Optional<String> found = looksFull() ? Optional.of(reason()) : Optional.empty();
+    long end = System.nanoTime();
+    if (found.isPresent() && full.isEmpty()) {
+      Budget.awaitRunningTasks();
+      if (Budget.hoardersStopped() != hoardersBefore) {
+        // What a runaway task held is free again, and no reason to refuse others. Look once more.
+        return;
+      }
+    }
+    full = found;
+    nextCollectionNanos =
+        end + (end - start) * (found.isPresent() ? GAP_WHEN_FULL : GAP_WHEN_ROOMY);
   }
 
   private static boolean surelyRoomy() {

@@ -46,6 +46,16 @@ public final class Budget {
     return CURRENT.get();
   }
 
+  /** How many tasks of this process were stopped for the memory that they held. */
+  public static int hoardersStopped() {
+    return Watchdog.hoardersStopped();
+  }
+
+  /** Waits, for two seconds at most, until the pieces that run now on any thread have ended. */
+  public static void awaitRunningTasks() {
+    Watchdog.awaitRunningTasks();
+  }
+
   /** Starts a piece of a program's code. Pieces may nest; the outermost one has the budget. */
   public void begin() {
     if (depth++ == 0) {

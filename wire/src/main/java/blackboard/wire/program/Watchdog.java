@@ -48,6 +48,9 @@ final class Watchdog {
    */
   private static final int[] ALLOCATED = new int[COUNTERS * INTS_PER_CACHE_LINE];
 
+  private static final AtomicInteger HOARDERS_STOPPED = new AtomicInteger();
+  private static final long MAX_AWAIT_NANOS = 2_000_000_000;
+
   private static volatile long freeBytesAtLastLook;
 
   private Watchdog() {}
@@ -77,6 +80,22 @@ final class Watchdog {
     if (ALLOCATED[counter] > BYTES_PER_GLANCE) {
       ALLOCATED[counter] = 0;
       glance();
+    }
+  }
+
+  static int hoardersStopped() {
+    return HOARDERS_STOPPED.get();
+  }
+
+  static void awaitRunningTasks() {
+    long start = System.nanoTime();
+    for (Watched watched : THREADS) {
+      long piece = watched.budget.running();
+      while (piece != 0
+          && watched.budget.running() == piece
+          && System.nanoTime() - start < MAX_AWAIT_NANOS) {
+        LockSupport.parkNanos(CLOSE_TICK_NANOS);
+      }
     }
   }
 
@@ -177,6 +196,7 @@ final class Watchdog {
       } else if (cpuNanos - startCpuNanos > Budget.CPU_MILLIS * 1_000_000) {
         stop("it ran for more than " + Budget.CPU_MILLIS / 1000 + " s of processor time");
       } else if (holdsTooMuch(allocated - startAllocated)) {
+        HOARDERS_STOPPED.incrementAndGet();
         stop("it held more than a sixth of the node's memory");
       }
       return true;
