@@ -9,7 +9,7 @@ the campaign in which it first showed.
 cluster grow, and restore the copy. The replica is rightly unsure, and an unsure replica may lead with every
 voter's consent. Its log lists one voter, itself. So it led term 1 again and became sure.
 
-The design's models had assumed three voters throughout. With two in the old log, the other one refuses.
+The design's models had assumed at least three voters throughout.
 
 | option | trouble |
 |---|---|
@@ -46,6 +46,31 @@ doubts the leader, and at each periodic audit.
 *One seed in a campaign of tens of thousands. A whole space stuck.* A node restarts on a saved map and starts to fetch that map's
 jar. The newer map arrives, and its request is ignored because a load is under way. The fetch is then
 cancelled, since no space uses that jar, and nothing asked again. The cancellation now starts the next load.
+
+## Four more, in the first campaign of 100,000
+
+Each showed in one seed, after 48,000 in a row had passed.
+
+**Two voters elected on a forgotten promotion.** *Saved data lost.* A group grows from voters A and B to three.
+B and the newcomer C commit the promotion, and more, while A is down. B is restored from an old copy. A still
+believes in two voters, and has the consent of both. "Every voter" is safe only if any quorum of the next
+configuration includes a voter with a good disk, and here the two share only B. From three voters upward they
+share at least two. One fix was to commit such a promotion only once both old voters hold it, but a new leader
+cannot tell that this has happened, and would wait for a dead node. Instead, an election that counts an unsure
+one of one or two voters needs the learners too. A knows of C, since both voters committed that entry.
+
+**A key was lent without its newest tuples.** *No serial order.* The same leader as above, holding only a newer
+program. In that program a bag had one rule and no other reader, so its arrivals were kept out of the store
+until the batch ended. An older task's release added two, and the next reservation was granted without them.
+Now everything is stored at once while a partition may start no tasks.
+
+**A follower ignored "I do not lead".** *Stuck.* Its leader had been moved out of the group and back in, empty,
+so it answered from term 0, and was taken for stale. The term no longer matters; a wrong guess costs a trial
+vote.
+
+**The first fix on this page deadlocked.** *Stuck.* A lone voter lost its own unsynced promotion of a learner,
+and led on. After a second power cut it heard of "other voters" from that learner and held back for good, while
+the learner's log was too old to win. A learner that it knows of is now simply asked in its election.
 
 ## A trace was out of order across an upgrade
 

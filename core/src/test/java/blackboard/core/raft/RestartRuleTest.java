@@ -184,6 +184,32 @@ class RestartRuleTest {
     assertThat(stage.node(1).committed()).isEmpty();
   }
 
+  @Test
+  void twoVotersDoNotElectBehindTheBackOfALearnerThatMayHaveBeenPromoted() {
+    Stage stage = ledByFirst(2);
+    stage.join(3);
+    Raft first = stage.node(1).raft;
+    first.place(1, List.of(1, 2, 3));
+    for (int i = 0; i < 4; i++) {
+      stage.exchange(letter -> letter.to() != 2 || first.members().voters().size() == 2);
+      stage.node(1).fireTimers();
+    }
+    stage.node(1).write("a");
+    stage.pass(1, 3);
+    assertThat(stage.node(1).committed()).containsExactly("a");
+    assertThat(stage.node(2).raft.members().voters()).containsExactly(1, 2);
+    stage.loseAll();
+
+    stage.wipe(1);
+    stage.campaign(2, 1);
+    stage.pass(1, 2);
+    assertThat(stage.node(2).raft.leader()).isZero();
+
+    stage.campaign(3, 1, 2);
+    stage.pass(1, 2, 3);
+    assertThat(stage.node(2).committed()).containsExactly("a");
+  }
+
   private static void moveAwayBehindTheBackOf(Stage stage, int stale, int leader, int other) {
     List.of(4, 5, 6).forEach(stage::join);
     stage.node(leader).raft.place(1, List.of(4, 5, 6));
