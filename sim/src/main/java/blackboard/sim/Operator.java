@@ -48,6 +48,19 @@ final class Operator {
   void drain(SimNode node) {
     cluster.markDrained(node.id());
     requests.add(askToDrain(node));
+    watchForGhost(node);
+  }
+
+  /**
+   * A node's last request to join can arrive after its drain has ended, and leave a member that no
+   * process stands for. A group that waits for it needs {@code cluster remove}, as for any lost
+   * node.
+   */
+  private void watchForGhost(SimNode node) {
+    if (node.hasLeft() && cluster.map().orElseThrow().member(node.id()).isPresent()) {
+      tellWaitingGroups(node);
+    }
+    world.timeline().after(5 * SECONDS, () -> watchForGhost(node));
   }
 
   private CompletableFuture<Boolean> askToDrain(SimNode node) {
@@ -78,15 +91,23 @@ final class Operator {
 
   /** Removes a node that is gone for good, trying again until it is no member. */
   void remove(SimNode lost) {
-    drain(lost);
+    cluster.markDrained(lost.id());
+    requests.add(askToDrain(lost));
     world.timeline().after(world.dice().spread(SECONDS / 4, 2 * SECONDS), () -> abandon(lost));
+  }
+
+  private void abandon(SimNode lost) {
+    tellWaitingGroups(lost);
+    if (cluster.map().orElseThrow().member(lost.id()).isPresent()) {
+      world.timeline().after(SECONDS, () -> abandon(lost));
+    }
   }
 
   /**
    * Always accepts the risk to saved data. The lost disk is the only bad one, so nothing may in
    * fact be lost.
    */
-  private void abandon(SimNode lost) {
+  private void tellWaitingGroups(SimNode lost) {
     ClusterMap map = cluster.map().orElseThrow();
     List<Integer> gone = List.of(lost.id());
     Health health =
@@ -101,9 +122,6 @@ final class Operator {
         var abandon = new NodeRequest.Abandon(gone, groups);
         var _ = clients.operator().node(cluster.node(node).address(), abandon);
       }
-    }
-    if (map.member(lost.id()).isPresent()) {
-      world.timeline().after(SECONDS, () -> abandon(lost));
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The state of a whole cluster, put together from what single nodes say, so it needs no majority.
@@ -23,6 +24,7 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
    * The state of one group.
    *
    * @param leader the node that serves it, or 0
+   * @param consulted the learners that an election needs, as it does if one of two voters is unsure
    * @param answering the nodes that answered and have a replica
    * @param sure those of them whose disks count towards a majority
    * @param current the voters that the leader finds caught up
@@ -33,6 +35,7 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
       Placement placement,
       int leader,
       List<Integer> voters,
+      List<Integer> consulted,
       List<Integer> answering,
       List<Integer> sure,
       List<Integer> current,
@@ -46,8 +49,9 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
     /** Whether it cannot go on unless it stops counting these nodes. */
     public boolean waitsFor(Collection<Integer> gone) {
       return leader == 0
-          && voters.stream().anyMatch(gone::contains)
-          && 2 * sureVoters(gone) <= voters.size();
+          && (consulted.stream().anyMatch(gone::contains)
+              || (voters.stream().anyMatch(gone::contains)
+                  && 2 * sureVoters(gone) <= voters.size()));
     }
 
     /** Whether some saved data may be only on these nodes. */
@@ -161,10 +165,18 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
         best == null ? List.of() : best.current().stream().filter(sure::contains).toList();
     List<Integer> missing = voters.stream().filter(n -> !answering.contains(n)).sorted().toList();
     List<Integer> behind = voters.stream().filter(n -> !current.contains(n)).sorted().toList();
+    List<Integer> consulted =
+        best == null || voters.size() > 2 || sure.containsAll(voters) ? List.of() : best.learners();
     String problem = "";
     if (leader == 0 || 2 * missing.size() >= voters.size()) {
       leader = 0;
-      problem = whyLeaderless(voters, missing, sure);
+      problem =
+          whyLeaderless(
+              voters,
+              Stream.concat(
+                      missing.stream(), consulted.stream().filter(n -> !answering.contains(n)))
+                  .toList(),
+              sure);
     } else if (!missing.isEmpty()) {
       problem = "working without " + name(missing);
     } else if (!behind.isEmpty()) {
@@ -174,7 +186,8 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
     } else if (!replicas.values().stream().allMatch(NodeStatus.Replica::ready)) {
       problem = "loading the program";
     }
-    return new GroupHealth(group, placement, leader, voters, answering, sure, current, problem);
+    return new GroupHealth(
+        group, placement, leader, voters, consulted, answering, sure, current, problem);
   }
 
   private static String whyLeaderless(

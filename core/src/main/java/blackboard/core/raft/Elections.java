@@ -99,7 +99,18 @@ final class Elections {
               && raft.leader() == 0
               && raft.memory.voteFor(from, ask.bootId());
     }
-    raft.send(from, vote(granted ? ask.term() : raft.term(), ask.trial(), granted, ask.bootId()));
+    boolean unpromoted =
+        !raft.members().voters().contains(raft.self) && !raft.memory.isOutdated(ask.reachedEpoch());
+    raft.send(
+        from,
+        new Vote(
+            granted ? ask.term() : raft.term(),
+            ask.trial(),
+            granted,
+            ask.bootId(),
+            raft.log.bootId(),
+            raft.log.sure(),
+            unpromoted));
     if (ask.trial() && !granted && raft.leader() != 0) {
       raft.checkLeader(from);
     } else if (order < 0 && raft.leader() == 0 && trial == null && poll == null) {
@@ -132,7 +143,7 @@ final class Elections {
     // Its own vote counts only once it is durable, like any other.
     raft.log.sync(() -> {
       if (opened.equals(poll)) {
-        opened.record(raft.self, vote(term, false, true, raft.log.bootId()));
+        opened.record(raft.self, ownVote(term, false));
         conclude();
       }
     });
@@ -160,7 +171,7 @@ final class Elections {
     } else if (mayStand()) {
       retryLater();
       Poll opened = open(raft.term() + 1, true);
-      opened.record(raft.self, vote(opened.term, true, true, raft.log.bootId()));
+      opened.record(raft.self, ownVote(opened.term, true));
       trial = opened;
       conclude();
     } else {
@@ -221,8 +232,9 @@ final class Elections {
         raft.members().reachedEpoch());
   }
 
-  private Vote vote(long term, boolean isTrial, boolean granted, long candidateBootId) {
-    return new Vote(term, isTrial, granted, candidateBootId, raft.log.bootId(), raft.log.sure());
+  private Vote ownVote(long term, boolean isTrial) {
+    long bootId = raft.log.bootId();
+    return new Vote(term, isTrial, true, bootId, bootId, raft.log.sure(), false);
   }
 
   /** Positive if the candidate's log is ahead of this replica's. */

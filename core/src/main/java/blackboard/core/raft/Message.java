@@ -38,9 +38,20 @@ public sealed interface Message {
       long term, boolean trial, long bootId, long lastIndex, long lastTerm, long reachedEpoch)
       implements Message {}
 
-  /** A vote names the boot id that it is for. A refusal carries the voter's own term. */
+  /**
+   * A vote names the boot id that it is for. A refusal carries the voter's own term.
+   *
+   * @param unpromoted whether the sender's own log does not make it a voter, which is all that a
+   *     candidate needs to know of its learners
+   */
   record Vote(
-      long term, boolean trial, boolean granted, long candidateBootId, long bootId, boolean sure)
+      long term,
+      boolean trial,
+      boolean granted,
+      long candidateBootId,
+      long bootId,
+      boolean sure,
+      boolean unpromoted)
       implements Message {}
 
   /** The leader hands over: the receiver stands for election without a trial. */

@@ -35,7 +35,10 @@ final class Poll {
   void record(int node, Vote vote) {
     for (Ballot ballot : ballots) {
       if (ballot.node == node && !ballot.granted) {
-        ballot.granted = vote.granted() && vote.term() == term;
+        // A learner's log may be ahead of every voter's, with entries that never committed.
+        ballot.granted =
+            (vote.granted() && vote.term() == term)
+                || (!ballot.voter && vote.unpromoted() && (vote.trial() || vote.term() == term));
         ballot.bootId = vote.bootId();
         ballot.sure = vote.sure();
       }

@@ -79,7 +79,7 @@ class RestartRuleTest {
     wiped.fireTimers();
     stage.loseAll();
     for (int voter : List.of(2, 3)) {
-      stage.deliver(new Letter(voter, 1, new Vote(1, true, true, wiped.bootId(), 9, true)));
+      stage.deliver(new Letter(voter, 1, new Vote(1, true, true, wiped.bootId(), 9, true, false)));
     }
     assertThat(wiped.raft.term()).as("it stands in its old term").isEqualTo(1);
     oldVotes.forEach(stage::deliver);
