@@ -132,7 +132,10 @@ public final class Partition implements Machine {
     long now = surroundings.nanos();
     if (now - trimNanos >= 0) {
       trimNanos = now + TRIM_MILLIS * 1_000_000;
-      mayTrimLater = snapshots.trim(versionsToKeep());
+      int fewest = versionsToKeepWhenFull();
+      snapshots.trim(surroundings.full().isEmpty() ? Snapshots.USUALLY_KEPT : fewest);
+      // The node may fill up while this replica is idle, and nothing else would then wake it.
+      mayTrimLater = snapshots.holdsMoreThan(fewest);
     }
     load =
         term == null
@@ -148,10 +151,7 @@ public final class Partition implements Machine {
    * An old version holds on to tuples that have been taken since, and a full node needs that room.
    * Only a space that works in runs is read at its last version.
    */
-  private int versionsToKeep() {
-    if (surroundings.full().isEmpty()) {
-      return Snapshots.USUALLY_KEPT;
-    }
+  private int versionsToKeepWhenFull() {
     return surroundings.program().map(loaded -> loaded.schema().inRuns() ? 1 : 0).orElse(1);
   }
 

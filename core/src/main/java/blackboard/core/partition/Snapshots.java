@@ -96,11 +96,11 @@ final class Snapshots {
   }
 
   /**
-   * Lets go of what nobody should need, and returns whether more may be let go later.
+   * Lets go of what nobody should need.
    *
    * @param kept how many versions stay however old they are
    */
-  synchronized boolean trim(int kept) {
+  synchronized void trim(int kept) {
     long now = nanos.getAsLong();
     while (recent.size() > MAX_KEPT
         || (recent.size() > kept
@@ -108,7 +108,10 @@ final class Snapshots {
       recent.pollFirstEntry();
     }
     pins.values().removeIf(pin -> now - pin.endNanos > 0);
-    return recent.size() > kept || !pins.isEmpty();
+  }
+
+  synchronized boolean holdsMoreThan(int versions) {
+    return recent.size() > versions || !pins.isEmpty();
   }
 
   private void add(long version, Store state, @Nullable Store late) {
