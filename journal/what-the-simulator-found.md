@@ -72,6 +72,25 @@ vote.
 and led on. After a second power cut it heard of "other voters" from that learner and held back for good, while
 the learner's log was too old to win. A learner that it knows of is now simply asked in its election.
 
+**The fix for the two voters was wrong at first.** The same 100,000 seeds then had 21 stuck groups. A learner's
+log can be ahead of both voters', and it refused them for ever; or it was dead, and nothing told the operator. A
+learner is now asked only whether its own log makes it a voter, and `cluster remove` counts one that an election
+waits for. One of the 21 needed the simulated operator to do more: a drained node's last request to join arrived
+after its drain and left a member with no process, which must be removed like any lost node.
+
+## What is still open
+
+With those fixes, at 311b447, seeds 1 to 100,000 passed. But they were the seeds that the fixes had been made
+for. The next 100,000, from 1,000,001, had six failures, so the true rate is about one in 17,000.
+
+| seed | what is known |
+|---|---|
+| 1045722, 1055118 | The disk was full at the first start. The saved map is a cache that a full disk may skip, so probably the node kept its identity and lost the map that founds the control group. |
+| 1035937 | A node deleted a replica, and came back with map 17 after holding map 20. So the map had not been saved before the delete, which the fence against revived groups relies on. Here the space had been dropped; the same steps during a move were not seen, and are not ruled out. |
+| 1001050 | The price of asking learners. The control group's log named a learner that no node's saved map did yet. The learner should answer "not promoted" without a replica. |
+| 1040668 | The survivors disagreed on whether there were three voters or four, and `cluster remove` judged by the wrong one. |
+| 1069138 | The removal was never sent, probably because a group that was still forming had a voter with no replica, which the command refuses. |
+
 ## A trace was out of order across an upgrade
 
 *One in 1,000. A false alarm.* One revision tests for absence, and the next emits into that bag freely. The
