@@ -17,7 +17,7 @@ public final class SavedMap {
   }
 
   static void write(Storage storage, ClusterMap map, Runnable done) {
-    storage.writeBlob(NAME, Codec.of(ClusterMap.class).encode(map), done);
+    storage.saveBlob(NAME, Codec.of(ClusterMap.class).encode(map), done);
   }
 
   /** Whether the folder is that of a cluster's only node, so that no peer could repair it. */

@@ -1,5 +1,6 @@
 package blackboard.core.log;
 
+import java.util.function.Consumer;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
@@ -50,7 +51,8 @@ final class Blobs {
     }
   }
 
-  void write(String name, byte[] bytes, Runnable done) {
+  /** Tells {@code done} whether the disk had room. */
+  void write(String name, byte[] bytes, Consumer<Boolean> done) {
     if (!name.matches("[A-Za-z0-9._-]{1,200}")) {
       throw new IllegalArgumentException("'" + name + "' cannot be part of a file's name");
     }
@@ -60,7 +62,7 @@ final class Blobs {
           if (hadRoom) {
             names.add(name);
           }
-          done.run();
+          done.accept(hadRoom);
         });
   }
 

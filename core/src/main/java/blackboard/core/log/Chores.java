@@ -8,6 +8,8 @@ import java.util.function.Consumer;
 
 /** Slow file work, done in the background one job at a time and in the order it was asked for. */
 final class Chores {
+  private static final long RETRY_MILLIS = 200;
+
   private record Chore(Runnable job, Consumer<Boolean> done) {}
 
   private final Network loop;
@@ -30,6 +32,11 @@ final class Chores {
     if (queue.size() == 1) {
       startNext();
     }
+  }
+
+  /** Runs something on the loop thread after a pause in which the disk may have gained room. */
+  void later(Runnable retry) {
+    loop.schedule(RETRY_MILLIS, retry);
   }
 
   void close() {
