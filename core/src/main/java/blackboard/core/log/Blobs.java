@@ -1,11 +1,11 @@
 package blackboard.core.log;
 
-import java.util.function.Consumer;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 
 /**
  * Small named files that are replaced whole. The witness does not cover them, so they may hold only

@@ -213,13 +213,16 @@ public final class Storage implements AutoCloseable {
 
   /** Replaces a small file that a restart relies on: on a full disk, it waits for room. */
   public void saveBlob(String name, byte[] bytes, Runnable done) {
-    blobs.write(name, bytes, hadRoom -> {
-      if (hadRoom) {
-        done.run();
-      } else {
-        chores.later(() -> saveBlob(name, bytes, done));
-      }
-    });
+    blobs.write(
+        name,
+        bytes,
+        hadRoom -> {
+          if (hadRoom) {
+            done.run();
+          } else {
+            chores.later(() -> saveBlob(name, bytes, done));
+          }
+        });
   }
 
   public void deleteBlob(String name) {
