@@ -1,16 +1,27 @@
 package meridian.index;
 
 import blackboard.client.AsyncSpace;
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.client.Saved;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 
 /** Writes tuples from many threads, in batches, and holds the threads back if the cluster lags. */
 final class Upload {
   private static final int BATCH_TUPLES = 256;
   private static final int BATCHES_IN_FLIGHT = 96;
+
+  private static final long PATIENCE_NANOS = TimeUnit.MINUTES.toNanos(5);
+
+  /** Not the common pool, whose threads may all be building cells and waiting for room. */
+  private static final Executor LATER =
+      CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS, Thread::startVirtualThread);
 
   private final AsyncSpace space;
   private final Semaphore room = new Semaphore(BATCHES_IN_FLIGHT);
@@ -54,7 +65,7 @@ final class Upload {
     CompletableFuture<?> saved;
     room.acquireUninterruptibly();
     try {
-      saved = space.write(tuples);
+      saved = write(tuples, System.nanoTime());
     } catch (RuntimeException e) {
       saved = CompletableFuture.failedFuture(e);
     }
@@ -64,6 +75,23 @@ final class Upload {
             failure.completeExceptionally(error);
           }
           room.release();
+        });
+  }
+
+  /**
+   * Batches of large cells can fill the client's own queue, and a refused write changed nothing.
+   */
+  private CompletableFuture<Saved> write(List<Record> tuples, long firstTriedNanos) {
+    return space
+        .write(tuples)
+        .exceptionallyCompose(error -> {
+          Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+          boolean busy = cause instanceof Refused refused && refused.reason() == Reason.BUSY;
+          if (!busy || System.nanoTime() - firstTriedNanos > PATIENCE_NANOS) {
+            return CompletableFuture.failedFuture(error);
+          }
+          return CompletableFuture.completedFuture(tuples)
+              .thenComposeAsync(again -> write(again, firstTriedNanos), LATER);
         });
   }
 
