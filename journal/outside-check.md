@@ -71,3 +71,6 @@ storms at the hub (2,847 answers checked, none wrong), and `bench relay` over an
 were exact, and one could not start because every node was off.
 
 Not done: twenty minutes on separate machines, and faults beside the main job's 40,000 updates a second.
+
+The last two full runs kept 26 of 26: at 0f0de6f, and at 5dd82d3, after the runtime's last fix. In the second, the check's own
+pool of processes hung while ending, so its verdicts come from `audit/run check` on the same record.

@@ -91,6 +91,11 @@ for. The next 100,000, from 1,000,001, had six failures, so the true rate is abo
 | 1040668 | The survivors disagreed on whether there were three voters or four, and `cluster remove` judged by the wrong one. |
 | 1069138 | The removal was never sent, probably because a group that was still forming had a voter with no replica, which the command refuses. |
 
+The first three seeds had one cause: on a full disk, saving the map was reported done without being written. It now waits
+for room (5dd82d3), and they pass on 311b447 with that change alone. The other three are not fixed. At 5dd82d3 those seeds
+do other things: the 100,000 from 1,000,001 all pass, and of the first 100,000, seed 84924 stalls with a node that stays
+marked as down. It has not been diagnosed.
+
 ## A trace was out of order across an upgrade
 
 *One in 1,000. A false alarm.* One revision tests for absence, and the next emits into that bag freely. The
