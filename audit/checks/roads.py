@@ -31,6 +31,9 @@ def exactness(folder, rows, origins, answers):
     with multiprocessing.get_context("fork").Pool(workers) as pool:
         for mistakes in pool.starmap(mistakes_in, shares):
             verdict.violations += mistakes
+        # Left to be terminated, a worker can hang in the signal handler that it inherited.
+        pool.close()
+        pool.join()
     routes = [answer for answer in answers if answer["op"] == "road.route"]
     verdict.saw("pairs", sum("from" in route["ask"] for route in routes))
     verdict.saw("from origins", sum("origin" in route["ask"] for route in routes))
