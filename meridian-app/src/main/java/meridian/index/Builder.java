@@ -47,7 +47,9 @@ final class Builder {
     this.names = new long[graph.vertexCount()];
     name(root);
     this.origins =
-        origins.stream().map(origin -> RoadIndex.standing(origin, this::nameOfId)).toList();
+        origins.stream()
+            .map(origin -> RoadIndex.standing(origin, id -> names[vertexOf(graph, id)]))
+            .toList();
     for (Standing origin : this.origins) {
       origin
           .membersByCell()
@@ -75,12 +77,17 @@ final class Builder {
     tree.children().parallelStream().forEach(this::name);
   }
 
-  private long nameOfId(long id) {
+  /** Refuses origins that could not be built. */
+  static void check(Graph graph, List<Origin> origins) {
+    origins.forEach(origin -> RoadIndex.standing(origin, id -> vertexOf(graph, id)));
+  }
+
+  private static int vertexOf(Graph graph, long id) {
     int vertex = graph.vertexOf(id);
     if (vertex < 0) {
       throw new BadInputException("an origin has the vertex " + id + ", which the graph lacks");
     }
-    return names[vertex];
+    return vertex;
   }
 
   /**

@@ -33,30 +33,33 @@ record CellTree(long cell, long firstCell, int[] natives, List<CellTree> childre
     }
   }
 
+  /** Plans cells that all have place 0, until {@link Dealer} spreads them. */
   static CellTree of(Piece root, Sizes sizes) {
-    return new Planner(sizes).plan(root, Planner.NO_PLACE);
+    return new Planner(sizes).plan(root);
+  }
+
+  /** Takes its first cell from its children. */
+  static CellTree of(long cell, int[] natives, List<CellTree> children) {
+    long firstCell = children.isEmpty() ? cell : children.getFirst().firstCell();
+    return new CellTree(cell, firstCell, natives, children);
   }
 
   private static final class Planner {
-    static final int NO_PLACE = -1;
-
     final Sizes sizes;
-    final int[] placesGiven = new int[16];
     int cellCount;
 
     Planner(Sizes sizes) {
       this.sizes = sizes;
     }
 
-    CellTree plan(Piece top, int sharedPlace) {
+    CellTree plan(Piece top) {
       int level = sizes.level(top);
-      int place = sharedPlace == NO_PLACE ? nextPlace(level) : sharedPlace;
       IntArrayList natives = new IntArrayList();
       List<Piece> lower = new ArrayList<>();
       absorb(top, level, natives, lower);
       List<CellTree> children = new ArrayList<>();
       for (Piece piece : lower) {
-        children.add(plan(piece, level <= Names.LOCAL_LEVEL ? place : NO_PLACE));
+        children.add(plan(piece));
       }
       if (natives.size() > Names.MAX_NATIVES || cellCount == Names.MAX_CELLS) {
         throw new BadInputException(
@@ -64,9 +67,7 @@ record CellTree(long cell, long firstCell, int[] natives, List<CellTree> childre
                 + natives.size()
                 + " vertices");
       }
-      long cell = Names.cell(cellCount++, place, level);
-      long firstCell = children.isEmpty() ? cell : children.getFirst().firstCell();
-      return new CellTree(cell, firstCell, natives.toArray(), children);
+      return of(Names.cell(cellCount++, level), natives.toArray(), children);
     }
 
     void absorb(Piece piece, int level, IntArrayList natives, List<Piece> lower) {
@@ -78,15 +79,6 @@ record CellTree(long cell, long firstCell, int[] natives, List<CellTree> childre
           lower.add(child);
         }
       }
-    }
-
-    /**
-     * Counts with the bits reversed, so that any run of neighbours in one stage, such as the
-     * districts of a busy city, lies evenly over the partitions.
-     */
-    int nextPlace(int level) {
-      int count = placesGiven[Math.max(level, Names.LOCAL_LEVEL)]++;
-      return Integer.reverse(count) >>> (Integer.SIZE - Names.PLACE_BITS);
     }
   }
 }

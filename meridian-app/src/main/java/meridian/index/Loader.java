@@ -62,13 +62,15 @@ public final class Loader {
 
   void load(Graph graph, List<Origin> origins, boolean replace, CellTree.Sizes sizes) {
     refuseIfLoaded(state(), replace);
+    Builder.check(graph, origins);
     var dissection =
         new Dissection(sizes.leaf(), percentages("cutting the graph into cells", graph));
-    var builder =
-        new Builder(
-            graph, origins, CellTree.of(dissection.of(graph), sizes), sizes.widestBoundary());
+    CellTree cells = CellTree.of(dissection.of(graph), sizes);
 
     Space space = freshSpace(replace);
+    var builder =
+        new Builder(
+            graph, origins, Dealer.deal(cells, space.spec().partitions()), sizes.widestBoundary());
     Upload upload = new Upload(space.async());
     Catalog catalog = builder.build(upload::add, percentages("building and saving cells", graph));
     upload.finish();

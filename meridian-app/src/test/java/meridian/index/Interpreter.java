@@ -37,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  * changes an array without storing it loses the change, as it would on a cluster.
  */
 class Interpreter implements Tables {
+  static final int PARTITIONS = Integer.getInteger("partitions", 12);
+
   private static final Schema SCHEMA = Schema.of(new Meridian(), null);
 
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
@@ -56,6 +58,7 @@ class Interpreter implements Tables {
   /** Loads a graph as the loader would. */
   void load(Graph graph, List<Origin> origins, CellTree.Sizes sizes) {
     CellTree tree = CellTree.of(new Dissection(sizes.leaf(), _ -> {}).of(graph), sizes);
+    tree = Dealer.deal(tree, PARTITIONS);
     write(new Builder(graph, origins, tree, sizes.widestBoundary()).build(this::write, _ -> {}));
   }
 
@@ -117,6 +120,10 @@ class Interpreter implements Tables {
 
   /** Called for each tuple that is written or emitted to a bag. */
   void sent(Object tuple, int bytes) {}
+
+  static int partitionOf(long cell) {
+    return SCHEMA.type(Clique.class).partitionOf(Names.key(cell), PARTITIONS);
+  }
 
   private static At at(TupleType type, Object tuple) {
     return new At(type, (Long) type.rawKeyOf(tuple));

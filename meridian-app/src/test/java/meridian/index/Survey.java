@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -34,6 +35,7 @@ final class Survey extends Interpreter {
   private static final int LEVELS = 16;
 
   private final LongAdder storedBytes = new LongAdder();
+  private final Map<Long, Long> bytesByKey = new ConcurrentHashMap<>();
   private final long[] tasks = new long[LEVELS];
   private final long[] nanos = new long[LEVELS];
   private final long[] longestNanos = new long[LEVELS];
@@ -119,6 +121,7 @@ final class Survey extends Interpreter {
       levels.get(Names.level(shape.cell())).add(shape);
       Arrays.stream(shape.children().cells()).forEach(cells::add);
     }
+    describePartitions(levels);
     System.out.println(
         "level   cells  open  own mean/max  boundary mean/max        arcs    triangles");
     for (List<Shape> level : levels) {
@@ -139,6 +142,22 @@ final class Survey extends Interpreter {
             level.stream().mapToLong(Survey::triangles).sum());
       }
     }
+  }
+
+  private void describePartitions(List<List<Shape>> levels) {
+    long[] bytes = new long[PARTITIONS];
+    levels.stream()
+        .flatMap(List::stream)
+        .forEach(
+            shape -> bytes[partitionOf(shape.cell())] += bytesByKey.get(Names.key(shape.cell())));
+    var spread = Arrays.stream(bytes).summaryStatistics();
+    System.out.printf(
+        "%d partitions, MB: first %.1f, least %.1f, mean %.1f, most %.1f%n",
+        PARTITIONS,
+        bytes[0] / 1e6,
+        spread.getMin() / 1e6,
+        spread.getAverage() / 1e6,
+        spread.getMax() / 1e6);
   }
 
   private static long triangles(Shape shape) {
@@ -278,6 +297,7 @@ final class Survey extends Interpreter {
   void stored(long key, byte[] before, byte[] after) {
     if (before == null) {
       storedBytes.add(after.length);
+      bytesByKey.merge(key, (long) after.length, Long::sum);
       return;
     }
     comparisons.add(() -> {

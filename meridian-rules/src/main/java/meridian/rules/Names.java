@@ -28,9 +28,14 @@ public final class Names {
 
   private Names() {}
 
-  /** Names a cell; {@code place} says where in the range of keys its tuples go. */
-  public static long cell(int number, int place, int level) {
-    return (long) number << 16 | (long) place << 4 | level;
+  /** Names a cell that has no place yet. */
+  public static long cell(int number, int level) {
+    return (long) number << 16 | level;
+  }
+
+  /** Completes a cell's name with where in the range of keys its tuples go. */
+  public static long placed(long cell, int place) {
+    return cell | (long) place << 4;
   }
 
   /** The key of all of a cell's tuples. */
