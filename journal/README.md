@@ -16,7 +16,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Tasks with keys on several partitions reserve them in rounds](reserving-in-rounds.md)
 - [The end of a run is found with hashed channel counts](finding-the-end.md)
 - [What a tiny task costs, and where relay and hot stop](cost-of-a-tiny-task.md)
-- [Two ways in which a node wrongly stayed full](a-full-heap-that-was-not.md)
+- [Three ways in which a node wrongly stayed full](a-full-heap-that-was-not.md)
 - [Snapshots: the state on leaving a version, plus late chunks](snapshots-without-stopping.md)
 
 ## Replication and nodes

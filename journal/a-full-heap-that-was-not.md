@@ -1,7 +1,7 @@
-# Two ways in which a node wrongly stayed full
+# Three ways in which a node wrongly stayed full
 
-A node refuses writes when a collection finds its heap three quarters full. Two tests of that failed now and then on a
-loaded machine, and both times the product was wrong.
+A node refuses writes when a collection finds its heap three quarters full. Three tests met that refusal now and then, and
+each time the product was wrong.
 
 **A runaway task's memory counted as tuples.** The first whole run of `./test` failed because a write was refused just
 after a hoarding task had been parked. The collection had happened while the task ran, and a verdict of "full" stands for
@@ -15,4 +15,21 @@ woken. A replica now looks each second for as long as it holds anything that it 
 times in 32, which alone would be weak evidence; the heap histograms are the stronger. The price is one step a second for
 an idle replica.
 
-The simulator does not model the heap, so it could have found neither.
+**Old versions were bounded by time and count, but not by bytes.** `SnapshotsTest` passed on a loaded machine and failed on
+an idle one, with 293 MiB held for 3 MB of tuples. My first suspect, garbage counted as live, was wrong: the verdict follows a
+full collection. With the data folders in memory, to stand in for an idle disk, it failed at the first try, and a class
+histogram showed 2,448 snapshots holding 222 MB. A replica kept every version of the last 1.5 s, and each run replaced twenty
+16 KB rows. So the faster the machine, the sooner it called itself full.
+
+| Option | Why not, or why |
+|---|---|
+| Slow the test's feed | Any user with large rows and quick runs would meet the same refusal. |
+| Drop old versions when the heap is found full, then collect again | A full collection in every cycle, and larger rows could overrun the heap between two looks. |
+| A bound for each partition | It is either too small for a node with one partition or too large for one with 200. |
+| A shared account that each version pays into and back | Every way in which a replica ends must remember to pay back. |
+| **A second clock, which counts the bytes that the node has replaced** | Chosen. A version expires after 1.5 s or an eighth of the heap, whichever is first. Nothing is paid back. |
+
+Only the last was built. The count is an estimate from two counters in the store, bytes put and pages copied, because an exact
+one would walk both trees on every replica for every run. The same test now peaks at 53 MB of rows, against a bound of 54.
+
+The simulator does not model the heap, so it could have found none of these.

@@ -42,6 +42,7 @@ public final class Node implements Network.Receiver, AutoCloseable {
    * @param address where others reach this node, as {@code host:port}
    * @param http the URL of its HTTP service, or empty
    * @param queueBytes what one partition may keep queued, for each purpose
+   * @param oldVersionBytes what all partitions together may hold for readers who might come
    */
   public record Config(
       int id,
@@ -53,6 +54,7 @@ public final class Node implements Network.Receiver, AutoCloseable {
       String zone,
       int cores,
       long queueBytes,
+      long oldVersionBytes,
       Limits limits,
       Tuning tuning) {}
 

@@ -127,6 +127,7 @@ final class SimNode {
                 "",
                 1,
                 sizes.partitionQueueBytes(),
+                sizes.oldVersionBytes(),
                 sizes.limits(),
                 sizes.tuning()),
             new Node.Parts(

@@ -6,7 +6,12 @@ import blackboard.core.log.Storage;
 import java.util.List;
 
 /** The settings of all of one cluster's nodes. */
-record Sizes(Storage.Options storage, Limits limits, Tuning tuning, long partitionQueueBytes) {
+record Sizes(
+    Storage.Options storage,
+    Limits limits,
+    Tuning tuning,
+    long partitionQueueBytes,
+    long oldVersionBytes) {
   private static final long HOUR_MILLIS = 3_600_000;
 
   /** Whether a node that holds nothing may be forgotten within a simulation. */
@@ -36,6 +41,7 @@ record Sizes(Storage.Options storage, Limits limits, Tuning tuning, long partiti
             1000,
             dice.nextInt(1, 4),
             dice.nextBoolean() ? 2 : 80),
-        dice.spread(512, 1 << 20));
+        dice.spread(512, 1 << 20),
+        dice.spread(256 << 10, 64 << 20));
   }
 }

@@ -26,7 +26,8 @@ final class Script {
           new Storage.Options(64 << 10, 512 << 10, 1 << 20, 64 << 20),
           Limits.forHeap(1L << 30),
           Tuning.DEFAULT,
-          256 << 10);
+          256 << 10,
+          128 << 20);
 
   final World world = World.of(1, _ -> {});
   final SimCluster cluster;

@@ -2,6 +2,7 @@ package blackboard.core.control;
 
 import blackboard.core.Node;
 import blackboard.core.partition.Surroundings;
+import blackboard.core.partition.Turnover;
 import blackboard.wire.program.Layout;
 import blackboard.wire.program.Schema;
 import blackboard.wire.space.SpaceSpec;
@@ -13,6 +14,7 @@ final class LocalSpace implements Surroundings {
   private final Node.Config config;
   private final Node.Parts parts;
   private final Jars jars;
+  private final Turnover turnover;
   private final Runnable wake;
   private volatile Optional<Loaded> loaded = Optional.empty();
   private SpaceSpec wanted;
@@ -25,11 +27,18 @@ final class LocalSpace implements Surroundings {
    *
    * @param wake steps the space's partitions
    */
-  LocalSpace(SpaceSpec spec, Node.Config config, Node.Parts parts, Jars jars, Runnable wake) {
+  LocalSpace(
+      SpaceSpec spec,
+      Node.Config config,
+      Node.Parts parts,
+      Jars jars,
+      Turnover turnover,
+      Runnable wake) {
     wanted = spec;
     this.config = config;
     this.parts = parts;
     this.jars = jars;
+    this.turnover = turnover;
     this.wake = wake;
   }
 
@@ -119,5 +128,10 @@ final class LocalSpace implements Surroundings {
   @Override
   public long queueBytes() {
     return config.queueBytes();
+  }
+
+  @Override
+  public Turnover turnover() {
+    return turnover;
   }
 }

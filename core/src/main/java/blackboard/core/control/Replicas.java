@@ -6,6 +6,7 @@ import blackboard.core.host.GroupStatus;
 import blackboard.core.host.Host;
 import blackboard.core.machine.Machine;
 import blackboard.core.partition.Partition;
+import blackboard.core.partition.Turnover;
 import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlRequest;
@@ -49,6 +50,7 @@ final class Replicas {
   private final Host host;
   private final Calls calls;
   private final Jars jars;
+  private final Turnover turnover;
   private final LoadMeter meter;
   private final LoneVoters loneVoters;
   private final TreeMap<Group, Replica> open = new TreeMap<>();
@@ -70,6 +72,7 @@ final class Replicas {
       LoadMeter meter) {
     this.self = self;
     this.config = config;
+    turnover = new Turnover(config.oldVersionBytes());
     this.parts = parts;
     this.host = host;
     this.calls = calls;
@@ -131,7 +134,8 @@ final class Replicas {
         spaces.computeIfAbsent(
             spec.id(),
             id ->
-                new LocalSpace(spec, config, parts, jars, () -> groupsOf(id).forEach(host::wake)));
+                new LocalSpace(
+                    spec, config, parts, jars, turnover, () -> groupsOf(id).forEach(host::wake)));
     var partition = new Partition(group, spec, space);
     meter.add(group, partition);
     return partition;

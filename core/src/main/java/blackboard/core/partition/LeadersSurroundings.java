@@ -25,4 +25,9 @@ record LeadersSurroundings(Surroundings node, Leadership leadership) implements 
   public long queueBytes() {
     return node.queueBytes();
   }
+
+  @Override
+  public Turnover turnover() {
+    return node.turnover();
+  }
 }

@@ -59,7 +59,7 @@ public final class Partition implements Machine {
     this.group = group;
     this.spec = spec;
     this.surroundings = surroundings;
-    snapshots = new Snapshots(surroundings::nanos);
+    snapshots = new Snapshots(surroundings::nanos, surroundings.turnover());
     position = new EntryHeader(Phase.first(spec.firstVersion()));
     trimNanos = surroundings.nanos();
   }

@@ -19,19 +19,35 @@ final class Snapshot {
   private static final long FIRST_LATE_ROW = 1L << 61;
 
   final long version;
-  final long closedNanos;
   private final int revision;
-  private Store state;
+  private final long lateBytes;
+  private volatile Store state;
   private @Nullable Store late;
   private long nextRow = FIRST_LATE_ROW;
 
   /** {@code late} is the state just before the version closed, if anything can have come late. */
-  Snapshot(long version, Store left, @Nullable Store late, long closedNanos) {
+  Snapshot(long version, Store left, @Nullable Store late) {
     this.version = version;
-    this.closedNanos = closedNanos;
     this.state = left;
-    this.late = late == null || late.isEmpty(Trees.LATE) ? null : late;
+    this.late = late == null || late.isEmpty(Trees.LATE) ? null : chunksOf(late);
+    lateBytes = late == null ? 0 : late.sizeBytes(Trees.LATE);
     revision = Meta.of(left, 0).phase().revision();
+  }
+
+  /** The rest of that state would be a second version's worth of memory. */
+  private static Store chunksOf(Store late) {
+    Store chunks = late.fork();
+    for (int tree = 0; tree < chunks.treeCount(); tree++) {
+      if (tree != Trees.LATE) {
+        chunks.clear(tree);
+      }
+    }
+    return chunks;
+  }
+
+  /** Roughly the heap that this holds beyond a later state. It does not wait for a reader. */
+  long bytesNotIn(Store later) {
+    return later.bytesReplacedSince(state) + lateBytes;
   }
 
   synchronized Store state(Surroundings.Loaded program) {

@@ -19,18 +19,22 @@ final class Snapshots {
   private static final int MAX_PINS = 10_000;
   private static final long MAX_PIN_MILLIS = 10 * 60_000;
 
+  private record Recent(Snapshot snapshot, long closedNanos, long closedTurnover) {}
+
   private record Pin(Snapshot snapshot, long endNanos) {}
 
   private final LongSupplier nanos;
-  private final TreeMap<Long, Snapshot> recent = new TreeMap<>();
+  private final Turnover turnover;
+  private final TreeMap<Long, Recent> recent = new TreeMap<>();
   private final Map<Long, Pin> pins = new HashMap<>();
   private long newestClosed = -1;
 
   /** The state on leaving the version that is not closed yet, if this replica saw that happen. */
   private @Nullable Store left;
 
-  Snapshots(LongSupplier nanos) {
+  Snapshots(LongSupplier nanos, Turnover turnover) {
     this.nanos = nanos;
+    this.turnover = turnover;
   }
 
   /** Notes a committed entry that moves the replica on from a frozen state. */
@@ -71,9 +75,9 @@ final class Snapshots {
   }
 
   synchronized @Nullable Snapshot find(long version) {
-    Snapshot snapshot = recent.get(version);
-    if (snapshot != null) {
-      return snapshot;
+    Recent kept = recent.get(version);
+    if (kept != null) {
+      return kept.snapshot;
     }
     for (Pin pin : pins.values()) {
       if (pin.snapshot.version == version) {
@@ -103,11 +107,14 @@ final class Snapshots {
   synchronized void trim(int kept) {
     long now = nanos.getAsLong();
     while (recent.size() > MAX_KEPT
-        || (recent.size() > kept
-            && now - recent.firstEntry().getValue().closedNanos > KEEP_NANOS)) {
+        || (recent.size() > kept && hasExpired(recent.firstEntry().getValue(), now))) {
       recent.pollFirstEntry();
     }
     pins.values().removeIf(pin -> now - pin.endNanos > 0);
+  }
+
+  private boolean hasExpired(Recent version, long now) {
+    return now - version.closedNanos > KEEP_NANOS || turnover.hasExpired(version.closedTurnover);
   }
 
   synchronized boolean holdsMoreThan(int versions) {
@@ -115,7 +122,11 @@ final class Snapshots {
   }
 
   private void add(long version, Store state, @Nullable Store late) {
-    recent.putIfAbsent(version, new Snapshot(version, state, late, nanos.getAsLong()));
+    long replacedBytes =
+        recent.isEmpty() ? 0 : recent.lastEntry().getValue().snapshot.bytesNotIn(state);
+    var snapshot = new Snapshot(version, state, late);
+    recent.putIfAbsent(
+        version, new Recent(snapshot, nanos.getAsLong(), turnover.advance(replacedBytes)));
     trim(USUALLY_KEPT);
   }
 }

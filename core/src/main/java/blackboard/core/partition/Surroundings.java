@@ -21,6 +21,9 @@ public interface Surroundings {
   /** The bytes that one partition may keep queued, for each purpose, before it pushes back. */
   long queueBytes();
 
+  /** The bound on old versions, which all of the node's partitions share. */
+  Turnover turnover();
+
   /** A revision of a space, with its code. */
   record Loaded(SpaceSpec spec, Schema schema) {}
 }

@@ -40,7 +40,7 @@ final class Branch extends Page {
   @Override
   @Nullable Page put(long high, long low, long row, byte[] bytes, Change change) {
     int index = childIndex(high, low, row);
-    Page sibling = ownChild(index).put(high, low, row, bytes, change);
+    Page sibling = ownChild(index, change).put(high, low, row, bytes, change);
     if (sibling == null) {
       return null;
     }
@@ -51,7 +51,7 @@ final class Branch extends Page {
   @Override
   void remove(long high, long low, long row, Change change) {
     int index = childIndex(high, low, row);
-    Page child = ownChild(index);
+    Page child = ownChild(index, change);
     child.remove(high, low, row, change);
     if (child.count == 0) {
       System.arraycopy(children, index + 1, children, index, count - index);
@@ -69,11 +69,12 @@ final class Branch extends Page {
     return true;
   }
 
-  private Page ownChild(int index) {
+  private Page ownChild(int index, Change change) {
     Page child = children[index];
     if (child.owner != owner) {
       child = child.ownedBy(owner);
       children[index] = child;
+      change.copiedPages++;
     }
     return child;
   }

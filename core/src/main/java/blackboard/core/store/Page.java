@@ -47,5 +47,8 @@ abstract sealed class Page extends PageKeys permits Leaf, Branch {
   static final class Change {
     int rows;
     int bytes;
+
+    /** Unlike the others, this adds up over all changes. */
+    long copiedPages;
   }
 }

@@ -14,6 +14,9 @@ public final class Store {
   /** Roughly what a row costs besides its bytes. */
   private static final int ROW_OVERHEAD_BYTES = 40;
 
+  /** Roughly what a copy of a page costs, which is from 0.3 to 5 KB. */
+  private static final int PAGE_BYTES = 2048;
+
   private final Page.Change change = new Page.Change();
   private Object owner = new Object();
   private @Nullable Page[] roots;
@@ -44,7 +47,10 @@ public final class Store {
   public Store fork() {
     owner = new Object();
     forgetShortcuts();
-    return new Store(roots.clone(), rowCounts.clone(), byteCounts.clone());
+    var fork = new Store(roots.clone(), rowCounts.clone(), byteCounts.clone());
+    fork.putBytes = putBytes;
+    fork.change.copiedPages = change.copiedPages;
+    return fork;
   }
 
   public byte @Nullable [] get(int tree, long high, long low, long row) {
@@ -166,7 +172,15 @@ public final class Store {
     return bytes;
   }
 
-  /** The bytes put since this store was made, which bound the size of a delta. */
+  /** Roughly the heap that an earlier state of this store holds and this one does not. */
+  public long bytesReplacedSince(Store older) {
+    long rowBytes = putBytes - older.putBytes - (sizeBytes() - older.sizeBytes());
+    long pageBytes = (change.copiedPages - older.change.copiedPages) * PAGE_BYTES;
+    // What came and went between the two states is counted as well, but neither holds it.
+    return Math.clamp(Math.max(rowBytes, 0) + pageBytes, 0, older.sizeBytes()) + PAGE_BYTES;
+  }
+
+  /** The bytes ever put, here or before a fork. Their growth bounds the size of a delta. */
   public long putBytes() {
     return putBytes;
   }

@@ -158,6 +158,11 @@ class PartitionBytesTest {
     }
 
     @Override
+    public Turnover turnover() {
+      return new Turnover(Long.MAX_VALUE);
+    }
+
+    @Override
     public long term() {
       return 1;
     }

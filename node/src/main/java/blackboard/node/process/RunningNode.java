@@ -226,6 +226,7 @@ public final class RunningNode implements AutoCloseable {
         settings.zone(),
         settings.cores(),
         Math.clamp(heapBytes / 256, 256 << 10, 32 << 20),
+        heapBytes / 8,
         Limits.forHeap(heapBytes),
         settings.tuning());
   }
