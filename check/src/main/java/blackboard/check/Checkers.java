@@ -12,6 +12,7 @@ import blackboard.check.History.Read;
 import blackboard.check.History.Result;
 import blackboard.check.History.Span;
 import blackboard.check.History.Write;
+import blackboard.wire.program.Schema;
 import blackboard.wire.space.TraceEvent;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /** One checker for each promise. They judge simulated and real runs alike. */
@@ -47,7 +49,19 @@ public final class Checkers {
     checkers.nothingIsLost();
     checkers.nothingIsDoubled();
     checkers.readsAreFresh();
-    checkers.finishesAreTrueAndSerial();
+    checkers.finishesAreTrue();
+    SerialReplay.check(ending, verdict);
+    checkers.noWriteLacksAMajority();
+  }
+
+  /** Adds what the clients' history shows by itself, for a trial that cannot reach its end. */
+  static void checkUnfinished(
+      History history, Lineage lineage, List<Schema> revisions, Verdict verdict) {
+    var nothing = new Ending(revisions, List.of(), List.of(), Optional.empty(), false);
+    Checkers checkers = new Checkers(history, lineage, nothing, verdict);
+    checkers.nothingIsDoubled();
+    checkers.readsAreFresh();
+    checkers.finishesAreTrue();
     checkers.noWriteLacksAMajority();
   }
 
@@ -152,8 +166,8 @@ public final class Checkers {
     }
   }
 
-  /** Promise 4. */
-  private void finishesAreTrueAndSerial() {
+  /** Promise 4, beside the serial replay. */
+  private void finishesAreTrue() {
     List<Write> saved = saved();
     for (History.Finish finish : history.finishes) {
       Map<Object, Item> seen = items(finish.seen());
@@ -170,7 +184,6 @@ public final class Checkers {
         }
       }
     }
-    SerialReplay.check(ending, verdict);
   }
 
   /** Promise 5. */

@@ -105,6 +105,12 @@ public final class Trial {
         });
   }
 
+  /** The verdict on what the clients have seen so far, for a trial that is stuck. */
+  public Verdict judgeUnfinished() {
+    Checkers.checkUnfinished(session.history, workload, revisions, session.verdict);
+    return session.verdict;
+  }
+
   private Verdict judge(Ending ending) {
     Checkers.check(session.history, workload, ending, session.verdict);
     return session.verdict;

@@ -16,10 +16,12 @@ import java.util.function.Consumer;
 /** Runs a range of seeds, several at a time, and adds up what they reached. */
 final class Campaign {
   /** How one seed went. The fingerprint is the same whenever it is run on the same code. */
-  record Outcome(long seed, Optional<String> failure, long fingerprint, Coverage coverage) {
+  record Outcome(
+      long seed, Focus focus, Optional<String> failure, long fingerprint, Coverage coverage) {
     String report() {
-      return "seed %d failed; replay it with: sim/run --seed %d\n%s"
-          .formatted(seed, seed, failure.orElse(""));
+      return "seed %d failed; replay it with: sim/run --seed %d%s\n%s"
+          .formatted(
+              seed, seed, focus == Focus.NONE ? "" : " --focus " + focus, failure.orElse(""));
     }
   }
 
@@ -28,8 +30,8 @@ final class Campaign {
   private final SortedMap<Long, Outcome> failures = new TreeMap<>();
   private long seedCount;
 
-  static Outcome runSeed(long seed, Consumer<String> log) {
-    Simulation simulation = Simulation.of(seed, log);
+  static Outcome runSeed(long seed, Focus focus, Consumer<String> log) {
+    Simulation simulation = Simulation.of(seed, focus, log);
     Optional<String> failure;
     try {
       Verdict verdict = simulation.run();
@@ -42,12 +44,12 @@ final class Campaign {
     World world = simulation.world;
     world.coverage().add("simulated seconds", world.timeline().nanos() / Timeline.SECONDS);
     world.coverage().add("simulated events", world.timeline().eventCount());
-    return new Outcome(seed, failure, world.timeline().fingerprint(), world.coverage());
+    return new Outcome(seed, focus, failure, world.timeline().fingerprint(), world.coverage());
   }
 
   /** Stops early once {@code mostFailures} seeds have failed. */
   static Campaign run(
-      long first, long count, int threads, int mostFailures, Consumer<Outcome> each) {
+      long first, long count, Focus focus, int threads, int mostFailures, Consumer<Outcome> each) {
     Campaign campaign = new Campaign();
     AtomicLong next = new AtomicLong(first);
     try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
@@ -58,7 +60,7 @@ final class Campaign {
             if (seed >= first + count) {
               return;
             }
-            campaign.add(runSeed(seed, _ -> {}), each);
+            campaign.add(runSeed(seed, focus, _ -> {}), each);
           }
         });
       }

@@ -25,6 +25,9 @@ public final class Main implements Callable<Integer> {
   @Option(names = "--seeds", description = "How many seeds a campaign runs.")
   private long count = 1000;
 
+  @Option(names = "--focus", description = "Lean the storms to one of ${COMPLETION-CANDIDATES}.")
+  private Focus focus = Focus.NONE;
+
   @Option(names = "--threads", description = "How many seeds run at once.")
   private int threads = Runtime.getRuntime().availableProcessors();
 
@@ -37,7 +40,8 @@ public final class Main implements Callable<Integer> {
   private long doneCount;
 
   public static void main(String[] arguments) {
-    System.exit(new CommandLine(new Main()).execute(arguments));
+    System.exit(
+        new CommandLine(new Main()).setCaseInsensitiveEnumValuesAllowed(true).execute(arguments));
   }
 
   @Override
@@ -45,15 +49,15 @@ public final class Main implements Callable<Integer> {
     return seed == null ? campaign() : replay(seed);
   }
 
-  private static int replay(long seed) {
-    Campaign.Outcome outcome = Campaign.runSeed(seed, System.out::println);
+  private int replay(long seed) {
+    Campaign.Outcome outcome = Campaign.runSeed(seed, focus, System.out::println);
     System.out.println(outcome.failure().orElse("seed " + seed + " passed"));
     return outcome.failure().isPresent() ? 1 : 0;
   }
 
   private int campaign() {
     long began = System.nanoTime();
-    Campaign campaign = Campaign.run(first, count, threads, mostFailures, this::print);
+    Campaign campaign = Campaign.run(first, count, focus, threads, mostFailures, this::print);
     int failed = campaign.failures().size();
     if (!fingerprints) {
       System.out.print(campaign.coverageTable());

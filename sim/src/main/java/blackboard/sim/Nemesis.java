@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Nemesis {
   static final int MAX_NODES = 8;
+  private static final long THICK_NANOS = 200 * MILLIS;
 
   private static final List<Fault> NEED_THREE_REPLICAS =
       List.of(Fault.OLD_DISK, Fault.EMPTY_DISK, Fault.DAMAGED_DISK, Fault.LOSE_NODE);
@@ -32,7 +33,7 @@ final class Nemesis {
   private final List<Span> outages = new ArrayList<>();
 
   private final Map<Integer, Map<String, byte[]>> backups = new HashMap<>();
-  private final long longestFaultNanos;
+  private long longestFaultNanos;
   private @Nullable SimNode spoilt;
   private int leastNodes = 3;
   private boolean raging;
@@ -64,6 +65,10 @@ final class Nemesis {
   /** Injects faults of these kinds until healed. */
   void rage(List<Fault> kinds, long meanGapNanos) {
     raging = true;
+    if (meanGapNanos < THICK_NANOS) {
+      // Or else every node would be down all the time, and nothing would be under way to spoil.
+      longestFaultNanos = longestFaultNanos / 2 / (THICK_NANOS / meanGapNanos);
+    }
     leastNodes = Collections.disjoint(kinds, NEED_THREE_REPLICAS) ? 2 : 3;
     world.weather().setStormy(true);
     strikeLater(kinds, meanGapNanos);
@@ -143,8 +148,8 @@ final class Nemesis {
         later(node.disk::makeRoom);
       }
       case SLOW_DISK -> {
-        node.setDiskSlowdown((int) dice.spread(5, 100));
-        later(() -> node.setDiskSlowdown(1));
+        node.slowDownDisk((int) dice.spread(5, 100));
+        later(node::mendDisk);
       }
       case FAILED_SYNC -> node.disk.failNextSync(true);
       case FULL_HEAP -> {

@@ -8,13 +8,15 @@ import blackboard.check.workload.RelayProgram;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.core.control.Health;
-import blackboard.wire.Group;
+import blackboard.core.control.Removal;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeRequest;
+import blackboard.wire.control.NodeStatus;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Does what an operator does to a cluster, through a real client, as the commands would. */
@@ -48,19 +50,6 @@ final class Operator {
   void drain(SimNode node) {
     cluster.markDrained(node.id());
     requests.add(askToDrain(node));
-    watchForGhost(node);
-  }
-
-  /**
-   * A node's last request to join can arrive after its drain has ended, and leave a member that no
-   * process stands for. A group that waits for it needs {@code cluster remove}, as for any lost
-   * node.
-   */
-  private void watchForGhost(SimNode node) {
-    if (node.hasLeft() && cluster.map().orElseThrow().member(node.id()).isPresent()) {
-      tellWaitingGroups(node);
-    }
-    world.timeline().after(5 * SECONDS, () -> watchForGhost(node));
   }
 
   private CompletableFuture<Boolean> askToDrain(SimNode node) {
@@ -108,26 +97,19 @@ final class Operator {
    * fact be lost.
    */
   private void tellWaitingGroups(SimNode lost) {
-    ClusterMap map = cluster.map().orElseThrow();
     List<Integer> gone = List.of(lost.id());
-    Health health =
-        Health.of(map, cluster.nodes().stream().flatMap(node -> node.status().stream()).toList());
-    List<Health.GroupHealth> waiting =
-        health.groups().stream().filter(group -> group.waitsFor(gone)).toList();
-    if (waiting.stream().allMatch(group -> allOthersAnswer(group, lost))) {
-      List<Group> groups = waiting.stream().map(Health.GroupHealth::group).toList();
-      world.coverage().add("control: a group gave up a lost node", groups.size());
-      for (int node : waiting.stream().flatMap(it -> it.answering().stream()).distinct().toList()) {
-        world.note("node " + node + " is told that " + lost + " is gone from " + groups);
-        var abandon = new NodeRequest.Abandon(gone, groups);
+    List<NodeStatus> statuses =
+        cluster.nodes().stream().flatMap(node -> node.status().stream()).toList();
+    Optional<Removal> planned =
+        cluster.liveMap().map(map -> Removal.plan(Health.of(map, statuses), gone));
+    planned.ifPresent(removal -> {
+      world.coverage().add("control: a group gave up a lost node", removal.waiting().size());
+      for (int node : removal.survivors()) {
+        world.note("node " + node + " is told that " + lost + " is gone from " + removal.waiting());
+        var abandon = new NodeRequest.Abandon(gone, removal.waiting());
         var _ = clients.operator().node(cluster.node(node).address(), abandon);
       }
-    }
-  }
-
-  private static boolean allOthersAnswer(Health.GroupHealth group, SimNode lost) {
-    return group.voters().stream()
-        .allMatch(id -> id == lost.id() || group.answering().contains(id));
+    });
   }
 
   /** Creates another space, and soon drops it. */

@@ -113,6 +113,13 @@ final class SimCluster {
     return newestMap;
   }
 
+  /** The newest map that a running node holds, which is all that a command can go by. */
+  Optional<ClusterMap> liveMap() {
+    return nodes.stream()
+        .flatMap(node -> node.map().stream())
+        .max(Comparator.comparingLong(ClusterMap::version));
+  }
+
   Optional<SimNode> leader(Group group) {
     return nodes.stream()
         .filter(node -> node.replica(group).map(Auditor.Replica::leads).orElse(false))

@@ -74,9 +74,12 @@ final class SimDisk {
     this.coverage = coverage;
   }
 
-  /** The disk as one process sees it. {@code step} runs before each operation, and may throw. */
-  Disk mount(Runnable step) {
-    return new Mount(step);
+  /**
+   * The disk as one process sees it. {@code step} runs before each change, and {@code waiting}
+   * before each question that a real disk might be slow to answer. Both may throw.
+   */
+  Disk mount(Runnable step, Runnable waiting) {
+    return new Mount(step, waiting);
   }
 
   /** Loses, keeps or tears each unsynced write and change of names. */
@@ -194,9 +197,11 @@ final class SimDisk {
 
   private final class Mount implements Disk {
     private final Runnable step;
+    private final Runnable waiting;
 
-    Mount(Runnable step) {
+    Mount(Runnable step, Runnable waiting) {
       this.step = step;
+      this.waiting = waiting;
     }
 
     @Override
@@ -215,7 +220,7 @@ final class SimDisk {
         content = new Content();
         name(new Naming(null, name, content));
       }
-      return new Handle(content, step);
+      return new Handle(content, step, waiting);
     }
 
     @Override
@@ -245,6 +250,7 @@ final class SimDisk {
 
     @Override
     public long freeBytes() {
+      waiting.run();
       return SimDisk.this.freeBytes();
     }
 
@@ -268,8 +274,10 @@ final class SimDisk {
   private final class Handle implements Disk.File {
     private final Content content;
     private final Runnable step;
+    private final Runnable waiting;
 
-    Handle(Content content, Runnable step) {
+    Handle(Content content, Runnable step, Runnable waiting) {
+      this.waiting = waiting;
       this.content = content;
       this.step = step;
     }
@@ -281,6 +289,7 @@ final class SimDisk {
 
     @Override
     public void read(long position, ByteBuffer into) {
+      waiting.run();
       int length = (int) Math.min(into.remaining(), size() - position);
       if (length > 0) {
         into.put(content.cached.array, (int) position, length);
@@ -303,6 +312,7 @@ final class SimDisk {
 
     @Override
     public void sync() {
+      waiting.run();
       step.run();
       if (failNextSync) {
         failNextSync = false;

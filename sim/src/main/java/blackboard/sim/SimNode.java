@@ -25,6 +25,7 @@ final class SimNode {
   private @Nullable SimProcess process;
   private @Nullable Node node;
   private boolean served;
+  private boolean serving;
   private boolean askingForId;
   private boolean left;
   private boolean heapFull;
@@ -90,6 +91,7 @@ final class SimNode {
     SimProcess started = new SimProcess(address(), world, this::crashed);
     process = started;
     node = null;
+    serving = false;
     replicas.clear();
     started.execute(() -> boot(started));
   }
@@ -101,7 +103,7 @@ final class SimNode {
     Executor background = self.thread(() -> diskSlowdown * weather.syncNanos());
     Storage storage =
         Storage.open(
-            disk.mount(() -> step(self)),
+            disk.mount(() -> step(self), this::requireOffLoop),
             self,
             self.thread(() -> diskSlowdown * weather.syncNanos()),
             background,
@@ -205,12 +207,29 @@ final class SimNode {
     }
   }
 
+  /** Once a node serves, a wait on its loop thread would stop its beats. */
+  private void requireOffLoop() {
+    if (serving && process().isOnLoop()) {
+      throw new Failure(this + " waited for its disk on the loop thread");
+    }
+  }
+
   void setHeapFull(boolean full) {
     heapFull = full;
   }
 
-  void setDiskSlowdown(int factor) {
+  void slowDownDisk(int factor) {
     diskSlowdown = factor;
+  }
+
+  void hangDisk() {
+    slowDownDisk(1_000_000);
+  }
+
+  /** A slow disk's one sync can take minutes, so mending it ends those under way too. */
+  void mendDisk() {
+    diskSlowdown = 1;
+    process().hurry();
   }
 
   /** Whether the group has other voters, and none could have heard this node since then. */
@@ -251,6 +270,7 @@ final class SimNode {
         throw new Failure(SimNode.this + " was given the id " + given);
       }
       served = true;
+      serving = true;
       askingForId = false;
       cluster.markCreated();
     }

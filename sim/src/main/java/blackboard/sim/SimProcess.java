@@ -5,6 +5,8 @@ import static blackboard.sim.Timeline.MILLIS;
 
 import blackboard.wire.Network;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -31,11 +33,13 @@ final class SimProcess implements Network {
   private final ArrayDeque<Runnable> ready = new ArrayDeque<>();
   private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
   private final ArrayDeque<Runnable> frozen = new ArrayDeque<>();
+  private final List<Serial> threads = new ArrayList<>();
   private long clockOffsetNanos;
   private boolean alive = true;
   private boolean paused;
   private boolean turnIsDue;
   private boolean working;
+  private boolean onLoop;
 
   SimProcess(String address, World world, Consumer<RuntimeException> uncaught) {
     this.address = address;
@@ -55,6 +59,10 @@ final class SimProcess implements Network {
 
   boolean alive() {
     return alive;
+  }
+
+  boolean isOnLoop() {
+    return onLoop;
   }
 
   boolean paused() {
@@ -86,11 +94,44 @@ final class SimProcess implements Network {
 
   /** A thread that runs its jobs in order. */
   Executor thread(LongSupplier delayNanos) {
-    long[] busyUntil = {0};
-    return job -> {
-      busyUntil[0] = Math.max(busyUntil[0], timeline.nanos() + delayNanos.getAsLong());
-      later(busyUntil[0] - timeline.nanos(), job);
-    };
+    var thread = new Serial(delayNanos);
+    threads.add(thread);
+    return thread;
+  }
+
+  /** Has each {@link #thread} finish the jobs that it has, however long they were to take. */
+  void hurry() {
+    threads.forEach(thread -> thread.finishAt(timeline.nanos()));
+  }
+
+  private final class Serial implements Executor {
+    private final LongSupplier delayNanos;
+    private final ArrayDeque<Runnable> jobs = new ArrayDeque<>();
+    private long doneCount;
+    private long busyUntilNanos;
+
+    Serial(LongSupplier delayNanos) {
+      this.delayNanos = delayNanos;
+    }
+
+    @Override
+    public void execute(Runnable job) {
+      jobs.add(job);
+      finishAt(Math.max(busyUntilNanos, timeline.nanos() + delayNanos.getAsLong()));
+    }
+
+    void finishAt(long nanos) {
+      busyUntilNanos = nanos;
+      long dueCount = doneCount + jobs.size();
+      later(
+          nanos - timeline.nanos(),
+          () -> {
+            while (doneCount < dueCount) {
+              doneCount++;
+              jobs.remove().run();
+            }
+          });
+    }
   }
 
   /** Threads that run their jobs in any order. Time passes whenever a job looks at the clock. */
@@ -139,12 +180,14 @@ final class SimProcess implements Network {
   }
 
   private void turn() {
+    onLoop = true;
     for (int left = ready.size(); left > 0 && alive; left--) {
       ready.remove().run();
     }
     while (alive && !endOfTurn.isEmpty()) {
       endOfTurn.remove().run();
     }
+    onLoop = false;
     turnIsDue = false;
     if (!ready.isEmpty()) {
       wake();

@@ -107,9 +107,9 @@ final class Simulation {
     this(world, plan, UnaryOperator.identity());
   }
 
-  static Simulation of(long seed, Consumer<String> log) {
+  static Simulation of(long seed, Focus focus, Consumer<String> log) {
     World world = World.of(seed, log);
-    return new Simulation(world, Plan.draw(world.dice()));
+    return new Simulation(world, focus.apply(Plan.draw(world.dice()), world.dice()));
   }
 
   /** Returns the checkers' verdict, or throws a {@link Failure} if it never gets that far. */
@@ -133,10 +133,8 @@ final class Simulation {
     Running running = clients.await(starting, () -> "creating the space");
     stopping = true;
     running.trial.stop();
-    clients.await(running.stopped, running.trial::state);
-    world.note("the clients have stopped");
     running.session.history.outages.addAll(nemesis.outages());
-    Verdict verdict = clients.await(running.trial.finish(), running.trial::state).get();
+    Verdict verdict = conclude(running);
     count(running.session, verdict);
     if (verdict.passed()) {
       clients.await(operator.granted(), () -> "the operator's requests");
@@ -150,6 +148,22 @@ final class Simulation {
       cluster.checkReplicasAgree();
     }
     return verdict;
+  }
+
+  /** A stall must not hide a wrong answer, so a broken promise is reported before it. */
+  private Verdict conclude(Running running) {
+    try {
+      clients.await(running.stopped, running.trial::state);
+      world.note("the clients have stopped");
+      return clients.await(running.trial.finish(), running.trial::state).get();
+    } catch (Failure stall) {
+      Verdict soFar = running.trial.judgeUnfinished();
+      world.note("the verdict on the history so far:\n" + soFar);
+      if (soFar.passed()) {
+        throw stall;
+      }
+      return soFar;
+    }
   }
 
   private CompletableFuture<Running> start() {

@@ -22,6 +22,7 @@ record Sizes(
   /** Mostly so tiny that checkpoints, images for followers and pushing back are everyday events. */
   static Sizes draw(Dice dice) {
     int segmentBytes = (int) dice.spread(2 << 10, 64 << 10);
+    int beatMillis = dice.pick(List.of(100, 200));
     return new Sizes(
         new Storage.Options(
             segmentBytes,
@@ -29,7 +30,8 @@ record Sizes(
             4L * segmentBytes,
             dice.spread(1 << 20, 64 << 20)),
         new Limits(
-            dice.pick(List.of(100, 200)),
+            beatMillis,
+            beatMillis * dice.pick(List.of(2, 3)) / 2,
             dice.nextInt(3, 6),
             (int) dice.spread(256, 256 << 10),
             dice.spread(4 << 10, 4 << 20),

@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class CampaignTest {
   private static final int SEEDS = 500;
@@ -13,7 +15,7 @@ class CampaignTest {
   @Test
   void aFixedShareOfSeedsPassesAndReachesTheRarePaths() {
     int threads = Math.min(8, Runtime.getRuntime().availableProcessors());
-    Campaign campaign = Campaign.run(1, SEEDS, threads, 3, _ -> {});
+    Campaign campaign = Campaign.run(1, SEEDS, Focus.NONE, threads, 3, _ -> {});
 
     assertThat(campaign.failures().stream().map(Campaign.Outcome::report)).isEmpty();
     assertThat(campaign.seedCount()).isEqualTo(SEEDS);
@@ -36,6 +38,14 @@ class CampaignTest {
         .allSatisfy(path -> assertThat(campaign.timesReached(path)).as(path).isPositive());
   }
 
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+  void aFewSeedsOfEachFocusPass(Focus focus) {
+    Campaign campaign = Campaign.run(1, 40, focus, 2, 3, _ -> {});
+    assertThat(campaign.failures().stream().map(Campaign.Outcome::report)).isEmpty();
+    assertThat(campaign.timesReached("fault: power cut all")).isPositive();
+  }
+
   @Test
   void aSeedTellsTheSameStoryInAnotherJvm() throws Exception {
     int seeds = 25;
@@ -54,7 +64,9 @@ class CampaignTest {
     List<String> here =
         LongStream.rangeClosed(1, seeds)
             .mapToObj(seed ->
-                seed + " " + Long.toHexString(Campaign.runSeed(seed, _ -> {}).fingerprint()))
+                seed
+                    + " "
+                    + Long.toHexString(Campaign.runSeed(seed, Focus.NONE, _ -> {}).fingerprint()))
             .toList();
 
     assertThat(other.inputReader().lines().toList()).isEqualTo(here).doesNotHaveDuplicates();

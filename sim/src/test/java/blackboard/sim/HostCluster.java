@@ -151,13 +151,13 @@ final class HostCluster {
       var pool = life.pool(weather::workNanos);
       storage =
           Storage.open(
-              disk.mount(() -> {}),
+              disk.mount(() -> {}, () -> {}),
               life,
               life.thread(weather::syncNanos),
               background,
               random,
               new Storage.Options(16 << 10, 48 << 10, 0, 8 << 20));
-      Limits limits = new Limits(200, 5, 8 << 10, 64 << 10, 16 << 10);
+      Limits limits = new Limits(200, 200, 5, 8 << 10, 64 << 10, 16 << 10);
       Host.Threads threads = new Host.Threads(pool, pool, background);
       host = new Host(7, id, address(), life, storage, threads, random, limits, this);
       world.network().listen(life, host);

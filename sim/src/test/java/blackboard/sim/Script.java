@@ -8,8 +8,10 @@ import blackboard.client.Match;
 import blackboard.core.control.Tuning;
 import blackboard.core.host.Limits;
 import blackboard.core.log.Storage;
+import blackboard.sim.TreeSum.Note;
 import blackboard.wire.Group;
 import blackboard.wire.control.Placement;
+import blackboard.wire.space.Key;
 import blackboard.wire.space.SpaceSpec;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,18 +19,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** A simulated cluster with one space, in which a test causes each fault itself. */
 final class Script {
-  /** A real node's timings, with a log small enough to be trimmed. */
-  private static final Sizes SIZES =
-      new Sizes(
-          new Storage.Options(64 << 10, 512 << 10, 1 << 20, 64 << 20),
-          Limits.forHeap(1L << 30),
-          Tuning.DEFAULT,
-          256 << 10,
-          128 << 20);
-
   final World world = World.of(1, _ -> {});
   final SimCluster cluster;
   final SimClients clients;
@@ -37,8 +32,15 @@ final class Script {
   final AsyncSpace space;
 
   Script(int nodes, int partitions, Program program) {
+    this(nodes, partitions, program, Limits.forHeap(1L << 30));
+  }
+
+  /** It has a real node's timings, and a log small enough to be trimmed. */
+  Script(int nodes, int partitions, Program program, Limits limits) {
+    var storage = new Storage.Options(64 << 10, 512 << 10, 1 << 20, 64 << 20);
+    Sizes sizes = new Sizes(storage, limits, Tuning.DEFAULT, 256 << 10, 128 << 20);
     world.weather().keepClocksTrue();
-    cluster = new SimCluster(world, SIZES, nodes, UnaryOperator.identity());
+    cluster = new SimCluster(world, sizes, nodes, UnaryOperator.identity());
     clients = new SimClients("clients", world, cluster);
     operator = new Operator(world, cluster, clients);
     rest();
@@ -104,5 +106,18 @@ final class Script {
       out.run();
       in.run();
     };
+  }
+
+  List<Note> onePerPartition() {
+    var type = space.type("Note");
+    int count = spec.partitions();
+    return IntStream.range(0, count)
+        .mapToObj(partition ->
+            LongStream.iterate(0, key -> key + 1)
+                .filter(key -> type.partitionOf(new Key(key, 0), count) == partition)
+                .mapToObj(key -> new Note(key, new long[1]))
+                .findFirst()
+                .orElseThrow())
+        .toList();
   }
 }

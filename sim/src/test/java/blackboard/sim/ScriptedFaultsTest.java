@@ -13,9 +13,9 @@ import blackboard.sim.TreeSum.Note;
 import blackboard.sim.TreeSum.Part;
 import blackboard.sim.TreeSum.Subtotal;
 import blackboard.wire.Group;
+import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.NodeStatus;
 import blackboard.wire.control.Placement;
-import blackboard.wire.space.Key;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.SpaceSpec;
 import java.time.Duration;
@@ -25,8 +25,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Hard cases, each written out fault by fault. */
@@ -65,7 +63,7 @@ class ScriptedFaultsTest {
   @Test
   void everyPartitionSoonCommitsAgainDuringAndAfterEachOfAHundredIsolations() {
     Script script = new Script(3, 4, new TreeSum(false));
-    List<Note> everywhere = onePerPartition(script);
+    List<Note> everywhere = script.onePerPartition();
     for (int i = 0; i < 100; i++) {
       SimNode leader = script.leader(script.partition(0));
       SimNode follower = script.cluster.node(leader.id() % 3 + 1);
@@ -184,7 +182,7 @@ class ScriptedFaultsTest {
   @Test
   void onlyThePartitionsThatLackAMajorityStopAndTheyNameTheMissingNodes() {
     Script script = new Script(6, 6, new TreeSum(false));
-    List<Note> notes = onePerPartition(script);
+    List<Note> notes = script.onePerPartition();
     List<Integer> down = script.placement(script.partition(0)).replicas().subList(0, 2);
     down.forEach(id -> script.cluster.node(id).kill());
     script.runFor(3 * SECONDS);
@@ -236,6 +234,98 @@ class ScriptedFaultsTest {
     assertThat(root(script)).isEqualTo(3);
   }
 
+  @Test
+  void aNodeWhoseDiskHangsSaysSoAndKeepsNobodyFromTheControlGroup() {
+    Script script = new Script(4, 4, new TreeSum(false));
+    SimNode hung = script.cluster.node(script.placement(Group.CONTROL).leader());
+    hung.hangDisk();
+    script.await(script.space.write(script.onePerPartition()));
+    // It hears of a new term that it cannot save, and then loses sight of the leader.
+    for (int i = 0; i < 2; i++) {
+      Runnable mend = script.isolate(hung);
+      script.runFor(3 * SECONDS);
+      mend.run();
+      script.await(
+          script.clients.upgrade(
+              script.cluster.map().orElseThrow().spaces().getFirst().spec(), new TreeSum(false)));
+    }
+    script.runFor(15 * SECONDS);
+    assertThat(hung.status().orElseThrow().problems()).anyMatch(it -> it.contains("no write"));
+
+    SimNode newcomer = script.cluster.add();
+    script.runFor(5 * SECONDS);
+    assertThat(script.cluster.map().orElseThrow().isUp(newcomer.id())).isTrue();
+    hung.mendDisk();
+    script.rest();
+  }
+
+  @Test
+  void twoUnsureVotersElectThoughTheirLearnerNeverOpenedAReplica() {
+    Script script = new Script(3, 24, new TreeSum(false));
+    SimNode third = script.cluster.node(3);
+    script.await(script.clients.change(new ControlRequest.Drain(1, List.of(3), true)));
+    script.world.timeline().runUntil(() -> replicas(third).size() < 25, 10 * SECONDS);
+    third.hangDisk();
+    script.await(script.clients.change(new ControlRequest.Drain(2, List.of(3), false)));
+    script.runFor(5 * SECONDS);
+    List<Group> opened = replicas(third).stream().map(NodeStatus.Replica::group).toList();
+    List<Group> growing =
+        replicas(script.cluster.node(1)).stream()
+            .filter(it -> it.learners().contains(3) && !opened.contains(it.group()))
+            .map(NodeStatus.Replica::group)
+            .toList();
+    assertThat(growing).isNotEmpty();
+
+    script.cluster.nodes().subList(0, 2).forEach(SimNode::cutPower);
+    script.cluster.nodes().forEach(SimNode::start);
+    growing.forEach(script::leader);
+    third.mendDisk();
+    script.rest();
+  }
+
+  @Test
+  void aLostNodeIsRemovedAtEveryStageOfAMoveAndOfASpacesFounding() {
+    for (long delayMillis = 0; delayMillis < 200; delayMillis += 8) {
+      Script script = new Script(4, 4, new TreeSum(false));
+      script.await(script.space.write(new Part(10, 7)));
+      script.cluster.add();
+      script.world.timeline().runUntil(() -> !script.moves().isEmpty(), 10 * SECONDS);
+      SimNode lost = script.cluster.node(script.moves().getFirst().holders().getLast());
+      var created = script.clients.create("forming", new TreeSum(false), 5, false);
+      script.runFor(delayMillis * MILLIS);
+
+      lost.destroy();
+      SimNode rebooted = script.cluster.node(delayMillis % 16 == 0 ? 5 : lost.id() % 4 + 1);
+      rebooted.cutPower();
+      rebooted.start();
+      script.operator.remove(lost);
+      script.await(created);
+      script.rest();
+      script.finish();
+      assertThat(root(script)).isEqualTo(7);
+    }
+  }
+
+  @Test
+  void aNodeThatHearsOfItsDrainAndItsEndTogetherLeavesForGood() {
+    Script script = new Script(5, 1, new TreeSum(false));
+    SimNode idle = script.cluster.node(5);
+    assertThat(replicas(idle)).isEmpty();
+    Runnable mend = script.isolate(idle);
+    script.runFor(2 * SECONDS);
+    script.operator.drain(idle);
+    script.runFor(SECONDS);
+    mend.run();
+    script.runFor(10 * SECONDS);
+
+    assertThat(idle.hasLeft()).isTrue();
+    assertThat(script.cluster.map().orElseThrow().member(5)).isEmpty();
+  }
+
+  private static List<NodeStatus.Replica> replicas(SimNode node) {
+    return node.status().orElseThrow().replicas();
+  }
+
   /** Pays each bill once its account, on another partition, can cover it. */
   private record Bills() implements Program {
     record Funds(long account, long amount) {}
@@ -277,19 +367,6 @@ class ScriptedFaultsTest {
   private static long root(Script script) {
     var root = Match.of(Subtotal.class).where(Subtotal::vertex, TreeSum.ROOT);
     return script.await(script.space.read(root)).orElseThrow().amount();
-  }
-
-  private static List<Note> onePerPartition(Script script) {
-    var type = script.space.type("Note");
-    int count = script.spec.partitions();
-    return IntStream.range(0, count)
-        .mapToObj(partition ->
-            LongStream.iterate(0, key -> key + 1)
-                .filter(key -> type.partitionOf(new Key(key, 0), count) == partition)
-                .mapToObj(key -> new Note(key, new long[1]))
-                .findFirst()
-                .orElseThrow())
-        .toList();
   }
 
   private static void assertSavedWithin(long nanos, Script script, List<Note> notes) {

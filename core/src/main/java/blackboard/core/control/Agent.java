@@ -126,7 +126,8 @@ public final class Agent implements Owner {
         .entrySet()
         .removeIf(
             e -> map.member(e.getKey()).map(m -> m.address().equals(e.getValue())).orElse(true));
-    draining = map.member(self).map(Member::draining).orElse(draining);
+    // The drain of a node that holds nothing can begin and end between two of its maps.
+    draining = history.lastRecordOf(self).map(Member::draining).orElse(draining);
     jars.want(map);
     if (!concerns(saved).equals(concerns(map)) || hasLeft(map)) {
       save();
@@ -197,13 +198,12 @@ public final class Agent implements Owner {
       joinProblem = "";
       return;
     }
-    // Without a recent map, a node that has been drained would ask to come back in.
-    if (joining || closed || hasLeft(map) || (draining && !feed.isInTouch())) {
+    if (joining || closed || hasLeft(map)) {
       return;
     }
     joining = true;
     calls.report(
-        new ControlRequest.Join(map.cluster(), self, profile),
+        new ControlRequest.Join(map.cluster(), self, profile, map.version()),
         reply -> {
           if (reply instanceof ControlReply.Refused refused) {
             joinProblem = "it cannot announce itself: " + refused.message();
@@ -221,6 +221,7 @@ public final class Agent implements Owner {
   public NodeStatus status() {
     List<String> problems = new ArrayList<>(replicas.problems());
     parts.storage().full().ifPresent(problems::add);
+    parts.storage().stall().ifPresent(problems::add);
     parts.heapFull().get().ifPresent(problems::add);
     if (!joinProblem.isEmpty()) {
       problems.add(joinProblem);
@@ -247,8 +248,21 @@ public final class Agent implements Owner {
   }
 
   @Override
+  public boolean hasMovedSince(Group group, long reachedEpoch) {
+    return map()
+        .placement(group)
+        .map(at -> at.settledEpoch() > reachedEpoch)
+        .orElse(group.space() <= map().lastSpace());
+  }
+
+  @Override
+  public boolean isLargeCluster() {
+    return config.tuning().isLarge(map());
+  }
+
+  @Override
   public int relay(int node) {
-    return config.tuning().isLarge(map()) ? grid.relay(node) : node;
+    return isLargeCluster() ? grid.relay(node) : node;
   }
 
   @Override

@@ -132,7 +132,7 @@ public final class Enrolment {
       adopt(self.get().id(), map);
       return;
     }
-    var join = new ControlRequest.Join(0, config.id(), profile(config, storage));
+    var join = new ControlRequest.Join(0, config.id(), profile(config, storage), map.version());
     ask(
         seed,
         new NodeRequest.Forward(0, join),

@@ -46,16 +46,18 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
       return 2 * current.stream().filter(node -> !stopped.contains(node)).count() > voters.size();
     }
 
-    /** Whether it cannot go on unless it stops counting these nodes. */
-    public boolean waitsFor(Collection<Integer> gone) {
+    /** Whether it has no leader, and its election counts on one of these nodes. */
+    boolean mayWaitFor(Collection<Integer> gone) {
       return leader == 0
-          && (consulted.stream().anyMatch(gone::contains)
-              || (voters.stream().anyMatch(gone::contains)
-                  && 2 * sureVoters(gone) <= voters.size()));
+          && Stream.concat(voters.stream(), consulted.stream()).anyMatch(gone::contains);
+    }
+
+    boolean hasSureMajorityWithout(Collection<Integer> gone) {
+      return 2 * sureVoters(gone) > voters.size();
     }
 
     /** Whether some saved data may be only on these nodes. */
-    public boolean couldLoseDataWithout(Collection<Integer> gone) {
+    boolean couldLoseDataWithout(Collection<Integer> gone) {
       return GroupStatus.removalCouldLoseData(voters.size(), sureVoters(gone));
     }
 
@@ -144,14 +146,14 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
 
   private static GroupHealth judge(
       Group group, Placement placement, TreeMap<Integer, NodeStatus.Replica> replicas, int wanted) {
-    // The leader of the latest term knows best; without one, whoever has got furthest.
+    // The leader of the latest term knows best; without one, the log that would win an election.
     NodeStatus.Replica best =
         replicas.values().stream()
             .filter(replica -> !replica.voters().isEmpty())
             .max(
                 Comparator.<NodeStatus.Replica, Boolean>comparing(r -> !r.current().isEmpty())
-                    .thenComparingLong(NodeStatus.Replica::term)
-                    .thenComparingLong(NodeStatus.Replica::commit))
+                    .thenComparingLong(NodeStatus.Replica::lastTerm)
+                    .thenComparingLong(NodeStatus.Replica::lastIndex))
             .orElse(null);
     List<Integer> voters = best == null ? placement.replicas() : best.voters();
     List<Integer> answering = List.copyOf(replicas.keySet());

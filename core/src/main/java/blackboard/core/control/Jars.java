@@ -28,9 +28,6 @@ final class Jars {
   private final TreeSet<String> wanted = new TreeSet<>();
   private final TreeSet<String> fetching = new TreeSet<>();
 
-  /** Jars that are not on disk yet, or found no room there. */
-  private final TreeMap<String, byte[]> unsaved = new TreeMap<>();
-
   /** The wanted jars that are missing, each with whoever waits for it. */
   private final TreeMap<String, List<Consumer<Optional<byte[]>>>> missing = new TreeMap<>();
 
@@ -58,7 +55,7 @@ final class Jars {
     saved.spaces().forEach(space -> kept.add(space.spec().program()));
     newest.spaces().forEach(space -> kept.add(space.spec().program()));
     wanted.retainAll(kept);
-    unsaved.keySet().retainAll(kept);
+
     for (String program : List.copyOf(missing.keySet())) {
       if (!kept.contains(program)) {
         deliver(program, Optional.empty());
@@ -73,17 +70,16 @@ final class Jars {
 
   /** Hands on a jar once it is here, or nothing if no space has it as its program. */
   void get(String program, Consumer<Optional<byte[]>> then) {
-    Optional<byte[]> jar = find(program);
-    if (jar.isPresent() || !wanted.contains(program)) {
-      then.accept(jar);
-    } else {
-      missing.computeIfAbsent(program, _ -> new ArrayList<>()).add(then);
-      fetch(program);
-    }
-  }
-
-  private Optional<byte[]> find(String program) {
-    return Optional.ofNullable(unsaved.get(program)).or(() -> storage.readBlob(PREFIX + program));
+    storage.fetchBlob(
+        PREFIX + program,
+        jar -> {
+          if (jar.isPresent() || !wanted.contains(program)) {
+            then.accept(jar);
+          } else {
+            missing.computeIfAbsent(program, _ -> new ArrayList<>()).add(then);
+            fetch(program);
+          }
+        });
   }
 
   void beat() {
@@ -134,11 +130,7 @@ final class Jars {
     }
     fetching.remove(program);
     if (wanted.contains(program)) {
-      unsaved.put(program, jar);
-      storage.writeBlob(
-          PREFIX + program,
-          jar,
-          () -> storage.readBlob(PREFIX + program).ifPresent(_ -> unsaved.remove(program)));
+      storage.saveBlob(PREFIX + program, jar, () -> {});
     }
     deliver(program, Optional.of(jar));
     return true;

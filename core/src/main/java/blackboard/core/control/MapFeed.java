@@ -59,11 +59,6 @@ final class MapFeed {
     closed = true;
   }
 
-  /** Whether the map has been compared with someone else's since the node started. */
-  boolean isInTouch() {
-    return inTouch;
-  }
-
   private void findPlace() {
     Tree tree = new Tree(history.map());
     parent = history.map().member(self).map(tree::parent).orElse(Tree.ROOT);

@@ -2,9 +2,12 @@ package blackboard.core.control;
 
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.MapDelta;
+import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeReply;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** A map with the last deltas that led to it, for bringing others up to date cheaply. */
 final class MapHistory {
@@ -19,6 +22,20 @@ final class MapHistory {
 
   ClusterMap map() {
     return map;
+  }
+
+  /** A node as the map has it or, if it has lately left, as it last was. */
+  Optional<Member> lastRecordOf(int node) {
+    return map.member(node)
+        .or(() ->
+            deltas.stream()
+                .flatMap(delta -> delta.edits().stream())
+                .flatMap(edit ->
+                    edit instanceof MapDelta.PutMember put
+                        ? Stream.of(put.member())
+                        : Stream.empty())
+                .filter(member -> member.id() == node)
+                .reduce((_, later) -> later));
   }
 
   /** Moves on to a map that is the result of this delta. */

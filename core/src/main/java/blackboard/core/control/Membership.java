@@ -30,11 +30,16 @@ final class Membership {
   private final TreeMap<Integer, Long> heardAtBeat = new TreeMap<>();
   private final TreeMap<Integer, Long> downSinceBeat = new TreeMap<>();
   private final TreeSet<Integer> suspects = new TreeSet<>();
+
+  /** No member has left after this version of the map. */
+  private long lastLeftVersion;
+
   private long beats;
   private long steadyAtBeat = BEATS_TO_STEADY;
 
   Membership(Tuning tuning, ClusterMap map) {
     this.tuning = tuning;
+    lastLeftVersion = map.version();
     watch(map);
   }
 
@@ -124,6 +129,10 @@ final class Membership {
             ? join.node()
             : atAddress.map(Member::id).orElse(map.members().getLast().id() + 1);
     Member old = map.member(id).orElse(null);
+    // A request can outlast its node's drain. Admitting it would make a member with no process.
+    if (old == null && join.mapVersion() < lastLeftVersion) {
+      throw new Refusal(Why.NOT_YET, "its map is from before the members last changed");
+    }
     // A cluster's only node is the one that is deciding this, so it answers nowhere else.
     boolean alone = join.cluster() != 0 && map.members().size() == 1;
     if (old != null && old.up() && !old.address().equals(address) && !alone) {
@@ -162,6 +171,7 @@ final class Membership {
       boolean unwanted = member.draining() || isDownFor(member.id(), tuning.forgetAfterMillis());
       if (unwanted && !holders.contains(member.id())) {
         draft.edit(new MapDelta.RemoveMember(member.id()));
+        lastLeftVersion = draft.version();
       }
     }
   }

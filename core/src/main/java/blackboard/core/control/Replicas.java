@@ -291,6 +291,8 @@ final class Replicas {
               status.leader(),
               status.sure(),
               status.commitIndex(),
+              status.lastTerm(),
+              status.lastIndex(),
               status.voters(),
               status.learners(),
               current(status),

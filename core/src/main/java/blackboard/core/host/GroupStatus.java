@@ -22,6 +22,7 @@ public record GroupStatus(
     boolean serving,
     boolean sure,
     long term,
+    long lastTerm,
     long lastIndex,
     long commitIndex,
     long appliedIndex,

@@ -101,7 +101,7 @@ public final class Host implements Network.Receiver {
     clients = new Clients(this);
     calls = new NodeCalls(this);
     founding = new Founding(node, storage);
-    schedule(limits.beatMillis(), this::tick);
+    schedule(beatMillis(), this::tick);
   }
 
   /** The groups with a replica on disk. Each must be opened or dropped, or it pins the log. */
@@ -247,6 +247,11 @@ public final class Host implements Network.Receiver {
           links.send(from, new ForReplica(group, new Message.ImageEnded(piece.stream(), false)));
         } else if (said instanceof Message.Seek) {
           links.send(from, new ForReplica(group, new Message.NotLeading(Long.MAX_VALUE)));
+        } else if (said instanceof Message.AskVote ask
+            && !storage.holds(group)
+            && !owner.hasMovedSince(group, ask.reachedEpoch())) {
+          // The map that makes this node a learner may exist only in the log that awaits a leader.
+          links.send(from, new ForReplica(group, Message.Vote.withoutReplica(ask)));
         }
       }
       case Post post -> router.receive(post);
@@ -357,8 +362,12 @@ public final class Host implements Network.Receiver {
     turnEndScheduled = false;
   }
 
+  int beatMillis() {
+    return owner.isLargeCluster() ? limits.crowdedBeatMillis() : limits.beatMillis();
+  }
+
   private void tick() {
-    schedule(limits.beatMillis(), this::tick);
+    schedule(beatMillis(), this::tick);
     links.tick();
     replicas.forEach(Replica::keepLogForFollowers);
     replicas.forEach(Replica::reviewRoom);

@@ -32,6 +32,9 @@ final class Link implements Network.Receiver {
   private static final int MAX_PATIENCE_FACTOR = 4;
   private static final int FORGIVING_TICKS = 25;
 
+  /** The patience that can be added with a failover still done in two seconds. */
+  private static final int SPARE_TICKS = 2;
+
   final int node;
   private final Links links;
   private final Limits limits;
@@ -110,7 +113,7 @@ final class Link implements Network.Receiver {
     announcedAddress = hello.address();
     session = hello.session();
     idleTicks = 0;
-    if (restarted || (down && silentTicks > patienceTicks)) {
+    if (restarted || (down && silentTicks > patience())) {
       closeOutbound();
     }
     if (outbound == null) {
@@ -139,15 +142,21 @@ final class Link implements Network.Receiver {
       return;
     }
     silentTicks++;
-    if (silentTicks > (welcomed ? patienceTicks : OPENING_FACTOR * patienceTicks)) {
+    if (silentTicks > (welcomed ? patience() : OPENING_FACTOR * patienceTicks)) {
       ticksSinceSilence = welcomed ? 0 : ticksSinceSilence;
       closeInbound();
       fail("it has stopped answering");
-    } else if (silentTicks > patienceTicks) {
+    } else if (silentTicks > patience()) {
       goDown("it does not answer");
     } else if (queuedBytes() > 2 * limits.queueBytes() + UNREAD_BYTES + largestFrameBytes) {
       fail("it has stopped reading");
     }
+  }
+
+  private int patience() {
+    return links.isShortOfTime()
+        ? patienceTicks
+        : Math.min(patienceTicks, limits.silentBeats() + SPARE_TICKS);
   }
 
   void sendBack(byte[] beat) {

@@ -19,6 +19,7 @@ import java.util.Optional;
  */
 final class Links {
   private static final int IDLE_TICKS = 100;
+  private static final int STARVED_TICKS = 50;
   private static final int REFUSAL_LINGER_MILLIS = 1000;
 
   private final Host host;
@@ -35,8 +36,7 @@ final class Links {
   /** Why this node has no room, as its peers last heard it, or empty. */
   private String full = "";
 
-  /** For how many more ticks this node counts itself as lately starved of time. */
-  private int starvedTicks;
+  private long ticksSinceStarved = STARVED_TICKS;
 
   Links(Host host, long cluster, String address) {
     this.host = host;
@@ -51,6 +51,14 @@ final class Links {
   boolean reachable(int node) {
     Link link = byNode.get(node);
     return link == null || !link.isDown();
+  }
+
+  /**
+   * Whether time is short for this node too. Elections would then only add to the load, whereas a
+   * node that is well does better to take over from one that is not.
+   */
+  boolean isShortOfTime() {
+    return ticksSinceStarved < STARVED_TICKS || host.beatMillis() > host.limits.beatMillis();
   }
 
   /** Why a node that answers has no room for more tuples, if so. */
@@ -75,7 +83,7 @@ final class Links {
   }
 
   void tick() {
-    starvedTicks = isTickOverdue() ? 2 * host.limits.silentBeats() : Math.max(0, starvedTicks - 1);
+    ticksSinceStarved = isTickOverdue() ? 0 : ticksSinceStarved + 1;
     lastTickNanos = host.network.nanos();
     announceRoom();
     for (Link link : List.copyOf(byNode.values())) {
@@ -172,7 +180,7 @@ final class Links {
   }
 
   private boolean isTickOverdue() {
-    return host.network.nanos() - lastTickNanos > 2_000_000L * host.limits.beatMillis();
+    return host.network.nanos() - lastTickNanos > 2_000_000L * host.beatMillis();
   }
 
   private Link link(int node) {
@@ -219,7 +227,8 @@ final class Links {
         Link link = link(hello.from());
         byInbound.put(from, link);
         from.allowLargeFrames();
-        from.send(new Beat(session, starvedTicks > 0 || isTickOverdue(), full).frame());
+        boolean starved = ticksSinceStarved < 2L * host.limits.silentBeats() || isTickOverdue();
+        from.send(new Beat(session, starved, full).frame());
         link.accept(from, hello);
       }
     } catch (MalformedException e) {

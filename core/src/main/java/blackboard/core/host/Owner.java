@@ -13,6 +13,16 @@ public interface Owner {
   /** The nodes thought to hold a group's replicas, the likeliest leader first. */
   List<Integer> replicas(Group group);
 
+  /** Whether a group may have finished a later move, after which this node deleted a replica. */
+  default boolean hasMovedSince(Group group, long reachedEpoch) {
+    return true;
+  }
+
+  /** Whether the cluster has so many nodes that small ones share their machines by the hundred. */
+  default boolean isLargeCluster() {
+    return false;
+  }
+
   /** The node that should pass on posts for another, or that other itself to send them direct. */
   default int relay(int node) {
     return node;

@@ -213,6 +213,7 @@ final class Replica implements Environment {
         isServing(),
         log.sure(),
         raft.term(),
+        log.term(log.lastIndex()),
         log.lastIndex(),
         raft.commitIndex(),
         feed.isRestoring() ? 0 : feed.index(),

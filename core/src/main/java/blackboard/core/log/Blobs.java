@@ -1,7 +1,9 @@
 package blackboard.core.log;
 
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeSet;
@@ -9,15 +11,27 @@ import java.util.function.Consumer;
 
 /**
  * Small named files that are replaced whole. The witness does not cover them, so they may hold only
- * what the cluster can give again; one that is damaged, or that found no room, is simply absent.
+ * what the cluster can give again; one that is damaged is simply absent.
  */
 final class Blobs {
   private static final String PREFIX = "blob-";
   private static final String UNFINISHED = "unfinished-blob";
 
+  /** One request to save a file. */
+  private static final class Save {
+    final byte[] bytes;
+    final Runnable done;
+
+    Save(byte[] bytes, Runnable done) {
+      this.bytes = bytes;
+      this.done = done;
+    }
+  }
+
   private final Disk disk;
   private final Chores chores;
   private final TreeSet<String> names = new TreeSet<>();
+  private final Map<String, Save> unsaved = new HashMap<>();
 
   Blobs(Disk disk, Chores chores) {
     this.disk = disk;
@@ -37,6 +51,15 @@ final class Blobs {
     return names.contains(name) ? read(disk, name) : Optional.empty();
   }
 
+  void fetch(String name, Consumer<Optional<byte[]>> then) {
+    Save save = unsaved.get(name);
+    if (save == null && names.contains(name)) {
+      chores.ask(() -> read(disk, name), then);
+    } else {
+      then.accept(Optional.ofNullable(save).map(it -> it.bytes));
+    }
+  }
+
   static String fileName(String name) {
     return PREFIX + name;
   }
@@ -51,24 +74,37 @@ final class Blobs {
     }
   }
 
-  /** Tells {@code done} whether the disk had room. */
-  void write(String name, byte[] bytes, Consumer<Boolean> done) {
+  void save(String name, byte[] bytes, Runnable done) {
     if (!name.matches("[A-Za-z0-9._-]{1,200}")) {
       throw new IllegalArgumentException("'" + name + "' cannot be part of a file's name");
     }
+    Save save = new Save(bytes, done);
+    names.add(name);
+    unsaved.put(name, save);
+    attempt(name, save);
+  }
+
+  private void attempt(String name, Save save) {
+    if (!save.equals(unsaved.get(name))) {
+      return;
+    }
     chores.run(
-        () -> replace(name, bytes),
+        () -> replace(name, save.bytes),
         hadRoom -> {
-          if (hadRoom) {
-            names.add(name);
+          if (!hadRoom) {
+            // The part that fitted would keep the last room from the log.
+            chores.run(() -> disk.delete(UNFINISHED));
+            chores.later(() -> attempt(name, save));
+          } else if (unsaved.remove(name, save)) {
+            save.done.run();
           }
-          done.accept(hadRoom);
         });
   }
 
   void delete(String name) {
     names.remove(name);
-    chores.run(() -> disk.delete(fileName(name)), _ -> names.remove(name));
+    unsaved.remove(name);
+    chores.run(() -> disk.delete(fileName(name)));
   }
 
   private void replace(String name, byte[] bytes) {

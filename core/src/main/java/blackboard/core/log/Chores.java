@@ -3,8 +3,10 @@ package blackboard.core.log;
 import blackboard.wire.Network;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Slow file work, done in the background one job at a time and in the order it was asked for. */
 final class Chores {
@@ -32,6 +34,12 @@ final class Chores {
     if (queue.size() == 1) {
       startNext();
     }
+  }
+
+  /** Hands the loop thread the answer to a question that needs no room on the disk. */
+  <T> void ask(Supplier<T> question, Consumer<T> then) {
+    var answer = new CompletableFuture<T>();
+    run(() -> answer.complete(question.get()), _ -> then.accept(answer.resultNow()));
   }
 
   /** Runs something on the loop thread after a pause in which the disk may have gained room. */

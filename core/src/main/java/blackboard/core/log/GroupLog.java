@@ -2,6 +2,8 @@ package blackboard.core.log;
 
 import blackboard.core.machine.Image;
 import blackboard.wire.Group;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -28,6 +30,7 @@ public final class GroupLog {
   private long retainedIndex = Long.MAX_VALUE;
   private int checkpointsUnderWay;
   private int unansweredRequests;
+  private boolean carrying;
   private boolean removed;
 
   GroupLog(Storage storage, LogRecord.Replica replica, EntryIndex entries) {
@@ -254,11 +257,30 @@ public final class GroupLog {
   }
 
   /** Writes the entries after the checkpoint again, so that the old segments can go. */
-  void carryForward() {
-    unansweredRequests = 0;
-    for (long index = checkpointIndex() + 1; index <= lastIndex(); index++) {
-      write(index, entry(index));
+  void carryForward(Chores chores) {
+    if (carrying) {
+      return;
     }
+    carrying = true;
+    readAhead.readAll(
+        checkpointIndex() + 1,
+        chores,
+        read -> {
+          carrying = false;
+          // They go in order and in one turn, or not at all: positions must rise with the index.
+          List<Entry> all = new ArrayList<>();
+          for (long index = checkpointIndex() + 1; index <= lastIndex(); index++) {
+            byte[] body = read.getOrDefault(entries.position(index), entries.body(index));
+            if (body == null) {
+              return;
+            }
+            all.add(new Entry(entries.term(index), entries.kind(index), body));
+          }
+          unansweredRequests = 0;
+          for (int i = 0; i < all.size(); i++) {
+            write(checkpointIndex() + 1 + i, all.get(i));
+          }
+        });
   }
 
   /** Frees memory that is no longer needed. */

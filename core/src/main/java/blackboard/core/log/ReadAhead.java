@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -52,7 +53,7 @@ final class ReadAhead {
       bytes += entries.size(index++) + ENTRY_OVERHEAD_BYTES;
     } while (bytes < aheadBytes && index <= entries.last() && entries.body(index) == null);
     reader.execute(() -> {
-      Runnable outcome = attempt(reads);
+      Runnable outcome = attempt(reads, read -> bodies.putAll(read));
       storage
           .loop()
           .execute(() -> {
@@ -62,6 +63,19 @@ final class ReadAhead {
             ready.run();
           });
     });
+  }
+
+  /**
+   * Hands on the bodies from an index to the end, by position. There are none if part of the log
+   * has been trimmed meanwhile.
+   */
+  void readAll(long first, Chores chores, Consumer<Map<Long, byte[]>> then) {
+    Map<Long, Supplier<byte[]>> reads = new LinkedHashMap<>();
+    for (long index = first; index <= entries.last(); index++) {
+      byte[] cached = entries.body(index);
+      reads.put(entries.position(index), cached == null ? reading(index) : () -> cached);
+    }
+    chores.ask(() -> attempt(reads, then), Runnable::run);
   }
 
   void age() {
@@ -75,7 +89,7 @@ final class ReadAhead {
   }
 
   /** Does the reads, and gives what the loop thread is to do about them. */
-  private Runnable attempt(Map<Long, Supplier<byte[]>> reads) {
+  private Runnable attempt(Map<Long, Supplier<byte[]>> reads, Consumer<Map<Long, byte[]>> then) {
     Map<Long, byte[]> read = new HashMap<>();
     for (Map.Entry<Long, Supplier<byte[]>> each : reads.entrySet()) {
       try {
@@ -86,9 +100,10 @@ final class ReadAhead {
           if (storage.log().holds(each.getKey())) {
             throw failure;
           }
+          then.accept(Map.of());
         };
       }
     }
-    return () -> bodies.putAll(read);
+    return () -> then.accept(read);
   }
 }

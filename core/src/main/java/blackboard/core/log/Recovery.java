@@ -3,6 +3,7 @@ package blackboard.core.log;
 import blackboard.wire.Group;
 import blackboard.wire.codec.MalformedException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -190,6 +191,11 @@ public final class Recovery {
         return false;
       }
       found.entries.put(head, payload.length - EntryHead.BYTES, position);
+      if (head.kind() != 0) {
+        // These are few and small, and a replica needs them at once whenever it opens.
+        found.entries.cache(
+            head.index(), Arrays.copyOfRange(payload, EntryHead.BYTES, payload.length));
+      }
       return true;
     }
     switch (decode(payload)) {

@@ -43,6 +43,7 @@ final class SharedLog {
   private Syncer.@Nullable Batch batch;
   private long durablePosition;
   private long unsyncedBytes;
+  private long waitingSinceNanos;
   private boolean flushDue;
   private boolean retryDue;
   private boolean closed;
@@ -102,6 +103,11 @@ final class SharedLog {
 
   long unsyncedBytes() {
     return unsyncedBytes;
+  }
+
+  /** How long writes have been waiting with none finished. */
+  long waitedNanos() {
+    return unsyncedBytes == 0 ? 0 : loop.nanos() - waitingSinceNanos;
   }
 
   boolean outOfRoom() {
@@ -200,6 +206,9 @@ final class SharedLog {
     if (batch == null) {
       batch = new Syncer.Batch(head, headOffset);
     }
+    if (unsyncedBytes == 0) {
+      waitingSinceNanos = loop.nanos();
+    }
     batch.parts.add(prefix);
     batch.parts.add(body);
     long position = head.position(headOffset);
@@ -255,6 +264,7 @@ final class SharedLog {
   private void synced(long position) {
     durablePosition = Math.max(durablePosition, position);
     unsyncedBytes = bytesAfter(durablePosition);
+    waitingSinceNanos = loop.nanos();
     if (syncer.outOfRoom() && !retryDue) {
       retryDue = true;
       loop.schedule(RETRY_MILLIS, this::retry);

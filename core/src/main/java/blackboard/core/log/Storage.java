@@ -38,6 +38,7 @@ public final class Storage implements AutoCloseable {
   }
 
   private static final long FREE_SPACE_PERIOD_NANOS = 100_000_000;
+  private static final int STALL_SECONDS = 10;
   private static final int MAX_BALLAST_BYTES = 4 << 20;
   private static final long CHECKPOINT_RETRY_NANOS = 1_000_000_000;
 
@@ -58,6 +59,7 @@ public final class Storage implements AutoCloseable {
   private final TreeMap<Group, GroupLog> groups = new TreeMap<>();
   private Optional<Identity> identity;
   private long nextFreeSpaceNanos;
+  private boolean measuring;
   private long nextCheckpointNanos;
   private volatile Optional<String> full = Optional.empty();
 
@@ -142,6 +144,10 @@ public final class Storage implements AutoCloseable {
     return List.copyOf(groups.values());
   }
 
+  public boolean holds(Group group) {
+    return groups.containsKey(group);
+  }
+
   /** A group's log; an empty and unsure one if it had none. */
   public GroupLog group(Group group) {
     GroupLog found = groups.get(group);
@@ -184,6 +190,16 @@ public final class Storage implements AutoCloseable {
     return log.outOfRoom() ? Optional.of("its disk is full; free some space") : full;
   }
 
+  /** Says so, in words for a user, if the disk has been sitting on one write for a while. */
+  public Optional<String> stall() {
+    long seconds = log.waitedNanos() / 1_000_000_000;
+    return seconds < STALL_SECONDS || log.outOfRoom()
+        ? Optional.empty()
+        : Optional.of(
+            "its disk has finished no write for %d s; check it, or stop the node"
+                .formatted(seconds));
+  }
+
   /**
    * Trims the log, and names the groups that should now write a checkpoint. Call it several times a
    * second. A group with nothing new committed may ignore the request.
@@ -192,7 +208,10 @@ public final class Storage implements AutoCloseable {
     long now = loop.nanos();
     if (now - nextFreeSpaceNanos >= 0) {
       nextFreeSpaceNanos = now + FREE_SPACE_PERIOD_NANOS;
-      checkFreeSpace();
+      measureFreeSpace();
+    }
+    if (log.outOfRoom()) {
+      ballast.drop();
     }
     groups.values().forEach(GroupLog::tidy);
     long budgetBytes = budgetBytes();
@@ -201,28 +220,24 @@ public final class Storage implements AutoCloseable {
     return now - nextCheckpointNanos >= 0 ? chooseCheckpoints(budgetBytes) : List.of();
   }
 
-  /** A small file's content, or empty if it is missing or damaged. This blocks. */
+  /**
+   * A small file's content, or empty if it is missing or damaged. This blocks: it is for a start.
+   */
   public Optional<byte[]> readBlob(String name) {
     return blobs.read(name);
   }
 
-  /** Replaces a small file that holds only a cache: on a full disk, it stays as it was. */
-  public void writeBlob(String name, byte[] bytes, Runnable done) {
-    blobs.write(name, bytes, _ -> done.run());
+  /** Reads a small file in the background, or gives at once the content that is being saved. */
+  public void fetchBlob(String name, Consumer<Optional<byte[]>> then) {
+    blobs.fetch(name, then);
   }
 
-  /** Replaces a small file that a restart relies on: on a full disk, it waits for room. */
+  /**
+   * Replaces a small file, waiting for room on a full disk. {@code done} runs once it is durable,
+   * and never if the file is saved again or deleted first.
+   */
   public void saveBlob(String name, byte[] bytes, Runnable done) {
-    blobs.write(
-        name,
-        bytes,
-        hadRoom -> {
-          if (hadRoom) {
-            done.run();
-          } else {
-            chores.later(() -> saveBlob(name, bytes, done));
-          }
-        });
+    blobs.save(name, bytes, done);
   }
 
   public void deleteBlob(String name) {
@@ -287,7 +302,7 @@ public final class Storage implements AutoCloseable {
     log.begin(recovered.end());
     // Half-written checkpoints may be what fills the disk, so this cannot wait for a sync.
     recovered.leftovers().forEach(name -> chores.run(() -> disk.delete(name)));
-    checkFreeSpace();
+    judgeFreeSpace(disk.freeBytes());
   }
 
   private LogRecord.Opening opening(long segment, Mark previous) {
@@ -315,21 +330,32 @@ public final class Storage implements AutoCloseable {
         : Math.max(options.leastLogBytes(), 2 * checkpointBytes());
   }
 
-  private void checkFreeSpace() {
+  /** Even this question can wait for a slow disk, which the loop thread must never do. */
+  private void measureFreeSpace() {
+    if (!measuring) {
+      measuring = true;
+      chores.ask(
+          disk::freeBytes,
+          freeBytes -> {
+            measuring = false;
+            judgeFreeSpace(freeBytes);
+          });
+    }
+  }
+
+  private void judgeFreeSpace(long freeBytes) {
     long neededBytes = options.reserveBytes();
     for (GroupLog group : groups.values()) {
       neededBytes = Math.max(neededBytes, options.reserveBytes() + group.checkpointBytes());
     }
-    long freeBytes = disk.freeBytes();
+
     full =
         freeBytes >= neededBytes
             ? Optional.empty()
             : Optional.of(
                 "its disk has %d MiB free and must keep %d MiB; free some space or add a node"
                     .formatted(freeBytes >> 20, Math.ceilDiv(neededBytes, 1 << 20)));
-    if (log.outOfRoom()) {
-      ballast.drop();
-    } else if (full.isEmpty()) {
+    if (full().isEmpty()) {
       ballast.take();
     }
   }
@@ -362,7 +388,7 @@ public final class Storage implements AutoCloseable {
         continue;
       }
       if (pins && shouldCarry(group, budgetBytes)) {
-        group.carryForward();
+        group.carryForward(chores);
       } else if (roomBytes > 0) {
         due.add(group);
         group.askedForCheckpoint();

@@ -167,6 +167,8 @@ final class Elections {
     }
     trial = null;
     if (raft.memory.isSaving()) {
+      // This counts, so that a replica whose disk hangs stops holding calls for its election.
+      attempts++;
       standAfter(RETRY_MILLIS + environment.random(RETRY_MILLIS));
     } else if (mayStand()) {
       retryLater();
@@ -212,7 +214,7 @@ final class Elections {
   }
 
   private Poll open(long term, boolean isTrial) {
-    Poll opened = new Poll(term, raft.members(), raft.gone());
+    Poll opened = new Poll(term, raft.self, raft.members(), raft.gone());
     for (Poll.Ballot ballot : opened.ballots) {
       if (ballot.node != raft.self) {
         raft.send(ballot.node, request(term, isTrial));
@@ -250,7 +252,11 @@ final class Elections {
   private boolean mayStand() {
     List<Integer> voters = raft.members().voters();
     boolean heldBack = !mayLeadAlone && !raft.log.sure() && voters.size() == 1;
-    return voters.contains(raft.self) && !raft.lacksCommitted() && !heldBack;
+    // Without a gone voter, a learner may hold the one log that all the others would vote for.
+    boolean eligible =
+        voters.contains(raft.self)
+            || (raft.members().contains(raft.self) && !raft.gone().isEmpty());
+    return eligible && !raft.lacksCommitted() && !heldBack;
   }
 
   private int rank(int node, int skipped) {

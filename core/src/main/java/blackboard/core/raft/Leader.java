@@ -24,6 +24,11 @@ final class Leader {
   private static final int PATIENCE_TICKS = 20;
   private static final int NO_QUORUM_TICKS = 2;
   private static final int HANDOVER_TICKS = 5;
+  private static final int STALLED_DISK_TICKS = 5;
+
+  /** Long enough for a connection that was only reset to open again. */
+  private static final int RECONNECT_MILLIS = 100;
+
   private static final int MAX_BATCH_BYTES = 512 << 10;
   private static final int ENTRY_OVERHEAD_BYTES = 32;
 
@@ -45,6 +50,8 @@ final class Leader {
   private boolean noticeScheduled;
   private boolean noticeDue;
   private int noQuorumTicks;
+  private long durableAtLastTick;
+  private int stalledDiskTicks;
   private @Nullable Progress successor;
   private int handoverTicks;
   private boolean successorTold;
@@ -183,6 +190,20 @@ final class Leader {
     Progress follower = find(node);
     if (follower != null && node != raft.self) {
       follower.probeDue = true;
+    }
+  }
+
+  /** The others may be electing already, and until this one resigns its callers wait for it. */
+  void lost(int node) {
+    probe(node);
+    if (!hasQuorum()) {
+      environment.schedule(
+          RECONNECT_MILLIS,
+          () -> {
+            if (!ended && !hasQuorum()) {
+              raft.resign();
+            }
+          });
     }
   }
 
@@ -329,11 +350,22 @@ final class Leader {
     if (successor != null && ++handoverTicks > HANDOVER_TICKS) {
       successor = null;
     }
+    handOverIfDiskHangs();
     noQuorumTicks = hasQuorum() ? 0 : noQuorumTicks + 1;
     if (noQuorumTicks >= NO_QUORUM_TICKS) {
       raft.resign();
     }
     environment.flushSoon();
+  }
+
+  /** The followers can commit without it, but only until its unwritten entries fill its memory. */
+  private void handOverIfDiskHangs() {
+    boolean stalled = own.matchIndex == durableAtLastTick && own.matchIndex < raft.commitIndex();
+    durableAtLastTick = own.matchIndex;
+    stalledDiskTicks = stalled ? stalledDiskTicks + 1 : 0;
+    if (stalledDiskTicks >= STALLED_DISK_TICKS) {
+      followers.forEach(follower -> handOver(follower.node));
+    }
   }
 
   private boolean owesAnswer(Progress follower) {

@@ -52,7 +52,13 @@ public sealed interface Message {
       long bootId,
       boolean sure,
       boolean unpromoted)
-      implements Message {}
+      implements Message {
+    /** The answer of a node that has never held a replica of the group, and so is no voter. */
+    public static Vote withoutReplica(AskVote ask) {
+      return new Vote(
+          ask.trial() ? 0 : ask.term(), ask.trial(), false, ask.bootId(), 0, true, true);
+    }
+  }
 
   /** The leader hands over: the receiver stands for election without a trial. */
   record TakeOver(long term) implements Message {}

@@ -17,12 +17,12 @@ final class Poll {
   final long term;
   final List<Ballot> ballots = new ArrayList<>();
 
-  Poll(long term, Members members, List<Integer> gone) {
+  Poll(long term, int candidate, Members members, List<Integer> gone) {
     this.term = term;
     List<Integer> voters = members.voters();
     for (Members.Member member : members.all()) {
       int node = member.node();
-      if (!member.voter() && voters.size() > 2) {
+      if (!member.voter() && voters.size() > 2 && node != candidate) {
         continue;
       }
       Ballot ballot = new Ballot(node);

@@ -285,7 +285,7 @@ public final class Raft {
   /** Messages to or from a node may have been lost, and it may be dead. */
   public void peerLost(int node) {
     if (leader != null) {
-      leader.probe(node);
+      leader.lost(node);
     } else if (leader() == node) {
       loseLeader();
     }

@@ -49,7 +49,8 @@ final class Steering {
     if (target.isEmpty()) {
       target = List.of(raft.self);
     }
-    all.removeIf(member -> !member.voter() && !target.contains(member.node()));
+    all.removeIf(
+        member -> !member.voter() && !target.contains(member.node()) && member.node() != raft.self);
     for (int node : target) {
       if (!current.contains(node)) {
         all.add(new Member(node, false, 0));

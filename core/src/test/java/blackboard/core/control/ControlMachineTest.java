@@ -26,7 +26,8 @@ class ControlMachineTest {
   }
 
   private ControlReply join(long clusterId, int node, Member.Profile profile) {
-    List<ControlReply> replies = cluster.send(new ControlRequest.Join(clusterId, node, profile));
+    List<ControlReply> replies =
+        cluster.send(new ControlRequest.Join(clusterId, node, profile, cluster.map().version()));
     cluster.pass(1);
     return replies.getFirst();
   }
@@ -86,6 +87,22 @@ class ControlMachineTest {
     cluster.dead.clear();
     var joined = (ControlReply.Joined) join(0, 3, cluster.profile(9));
     assertThat(joined.map().member(3).orElseThrow().address()).isEqualTo("n9:1");
+  }
+
+  @Test
+  void aJoinThatOutlastsItsNodesDrainAdmitsNobody() {
+    cluster.grow(4);
+    long before = cluster.map().version();
+    cluster.ask(new ControlRequest.Drain(cluster.token(), List.of(4), true));
+    cluster.pass(5);
+    long id = cluster.map().cluster();
+    cluster.send(new ControlRequest.Join(id, 4, cluster.profile(4), before));
+    cluster.send(new ControlRequest.Join(0, 0, cluster.profile(4), before));
+    cluster.pass(1);
+    assertThat(cluster.map().members()).hasSize(3);
+
+    assertThat(join(id, 4, cluster.profile(4))).isInstanceOf(ControlReply.Done.class);
+    assertThat(cluster.map().members()).hasSize(4);
   }
 
   @Test

@@ -54,7 +54,7 @@ final class PaperCluster implements Leadership {
 
   void grow(int nodes) {
     for (int node = map().members().getLast().id() + 1; node <= nodes; node++) {
-      send(new ControlRequest.Join(0, node, profile(node)));
+      send(new ControlRequest.Join(0, node, profile(node), map().version()));
     }
     pass(20);
   }

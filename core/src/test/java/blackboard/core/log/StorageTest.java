@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class StorageTest {
@@ -175,6 +176,7 @@ class StorageTest {
     GroupLog log = sureGroup(A, 1);
     disk.capacityBytes = disk.usedBytes() + Rig.SEGMENT_BYTES;
     rig.storage.dueForCheckpoint();
+    rig.settle();
     assertThat(rig.storage.full().orElseThrow()).contains("free some space");
     append(log, 100);
     List<String> heard = new ArrayList<>();
@@ -187,6 +189,7 @@ class StorageTest {
     disk.capacityBytes *= 100;
     rig.settle();
     rig.storage.dueForCheckpoint();
+    rig.settle();
     assertThat(heard).endsWith("synced");
     assertThat(rig.storage.full()).isEmpty();
     assertThat(rig.restart().doubt()).isEmpty();
@@ -256,7 +259,7 @@ class StorageTest {
 
   @Test
   void aBlobComesBackWholeOrNotAtAll() {
-    rig.storage.writeBlob("map", body(5), () -> {});
+    rig.storage.saveBlob("map", body(5), () -> {});
     rig.settle();
     disk.cutPower(rig.random);
     assertThat(rig.restart().readBlob("map").orElseThrow()).isEqualTo(body(5));
@@ -266,6 +269,26 @@ class StorageTest {
       assertThat(rig.storage.readBlob("map")).isEmpty();
       file[at] ^= 0x40;
     }
+  }
+
+  @Test
+  void aBlobThatFindsNoRoomIsSavedOnceThereIsSomeUnlessItHasBeenDeleted() {
+    List<String> saved = new ArrayList<>();
+    long capacity = disk.capacityBytes;
+    disk.capacityBytes = 0;
+    rig.storage.saveBlob("kept", body(5), () -> saved.add("kept"));
+    rig.storage.saveBlob("dropped", body(6), () -> saved.add("dropped"));
+    rig.settle();
+    assertThat(saved).isEmpty();
+    List<Optional<byte[]>> fetched = new ArrayList<>();
+    rig.storage.fetchBlob("kept", fetched::add);
+    assertThat(fetched.getFirst().orElseThrow()).isEqualTo(body(5));
+
+    rig.storage.deleteBlob("dropped");
+    disk.capacityBytes = capacity;
+    rig.settle();
+    assertThat(saved).containsExactly("kept");
+    assertThat(rig.restart().blobNames()).containsExactly("kept");
   }
 
   private GroupLog sureGroup(Group group, int entries) {

@@ -210,6 +210,43 @@ class RestartRuleTest {
     assertThat(stage.node(2).committed()).containsExactly("a");
   }
 
+  @Test
+  void aRemovalFreesAGroupWhoseLatestLogIsALearners() {
+    Stage stage = ledByFirst(3);
+    stage.campaign(2, 1, 3);
+    stage.join(4);
+    Raft second = stage.node(2).raft;
+    second.place(1, List.of(1, 2, 3, 4));
+    for (int i = 0; i < 4; i++) {
+      stage.exchange(_ -> second.members().voters().size() == 3);
+      stage.node(2).fireTimers();
+    }
+    assertThat(second.members().voters()).hasSize(4);
+    stage.loseAll();
+    // Node 1 wins a term without the promotion, reaches only the learner, and is lost.
+    List.of(1, 3).forEach(id -> stage.node(id).raft.peerLost(2));
+    stage.node(1).fireTimers();
+    stage.exchange(
+        letter -> letter.to() != 2 && (letter.to() == 4 || !(letter.message() instanceof Append)));
+    assertThat(stage.node(4).raft.leader()).isEqualTo(1);
+    stage.loseAll();
+
+    List.of(2, 3, 4).forEach(id -> stage.node(id).raft.declareGone(1));
+    stage.pass(2, 3, 4);
+    stage.pass(2, 3, 4);
+    assertThat(stage.node(4).raft.isEstablished()).isTrue();
+    assertThat(second.members().voters()).containsExactly(2, 3, 4);
+  }
+
+  @Test
+  void aCandidateWhoseDiskHangsAdmitsThatItsElectionIsStuck() {
+    Stage stage = ledByFirst(3);
+    stage.node(2).diskStalled = true;
+    stage.campaign(2, 3);
+    stage.pass(2);
+    assertThat(stage.node(2).raft.isElectionStuck()).isTrue();
+  }
+
   private static void moveAwayBehindTheBackOf(Stage stage, int stale, int leader, int other) {
     List.of(4, 5, 6).forEach(stage::join);
     stage.node(leader).raft.place(1, List.of(4, 5, 6));

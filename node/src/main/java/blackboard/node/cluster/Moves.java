@@ -1,6 +1,7 @@
 package blackboard.node.cluster;
 
 import blackboard.core.control.Health;
+import blackboard.core.control.Removal;
 import blackboard.node.CommandException;
 import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;
@@ -22,6 +23,8 @@ import java.util.function.Consumer;
 final class Moves {
   /** One large partition can take minutes to copy, with nothing to show for it in the map. */
   private static final long STALL_SECONDS = 600;
+
+  private static final long STILL_SECONDS = 3;
 
   private final Probe probe;
   private final Consumer<String> progress;
@@ -46,11 +49,21 @@ final class Moves {
 
   /** Returns once these nodes have left the cluster and nothing is moving. */
   void drain(Collection<Integer> nodes) {
+    probe.currentMap();
+    drain(nodes, () -> {});
+  }
+
+  /** {@code whileStill} runs every few seconds for as long as the map does not change. */
+  private void drain(Collection<Integer> nodes, Runnable whileStill) {
+    Deadline still = Deadline.inSeconds(STILL_SECONDS);
     Deadline stall = Deadline.inSeconds(STALL_SECONDS);
     Deadline report = Deadline.inSeconds(0);
     long version = 0;
-    probe.currentMap();
     do {
+      if (still.hasPassed()) {
+        whileStill.run();
+        still = Deadline.inSeconds(STILL_SECONDS);
+      }
       if (!(probe.tryControl(new ControlRequest.GetMoves()).orElse(null)
           instanceof ControlReply.Moves(ClusterMap map, boolean planned))) {
         continue;
@@ -70,6 +83,7 @@ final class Moves {
       }
       if (map.version() != version) {
         version = map.version();
+        still = Deadline.inSeconds(STILL_SECONDS);
         stall = Deadline.inSeconds(STALL_SECONDS);
       }
       if (!moving.isEmpty() && report.hasPassed()) {
@@ -102,51 +116,36 @@ final class Moves {
         throw new CommandException("node " + node + " is running; use 'cluster drain' instead");
       }
     }
-    List<Health.GroupHealth> waiting =
-        health.groups().stream().filter(group -> group.waitsFor(nodes)).toList();
-    checkSurvivors(health, waiting, nodes);
-    List<Group> risky =
-        names(waiting.stream().filter(group -> group.couldLoseDataWithout(nodes)).toList());
-    if (!risky.isEmpty() && !acceptLoss) {
-      throw new CommandException(
-          ("nothing was changed: removing %s could lose saved data of %s. If the data folder can be"
-                  + " had at all, start the node instead; otherwise add --accept-data-loss")
-              .formatted(Health.name(nodes), health.describe(risky)));
+    Removal first = Removal.plan(health, nodes);
+    if (!first.obstacles().isEmpty()) {
+      throw new CommandException("nothing was changed: " + first.obstacles().getFirst());
     }
-    var abandon = new NodeRequest.Abandon(nodes, names(waiting));
-    for (int node : waiting.stream().flatMap(g -> g.answering().stream()).distinct().toList()) {
+    free(health, nodes, acceptLoss, "nothing was changed");
+    drain(nodes, () -> free(probe.requireHealth(), nodes, acceptLoss, "the removal is unfinished"));
+  }
+
+  /** Tells the groups that wait for some nodes that they are gone. */
+  private void free(Health health, List<Integer> nodes, boolean acceptLoss, String ifRefused) {
+    if (nodes.stream().anyMatch(health.nodes()::containsKey)) {
+      throw new CommandException(ifRefused + ": a node has come back; use 'cluster drain' instead");
+    }
+    Removal removal = Removal.plan(health, nodes);
+    if (!removal.risky().isEmpty() && !acceptLoss) {
+      throw new CommandException(
+          ("%s: removing %s could lose saved data of %s. If the data folder can be had at all, start"
+                  + " the node instead; otherwise add --accept-data-loss")
+              .formatted(ifRefused, Health.name(nodes), health.describe(removal.risky())));
+    }
+    removal.obstacles().stream().findFirst().ifPresent(progress);
+    var abandon = new NodeRequest.Abandon(nodes, removal.waiting());
+    for (int node : removal.survivors()) {
       String address = health.map().member(node).orElseThrow().address();
       if (!(probe.node(address, abandon, 10_000).join().orElse(null) instanceof NodeReply.Status)) {
         throw new CommandException("node " + node + " did not answer; run this command again");
       }
     }
-    if (!waiting.isEmpty()) {
-      progress.accept("no longer waiting: " + health.describe(names(waiting)));
+    if (!removal.waiting().isEmpty()) {
+      progress.accept("no longer waiting: " + health.describe(removal.waiting()));
     }
-    drain(nodes);
-  }
-
-  /** Every other voter must hear of the removal, and there must be one. */
-  private static void checkSurvivors(
-      Health health, List<Health.GroupHealth> waiting, List<Integer> nodes) {
-    for (Health.GroupHealth group : waiting) {
-      List<Integer> rest = group.voters().stream().filter(n -> !nodes.contains(n)).toList();
-      List<Integer> silent = rest.stream().filter(n -> !group.answering().contains(n)).toList();
-      String name = health.map().describe(group.group());
-      if (rest.isEmpty()) {
-        throw new CommandException(
-            "nothing was changed: %s has no other replica. Start one of %s, or drop the space and restore it from a backup"
-                .formatted(name, Health.name(group.voters())));
-      }
-      if (!silent.isEmpty()) {
-        throw new CommandException(
-            "nothing was changed: %s also waits for %s. Start what can be started, and name the rest in one command"
-                .formatted(name, Health.name(silent)));
-      }
-    }
-  }
-
-  private static List<Group> names(List<Health.GroupHealth> groups) {
-    return groups.stream().map(Health.GroupHealth::group).toList();
   }
 }

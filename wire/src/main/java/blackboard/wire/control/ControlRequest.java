@@ -85,8 +85,10 @@ public sealed interface ControlRequest {
    *
    * @param cluster 0 if its data folder is empty
    * @param node 0 to take the id that this address last had, or else a new one
+   * @param mapVersion the newest map that it has seen
    */
-  record Join(long cluster, int node, Member.Profile profile) implements ControlRequest {}
+  record Join(long cluster, int node, Member.Profile profile, long mapVersion)
+      implements ControlRequest {}
 
   /** From a node at the top of the tree, or cut off from it. Gets {@link ControlReply.Followed}. */
   record Follow(NodeRequest.Follow follow) implements ControlRequest {}

@@ -22,6 +22,7 @@ public record NodeStatus(
    *
    * @param leader the node that it takes for the leader, or 0
    * @param sure false until it has caught up after starting on a disk that it cannot vouch for
+   * @param lastTerm the term of the last entry in its log
    * @param current from a leader: the voters that are in touch, sure and caught up
    * @param reason what the group waits for, in words for a user; empty if it has a leader
    * @param ready whether its space's present program is loaded
@@ -32,6 +33,8 @@ public record NodeStatus(
       int leader,
       boolean sure,
       long commit,
+      long lastTerm,
+      long lastIndex,
       List<Integer> voters,
       List<Integer> learners,
       List<Integer> current,

@@ -1,0 +1,62 @@
+package blackboard.core.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.wire.Group;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.NodeStatus;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Node 2 is gone, and the control group has no leader. */
+class RemovalTest {
+  private static final List<Integer> GONE = List.of(2);
+
+  private final ClusterMap map = new PaperCluster(4).map();
+
+  @Test
+  void aGroupCaughtPromotingIsJudgedByItsLongestLog() {
+    Removal removal =
+        plan(
+            status(1, replica(true, 34, List.of(4, 1, 2))),
+            status(3, replica(false, 35, List.of(4, 1, 2, 3))),
+            status(4, replica(true, 35, List.of(4, 1, 2, 3))));
+    assertThat(removal)
+        .isEqualTo(new Removal(List.of(Group.CONTROL), List.of(1, 3, 4), List.of(), List.of()));
+  }
+
+  @Test
+  void aVoterThatHasYetToOpenItsReplicaPutsItsGroupOffAndIsNoObstacle() {
+    Removal removal = plan(status(1, replica(true, 5, List.of(1, 2, 3))), status(3));
+    assertThat(removal).isEqualTo(new Removal(List.of(), List.of(), List.of(), List.of()));
+  }
+
+  @Test
+  void aVoterThatDoesNotAnswerIsAnObstacle() {
+    Removal removal = plan(status(1, replica(true, 5, List.of(1, 2, 3))));
+    assertThat(removal.waiting()).isEmpty();
+    assertThat(removal.obstacles()).singleElement().asString().contains("also waits for node 3");
+  }
+
+  @Test
+  void oneSureSurvivorOfThreeIsARisk() {
+    Removal removal =
+        plan(
+            status(1, replica(true, 5, List.of(1, 2, 3))),
+            status(3, replica(false, 5, List.of(1, 2, 3))));
+    assertThat(removal.risky()).containsExactly(Group.CONTROL);
+  }
+
+  private Removal plan(NodeStatus... statuses) {
+    return Removal.plan(Health.of(map, List.of(statuses)), GONE);
+  }
+
+  private NodeStatus status(int node, NodeStatus.Replica... replicas) {
+    return new NodeStatus(map.cluster(), node, 1, 0, null, List.of(), List.of(replicas));
+  }
+
+  private static NodeStatus.Replica replica(boolean sure, long lastIndex, List<Integer> voters) {
+    return new NodeStatus.Replica(
+        Group.CONTROL, 4, 0, sure, 4, 4, lastIndex, voters, List.of(), List.of(), "", true, 0);
+  }
+}

@@ -1,0 +1,77 @@
+package blackboard.sim;
+
+import static blackboard.sim.Fault.CRASH_MID_STEP;
+import static blackboard.sim.Fault.DAMAGED_DISK;
+import static blackboard.sim.Fault.DRAIN;
+import static blackboard.sim.Fault.EMPTY_DISK;
+import static blackboard.sim.Fault.FULL_DISK;
+import static blackboard.sim.Fault.JOIN;
+import static blackboard.sim.Fault.LOSE_NODE;
+import static blackboard.sim.Fault.OLD_DISK;
+import static blackboard.sim.Fault.PASSING_SPACE;
+import static blackboard.sim.Fault.POWER_CUT;
+import static blackboard.sim.Fault.POWER_CUT_ALL;
+import static blackboard.sim.Timeline.MILLIS;
+import static blackboard.sim.Timeline.SECONDS;
+
+import blackboard.sim.Simulation.Plan;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Leans a campaign's storms towards one corner that an even mix of faults seldom reaches. The load
+ * is light there and the faults come thick, so that each seed is cheap and meets many.
+ */
+enum Focus {
+  NONE,
+  /** Groups change their members while replicas are unsure and nodes are lost for good. */
+  MEMBERS,
+  /** The cluster grows from its first voter, and its first space forms. */
+  BIRTH,
+  /** Disks go back in time, or fill, while replicas move. */
+  DISKS;
+
+  Plan apply(Plan drawn, Dice dice) {
+    return switch (this) {
+      case NONE -> drawn;
+      case MEMBERS ->
+          lean(
+              drawn,
+              dice,
+              dice.nextInt(3, 7),
+              false,
+              List.of(
+                  JOIN, DRAIN, LOSE_NODE, POWER_CUT, POWER_CUT_ALL, PASSING_SPACE, CRASH_MID_STEP));
+      case BIRTH ->
+          lean(
+              drawn,
+              dice,
+              dice.nextInt(1, 5),
+              true,
+              List.of(JOIN, DRAIN, POWER_CUT, POWER_CUT_ALL, FULL_DISK, CRASH_MID_STEP));
+      case DISKS ->
+          lean(
+              drawn,
+              dice,
+              dice.nextInt(3, 6),
+              false,
+              List.of(JOIN, DRAIN, OLD_DISK, EMPTY_DISK, DAMAGED_DISK, FULL_DISK, POWER_CUT_ALL));
+    };
+  }
+
+  private static Plan lean(
+      Plan drawn, Dice dice, int nodes, boolean fromBirth, List<Fault> favoured) {
+    List<Fault> faults = new ArrayList<>(favoured);
+    favoured.stream().filter(_ -> dice.nextBoolean()).forEach(faults::add);
+    drawn.faults().stream().filter(_ -> dice.chance(0.3)).forEach(faults::add);
+    return new Plan(
+        nodes,
+        dice.nextInt(1, 6),
+        drawn.workload(),
+        faults,
+        dice.spread(40 * MILLIS, 500 * MILLIS),
+        dice.spread(SECONDS, (fromBirth ? 3 : 8) * SECONDS),
+        dice.spread(400, 2000),
+        fromBirth);
+  }
+}

@@ -1,0 +1,82 @@
+package blackboard.sim;
+
+import static blackboard.sim.Timeline.MILLIS;
+import static blackboard.sim.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.core.host.Limits;
+import blackboard.sim.TreeSum.Note;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A node fails without closing its connections, and no write waits two simulated seconds. */
+class FailoverTest {
+  enum Silence {
+    PAUSE,
+    POWER_CUT,
+    CUT_BOTH_WAYS,
+    CUT_FROM_IT,
+    CUT_TO_IT,
+    HUNG_DISK
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void writesResumeWithinTwoSecondsThoughTheNodeHadEarnedPatience(Silence silence) {
+    Script script = new Script(4, 4, new TreeSum(false), Limits.forHeap(64 << 20));
+    for (int round = 0; round < 8; round++) {
+      SimNode victim = script.leader(script.partition(0));
+      for (int i = 0; i < 4; i++) {
+        victim.process().pause();
+        script.runFor((1300 + 200 * i) * MILLIS);
+        victim.process().resume();
+        script.runFor(500 * MILLIS);
+      }
+      script.runFor(8 * SECONDS + round * 25 * MILLIS);
+      assertThat(script.leader(script.partition(0))).isSameAs(victim);
+
+      Runnable mend = strike(script, victim, silence);
+      assertThat(slowestWriteNanos(script)).isLessThan(2 * SECONDS);
+      assertThat(script.leader(script.partition(0))).isNotSameAs(victim);
+      mend.run();
+      script.rest();
+      script.runFor(15 * SECONDS);
+    }
+  }
+
+  /** Writes to every partition, time after time, for four seconds. */
+  private static long slowestWriteNanos(Script script) {
+    Timeline timeline = script.world.timeline();
+    List<Note> everywhere = script.onePerPartition();
+    long slowest = 0;
+    for (long end = timeline.nanos() + 4 * SECONDS; timeline.nanos() < end; ) {
+      long began = timeline.nanos();
+      script.await(script.space.write(everywhere));
+      slowest = Math.max(slowest, timeline.nanos() - began);
+    }
+    return slowest;
+  }
+
+  private static Runnable strike(Script script, SimNode victim, Silence silence) {
+    List<String> one = List.of(victim.address());
+    List<String> all = script.cluster.nodes().stream().map(SimNode::address).toList();
+    return switch (silence) {
+      case PAUSE -> {
+        victim.process().pause();
+        yield victim.process()::resume;
+      }
+      case POWER_CUT -> {
+        victim.cutPower();
+        yield victim::start;
+      }
+      case CUT_BOTH_WAYS -> script.isolate(victim);
+      case CUT_FROM_IT -> script.world.network().cut(one, all);
+      case CUT_TO_IT -> script.world.network().cut(all, one);
+      case HUNG_DISK -> {
+        victim.hangDisk();
+        yield victim::mendDisk;
+      }
+    };
+  }
+}
