@@ -33,7 +33,7 @@ class FailoverTest {
         victim.process().resume();
         script.runFor(500 * MILLIS);
       }
-      script.runFor(8 * SECONDS + round * 25 * MILLIS);
+      script.runFor(8 * SECONDS + round * 25L * MILLIS);
       assertThat(script.leader(script.partition(0))).isSameAs(victim);
 
       Runnable mend = strike(script, victim, silence);
