@@ -7,6 +7,7 @@ import blackboard.client.AsyncSpace;
 import blackboard.client.Match;
 import blackboard.client.Parked;
 import blackboard.wire.program.Schema;
+import blackboard.wire.space.Reply;
 import blackboard.wire.space.TraceEvent;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -118,20 +119,35 @@ public final class Trial {
 
   /**
    * A write whose result is unknown may yet land, and a timer may fire, so the reading counts only
-   * if neither did from before the await until after it.
+   * if neither did from before the await until after it. Nor may a leader have changed, since that
+   * sets a partition's clock back, and the wait for timers would then have been too short.
    */
   private CompletableFuture<Ending> readEnding() {
     phase = "reading the first trace";
-    return readTrace()
-        .thenCompose(before ->
-            session
-                .sleep(workload.timerWaitMillis())
-                .thenCompose(_ -> awaitFinish())
-                .thenCompose(_ -> readState())
-                .thenCompose(ending ->
-                    disturbances(before) == disturbances(ending.trace())
-                        ? completedFuture(ending)
-                        : readEnding()));
+    return readTerms()
+        .thenCompose(termsBefore ->
+            readTrace()
+                .thenCompose(before ->
+                    session
+                        .sleep(workload.timerWaitMillis())
+                        .thenCompose(_ -> awaitFinish())
+                        .thenCompose(_ -> readState())
+                        .thenCompose(ending ->
+                            readTerms()
+                                .thenCompose(terms ->
+                                    terms.equals(termsBefore)
+                                            && disturbances(before) == disturbances(ending.trace())
+                                        ? completedFuture(ending)
+                                        : readEnding()))));
+  }
+
+  /** Each partition's term, if timers are checked. */
+  private CompletableFuture<List<Long>> readTerms() {
+    return workload.timerWaitMillis() == 0
+        ? completedFuture(List.of())
+        : session
+            .insist(AsyncSpace::stats)
+            .thenApply(all -> all.stream().map(Reply.Stats::term).toList());
   }
 
   private long disturbances(Optional<List<List<TraceEvent>>> trace) {
