@@ -19,7 +19,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -101,16 +100,9 @@ public final class LocalCluster implements AutoCloseable {
     Processes.checkRoom(nodeCount);
   }
 
-  /** Looks below the ports that the system gives to outgoing connections, leaving room to grow. */
+  /** Leaves room to grow. */
   private static int freePorts(int nodeCount) {
-    int count = ClusterFolder.PORTS_PER_NODE * (nodeCount + 16);
-    for (int attempt = 0; attempt < 100; attempt++) {
-      int first = ThreadLocalRandom.current().nextInt(22_000, 32_768 - count);
-      if (IntStream.range(first, first + count).allMatch(Processes::isFree)) {
-        return first;
-      }
-    }
-    throw new CommandException("no " + count + " free ports in a row were found");
+    return FreePorts.take(ClusterFolder.PORTS_PER_NODE * (nodeCount + 16));
   }
 
   /** The folder, which is also what {@code --cluster} takes. */

@@ -1,0 +1,62 @@
+package blackboard.node.cluster;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import blackboard.node.CommandException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+
+/**
+ * Finds ports for a new cluster. A port that is free now may belong to a node that is starting or
+ * stopped, so one user's clusters take their ranges in turn, from a position kept in a file.
+ */
+final class FreePorts {
+  private static final int FIRST = 22_000;
+
+  /** From here on, the system gives ports to outgoing connections. */
+  private static final int END = 32_768;
+
+  private static final int TRIES = 100;
+
+  private FreePorts() {}
+
+  /** The first of so many ports in a row. A file lock shuts out other processes only. */
+  static synchronized int take(int count) {
+    Path path =
+        Path.of(
+            System.getProperty("java.io.tmpdir"),
+            "blackboard-ports-" + System.getProperty("user.name"));
+    try (FileChannel file = FileChannel.open(path, CREATE, READ, WRITE, NOFOLLOW_LINKS);
+        var _ = file.lock()) {
+      ByteBuffer position = ByteBuffer.allocate(Integer.BYTES);
+      boolean known = file.read(position, 0) == Integer.BYTES;
+      int first =
+          search(
+              known ? position.getInt(0) : ThreadLocalRandom.current().nextInt(FIRST, END), count);
+      file.write(position.clear().putInt(0, first + count), 0);
+      return first;
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private static int search(int first, int count) {
+    for (int i = 0; i < TRIES; i++, first += count) {
+      if (first < FIRST || first > END - count) {
+        first = FIRST;
+      }
+      if (IntStream.range(first, first + count).allMatch(Processes::isFree)) {
+        return first;
+      }
+    }
+    throw new CommandException("no " + count + " free ports in a row were found");
+  }
+}
