@@ -167,10 +167,14 @@ class SnapshotsTest extends OnCluster {
   @Test
   void aBackupOfBouncingTuplesEndsOnTheExactCountElsewhere(@TempDir Path folder)
       throws IOException {
+    // Each count must be exact. A fast machine needs more hops before a backup catches some.
+    long hops = 1500;
+    while (tasksRunAfterRestoring(hops, folder.resolve(hops + ".backup")) == 0) hops *= 4;
+  }
+
+  private static long tasksRunAfterRestoring(long hops, Path file) throws IOException {
     Space space = deploy(new Workshop());
-    int hops = 1500;
     space.write(LongStream.range(0, 3).mapToObj(id -> new Workshop.Hop(id, id, hops)).toList());
-    Path file = folder.resolve("workshop.backup");
     Backup.save(cluster, space.spec().name(), file);
     cluster.drop(space.spec().name());
 
@@ -179,15 +183,12 @@ class SnapshotsTest extends OnCluster {
       Space copy = elsewhere.client().space("copy");
       assertThat(copy.await(LONG).finished()).isTrue();
       assertThat(copy.query(new Workshop.Total(0, Workshop.STOCKS), Long.class))
-          .isEqualTo(3L * hops);
+          .isEqualTo(3 * hops);
       assertThat(copy.count(Match.of(Workshop.Note.class))).isEqualTo(3);
-      assertThat(
-              copy.stats().stream()
-                  .flatMap(stats -> stats.rules().stream())
-                  .mapToLong(rule -> rule.fired())
-                  .sum())
-          .as("tasks left when the backup was taken")
-          .isPositive();
+      return copy.stats().stream()
+          .flatMap(stats -> stats.rules().stream())
+          .mapToLong(rule -> rule.fired())
+          .sum();
     }
   }
 
