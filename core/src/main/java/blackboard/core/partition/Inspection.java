@@ -18,7 +18,7 @@ import java.util.List;
 record Inspection(Context context, Engine engine, Phase phase, String waitsFor) {
   private static final int MAX_LISTED = 1000;
 
-  Reply stats(long term, long busyNanos, long loggedBytes) {
+  Reply stats(long term, long busyNanos) {
     Store store = context.store;
     return new Reply.Stats(
         term,
@@ -27,10 +27,8 @@ record Inspection(Context context, Engine engine, Phase phase, String waitsFor) 
         phase.revision(),
         store.sizeBytes(),
         busyNanos,
-        loggedBytes,
         engine.backlog(),
         engine.oldestWaitMillis(),
-        store.sizeBytes(Trees.OUTBOX),
         Tuples.parkedCount(store),
         waitsFor,
         engine.schema().types().stream()

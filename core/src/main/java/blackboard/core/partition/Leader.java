@@ -110,8 +110,7 @@ final class Leader {
       case Request.Explain explain -> outgoing.answer(caller, inspection().explain(explain));
       case Request.ListParked(int most) ->
           outgoing.answerIfLeading(caller, inspection().parked(most));
-      case Request.GetStats() ->
-          outgoing.answer(caller, inspection().stats(term, busyNanos, log.proposedBytes()));
+      case Request.GetStats() -> outgoing.answer(caller, inspection().stats(term, busyNanos));
       case Request.Read _ -> throw Refusal.invalid("a snapshot is read at a replica");
     }
   }

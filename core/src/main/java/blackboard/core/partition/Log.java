@@ -27,7 +27,6 @@ final class Log {
   private Output buffer = new Output();
   private Store newest;
   private long bytesInFlight;
-  private long proposedBytes;
   private boolean workIsLeft;
 
   Log(Leadership leadership, Store committed) {
@@ -58,7 +57,6 @@ final class Log {
     workIsLeft = hasWorkLeft;
     proposals.add(new Proposal(state, phase, entry.length));
     bytesInFlight += entry.length;
-    proposedBytes += entry.length;
     leadership.propose(entry);
   }
 
@@ -66,9 +64,5 @@ final class Log {
     Proposal oldest = proposals.remove();
     bytesInFlight -= oldest.sizeBytes;
     return oldest;
-  }
-
-  long proposedBytes() {
-    return proposedBytes;
   }
 }

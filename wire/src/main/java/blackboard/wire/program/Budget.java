@@ -36,8 +36,6 @@ public final class Budget {
   private long call;
 
   private int depth;
-  private long steps;
-  private long stepLimit = Long.MAX_VALUE;
   private volatile @Nullable Verdict verdict;
 
   Budget() {}
@@ -59,7 +57,6 @@ public final class Budget {
   /** Starts a piece of a program's code. Pieces may nest; the outermost one has the budget. */
   public void begin() {
     if (depth++ == 0) {
-      steps = 0;
       CALL.setOpaque(this, call + 1);
     }
   }
@@ -69,11 +66,6 @@ public final class Budget {
     if (--depth == 0) {
       CALL.setOpaque(this, call + 1);
     }
-  }
-
-  /** Allows each piece on this thread only so many checks: a limit that a simulation can replay. */
-  public void limitSteps(long limit) {
-    stepLimit = limit;
   }
 
   /**
@@ -86,9 +78,6 @@ public final class Budget {
     Verdict verdict = budget.verdict;
     if (verdict != null && verdict.call == budget.call) {
       throw new Exceeded(verdict.reason);
-    }
-    if (budget.depth > 0 && ++budget.steps > budget.stepLimit) {
-      throw new Exceeded("it took more than " + budget.stepLimit + " steps");
     }
   }
 

@@ -16,18 +16,6 @@ public final class Programs {
    * @throws ProgramException if it cannot be deployed, with the file, line and cause
    */
   public static Schema load(byte[] jar, @Nullable Layout previous) {
-    return load(jar, previous, false);
-  }
-
-  /**
-   * Loads a program whose every loop and call counts against {@link Budget#limitSteps}. It is slow,
-   * but a task that loops stops at the same point each time, so a test need not wait on a clock.
-   */
-  public static Schema loadCounted(byte[] jar, @Nullable Layout previous) {
-    return load(jar, previous, true);
-  }
-
-  private static Schema load(byte[] jar, @Nullable Layout previous, boolean counted) {
     ProgramCode code;
     Map<String, byte[]> classes;
     try {
@@ -40,11 +28,7 @@ public final class Programs {
       throw new ProgramException("the jar holds a damaged class: " + e.getMessage(), e);
     }
     var loader = new ProgramLoader(classes);
-    if (counted) {
-      loader.setChecking(true);
-    } else {
-      Watchdog.watch(loader);
-    }
+    Watchdog.watch(loader);
     Budget budget = Budget.current();
     budget.begin();
     try {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,11 +30,21 @@ class BudgetTest {
         "try { while (j.id() > 0) {} } finally { return; }",
       })
   void aTaskCannotOutlastOrSwallowItsBudget(String body) {
-    Schema schema = Programs.loadCounted(Sources.rule(folder, RECURSION, "", body), null);
-    Budget.current().limitSteps(10_000);
+    Schema schema = Programs.load(Sources.rule(folder, RECURSION, "", body), null);
+    var loader = (ProgramLoader) schema.types().getFirst().recordClass().getClassLoader();
+    Budget budget = Budget.current();
+    budget.begin();
+    long piece = budget.running();
+    // What the watchdog does after five seconds.
+    CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS)
+        .execute(() -> {
+          budget.stop(piece, "time is up");
+          loader.setChecking(true);
+        });
     assertThatThrownBy(() -> Sources.run(schema))
         .isInstanceOf(Budget.Exceeded.class)
-        .hasMessage("it took more than 10000 steps");
+        .hasMessage("time is up");
+    budget.end();
   }
 
   @Test
@@ -70,17 +82,16 @@ class BudgetTest {
 
   @Test
   void defineAndInitializersHaveABudgetToo() {
-    Budget.current().limitSteps(10_000);
     byte[] inDefine = Sources.rule(folder, "", "for (long i = 0; i >= 0; i |= 1) {}", "");
-    assertThatThrownBy(() -> Programs.loadCounted(inDefine, null))
-        .hasMessageStartingWith("P.java:4: the program failed to start: it took more");
+    assertThatThrownBy(() -> Programs.load(inDefine, null))
+        .hasMessageStartingWith("P.java:4: the program failed to start: it ran for more");
     byte[] inInitializer =
         Sources.rule(
             folder,
             "static class T { static int x; static { while (x == 0) {} } }",
             "",
             "int y = T.x;");
-    assertThatThrownBy(() -> Programs.loadCounted(inInitializer, null))
-        .hasMessageStartingWith("P.java:2: the program failed to start: it took more");
+    assertThatThrownBy(() -> Programs.load(inInitializer, null))
+        .hasMessageStartingWith("P.java:2: the program failed to start: it ran for more");
   }
 }
