@@ -7,29 +7,34 @@ code was read once more by someone who had not written it, and each decoder was 
 ## What was read
 
 The sources of tls-channel and of the PBF library, and Netty's Javadoc for query strings, were looked up.
-The rest was read against the JDK's, POSIX's and HTTP/1.1's rules as remembered.
+A second pass opened the JDK's Javadoc for `force` and `move`, and Linux's page on `fsync`. Sockets and
+HTTP/1.1 were read against their rules as remembered.
 
 | Relied on | Found | Done |
 |---|---|---|
 | Sync and rename: log, checkpoints, blobs, backups | In order: file, then name, then the record. Recovery syncs what it reads. A failed sync is never retried. | Nothing. |
 | The same, in a local cluster's folder | `cluster.json` was renamed with no sync of the folder. | Synced. No test: it needs a power cut. |
+| The same, for credentials | Nothing was synced, not even the authority's key. | Synced, with the folder. No test, as above. |
+| `FileChannel.force`, `ATOMIC_MOVE` | Java promises only the writes made through that channel, on a local device, and leaves open whether a move replaces its target. Recovery syncs an earlier process's writes. | Nothing: Linux syncs the file, whoever wrote it, and replaces. The manual now asks for a local disk. |
 | NIO | `connect` and `bind` throw an *unchecked* exception for an IPv6 address on a machine without IPv6. One such address would have ended the loop. | Caught. No test: it needs a JVM without IPv6. |
 | tls-channel | A write of an empty buffer does flush what is left inside, as we assume. Clients must show a certificate. | Nothing. |
 | Netty's query decoder | By default `;` ends a value, and parameters after the 1,024th are dropped. `?name=a;b` matched `a`. | Both off. |
 | Netty's request line | Each byte becomes one character, so the raw UTF-8 that curl sends, as in `?name=Zoë`, matched nothing. | Escaped before decoding. |
 | `Connection: close` | A request pipelined after it ran, and got no reply. | It no longer runs. |
 | `Expect: 100-continue` | Behind an unanswered request, the go-ahead never came. | Sent in its turn. |
+| A request target that is a whole URL | It got 404, though every server must accept one. | Accepted. |
 | Chunked bodies, `HEAD`, the origin guard | Right. | Tests added for the first two. |
 | PBF blocks | The library passes over a block of unknown kind, as the format says. But one damaged letter in `OSMData` looks the same, and that block's roads vanished. | Refused: we depart from the format here. |
 | PBF compression | An LZ4 block gave a null pointer. | The message names the cause. |
+| PBF sizes | The format allows 32 MiB unpacked, and the library allocated whatever a block claimed, up to 2 GiB. | Refused before it is unpacked. |
 | DIMACS | Right. | Nothing. |
 
-The three HTTP tests were run against the old code, and failed.
+The first three HTTP tests were run against the old code, and failed.
 
 ## Nonsense
 
 Frames, the codec, patches, deltas and the log had fuzz tests. Peers' batches, hellos, partitions' messages,
-chunks, entries, checkpoint pieces, backups, cursors, leases and PBF files now have them too. None of our
+chunks, entries, checkpoint pieces, the control group's entries and images, backups, cursors, leases and PBF files now have them too. None of our
 decoders failed: they all rest on one `Input` that checks every length.
 
 Well-formed calls were the richer source. `BadCallsTest` builds every kind of request by reflection, with
@@ -95,10 +100,8 @@ takes 0.4 s.
 ## Left as it is
 
 - Pipelined HTTP requests run at the same time, writes included; only their replies are ordered.
-- A request target in absolute form gets 404, and a client that half-closes its socket counts as gone.
+- A client that half-closes its socket counts as gone.
 - Many clients, each part-way through a large frame, can together fill a heap.
 - A call over an eighth of the heap gets a closed connection, and so a timeout, not a message.
 - The loop thread still asks for free space, reads programs' jars, and copies a quiet group's few entries forward.
 - Nodes trust each other's well-formed messages.
-- The PBF library allocates the size that a block claims, up to 2 GiB.
-- `blackboard credentials` does not sync its files.

@@ -2,6 +2,7 @@ package meridian.graph;
 
 import com.carrotsearch.hppc.LongArrayList;
 import crosby.binary.BinaryParser;
+import crosby.binary.Fileformat;
 import crosby.binary.Osmformat;
 import crosby.binary.file.BlockInputStream;
 import crosby.binary.file.FileBlock;
@@ -28,6 +29,9 @@ public final class OpenStreetMap {
   private static final Set<String> KNOWN_FEATURES = Set.of("OsmSchema-V0.6", "DenseNodes");
 
   private static final Set<String> KNOWN_BLOCKS = Set.of("OSMHeader", "OSMData");
+
+  /** The format's own limit. */
+  private static final int MAX_BLOCK_BYTES = 32 << 20;
 
   private record Way(long[] nodes, CarProfile profile) {}
 
@@ -134,7 +138,25 @@ public final class OpenStreetMap {
             "%s: damaged after byte %d, or it has blocks of the unknown kind \"%s\""
                 .formatted(file, wholeBytes, Numbers.shown(block.getType())));
       }
+      checkSize(block);
       return false;
+    }
+
+    /** The library checks a block's size in the file, but allocates any that it claims unpacked. */
+    private void checkSize(FileBlockPosition block) {
+      try {
+        long start = channel.position();
+        byte[] packed = Channels.newInputStream(channel).readNBytes(block.getDatasize());
+        channel.position(start);
+        if (packed.length == block.getDatasize()
+            && Fileformat.Blob.parseFrom(packed).getRawSize() > MAX_BLOCK_BYTES) {
+          throw new BadInputException(
+              "%s: damaged after byte %d: a block claims more than 32 MiB"
+                  .formatted(file, wholeBytes));
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
 
     @Override

@@ -89,12 +89,21 @@ class OpenStreetMapTest {
 
   @Test
   void anotherCompressionIsNamed() throws IOException {
-    byte[] blob =
+    writeBlock(Fileformat.Blob.newBuilder().setRawSize(1).setLz4Data(ByteString.copyFromUtf8("x")));
+    assertThatThrownBy(() -> OpenStreetMap.read(file)).hasMessageContaining("only zlib");
+  }
+
+  @Test
+  void aBlockThatClaimsGigabytesIsRefusedUnread() throws IOException {
+    writeBlock(
         Fileformat.Blob.newBuilder()
-            .setRawSize(1)
-            .setLz4Data(ByteString.copyFromUtf8("x"))
-            .build()
-            .toByteArray();
+            .setRawSize(Integer.MAX_VALUE)
+            .setZlibData(ByteString.copyFromUtf8("x")));
+    assertThatThrownBy(() -> OpenStreetMap.read(file)).hasMessageContaining("more than 32 MiB");
+  }
+
+  private void writeBlock(Fileformat.Blob.Builder block) throws IOException {
+    byte[] blob = block.build().toByteArray();
     byte[] head =
         Fileformat.BlobHeader.newBuilder()
             .setType("OSMData")
@@ -108,7 +117,6 @@ class OpenStreetMapTest {
             .put(head)
             .put(blob)
             .array());
-    assertThatThrownBy(() -> OpenStreetMap.read(file)).hasMessageContaining("only zlib");
   }
 
   @Test

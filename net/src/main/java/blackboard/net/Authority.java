@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetAddress;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -48,6 +49,11 @@ public final class Authority {
       createAuthority(folder);
     }
     issueMember(folder, names);
+    // A power cut must not leave nodes running on keys of which no copy is left.
+    for (String name :
+        List.of(KEY_FILE, Credentials.TOKEN_FILE, Credentials.AUTHORITY_FILE, ".", "..")) {
+      sync(folder.resolve(name));
+    }
   }
 
   private static void createAuthority(Path folder) throws IOException {
@@ -78,6 +84,7 @@ public final class Authority {
           "eku=serverAuth,clientAuth");
       removeAuthority(draft);
       keepPrivate(draft);
+      sync(draft);
       Files.move(draft, folder.resolve(Credentials.MEMBER_FILE), ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(draft);
@@ -134,6 +141,14 @@ public final class Authority {
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     if (process.onExit().join().exitValue() != 0) {
       throw new IOException(output.strip());
+    }
+  }
+
+  private static void sync(Path path) throws IOException {
+    if (Files.isReadable(path)) {
+      try (FileChannel channel = FileChannel.open(path)) {
+        channel.force(true);
+      }
     }
   }
 

@@ -150,6 +150,12 @@ class WebServerTest {
   }
 
   @Test
+  void aTargetMayBeAWholeUrl() throws IOException {
+    assertThat(exchange(request("GET http://127.0.0.1:7101/query?a=1", "")))
+        .containsSubsequence("200 OK", "{\"a\":[\"1\"]}", "\"end\"");
+  }
+
+  @Test
   void nothingRunsAfterARequestThatClosesTheConnection() throws IOException {
     assertThat(
             exchange(request("GET /echo/a", "", "Connection: close"), request("POST /write", "")))

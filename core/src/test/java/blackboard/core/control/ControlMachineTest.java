@@ -2,7 +2,9 @@ package blackboard.core.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.core.Damage;
 import blackboard.core.machine.Machine;
+import blackboard.wire.codec.Codec;
 import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlReply.Why;
 import blackboard.wire.control.ControlRequest;
@@ -117,6 +119,17 @@ class ControlMachineTest {
     pieces(follower).forEach(restore::add);
     restore.finish();
     assertThat(pieces(learner)).hasSize(3).containsExactlyElementsOf(pieces(cluster.machine));
+  }
+
+  @Test
+  void aDamagedEntryOrPieceIsReadOrRefused() {
+    cluster.create("s", 4);
+    cluster.grow(5);
+    for (byte[] entry : List.of(cluster.log.getFirst(), cluster.log.getLast())) {
+      Damage.assertSurvives(entry, Codec.of(ControlState.Entry.class)::decode);
+    }
+    Damage.assertSurvives(
+        pieces(cluster.machine).getFirst(), piece -> cluster.machine.restore().add(piece));
   }
 
   private static List<byte[]> pieces(Machine machine) {
