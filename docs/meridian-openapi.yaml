@@ -209,10 +209,10 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [run, parked_tasks, vertices, edges, warm, pid, cpu_seconds]
+                required: [run, failed_tasks, vertices, edges, warm, pid, cpu_seconds]
                 properties:
                   run: { $ref: "#/components/schemas/Whole" }
-                  parked_tasks: { $ref: "#/components/schemas/Whole" }
+                  failed_tasks: { $ref: "#/components/schemas/Whole" }
                   vertices: { $ref: "#/components/schemas/Whole" }
                   edges: { $ref: "#/components/schemas/Whole" }
                   bounds: { description: "West, south, east and north.", type: array, items: { type: number } }

@@ -278,12 +278,12 @@ paths:
       responses:
         "200": { description: Done., content: { application/json: { schema: { $ref: "#/components/schemas/Unparked" } } } }
         default: { $ref: "#/components/responses/Error" }
-  /v1/spaces/{space}/parked/{task}/drop:
+  /v1/spaces/{space}/parked/{task}/discard:
     parameters:
       - { $ref: "#/components/parameters/space" }
       - { $ref: "#/components/parameters/task" }
     post:
-      operationId: dropParked
+      operationId: discardParked
       summary: Removes a parked task's trigger.
       responses:
         "200": { description: Done., content: { application/json: { schema: { $ref: "#/components/schemas/Unparked" } } } }
@@ -304,14 +304,14 @@ paths:
       responses:
         "200": { description: Done., content: { application/json: { schema: { $ref: "#/components/schemas/Cluster" } } } }
         default: { $ref: "#/components/responses/Error" }
-  /healthz:
+  /health:
     get:
       operationId: health
       summary: Whether this node answers.
       responses:
         "200": { description: Done., content: { application/json: { schema: { $ref: "#/components/schemas/Node" } } } }
         default: { $ref: "#/components/responses/Error" }
-  /readyz:
+  /ready:
     get:
       operationId: readiness
       summary: Whether this node has caught up.
@@ -444,7 +444,7 @@ components:
       type: object
       properties:
         retried: { type: integer, format: int64 }
-        dropped: { type: integer, format: int64 }
+        discarded: { type: integer, format: int64 }
     Spaces:
       type: object
       required: [spaces]

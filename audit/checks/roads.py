@@ -121,7 +121,7 @@ def traffic(record, graph, rows):
     verdict.same(changed, listed, "changed edges at the end")
     verdict.require(not answered(record["road.malformed"]), "a malformed body was accepted")
     for status in record["road.status"]:
-        verdict.require(status["got"]["parked_tasks"] == 0, f"tasks failed: {status['got']}")
+        verdict.require(status["got"]["failed_tasks"] == 0, f"tasks failed: {status['got']}")
     verdict.saw("rows", len(rows))
     verdict.saw("malformed bodies", len(record["road.malformed"]))
     return verdict

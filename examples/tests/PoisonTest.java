@@ -69,7 +69,7 @@ class PoisonTest {
   }
 
   @Test
-  void failingTasksChangeNothingAndCanBeListedRetriedAndDropped() {
+  void failingTasksChangeNothingAndCanBeListedRetriedAndDiscarded() {
     Cluster cluster = Cluster.shared();
     cluster.client.deploy("moody", Moody.class, Deployment.withPartitions(3));
     Space space = cluster.client.space("moody");

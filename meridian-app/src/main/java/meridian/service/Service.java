@@ -110,7 +110,7 @@ public final class Service implements AutoCloseable {
     RoadIndex index = RoadIndex.of(view);
     Map<String, Object> status = new LinkedHashMap<>();
     status.put("run", view.version());
-    status.put("parked_tasks", view.parked());
+    status.put("failed_tasks", view.parked());
     status.put("vertices", index.vertexCount());
     status.put("edges", index.edgeCount());
     index
@@ -146,7 +146,7 @@ public final class Service implements AutoCloseable {
     if (link.isWarm()) {
       MirrorView view = link.latest();
       metrics.gauge("meridian_run", "The last finished run that is known here.", view.version());
-      metrics.gauge("meridian_parked_tasks", "Tasks that failed, at that run.", view.parked());
+      metrics.gauge("meridian_failed_tasks", "Tasks that failed, at that run.", view.parked());
     }
     return metrics.response();
   }

@@ -194,7 +194,7 @@ class ServiceTest {
       assertThat(fresh.path("time").asInt()).isEqualTo(weight);
       JsonNode status = get(other, "/v1/status").json();
       assertThat(status.path("run").asLong()).isGreaterThanOrEqualTo(run);
-      assertThat(status.path("parked_tasks").asLong()).isZero();
+      assertThat(status.path("failed_tasks").asLong()).isZero();
     }
   }
 

@@ -321,16 +321,18 @@ public final class DataCommands {
   }
 
   /** {@code blackboard parked}. */
-  @Command(name = "parked", description = "Lists the tasks that failed, or retries or drops them.")
+  @Command(
+      name = "parked",
+      description = "Lists the tasks that failed, or retries or discards them.")
   public static final class ParkedTasks extends SpaceCommand {
     @Option(names = "--retry", paramLabel = "ID|all", description = "Tries a task again.")
     private Optional<String> retry = Optional.empty();
 
     @Option(
-        names = "--drop",
+        names = "--discard",
         paramLabel = "ID|all",
         description = "Removes a task's trigger for good.")
-    private Optional<String> drop = Optional.empty();
+    private Optional<String> discard = Optional.empty();
 
     @Option(
         names = "--limit",
@@ -340,13 +342,13 @@ public final class DataCommands {
 
     @Override
     boolean run(Space space) {
-      if (retry.isPresent() && drop.isPresent())
-        throw new CommandException("give --retry or --drop, not both");
-      Optional<String> task = retry.or(() -> drop);
+      if (retry.isPresent() && discard.isPresent())
+        throw new CommandException("give --retry or --discard, not both");
+      Optional<String> task = retry.or(() -> discard);
       if (task.isPresent()) {
         long count =
-            space.async().unpark(task.filter(id -> !id.equals("all")), drop.isPresent()).join();
-        print(List.of(object(drop.isPresent() ? "dropped" : "retried", count)));
+            space.async().unpark(task.filter(id -> !id.equals("all")), discard.isPresent()).join();
+        print(List.of(object(discard.isPresent() ? "discarded" : "retried", count)));
         return true;
       }
       Parked parked = space.parked(limit);

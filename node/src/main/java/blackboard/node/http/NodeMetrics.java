@@ -36,7 +36,7 @@ final class NodeMetrics {
     gauge("heap_limit_bytes", "The most heap that the node may use.", none, runtime.maxMemory());
     gauge(
         "problems",
-        "Things that are wrong at this node; /readyz names them.",
+        "Things that are wrong at this node; /ready names them.",
         none,
         status.problems().size());
     gauge("replicas", "Replicas on this node.", none, replicas.size());
@@ -73,7 +73,7 @@ final class NodeMetrics {
   private void addSpace(Labels space, SpaceFigures figures) {
     gauge("version", "The space's version, or run.", space, figures.version());
     gauge("space_bytes", "The size of the partitions led here.", space, figures.sizeBytes());
-    gauge("parked_tasks", "Tasks that failed and wait for an operator.", space, figures.parked());
+    gauge("failed_tasks", "Tasks that failed and wait for an operator.", space, figures.parked());
     gauge(
         "oldest_wait_seconds",
         "How long the oldest enabled task has waited.",

@@ -152,11 +152,11 @@ final class TupleVerbs {
         .thenApplyAsync(to::reply, to.workers());
   }
 
-  static CompletableFuture<Response> unpark(SpaceCall to, boolean drop) {
+  static CompletableFuture<Response> unpark(SpaceCall to, boolean discard) {
     Optional<String> task = Optional.of(to.call().path("task")).filter(id -> !id.equals("all"));
     return to.space()
-        .unpark(task, drop)
-        .thenApply(count -> to.reply(object(drop ? "dropped" : "retried", count)));
+        .unpark(task, discard)
+        .thenApply(count -> to.reply(object(discard ? "discarded" : "retried", count)));
   }
 
   private static CompletableFuture<Response> done(SpaceCall to, CompletableFuture<?> change) {

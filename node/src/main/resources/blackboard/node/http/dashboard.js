@@ -137,7 +137,7 @@ function showParked(parked) {
   const action = (task, verb) => {
     const button = element("button", verb);
     button.onclick = async () => {
-      if (verb === "drop" && !confirm(`Remove ${cell(task.trigger)} for good?`)) return;
+      if (verb === "discard" && !confirm(`Remove ${cell(task.trigger)} for good?`)) return;
       await ask(`${pathOf(program.name)}/parked/${task.id}/${verb}`, "POST").catch((error) =>
         alert(error.message),
       );
@@ -148,7 +148,7 @@ function showParked(parked) {
     task.rule,
     cell(task.trigger),
     task.error,
-    element("nobr", action(task, "retry"), action(task, "drop")),
+    element("nobr", action(task, "retry"), action(task, "discard")),
   ]);
   fillTable(byId("parked"), ["rule", "trigger", "error", ""], rows, "No task has failed.");
 }

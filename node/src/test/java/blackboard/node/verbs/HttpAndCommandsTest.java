@@ -169,7 +169,7 @@ class HttpAndCommandsTest extends OnCluster {
     assertThat(post(space + "/queries/Total", "{'from':0,'to':9}").ok()).isEqualTo("{'answer':3}");
     assertThat(get(space + "/tuples/Divide/explain").ok()).contains("by zero");
     assertThat(get(space + "/parked").ok()).contains("'trigger':{'id':3,'by':0}");
-    assertThat(post(space + "/parked/all/drop", "").ok()).isEqualTo("{'dropped':1}");
+    assertThat(post(space + "/parked/all/discard", "").ok()).isEqualTo("{'discarded':1}");
   }
 
   @Test
@@ -205,8 +205,8 @@ class HttpAndCommandsTest extends OnCluster {
     double counted = 0;
     for (int node : nodes.nodes()) {
       String http = nodes.http(node).orElseThrow();
-      get(http + "/healthz").ok();
-      get(http + "/readyz").ok();
+      get(http + "/health").ok();
+      get(http + "/ready").ok();
       String series = "blackboard_tuples{space='%s',type='Note'} ".formatted(space.spec().name());
       counted +=
           get(http + "/metrics")
@@ -243,7 +243,7 @@ class HttpAndCommandsTest extends OnCluster {
     run(0, "write", space, "Divide", "[{'id':5,'by':0}]");
     assertThat(run(0, "await", space)).isEqualTo("{'finished':true,'failed_tasks':1}");
     assertThat(run(0, "explain", space, "Divide", "id=5")).contains("by zero");
-    assertThat(run(0, "parked", space, "--drop=all")).isEqualTo("{'dropped':1}");
+    assertThat(run(0, "parked", space, "--discard=all")).isEqualTo("{'discarded':1}");
   }
 
   @Test
