@@ -16,32 +16,48 @@ import java.util.List;
 final class Binding {
   private static final int GUARD = -1;
 
-  final Object[] arguments;
+  /** One for each input, and then any left from other tasks. */
+  Object[] arguments = {};
 
   private final Attempt attempt;
-  private final RuleDef rule;
-  private final Object trigger;
+  private final boolean traced;
+  private RuleDef rule;
+  private Object trigger;
 
   /** For a trace: the bag tuples behind each argument. Empty without one. */
-  private final List<List<byte[]>> chosen;
+  private List<List<byte[]>> chosen = List.of();
 
   private List<Placed> read = List.of();
-  private int missingInput = GUARD;
+  private int missingInput;
   private boolean wentBack;
 
-  Binding(Attempt attempt, Object trigger, boolean traced) {
+  @SuppressWarnings("NullAway.Init") // The rule and trigger are set by bindAll().
+  Binding(Attempt attempt, boolean traced) {
     this.attempt = attempt;
-    this.rule = attempt.task.rule;
-    this.trigger = trigger;
-    arguments = new Object[rule.inputs().size()];
-    chosen = traced ? new ArrayList<>(Collections.nCopies(arguments.length, List.of())) : List.of();
+    this.traced = traced;
   }
 
-  boolean bindAll() {
+  boolean bindAll(Object newTrigger) {
+    rule = attempt.task.rule;
+    trigger = newTrigger;
+    int count = rule.inputs().size();
+    if (arguments.length < count) {
+      arguments = new Object[count];
+    }
+    if (traced) {
+      chosen = new ArrayList<>(Collections.nCopies(count, List.of()));
+    }
+    read = List.of();
+    missingInput = GUARD;
+    wentBack = false;
     return bindFrom(0, 0);
   }
 
-  List<List<byte[]>> chosen() {
+  long chosenBytes() {
+    return chosen.stream().flatMap(List::stream).mapToLong(bytes -> bytes.length).sum();
+  }
+
+List<List<byte[]>> chosen() {
     return chosen;
   }
 
@@ -53,14 +69,14 @@ final class Binding {
   /** After a failure: the keys whose change could make it succeed. */
   List<Need> keysToWaitOn() {
     boolean any = wentBack || missingInput == GUARD;
-    return attempt.needs.stream()
+    return attempt.needs.toList().stream()
         .filter(need -> any ? need.input() >= 0 : need.input() == missingInput)
         .toList();
   }
 
   /** Binds the inputs from one on, whose first key is {@code needs[from]}. */
   private boolean bindFrom(int index, int from) {
-    if (index == arguments.length) {
+    if (index == rule.inputs().size()) {
       missingInput = GUARD;
       return rule.inputGuard() == null || rule.inputGuard().test(trigger, arguments);
     }
@@ -70,7 +86,7 @@ final class Binding {
         return choose(index, from);
       }
       case SLOT, ROWS, EXISTING -> {
-        TableAccess table = attempt.table(input.type(), attempt.needs.get(from));
+        TableAccess table = attempt.table(input.type(), from);
         if (input.kind() == InputDef.Kind.EXISTING && !table.exists()) {
           missingInput = index;
           return false;
@@ -85,7 +101,7 @@ final class Binding {
 
   private boolean choose(int index, int from) {
     int to = from;
-    while (to < attempt.needs.size() && attempt.needs.get(to).input() == index) {
+    while (to < attempt.needs.count() && attempt.needs.input(to) == index) {
       to++;
     }
     var choice = new Choice(index, to);
@@ -177,7 +193,7 @@ final class Binding {
       scan(need, row -> encoded.add(row.bytes()));
       chosen.set(index, encoded);
     }
-    return new StoredView(attempt.storeOf(need.partition()), rule.inputs().get(index).type(), need);
+    return new StoredView(attempt.storeOf(need.partition()), rule.inputs().get(index).type(), need.spot().high(), need.spot().low());
   }
 
   private void scan(Need need, Store.Visitor visitor) {

@@ -1,5 +1,6 @@
 package blackboard.core.engine;
 
+import blackboard.wire.codec.Input;
 import blackboard.wire.program.Schema;
 import blackboard.wire.program.TupleType;
 import blackboard.wire.space.Reply;
@@ -33,7 +34,7 @@ public final class Engine {
   private final Matcher matcher;
   private final Runner runner;
   private final Tally tally;
-  private boolean mayStartTasks;
+  private final Intake intake; private boolean mayStartTasks;
   private long version;
 
   /** What keeps a partition from being quiet. */
@@ -45,13 +46,13 @@ public final class Engine {
     NODE_FULL
   }
 
-  /** {@code onArrival} hears of each tuple that enters a bag and each row that is stored. */
+  
   public Engine(
       Context context,
       Post post,
       Schema schema,
       List<String> pausedRules,
-      Consumer<Parcel> onArrival) {
+      Audience audience) {
     this.context = context;
     this.post = post;
     plan = new Plan(schema, pausedRules);
@@ -60,8 +61,9 @@ public final class Engine {
     reservations = new Reservations(context, locks, post);
     rounds = new Rounds(context, locks, post, this::decide);
     tally = new Tally(schema);
-    matcher = new Matcher(context, plan, agenda, blocked, locks, reservations, onArrival);
-    runner = new Runner(context, plan, agenda, blocked, locks, matcher, post, tally);
+    matcher = new Matcher(context, plan, agenda, blocked, locks, reservations, audience);
+    intake = new Intake(matcher);
+runner = new Runner(context, plan, agenda, blocked, locks, matcher, post, tally);
   }
 
   public Schema schema() {
@@ -90,12 +92,20 @@ public final class Engine {
     matcher.add(parcel);
   }
 
+  /** Adds a chunk's parcels in their order, by the end of the batch at the latest. */
+  public void addAll(Input parcels) {
+    intake.open(parcels);
+    if (plan.ordersTasks || !mayStartTasks || agenda.openStage() < 0) {
+      intake.addRest();
+    }
+  }
+
   /** Sends a tuple to its bag, wherever that is. */
   public void emit(Parcel parcel, int partition) {
     if (partition == context.partition) {
       add(parcel);
     } else {
-      post.send(partition, parcel);
+      post.send(partition, new ParcelView(parcel));
     }
   }
 
@@ -128,7 +138,7 @@ public final class Engine {
             });
   }
 
-  public void receive(int from, Letter letter) {
+  public void receive(int from, Letter letter) { intake.addRest();
     switch (letter) {
       case Letter.Reserve reserve -> reservations.reserve(from, reserve);
       case Letter.Grant grant -> rounds.granted(from, grant);
@@ -145,12 +155,12 @@ public final class Engine {
 
   /** Whether it is time to hand over more arrivals, before running more tasks. */
   public boolean wantsArrivals() {
-    return plan.ordersTasks || !mayStartTasks || agenda.readyCount() < ENOUGH_READY;
+    return plan.ordersTasks || !mayStartTasks || (intake.isEmpty() && agenda.readyCount() < ENOUGH_READY);
   }
 
   /** Whether the next task's trigger would have to be stored if the batch ended now. */
   public boolean isRunningUnstoredTasks() {
-    return agenda.nextIsUnstored();
+    return !intake.isEmpty() || agenda.nextIsUnstored();
   }
 
   /** Does the next small thing; false if there is none. */
@@ -166,24 +176,40 @@ public final class Engine {
       return true;
     }
     Task task = agenda.poll();
-    if (task != null && runner.run(task, null) == Runner.Outcome.NEEDS_ROUND) {
-      rounds.add(task);
+    if (task != null) {
+      intake.passOver();
+      run(task);
+      return true;
     }
-    return task != null;
+    if (intake.isEmpty()) {
+      return false;
+    }
+    task = intake.addNext();
+    if (task != null) {
+      run(task);
+      matcher.ranOnArrival(task);
+    }
+    return true;
   }
 
-  public boolean hasWork() {
+  private void run(Task task) {
+    if (runner.run(task, null) == Runner.Outcome.NEEDS_ROUND) {
+      rounds.add(task);
+    }
+  }
+
+public boolean hasWork() {
     return locks.hasGranted()
         || (mayStartTasks && (matcher.isRebuilding() || agenda.readyCount() > 0));
   }
 
-  public void endBatch() {
+  public void endBatch() { intake.addRest();
     startRounds();
     while (locks.runGranted()) {
       // Rounds that begin with keys of this partition send their next request in this batch.
     }
     startRounds();
-    matcher.storeFresh();
+    matcher.storeFresh(); runner.endBatch();
   }
 
   private void startRounds() {

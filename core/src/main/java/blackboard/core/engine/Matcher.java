@@ -30,12 +30,15 @@ final class Matcher {
   private final Blocked blocked;
   private final Locks locks;
   private final Reservations reservations;
-  private final Consumer<Parcel> onArrival;
+  private final Audience audience;
 
   /** The tasks of this batch whose triggers may not be stored yet. */
   private final List<Task> fresh = new ArrayList<>();
 
-  private final ArrayDeque<TupleType> toRebuild = new ArrayDeque<>();
+  /** A task that is done and that nothing refers to, so it can stand for the next. */
+private @Nullable Task spare;
+
+private final ArrayDeque<TupleType> toRebuild = new ArrayDeque<>();
   private @Nullable Row rebuildFrom;
 
   /**
@@ -50,7 +53,7 @@ final class Matcher {
       Blocked blocked,
       Locks locks,
       Reservations reservations,
-      Consumer<Parcel> onArrival) {
+      Audience audience) {
     this.context = context;
     this.store = context.store;
     this.plan = plan;
@@ -58,7 +61,7 @@ final class Matcher {
     this.blocked = blocked;
     this.locks = locks;
     this.reservations = reservations;
-    this.onArrival = onArrival;
+    this.audience = audience;
     for (TupleType type : plan.schema.types()) {
       if (plan.role(type).rules().length > 0 && !store.isEmpty(Trees.tuples(type.id()))) {
         toRebuild.add(type);
@@ -82,7 +85,56 @@ final class Matcher {
       schedule(role, placed);
       changed(parcel.type(), parcel.high(), parcel.low());
     }
-    onArrival.accept(parcel);
+    audience.arrived(parcel);
+  }
+
+  /** The same, sparing a table's row the copy. */
+  void add(ParcelView parcel) {
+    Role role = plan.role(parcel.type);
+    if (role == null || role.type().isBag()) {
+      add(parcel.copy());
+      return;
+    }
+    store.putCopy(Trees.tuples(parcel.type), parcel.high, parcel.low, parcel.row, parcel.array, parcel.offset, parcel.length);
+    changed(parcel.type, parcel.high, parcel.low);
+    announce(parcel);
+  }
+
+  /**
+   * Adds a tuple whose bytes stay where they are until the batch ends. If it returns a task, that
+   * is on no agenda: the caller runs it at once, and then calls {@link #ranOnArrival}.
+   */
+  @Nullable Task addToRunNow(ParcelView parcel) {
+    Role role = plan.role(parcel.type);
+    if (role == null || !role.runsOnArrival()) {
+      add(parcel);
+      return null;
+    }
+    if (spare == null) {
+      spare = new Task(role.rules()[0], 0, 0, 0, 0);
+    }
+    Task task = spare;
+    task.rule = role.rules()[0];
+    task.high = parcel.high;
+    task.low = parcel.low;
+    task.row = context.newNumber();
+    task.createdMillis = context.clockMillis;
+    task.hold(parcel.array, parcel.offset, parcel.length);
+    announce(parcel);
+    return task;
+  }
+
+  void ranOnArrival(Task task) {
+    if (task.unstored != null) {
+      fresh.add(task);
+      spare = null;
+    }
+  }
+
+  private void announce(ParcelView parcel) {
+    if (audience.isListening()) {
+      audience.arrived(parcel.copy());
+    }
   }
 
   private void addFleeting(RuleDef rule, Parcel parcel) {
@@ -91,7 +143,7 @@ final class Matcher {
     if (task == null) {
       store.put(Trees.tuples(parcel.type()), parcel.high(), parcel.low(), row, parcel.bytes());
     } else {
-      task.unstored = parcel.bytes();
+      task.hold(parcel.bytes(), 0, parcel.bytes().length);
       fresh.add(task);
     }
   }
@@ -111,7 +163,7 @@ final class Matcher {
     }
     long arrived = arrivedMillis(role, placed);
     for (RuleDef rule : role.rules()) {
-      if (!hasTasks || looksAtTrigger(rule)) {
+      if (!hasTasks || rule.looksAtTrigger()) {
         schedule(rule, placed, placed.row(), arrived);
       }
     }
@@ -156,7 +208,7 @@ final class Matcher {
     for (int i = 0; i < fresh.size(); i++) {
       store(fresh.get(i));
     }
-    fresh.clear();
+    fresh.clear(); spare = null;
   }
 
   boolean isRebuilding() {
@@ -219,7 +271,7 @@ final class Matcher {
 
   private void store(Task task) {
     if (task.unstored != null) {
-      store.put(Trees.tuples(task.type()), task.high, task.low, task.row, task.unstored);
+      store.putCopy(Trees.tuples(task.type()), task.high, task.low, task.row, task.unstored, task.unstoredOffset, task.unstoredLength);
       task.unstored = null;
     }
   }
@@ -233,7 +285,7 @@ final class Matcher {
 
   private @Nullable Task schedule(RuleDef rule, Parcel parcel, long row, long arrivedMillis) {
     var task = new Task(rule, parcel.high(), parcel.low(), row, context.clockMillis);
-    if (looksAtTrigger(rule) && !rank(task, parcel.bytes())) {
+    if (rule.looksAtTrigger() && !rank(task, parcel.bytes())) {
       return null;
     }
     task.dueMillis = due(rule, arrivedMillis);
@@ -291,7 +343,5 @@ final class Matcher {
         : arrivedMillis + 1 + Math.min(rule.afterMillis(), Long.MAX_VALUE / 2);
   }
 
-  private static boolean looksAtTrigger(RuleDef rule) {
-    return rule.guard() != null || rule.priority() != null || rule.stage() != null;
-  }
+  
 }

@@ -29,7 +29,12 @@ final class Plan {
    * @param fleeting whether only its one task can see it, so that it need be stored only if that
    *     task has not run when the batch ends
    */
-  record Role(TupleType type, RuleDef[] rules, boolean shared, boolean timed, boolean fleeting) {}
+  record Role(TupleType type, RuleDef[] rules, boolean shared, boolean timed, boolean fleeting) {
+    /** Whether a tuple's one task can run as it arrives, with nothing to decide first. */
+    boolean runsOnArrival() {
+      return fleeting && !rules[0].looksAtTrigger();
+    }
+  }
 
   Plan(Schema schema, List<String> pausedRules) {
     this.schema = schema;

@@ -2,7 +2,7 @@ package blackboard.core.engine;
 
 /** The channels to the other partitions. What is sent commits with the batch that sent it. */
 public interface Post {
-  void send(int partition, Parcel parcel);
+  void send(int partition, ParcelView parcel);
 
   /** Letters are sent even when the channel is full, since they are what frees other work. */
   void send(int partition, Letter letter);

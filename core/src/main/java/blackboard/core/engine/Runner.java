@@ -1,5 +1,9 @@
 package blackboard.core.engine;
 
+import blackboard.wire.codec.Input;
+import java.util.stream.IntStream;
+import java.util.Arrays;
+import blackboard.wire.codec.Output;
 import blackboard.core.engine.Attempt.Placed;
 import blackboard.core.store.Store;
 import blackboard.wire.program.Budget;
@@ -10,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs one task at a time, and either commits all its effects or puts it where it must wait. */
 final class Runner {
+private static final int KEPT_BUFFER_BYTES = 1 << 20;
+
+
   private final Context context;
   private final Plan plan;
   private final Agenda agenda;
@@ -18,13 +25,13 @@ final class Runner {
   private final Matcher matcher;
   private final Post post;
   private final Tally tally;
-  private final Attempt attempt;
+  
   private final TableAccess.Changes changeRow = this::changeRow;
 
   /** Whether this node has no room for tasks that leave more tuples than they find. */
   boolean nodeIsFull;
 
-  private long outputBytes;
+  private long outputBytes; private Output buffer = new Output(); private @Nullable Attempt batchsAttempt;
 
   /** How an attempt ended. */
   enum Outcome {
@@ -58,42 +65,50 @@ final class Runner {
     this.matcher = matcher;
     this.post = post;
     this.tally = tally;
-    attempt = new Attempt(context);
+    
   }
 
   /** Tries a task, with the keys of {@code round} if it has one. */
   Outcome run(Task task, @Nullable Round round) {
-    byte[] bytes = task.unstored != null ? task.unstored : storedTrigger(task);
-    if (bytes == null) {
+    if (batchsAttempt == null) {
+      batchsAttempt = new Attempt(context, buffer);
+    }
+    Attempt attempt = batchsAttempt;
+    if (!findTrigger(task, attempt.input)) {
       return Outcome.SETTLED;
     }
     attempt.start(task, round, agenda.openStage());
     Step step;
-    Budget budget = Budget.current();
-    budget.begin();
+    attempt.budget.begin();
     try {
-      step = tryTask(bytes, round);
+      step = tryTask(attempt, round);
     } catch (Throwable thrown) {
       matcher.park(task, Failure.of(task.rule.name(), thrown));
       return Outcome.SETTLED;
     } finally {
-      budget.end();
+      attempt.budget.end();
     }
-    switch (step) {
+switch (step) {
       case STALE -> {}
       case RESERVE -> {
-        task.keys = List.copyOf(attempt.needs);
+        task.keys = attempt.needs.toList();
         return Outcome.NEEDS_ROUND;
       }
       case BLOCKED -> blocked.add(task);
       case FIRED -> {
         // A round holds keys that others wait for, so it is never held back.
-        if (round != null || !holdForRoom()) {
-          commit(bytes, round);
+        if (round != null || !holdForRoom(attempt)) { commit(attempt, round);
         }
       }
     }
     return Outcome.SETTLED;
+  }
+
+  void endBatch() {
+    batchsAttempt = null;
+    if (buffer.array().length > KEPT_BUFFER_BYTES) {
+      buffer = new Output();
+    }
   }
 
   /** What all committed tasks have written. */
@@ -101,21 +116,25 @@ final class Runner {
     return outputBytes;
   }
 
-  private byte @Nullable [] storedTrigger(Task task) {
-    return Tuples.isAside(context.store, task.type(), task.high, task.low, task.row)
-        ? null
-        : context.store.get(Trees.tuples(task.type()), task.high, task.low, task.row);
+  /** Moves the input to a task's trigger; false if that is gone or set aside. */
+  private boolean findTrigger(Task task, Input input) {
+    if (task.unstored != null) {
+      input.moveTo(task.unstored, task.unstoredOffset, task.unstoredLength);
+      return true;
+    }
+    return !Tuples.isAside(context.store, task.type(), task.high, task.low, task.row)
+        && context.store.read(Trees.tuples(task.type()), task.high, task.low, task.row, input);
   }
 
-  private Step tryTask(byte[] bytes, @Nullable Round round) {
+  private Step tryTask(Attempt attempt, @Nullable Round round) {
     Task task = attempt.task;
     Plan.Role role = plan.role(task.rule.trigger());
-    Object trigger = role.type().codec().decode(bytes);
-    if (role.type().merge() != null && !matcher.isCurrent(task, trigger)) {
+    Object trigger = role.type().codec().readAll(attempt.input);
+if (role.type().merge() != null && !matcher.isCurrent(task, trigger)) {
       return Step.STALE;
     }
-    attempt.nameKeys(trigger, role.shared());
-    if (round == null ? !areAllFreeHere(attempt.needs) : !attempt.needs.equals(task.keys)) {
+    attempt.needs.name(task, trigger, role.shared());
+    if (round == null ? !attempt.needs.areAllFreeHere(locks) : !attempt.needs.toList().equals(task.keys)) {
       return Step.RESERVE;
     }
     if (round != null && round.lacksRowsOf(task)) {
@@ -124,27 +143,13 @@ final class Runner {
               .formatted(Letter.Grant.MAX_BYTES));
     }
     tally.sample(role.type(), trigger);
-    if (!attempt.fire(trigger)) {
-      return Step.BLOCKED;
-    }
-    attempt.checkLimits();
-    return Step.FIRED;
+    return attempt.fire(trigger) ? Step.FIRED : Step.BLOCKED;
   }
 
-  private boolean areAllFreeHere(List<Need> needs) {
-    for (int i = 0; i < needs.size(); i++) {
-      Need need = needs.get(i);
-      if (need.partition() != context.partition || locks.isHeld(need.spot())) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private boolean holdForRoom() {
-    for (int i = 0; i < attempt.emitted.size(); i++) {
-      int partition = attempt.emitted.get(i).partition();
-      if (partition != context.partition && post.isFull(partition)) {
+  private boolean holdForRoom(Attempt attempt) {
+    for (int i = 0; i < attempt.outputs.emittedCount(); i++) {
+      int partition = attempt.outputs.partition(i);
+if (partition != context.partition && post.isFull(partition)) {
         agenda.hold(attempt.task, partition);
         return true;
       }
@@ -156,63 +161,69 @@ final class Runner {
     return false;
   }
 
-  private void commit(byte[] trigger, @Nullable Round round) {
+  private void commit(Attempt attempt, @Nullable Round round) {
     Task task = attempt.task;
     if (context.traced) {
-      var emitted = attempt.emitted.stream().map(placed -> placed.parcel().tuple()).toList();
-      context.trace(time ->
-          new TraceEvent.Fired(
-              time, task.rule.name(), attempt.stage(), trigger, attempt.chosen, emitted));
+      trace(attempt);
     }
-    matcher.consume(task);
+matcher.consume(task);
     for (int i = 0; i < attempt.taken.size(); i++) {
       Placed taken = attempt.taken.get(i);
       remove(attempt.storeOf(taken.partition()), taken.parcel().spot(), taken.parcel().row());
     }
-    for (int i = 0; i < attempt.tables.size(); i++) {
-      attempt.tables.get(i).forEachChange(changeRow);
+    for (int i = 0; i < attempt.tableCount(); i++) {
+      attempt.table(i).forEachChange(changeRow);
     }
-    for (int i = 0; i < attempt.emitted.size(); i++) {
-      Placed output = attempt.emitted.get(i);
-      Parcel parcel = output.parcel();
-      tally.emitted(task.rule, parcel.type());
-      if (output.partition() == context.partition) {
+    Outputs outputs = attempt.outputs;
+    for (int i = 0; i < outputs.emittedCount(); i++) {
+      ParcelView parcel = outputs.emitted(i);
+      int partition = outputs.partition(i);
+      tally.emitted(task.rule, parcel.type);
+      if (partition == context.partition) {
         matcher.add(parcel);
       } else if (round != null && isGuarded(parcel)) {
         // It goes home with the release, so no task there can see the key without it.
-        add(attempt.storeOf(output.partition()), parcel.atRow(round.newRow()));
+        addToLoan(attempt.storeOf(partition), parcel, round.newRow());
       } else {
-        post.send(output.partition(), parcel);
+        post.send(partition, parcel);
       }
     }
     tally.fired(task.rule);
-    outputBytes += attempt.outputBytes();
+    outputBytes += outputs.bytes();
   }
 
-  private boolean isGuarded(Parcel parcel) {
-    return Objects.requireNonNull(plan.role(parcel.type())).type().guarded();
+  private void trace(Attempt attempt) {
+    findTrigger(attempt.task, attempt.input);
+    byte[] trigger = attempt.input.raw(attempt.input.remaining());
+    var emitted =
+        IntStream.range(0, attempt.outputs.emittedCount())
+            .mapToObj(i -> attempt.outputs.emitted(i).copy().tuple())
+            .toList();
+    context.trace(time ->
+        new TraceEvent.Fired(
+            time, attempt.task.rule.name(), attempt.stage(), trigger, attempt.binding.chosen(), emitted));
   }
 
-  private void changeRow(TableAccess table, long row, byte[] bytes) {
-    Spot spot = table.need.spot();
-    if (bytes == TableAccess.REMOVED) {
-      remove(table.store, spot, row);
-    } else {
-      add(table.store, new Parcel(spot.type(), spot.high(), spot.low(), row, bytes));
-    }
+  private boolean isGuarded(ParcelView parcel) {
+    return Objects.requireNonNull(plan.role(parcel.type)).type().guarded();
   }
 
-  private void add(Store store, Parcel parcel) {
-    if (store == context.store) {
+  private void changeRow(TableAccess table, long row, @Nullable ParcelView parcel) {
+    if (parcel == null) {
+      remove(table.store, new Spot(table.type.id(), table.high, table.low), row);
+    } else if (table.store == context.store) {
       matcher.add(parcel);
     } else {
-      store.put(
-          Trees.tuples(parcel.type()), parcel.high(), parcel.low(), parcel.row(), parcel.bytes());
-      matcher.wake(parcel.spot());
+      addToLoan(table.store, parcel, row);
     }
   }
 
-  private void remove(Store store, Spot spot, long row) {
+  private void addToLoan(Store rows, ParcelView parcel, long row) {
+    rows.put(Trees.tuples(parcel.type), parcel.high, parcel.low, row, parcel.bytes());
+    matcher.wake(new Spot(parcel.type, parcel.high, parcel.low));
+  }
+
+private void remove(Store store, Spot spot, long row) {
     if (store == context.store) {
       matcher.remove(spot.type(), spot.high(), spot.low(), row);
     } else if (store.remove(Trees.tuples(spot.type()), spot.high(), spot.low(), row)) {

@@ -12,31 +12,37 @@ import org.jspecify.annotations.Nullable;
 
 /** The tuples at one key, each decoded only when a task reaches it. */
 class StoredView implements View<Object> {
-  final Store store;
-  final TupleType type;
-  final Need need;
+  Store store;
+  TupleType type;
+  long high;
+  long low;
 
-  StoredView(Store store, TupleType type, Need need) {
+  StoredView(Store store, TupleType type, long high, long low) {
     this.store = store;
     this.type = type;
-    this.need = need;
+    this.high = high;
+    this.low = low;
   }
 
-  byte @Nullable [] bytes(long row) {
-    return store.get(Trees.tuples(type.id()), need.spot().high(), need.spot().low(), row);
+  final int tree() {
+    return Trees.tuples(type.id());
+  }
+
+  @Nullable Object tuple(long row) {
+    byte[] bytes = store.get(tree(), high, low, row);
+    return bytes == null ? null : type.codec().decode(bytes);
   }
 
   @Nullable Row firstFrom(long row) {
-    return store.firstAt(Trees.tuples(type.id()), need.spot().high(), need.spot().low(), row);
+    return store.firstAt(tree(), high, low, row);
   }
 
   @Override
   public Optional<Object> find(long row) {
-    byte[] bytes = bytes(row);
-    return bytes == null ? Optional.empty() : Optional.of(type.codec().decode(bytes));
+    return Optional.ofNullable(tuple(row));
   }
 
-  @Override
+@Override
   public Iterable<Object> range(long from, long to) {
     return () -> to <= from ? Collections.emptyIterator() : new Walk(from, to - 1);
   }

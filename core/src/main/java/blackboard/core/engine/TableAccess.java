@@ -7,6 +7,7 @@ import blackboard.core.store.Store;
 import blackboard.wire.program.TupleType;
 import java.util.NavigableMap;
 import java.util.NoSuchElementException;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -15,49 +16,66 @@ import org.jspecify.annotations.Nullable;
  * fails at any point, even out of stack, has not touched the store.
  */
 final class TableAccess extends StoredView implements Slot<Object>, Rows<Object> {
-  /** Stands for a row that the task removed; known by its identity. */
-  static final byte[] REMOVED = {};
-
   private final Attempt attempt;
 
-  /** Nearly every task changes one row at a key at most, and needs no map. */
-  private byte @Nullable [] onlyChange;
+  /** Nearly every task stores one row at a key at most, and needs no map. */
+  private final ParcelView onlyChange = new ParcelView();
 
-  private long onlyRow;
-  private @Nullable TreeMap<Long, byte[]> changes;
+  private boolean hasOnlyChange;
 
-  /** Row 0 as the slot last read or set it. */
+  /** By row; empty for one that was removed. */
+  private @Nullable NavigableMap<Long, Optional<ParcelView>> changes;
+
+  /** Row 0 as the slot last read it. */
   private @Nullable Object value;
 
   private boolean valueKnown;
 
-  /** Sees one changed row, with {@link #REMOVED} for one that was removed. */
+  /** Sees one changed row, with no parcel if it was removed. */
   interface Changes {
-    void changed(TableAccess table, long row, byte[] bytes);
+    void changed(TableAccess table, long row, @Nullable ParcelView parcel);
   }
 
-  TableAccess(Attempt attempt, Store store, TupleType type, Need need) {
-    super(store, type, need);
+  TableAccess(Attempt attempt, Store store, TupleType type, long high, long low) {
+    super(store, type, high, low);
     this.attempt = attempt;
+  }
+
+  /** Starts afresh for another task. */
+  void moveTo(Store newStore, TupleType newType, long newHigh, long newLow) {
+    store = newStore;
+    type = newType;
+    high = newHigh;
+    low = newLow;
+    hasOnlyChange = false;
+    changes = null;
+    valueKnown = false;
   }
 
   void forEachChange(Changes visitor) {
     if (changes != null) {
-      changes.forEach((row, bytes) -> visitor.changed(this, row, bytes));
-    } else if (onlyChange != null) {
-      visitor.changed(this, onlyRow, onlyChange);
+      changes.forEach((row, parcel) -> visitor.changed(this, row, parcel.orElse(null)));
+    } else if (hasOnlyChange) {
+      visitor.changed(this, onlyChange.row, onlyChange);
     }
   }
 
   @Override
-  byte @Nullable [] bytes(long row) {
-    byte[] changed = changes != null ? changes.get(row) : row == onlyRow ? onlyChange : null;
-    return changed == null ? super.bytes(row) : changed == REMOVED ? null : changed;
+  @Nullable Object tuple(long row) {
+    if (changes != null || hasOnlyChange) {
+      Optional<ParcelView> changed = changeMap().get(row);
+      if (changed != null) {
+        return changed.map(p -> type.codec().decode(p.array, p.offset, p.length)).orElse(null);
+      }
+    }
+    return store.read(tree(), high, low, row, attempt.input)
+        ? type.codec().readAll(attempt.input)
+        : null;
   }
 
   @Override
   @Nullable Row firstFrom(long from) {
-    if (changes == null && onlyChange == null) {
+    if (changes == null && !hasOnlyChange) {
       return super.firstFrom(from);
     }
     while (true) {
@@ -66,8 +84,8 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
       if (changed == null || (stored != null && stored.row() < changed.getKey())) {
         return stored;
       }
-      if (changed.getValue() != REMOVED) {
-        return new Row(need.spot().high(), need.spot().low(), changed.getKey(), changed.getValue());
+      if (changed.getValue().isPresent()) {
+        return new Row(high, low, changed.getKey(), changed.getValue().get().bytes());
       }
       if (changed.getKey() == Long.MAX_VALUE) {
         return null;
@@ -103,12 +121,14 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
 
   @Override
   public void put(Object row) {
-    Parcel parcel = attempt.pack(type, row);
-    if (parcel.high() != need.spot().high() || parcel.low() != need.spot().low()) {
-      throw new IllegalArgumentException(
-          "a %s with key %s was stored at another key".formatted(type.name(), type.rawKeyOf(row)));
+    if (changes == null && !hasOnlyChange) {
+      pack(row, onlyChange);
+      hasOnlyChange = true;
+    } else {
+      var parcel = new ParcelView();
+      pack(row, parcel);
+      changeMap().put(parcel.row, Optional.of(parcel));
     }
-    change(parcel.row(), parcel.bytes());
   }
 
   @Override
@@ -118,34 +138,33 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
 
   @Override
   public void remove(long row) {
-    attempt.spend(0);
-    change(row, REMOVED);
+    attempt.outputs.spend(0);
+    valueKnown = false;
+    changeMap().put(row, Optional.empty());
+  }
+
+  private void pack(Object row, ParcelView parcel) {
+    attempt.outputs.pack(type, row, parcel);
+    if (parcel.high != high || parcel.low != low) {
+      throw new IllegalArgumentException(
+          "a %s with key %s was stored at another key".formatted(type.name(), type.rawKeyOf(row)));
+    }
+    valueKnown = false;
   }
 
   private @Nullable Object value() {
     if (!valueKnown) {
-      byte[] bytes = bytes(0);
-      value = bytes == null ? null : type.codec().decode(bytes);
+      value = tuple(0);
       valueKnown = true;
     }
     return value;
   }
 
-  private void change(long row, byte[] bytes) {
-    valueKnown = false;
-    if (changes == null && (onlyChange == null || onlyRow == row)) {
-      onlyRow = row;
-      onlyChange = bytes;
-    } else {
-      changeMap().put(row, bytes);
-    }
-  }
-
-  private NavigableMap<Long, byte[]> changeMap() {
+  private NavigableMap<Long, Optional<ParcelView>> changeMap() {
     if (changes == null) {
-      var map = new TreeMap<Long, byte[]>();
-      if (onlyChange != null) {
-        map.put(onlyRow, onlyChange);
+      var map = new TreeMap<Long, Optional<ParcelView>>();
+      if (hasOnlyChange) {
+        map.put(onlyChange.row, Optional.of(onlyChange));
       }
       changes = map;
     }

@@ -9,16 +9,22 @@ import org.jspecify.annotations.Nullable;
  * when the task runs, so a task that is out of date or repeated does no harm.
  */
 final class Task {
-  final RuleDef rule;
-  final long high;
-  final long low;
-  final long row;
-  final long createdMillis;
+  RuleDef rule;
+  long high;
+  long low;
+  long row;
+  long createdMillis;
 
-  /** The trigger while it exists only here: from its arrival until it is consumed or stored. */
+  /**
+   * The array that the trigger lies in while it exists only here: from its arrival until it is
+   * consumed or stored.
+   */
   byte @Nullable [] unstored;
 
-  int stage;
+  int unstoredOffset;
+  int unstoredLength;
+
+int stage;
   long priority;
   long dueMillis;
 
@@ -37,6 +43,12 @@ final class Task {
     this.low = low;
     this.row = row;
     this.createdMillis = createdMillis;
+  }
+
+  void hold(byte[] array, int offset, int length) {
+    unstored = array;
+    unstoredOffset = offset;
+    unstoredLength = length;
   }
 
   int type() {

@@ -1,5 +1,6 @@
 package blackboard.core.partition;
 
+import blackboard.core.engine.Audience;
 import blackboard.core.engine.Context;
 import blackboard.core.engine.Engine;
 import blackboard.core.engine.Parcel;
@@ -17,7 +18,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Clients' calls that read or change a leader's tuples, from their arrival to their answer. */
-final class Calls {
+final class Calls implements Audience {
   static final long MAX_WAIT_MILLIS = 10 * 60_000;
 
   /** What a call costs in memory besides its bytes. */
@@ -94,7 +95,9 @@ final class Calls {
     queuingForKeys.clear();
   }
 
-  void tupleArrived(Parcel parcel) {
+  @Override public boolean isListening() { return !watches.isEmpty() || !peeks.isEmpty(); }
+
+@Override public void arrived(Parcel parcel) {
     watches.arrived(parcel);
     peeks.arrived(parcel);
   }

@@ -1,5 +1,6 @@
 package blackboard.core.partition;
 
+import blackboard.core.engine.ParcelView;
 import blackboard.core.engine.Letter;
 import blackboard.core.engine.Parcel;
 import blackboard.wire.codec.Codec;
@@ -19,7 +20,9 @@ final class Chunk {
   private static final Codec<Header> HEADERS = Codec.of(Header.class);
 
   final Header header;
-  private final Input parcels;
+  
+/** Can be read once. */
+final Input parcels;
 
   Chunk(byte[] bytes) {
     parcels = new Input(bytes);
@@ -33,10 +36,9 @@ final class Chunk {
     return out.toArray();
   }
 
-  /** Can be called once. */
+  
   void readParcels(Consumer<Parcel> reader) {
-    while (parcels.hasRemaining()) {
-      reader.accept(Parcel.read(parcels));
+    var view = new ParcelView(); while (parcels.hasRemaining()) { view.read(parcels); reader.accept(view.copy());
     }
   }
 }

@@ -170,7 +170,7 @@ final class Leader {
     if (engineRevision < needed && loaded.spec().revision() >= needed) {
       var next =
           new Engine(
-              context, senders, loaded.schema(), loaded.spec().pausedRules(), calls::tupleArrived);
+              context, senders, loaded.schema(), loaded.spec().pausedRules(), calls);
       engine = next;
       engineRevision = loaded.spec().revision();
       calls.use(next);

@@ -33,7 +33,9 @@ final class Peeks {
     sizeBytes += call.sizeBytes;
   }
 
-  long sizeBytes() {
+  boolean isEmpty() { return bySpot.isEmpty(); }
+
+long sizeBytes() {
     return sizeBytes;
   }
 

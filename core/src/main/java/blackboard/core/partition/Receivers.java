@@ -109,7 +109,7 @@ final class Receivers {
       context.store.put(Trees.LATE, 0, 0, context.newNumber(), arrival.bytes);
     }
     context.logicalTime = Math.max(context.logicalTime, chunk.header.logicalTime());
-    chunk.readParcels(engine::add);
+    engine.addAll(chunk.parcels);
     for (Letter letter : chunk.header.letters()) {
       engine.receive(receiver.from, letter);
     }

@@ -1,5 +1,6 @@
 package blackboard.core.partition;
 
+import blackboard.core.engine.ParcelView;
 import blackboard.core.engine.Context;
 import blackboard.core.engine.Letter;
 import blackboard.core.engine.Parcel;
@@ -81,7 +82,7 @@ final class Senders implements Post {
   }
 
   @Override
-  public void send(int partition, Parcel parcel) {
+  public void send(int partition, ParcelView parcel) {
     Sender sender = sender(partition);
     Output parcels = open(sender);
     parcel.write(parcels);

@@ -104,10 +104,9 @@ final class Watches {
     }
   }
 
-  void arrived(Parcel parcel) {
-    if (watches.isEmpty()) {
-      return;
-    }
+  boolean isEmpty() { return watches.isEmpty(); }
+
+void arrived(Parcel parcel) { if (watches.isEmpty()) { return; }
     for (Watch watch : watches.values()) {
       if (watch.search != null && watch.search.matches(parcel)) {
         store.put(Trees.EVENTS, watch.id, 0, watch.next++, parcel.bytes());

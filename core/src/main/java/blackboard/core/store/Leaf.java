@@ -1,5 +1,6 @@
 package blackboard.core.store;
 
+import blackboard.wire.codec.Input;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -46,14 +47,28 @@ final class Leaf extends Page {
     return own != null ? own : Arrays.copyOfRange(data, start(index), ends[index]);
   }
 
+  void show(int index, Input input) {
+    byte[] own = large(index);
+    if (own != null) {
+      input.moveTo(own, 0, own.length);
+    } else {
+      input.moveTo(data, start(index), ends[index] - start(index));
+    }
+  }
+
+  /** Whether such a row is copied into its page. A larger one must come as a whole array. */
+  static boolean packs(int length) {
+    return length <= MAX_PACKED_BYTES;
+  }
+
   /** Replaces a row of this owned page, and returns by how much it grew. */
-  int overwrite(int index, byte[] bytes) {
-    int growth = bytes.length - length(index);
-    set(index, bytes);
+  int overwrite(int index, byte[] array, int offset, int length) {
+    int growth = length - length(index);
+    set(index, array, offset, length);
     return growth;
   }
 
-  /** Whether both leaves are known to hold the same keys at the same indexes. */
+/** Whether both leaves are known to hold the same keys at the same indexes. */
   boolean hasShapeOf(Leaf other) {
     return ends == other.ends;
   }
@@ -97,16 +112,16 @@ final class Leaf extends Page {
   }
 
   @Override
-  @Nullable Page put(long high, long low, long row, byte[] bytes, Change change) {
+  @Nullable Page put(long high, long low, long row, byte[] array, int offset, int length, Change change) {
     int index = find(0, high, low, row);
     if (index >= 0) {
       change.rows = 0;
-      change.bytes = overwrite(index, bytes);
+      change.bytes = overwrite(index, array, offset, length);
       return null;
     }
     index = ~index;
     change.rows = 1;
-    change.bytes = bytes.length;
+    change.bytes = length;
     ownEnds(count + 1);
     System.arraycopy(ends, index, ends, index + 1, count - index);
     ends[index] = start(index);
@@ -114,7 +129,7 @@ final class Leaf extends Page {
       System.arraycopy(large, index, large, index + 1, count - index);
     }
     insertKey(index, high, low, row);
-    set(index, bytes);
+    set(index, array, offset, length);
     return count > MAX_ENTRIES ? split(splitIndex(index)) : null;
   }
 
@@ -157,16 +172,14 @@ final class Leaf extends Page {
     return own != null ? own.length : ends[index] - start(index);
   }
 
-  private void set(int index, byte[] bytes) {
-    if (bytes.length > MAX_PACKED_BYTES) {
+  private void set(int index, byte[] array, int offset, int length) { if (!packs(length)) {
       resize(index, 0);
       if (large == null) {
         large = new byte[MAX_ENTRIES + 1][];
       }
-      large[index] = bytes;
+      large[index] = array;
     } else {
-      resize(index, bytes.length);
-      System.arraycopy(bytes, 0, data, start(index), bytes.length);
+      resize(index, length); System.arraycopy(array, offset, data, start(index), length);
       if (large != null) {
         large[index] = null;
       }

@@ -1,5 +1,6 @@
 package blackboard.core.store;
 
+import blackboard.wire.codec.Input;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -54,46 +55,75 @@ public final class Store {
   }
 
   public byte @Nullable [] get(int tree, long high, long low, long row) {
+    Leaf leaf = leaf(tree, high, low, row);
+    int index = leaf == null ? -1 : leaf.find(0, high, low, row);
+    return leaf == null || index < 0 ? null : leaf.bytes(index);
+  }
+
+  /**
+   * Moves an input to a row where it lies, and returns whether there is one. The input is good until
+   * the store next changes.
+   */
+  public boolean read(int tree, long high, long low, long row, Input input) {
     int slot = Shortcuts.slot(tree, high, row);
     Leaf leaf = shortcuts == null ? null : shortcuts.leaf(slot, tree, high, low, row);
     if (shortcuts != null && leaf != null) {
-      return leaf.bytes(shortcuts.index(slot));
+      leaf.show(shortcuts.index(slot), input);
+      return true;
     }
     leaf = leaf(tree, high, low, row);
     int index = leaf == null ? -1 : leaf.find(0, high, low, row);
     if (leaf == null || index < 0) {
-      return null;
+      return false;
     }
     if (shortcuts != null && leaf.owner == owner) {
       shortcuts.note(slot, tree, leaf, index);
     }
-    return leaf.bytes(index);
+    leaf.show(index, input);
+    return true;
   }
 
-  public boolean contains(int tree, long high, long low, long row) {
+public boolean contains(int tree, long high, long low, long row) {
     Leaf leaf = leaf(tree, high, low, row);
     return leaf != null && leaf.find(0, high, low, row) >= 0;
   }
 
   public void put(int tree, long high, long low, long row, byte[] bytes) {
-    putBytes += bytes.length;
+    put(tree, high, low, row, bytes, 0, bytes.length);
+  }
+
+  /** Stores part of an array, which the caller may then change. */
+  public void putCopy(int tree, long high, long low, long row, byte[] array, int offset, int length) {
+    if (Leaf.packs(length)) {
+      put(tree, high, low, row, array, offset, length);
+    } else {
+      put(tree, high, low, row, Arrays.copyOfRange(array, offset, offset + length));
+    }
+  }
+
+  private void put(int tree, long high, long low, long row, byte[] array, int offset, int length) {
+    putBytes += length;
     if (shortcuts == null) {
       shortcuts = new Shortcuts();
     }
     int slot = Shortcuts.slot(tree, high, row);
     Leaf known = shortcuts.leaf(slot, tree, high, low, row);
     if (known != null) {
-      byteCounts[tree] += known.overwrite(shortcuts.index(slot), bytes);
-      return;
+      byteCounts[tree] += known.overwrite(shortcuts.index(slot), array, offset, length);
+    } else {
+      searchAndPut(tree, high, low, row, array, offset, length);
     }
-    if (tree >= roots.length) {
+  }
+
+  private void searchAndPut(int tree, long high, long low, long row, byte[] array, int offset, int length) {
+if (tree >= roots.length) {
       roots = Arrays.copyOf(roots, tree + 1);
       rowCounts = Arrays.copyOf(rowCounts, tree + 1);
       byteCounts = Arrays.copyOf(byteCounts, tree + 1);
     }
     Page old = roots[tree];
     Page root = old == null ? new Leaf(owner) : old.ownedBy(owner);
-    Page sibling = root.put(high, low, row, bytes, change);
+    Page sibling = root.put(high, low, row, array, offset, length, change);
     changed(tree, sibling == null ? root : Branch.over(root, sibling));
   }
 

@@ -1,5 +1,6 @@
 package blackboard.core.partition;
 
+import blackboard.core.engine.ParcelView;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
@@ -66,8 +67,8 @@ class PartitionBytesTest {
   @Test
   void aDamagedChunkOrMessageIsReadOrRefused() {
     var parcels = new Output();
-    new Parcel(0, 1, 0, 0, new byte[12]).write(parcels);
-    new Parcel(3, -1, 99, 7, new byte[200]).write(parcels);
+    new ParcelView(new Parcel(0, 1, 0, 0, new byte[12])).write(parcels);
+    new ParcelView(new Parcel(3, -1, 99, 7, new byte[200])).write(parcels);
     byte[] chunk = Chunk.encode(new Chunk.Header(1, 2, List.of()), parcels);
     Damage.assertSurvives(chunk, bytes -> new Chunk(bytes).readParcels(_ -> {}));
     byte[] mail =

@@ -108,7 +108,8 @@ public abstract class Codec<T> {
     return readAll(Input.of(buffer));
   }
 
-  private T readAll(Input in) {
+  /** Reads a value that must fill the rest of the input. */
+  public final T readAll(Input in) {
     T value = read(in);
     if (in.hasRemaining()) {
       throw new MalformedException(in.remaining() + " bytes are left over after the value");

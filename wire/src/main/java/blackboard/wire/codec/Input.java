@@ -11,9 +11,9 @@ import java.util.Objects;
  * them can make it allocate more than they could hold.
  */
 public final class Input {
-  private final byte[] bytes;
+  private byte[] bytes;
   private int position;
-  private final int end;
+  private int end;
   int depth;
 
   /** How many more items all lists together may have. */
@@ -27,6 +27,14 @@ public final class Input {
     this.bytes = bytes;
     this.position = Objects.checkFromIndexSize(offset, length, bytes.length);
     this.end = offset + length;
+  }
+
+  /** Starts again on other bytes. */
+  public void moveTo(byte[] other, int offset, int length) {
+    position = Objects.checkFromIndexSize(offset, length, other.length);
+    bytes = other;
+    end = offset + length;
+    depth = 0;
   }
 
   /** Reads a buffer's remaining bytes without moving its position. A direct buffer is copied. */

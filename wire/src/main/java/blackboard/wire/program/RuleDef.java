@@ -27,6 +27,11 @@ public record RuleDef(
     @Nullable Guard inputGuard,
     Body body) {
 
+  /** Whether and when its task runs depends on what the trigger holds. */
+  public boolean looksAtTrigger() {
+    return guard != null || priority != null || stage != null;
+  }
+
   /** A test of a trigger and one argument for each input. */
   @FunctionalInterface
   public interface Guard {

@@ -104,6 +104,11 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
     return keying.type();
   }
 
+  /** Whether a raw key is a {@code Long}, which is its own {@link Key#high}. */
+  public boolean hasLongKeys() {
+    return longKeys;
+  }
+
   /** Whether equal keys of the two types are always on one partition. */
   public boolean placedWith(TupleType other) {
     return keying.equals(other.keying);

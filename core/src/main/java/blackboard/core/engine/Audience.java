@@ -1,0 +1,9 @@
+package blackboard.core.engine;
+
+/** Those who hear of each tuple that enters a bag and each row that is stored. */
+public interface Audience {
+  /** While nobody listens, a parcel need not be made for {@link #arrived}. */
+  boolean isListening();
+
+  void arrived(Parcel parcel);
+}
