@@ -141,10 +141,11 @@ final class Attempt implements Out {
   boolean grows() {
     int[] growth = {outputs.emittedCount() - taken.size() - 1};
     for (int i = 0; i < tableCount; i++) {
-      table(i).forEachChange((table, row, parcel) -> {
-        boolean was = table.store.contains(table.tree(), table.high, table.low, row);
-        growth[0] += (parcel == null ? 0 : 1) - (was ? 1 : 0);
-      });
+      table(i)
+          .forEachChange((table, row, parcel) -> {
+            boolean was = table.store.contains(table.tree(), table.high, table.low, row);
+            growth[0] += (parcel == null ? 0 : 1) - (was ? 1 : 0);
+          });
     }
     return growth[0] > 0;
   }

@@ -57,7 +57,7 @@ final class Binding {
     return chosen.stream().flatMap(List::stream).mapToLong(bytes -> bytes.length).sum();
   }
 
-List<List<byte[]>> chosen() {
+  List<List<byte[]>> chosen() {
     return chosen;
   }
 
@@ -193,7 +193,11 @@ List<List<byte[]>> chosen() {
       scan(need, row -> encoded.add(row.bytes()));
       chosen.set(index, encoded);
     }
-    return new StoredView(attempt.storeOf(need.partition()), rule.inputs().get(index).type(), need.spot().high(), need.spot().low());
+    return new StoredView(
+        attempt.storeOf(need.partition()),
+        rule.inputs().get(index).type(),
+        need.spot().high(),
+        need.spot().low());
   }
 
   private void scan(Need need, Store.Visitor visitor) {

@@ -7,7 +7,6 @@ import blackboard.wire.space.Reply;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 
 /**
  * One leader's tasks under one revision of the program. They run one after another, so rivals for a
@@ -34,7 +33,8 @@ public final class Engine {
   private final Matcher matcher;
   private final Runner runner;
   private final Tally tally;
-  private final Intake intake; private boolean mayStartTasks;
+  private final Intake intake;
+  private boolean mayStartTasks;
   private long version;
 
   /** What keeps a partition from being quiet. */
@@ -46,13 +46,8 @@ public final class Engine {
     NODE_FULL
   }
 
-  
   public Engine(
-      Context context,
-      Post post,
-      Schema schema,
-      List<String> pausedRules,
-      Audience audience) {
+      Context context, Post post, Schema schema, List<String> pausedRules, Audience audience) {
     this.context = context;
     this.post = post;
     plan = new Plan(schema, pausedRules);
@@ -63,7 +58,7 @@ public final class Engine {
     tally = new Tally(schema);
     matcher = new Matcher(context, plan, agenda, blocked, locks, reservations, audience);
     intake = new Intake(matcher);
-runner = new Runner(context, plan, agenda, blocked, locks, matcher, post, tally);
+    runner = new Runner(context, plan, agenda, blocked, locks, matcher, post, tally);
   }
 
   public Schema schema() {
@@ -138,7 +133,8 @@ runner = new Runner(context, plan, agenda, blocked, locks, matcher, post, tally)
             });
   }
 
-  public void receive(int from, Letter letter) { intake.addRest();
+  public void receive(int from, Letter letter) {
+    intake.addRest();
     switch (letter) {
       case Letter.Reserve reserve -> reservations.reserve(from, reserve);
       case Letter.Grant grant -> rounds.granted(from, grant);
@@ -155,7 +151,9 @@ runner = new Runner(context, plan, agenda, blocked, locks, matcher, post, tally)
 
   /** Whether it is time to hand over more arrivals, before running more tasks. */
   public boolean wantsArrivals() {
-    return plan.ordersTasks || !mayStartTasks || (intake.isEmpty() && agenda.readyCount() < ENOUGH_READY);
+    return plan.ordersTasks
+        || !mayStartTasks
+        || (intake.isEmpty() && agenda.readyCount() < ENOUGH_READY);
   }
 
   /** Whether the next task's trigger would have to be stored if the batch ended now. */
@@ -198,18 +196,20 @@ runner = new Runner(context, plan, agenda, blocked, locks, matcher, post, tally)
     }
   }
 
-public boolean hasWork() {
+  public boolean hasWork() {
     return locks.hasGranted()
         || (mayStartTasks && (matcher.isRebuilding() || agenda.readyCount() > 0));
   }
 
-  public void endBatch() { intake.addRest();
+  public void endBatch() {
+    intake.addRest();
     startRounds();
     while (locks.runGranted()) {
       // Rounds that begin with keys of this partition send their next request in this batch.
     }
     startRounds();
-    matcher.storeFresh(); runner.endBatch();
+    matcher.storeFresh();
+    runner.endBatch();
   }
 
   private void startRounds() {

@@ -11,7 +11,6 @@ import blackboard.wire.space.TraceEvent;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,9 +35,9 @@ final class Matcher {
   private final List<Task> fresh = new ArrayList<>();
 
   /** A task that is done and that nothing refers to, so it can stand for the next. */
-private @Nullable Task spare;
+  private @Nullable Task spare;
 
-private final ArrayDeque<TupleType> toRebuild = new ArrayDeque<>();
+  private final ArrayDeque<TupleType> toRebuild = new ArrayDeque<>();
   private @Nullable Row rebuildFrom;
 
   /**
@@ -95,7 +94,14 @@ private final ArrayDeque<TupleType> toRebuild = new ArrayDeque<>();
       add(parcel.copy());
       return;
     }
-    store.putCopy(Trees.tuples(parcel.type), parcel.high, parcel.low, parcel.row, parcel.array, parcel.offset, parcel.length);
+    store.putCopy(
+        Trees.tuples(parcel.type),
+        parcel.high,
+        parcel.low,
+        parcel.row,
+        parcel.array,
+        parcel.offset,
+        parcel.length);
     changed(parcel.type, parcel.high, parcel.low);
     announce(parcel);
   }
@@ -208,7 +214,8 @@ private final ArrayDeque<TupleType> toRebuild = new ArrayDeque<>();
     for (int i = 0; i < fresh.size(); i++) {
       store(fresh.get(i));
     }
-    fresh.clear(); spare = null;
+    fresh.clear();
+    spare = null;
   }
 
   boolean isRebuilding() {
@@ -271,7 +278,14 @@ private final ArrayDeque<TupleType> toRebuild = new ArrayDeque<>();
 
   private void store(Task task) {
     if (task.unstored != null) {
-      store.putCopy(Trees.tuples(task.type()), task.high, task.low, task.row, task.unstored, task.unstoredOffset, task.unstoredLength);
+      store.putCopy(
+          Trees.tuples(task.type()),
+          task.high,
+          task.low,
+          task.row,
+          task.unstored,
+          task.unstoredOffset,
+          task.unstoredLength);
       task.unstored = null;
     }
   }
@@ -342,6 +356,4 @@ private final ArrayDeque<TupleType> toRebuild = new ArrayDeque<>();
         ? 0
         : arrivedMillis + 1 + Math.min(rule.afterMillis(), Long.MAX_VALUE / 2);
   }
-
-  
 }

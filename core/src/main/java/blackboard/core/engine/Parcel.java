@@ -1,8 +1,6 @@
 package blackboard.core.engine;
 
 import blackboard.core.store.Row;
-import blackboard.wire.codec.Input;
-import blackboard.wire.codec.Output;
 import blackboard.wire.program.TupleType;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Tuple;

@@ -1,21 +1,17 @@
 package blackboard.core.engine;
 
-import blackboard.wire.codec.Input;
-import java.util.stream.IntStream;
-import java.util.Arrays;
-import blackboard.wire.codec.Output;
 import blackboard.core.engine.Attempt.Placed;
 import blackboard.core.store.Store;
-import blackboard.wire.program.Budget;
+import blackboard.wire.codec.Input;
+import blackboard.wire.codec.Output;
 import blackboard.wire.space.TraceEvent;
-import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one task at a time, and either commits all its effects or puts it where it must wait. */
 final class Runner {
-private static final int KEPT_BUFFER_BYTES = 1 << 20;
-
+  private static final int KEPT_BUFFER_BYTES = 1 << 20;
 
   private final Context context;
   private final Plan plan;
@@ -25,13 +21,15 @@ private static final int KEPT_BUFFER_BYTES = 1 << 20;
   private final Matcher matcher;
   private final Post post;
   private final Tally tally;
-  
+
   private final TableAccess.Changes changeRow = this::changeRow;
 
   /** Whether this node has no room for tasks that leave more tuples than they find. */
   boolean nodeIsFull;
 
-  private long outputBytes; private Output buffer = new Output(); private @Nullable Attempt batchsAttempt;
+  private long outputBytes;
+  private Output buffer = new Output();
+  private @Nullable Attempt batchsAttempt;
 
   /** How an attempt ended. */
   enum Outcome {
@@ -65,7 +63,6 @@ private static final int KEPT_BUFFER_BYTES = 1 << 20;
     this.matcher = matcher;
     this.post = post;
     this.tally = tally;
-    
   }
 
   /** Tries a task, with the keys of {@code round} if it has one. */
@@ -88,7 +85,7 @@ private static final int KEPT_BUFFER_BYTES = 1 << 20;
     } finally {
       attempt.budget.end();
     }
-switch (step) {
+    switch (step) {
       case STALE -> {}
       case RESERVE -> {
         task.keys = attempt.needs.toList();
@@ -97,7 +94,8 @@ switch (step) {
       case BLOCKED -> blocked.add(task);
       case FIRED -> {
         // A round holds keys that others wait for, so it is never held back.
-        if (round != null || !holdForRoom(attempt)) { commit(attempt, round);
+        if (round != null || !holdForRoom(attempt)) {
+          commit(attempt, round);
         }
       }
     }
@@ -130,11 +128,13 @@ switch (step) {
     Task task = attempt.task;
     Plan.Role role = plan.role(task.rule.trigger());
     Object trigger = role.type().codec().readAll(attempt.input);
-if (role.type().merge() != null && !matcher.isCurrent(task, trigger)) {
+    if (role.type().merge() != null && !matcher.isCurrent(task, trigger)) {
       return Step.STALE;
     }
     attempt.needs.name(task, trigger, role.shared());
-    if (round == null ? !attempt.needs.areAllFreeHere(locks) : !attempt.needs.toList().equals(task.keys)) {
+    if (round == null
+        ? !attempt.needs.areAllFreeHere(locks)
+        : !attempt.needs.toList().equals(task.keys)) {
       return Step.RESERVE;
     }
     if (round != null && round.lacksRowsOf(task)) {
@@ -149,7 +149,7 @@ if (role.type().merge() != null && !matcher.isCurrent(task, trigger)) {
   private boolean holdForRoom(Attempt attempt) {
     for (int i = 0; i < attempt.outputs.emittedCount(); i++) {
       int partition = attempt.outputs.partition(i);
-if (partition != context.partition && post.isFull(partition)) {
+      if (partition != context.partition && post.isFull(partition)) {
         agenda.hold(attempt.task, partition);
         return true;
       }
@@ -166,7 +166,7 @@ if (partition != context.partition && post.isFull(partition)) {
     if (context.traced) {
       trace(attempt);
     }
-matcher.consume(task);
+    matcher.consume(task);
     for (int i = 0; i < attempt.taken.size(); i++) {
       Placed taken = attempt.taken.get(i);
       remove(attempt.storeOf(taken.partition()), taken.parcel().spot(), taken.parcel().row());
@@ -201,7 +201,12 @@ matcher.consume(task);
             .toList();
     context.trace(time ->
         new TraceEvent.Fired(
-            time, attempt.task.rule.name(), attempt.stage(), trigger, attempt.binding.chosen(), emitted));
+            time,
+            attempt.task.rule.name(),
+            attempt.stage(),
+            trigger,
+            attempt.binding.chosen(),
+            emitted));
   }
 
   private boolean isGuarded(ParcelView parcel) {
@@ -223,7 +228,7 @@ matcher.consume(task);
     matcher.wake(new Spot(parcel.type, parcel.high, parcel.low));
   }
 
-private void remove(Store store, Spot spot, long row) {
+  private void remove(Store store, Spot spot, long row) {
     if (store == context.store) {
       matcher.remove(spot.type(), spot.high(), spot.low(), row);
     } else if (store.remove(Trees.tuples(spot.type()), spot.high(), spot.low(), row)) {

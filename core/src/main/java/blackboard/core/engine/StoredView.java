@@ -42,7 +42,7 @@ class StoredView implements View<Object> {
     return Optional.ofNullable(tuple(row));
   }
 
-@Override
+  @Override
   public Iterable<Object> range(long from, long to) {
     return () -> to <= from ? Collections.emptyIterator() : new Walk(from, to - 1);
   }

@@ -24,7 +24,7 @@ final class Task {
   int unstoredOffset;
   int unstoredLength;
 
-int stage;
+  int stage;
   long priority;
   long dueMillis;
 

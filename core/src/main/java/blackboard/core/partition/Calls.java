@@ -95,9 +95,13 @@ final class Calls implements Audience {
     queuingForKeys.clear();
   }
 
-  @Override public boolean isListening() { return !watches.isEmpty() || !peeks.isEmpty(); }
+  @Override
+  public boolean isListening() {
+    return !watches.isEmpty() || !peeks.isEmpty();
+  }
 
-@Override public void arrived(Parcel parcel) {
+  @Override
+  public void arrived(Parcel parcel) {
     watches.arrived(parcel);
     peeks.arrived(parcel);
   }

@@ -1,8 +1,8 @@
 package blackboard.core.partition;
 
-import blackboard.core.engine.ParcelView;
 import blackboard.core.engine.Letter;
 import blackboard.core.engine.Parcel;
+import blackboard.core.engine.ParcelView;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.Output;
@@ -20,9 +20,9 @@ final class Chunk {
   private static final Codec<Header> HEADERS = Codec.of(Header.class);
 
   final Header header;
-  
-/** Can be read once. */
-final Input parcels;
+
+  /** Can be read once. */
+  final Input parcels;
 
   Chunk(byte[] bytes) {
     parcels = new Input(bytes);
@@ -36,9 +36,11 @@ final Input parcels;
     return out.toArray();
   }
 
-  
   void readParcels(Consumer<Parcel> reader) {
-    var view = new ParcelView(); while (parcels.hasRemaining()) { view.read(parcels); reader.accept(view.copy());
+    var view = new ParcelView();
+    while (parcels.hasRemaining()) {
+      view.read(parcels);
+      reader.accept(view.copy());
     }
   }
 }

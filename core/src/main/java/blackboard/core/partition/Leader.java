@@ -168,9 +168,7 @@ final class Leader {
   private void follow(Loaded loaded) {
     int needed = Math.max(1, ledger.phase().revision());
     if (engineRevision < needed && loaded.spec().revision() >= needed) {
-      var next =
-          new Engine(
-              context, senders, loaded.schema(), loaded.spec().pausedRules(), calls);
+      var next = new Engine(context, senders, loaded.schema(), loaded.spec().pausedRules(), calls);
       engine = next;
       engineRevision = loaded.spec().revision();
       calls.use(next);

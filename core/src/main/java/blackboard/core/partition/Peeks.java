@@ -33,9 +33,11 @@ final class Peeks {
     sizeBytes += call.sizeBytes;
   }
 
-  boolean isEmpty() { return bySpot.isEmpty(); }
+  boolean isEmpty() {
+    return bySpot.isEmpty();
+  }
 
-long sizeBytes() {
+  long sizeBytes() {
     return sizeBytes;
   }
 

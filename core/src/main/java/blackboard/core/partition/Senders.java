@@ -1,9 +1,8 @@
 package blackboard.core.partition;
 
-import blackboard.core.engine.ParcelView;
 import blackboard.core.engine.Context;
 import blackboard.core.engine.Letter;
-import blackboard.core.engine.Parcel;
+import blackboard.core.engine.ParcelView;
 import blackboard.core.engine.Post;
 import blackboard.core.engine.Trees;
 import blackboard.core.store.Row;

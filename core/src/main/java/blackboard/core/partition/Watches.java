@@ -104,9 +104,14 @@ final class Watches {
     }
   }
 
-  boolean isEmpty() { return watches.isEmpty(); }
+  boolean isEmpty() {
+    return watches.isEmpty();
+  }
 
-void arrived(Parcel parcel) { if (watches.isEmpty()) { return; }
+  void arrived(Parcel parcel) {
+    if (watches.isEmpty()) {
+      return;
+    }
     for (Watch watch : watches.values()) {
       if (watch.search != null && watch.search.matches(parcel)) {
         store.put(Trees.EVENTS, watch.id, 0, watch.next++, parcel.bytes());

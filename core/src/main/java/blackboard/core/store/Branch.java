@@ -38,7 +38,8 @@ final class Branch extends Page {
   }
 
   @Override
-  @Nullable Page put(long high, long low, long row, byte[] array, int offset, int length, Change change) {
+  @Nullable Page put(
+      long high, long low, long row, byte[] array, int offset, int length, Change change) {
     int index = childIndex(high, low, row);
     Page sibling = ownChild(index, change).put(high, low, row, array, offset, length, change);
     if (sibling == null) {

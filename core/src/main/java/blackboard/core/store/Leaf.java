@@ -68,7 +68,7 @@ final class Leaf extends Page {
     return growth;
   }
 
-/** Whether both leaves are known to hold the same keys at the same indexes. */
+  /** Whether both leaves are known to hold the same keys at the same indexes. */
   boolean hasShapeOf(Leaf other) {
     return ends == other.ends;
   }
@@ -112,7 +112,8 @@ final class Leaf extends Page {
   }
 
   @Override
-  @Nullable Page put(long high, long low, long row, byte[] array, int offset, int length, Change change) {
+  @Nullable Page put(
+      long high, long low, long row, byte[] array, int offset, int length, Change change) {
     int index = find(0, high, low, row);
     if (index >= 0) {
       change.rows = 0;
@@ -172,14 +173,16 @@ final class Leaf extends Page {
     return own != null ? own.length : ends[index] - start(index);
   }
 
-  private void set(int index, byte[] array, int offset, int length) { if (!packs(length)) {
+  private void set(int index, byte[] array, int offset, int length) {
+    if (!packs(length)) {
       resize(index, 0);
       if (large == null) {
         large = new byte[MAX_ENTRIES + 1][];
       }
       large[index] = array;
     } else {
-      resize(index, length); System.arraycopy(array, offset, data, start(index), length);
+      resize(index, length);
+      System.arraycopy(array, offset, data, start(index), length);
       if (large != null) {
         large[index] = null;
       }

@@ -30,7 +30,8 @@ abstract sealed class Page extends PageKeys permits Leaf, Branch {
   abstract Page ownedBy(Object store);
 
   /** Stores a row in this owned page, and returns its new right sibling if it had to split. */
-  abstract @Nullable Page put(long high, long low, long row, byte[] array, int offset, int length, Change change);
+  abstract @Nullable Page put(
+      long high, long low, long row, byte[] array, int offset, int length, Change change);
 
   /** Removes a row that is known to be under this owned page. */
   abstract void remove(long high, long low, long row, Change change);

@@ -61,8 +61,8 @@ public final class Store {
   }
 
   /**
-   * Moves an input to a row where it lies, and returns whether there is one. The input is good until
-   * the store next changes.
+   * Moves an input to a row where it lies, and returns whether there is one. The input is good
+   * until the store next changes.
    */
   public boolean read(int tree, long high, long low, long row, Input input) {
     int slot = Shortcuts.slot(tree, high, row);
@@ -83,7 +83,7 @@ public final class Store {
     return true;
   }
 
-public boolean contains(int tree, long high, long low, long row) {
+  public boolean contains(int tree, long high, long low, long row) {
     Leaf leaf = leaf(tree, high, low, row);
     return leaf != null && leaf.find(0, high, low, row) >= 0;
   }
@@ -93,7 +93,8 @@ public boolean contains(int tree, long high, long low, long row) {
   }
 
   /** Stores part of an array, which the caller may then change. */
-  public void putCopy(int tree, long high, long low, long row, byte[] array, int offset, int length) {
+  public void putCopy(
+      int tree, long high, long low, long row, byte[] array, int offset, int length) {
     if (Leaf.packs(length)) {
       put(tree, high, low, row, array, offset, length);
     } else {
@@ -115,8 +116,9 @@ public boolean contains(int tree, long high, long low, long row) {
     }
   }
 
-  private void searchAndPut(int tree, long high, long low, long row, byte[] array, int offset, int length) {
-if (tree >= roots.length) {
+  private void searchAndPut(
+      int tree, long high, long low, long row, byte[] array, int offset, int length) {
+    if (tree >= roots.length) {
       roots = Arrays.copyOf(roots, tree + 1);
       rowCounts = Arrays.copyOf(rowCounts, tree + 1);
       byteCounts = Arrays.copyOf(byteCounts, tree + 1);

@@ -1,11 +1,11 @@
 package blackboard.core.partition;
 
-import blackboard.core.engine.ParcelView;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
 import blackboard.core.Damage;
 import blackboard.core.engine.Parcel;
+import blackboard.core.engine.ParcelView;
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Leadership;
 import blackboard.wire.Group;
