@@ -4,6 +4,8 @@
 # A release has its jars in lib/. A checkout builds the same layout under target/builds/, in a new
 # folder each time, so that a rebuild never changes the jars of a node that is running.
 : "${home:?}"
+lib=
+jvm_options=()
 
 die() {
   echo "${0##*/}: $*" >&2
@@ -95,6 +97,7 @@ build() (
 
 # Sets $lib to the folder that holds blackboard/ and meridian/, building it if need be.
 find_jars() {
+  [[ -n $lib ]] && return
   if [[ -e $home/pom.xml ]]; then
     is_built || build || exit 1
     lib=$(cd -P "$home/target/builds/current/lib" && pwd)
@@ -105,7 +108,7 @@ find_jars() {
 
 # launch PRODUCT MAIN_CLASS ARGUMENTS...
 launch() {
-  local product=$1 main=$2 lib options
+  local product=$1 main=$2 options
   shift 2
   find_jdk
   find_jars
@@ -114,5 +117,6 @@ launch() {
   exec "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED \
     -XX:+UnlockDiagnosticVMOptions -XX:-ReduceAllocationMerges \
     --sun-misc-unsafe-memory-access=allow -Xlog:disable -Xlog:all=warning:stderr \
-    -Dblackboard.home="$home" ${options[@]+"${options[@]}"} -cp "$lib/$product/*" "$main" "$@"
+    -Dblackboard.home="$home" ${jvm_options[@]+"${jvm_options[@]}"} ${options[@]+"${options[@]}"} \
+    -cp "$lib/$product/*" "$main" "$@"
 }

@@ -32,6 +32,10 @@ final class Reads {
   private static final int WHOLE_PEEK_BYTES = 256 << 10;
 
   private static final int MAX_WINDOW = 64;
+
+  /** A scan by field is likely to need many partitions for its first page. */
+  private static final int FILTERED_WINDOW = 16;
+
   private static final long POLL_MILLIS = 2000;
   private static final int SNAPSHOT_TRIES = 4;
 
@@ -245,7 +249,8 @@ final class Reads {
       this.kept = most;
       this.timeoutMillis = timeoutMillis;
       this.partition = from.partition();
-      this.window = from.after().isPresent() ? 1 : Math.clamp(4096 / most, 1, MAX_WINDOW);
+      int first = search.filter().fields().isEmpty() ? 1 : FILTERED_WINDOW;
+      this.window = from.after().isPresent() ? 1 : Math.clamp(4096 / most, first, MAX_WINDOW);
     }
 
     Scan keeping(int count) {
@@ -260,9 +265,28 @@ final class Reads {
     }
 
     private CompletableFuture<Reply.Page> request(int at, Optional<Position> after) {
-      var scan =
-          new Request.Scan(from.version(), search.filter(), takeable, after, most - found.size());
-      return partitions.read(at, scan, Reply.Page.class, timeoutMillis);
+      var page = new CompletableFuture<Reply.Page>();
+      request(at, after, new ArrayList<>(), page);
+      return page;
+    }
+
+    /** Where matches are rare, every partition in the window goes on without waiting its turn. */
+    private void request(
+        int at, Optional<Position> after, List<Found> few, CompletableFuture<Reply.Page> whole) {
+      int wanted = most - found.size();
+      var scan = new Request.Scan(from.version(), search.filter(), takeable, after, wanted);
+      Futures.then(
+          partitions.read(at, scan, Reply.Page.class, timeoutMillis),
+          whole,
+          page -> {
+            few.addAll(page.found());
+            boolean rare = few.size() * MAX_WINDOW < wanted && bytes(few) < PAGE_BYTES / MAX_WINDOW;
+            if (rare && page.next().isPresent() && !result.isDone()) {
+              request(at, page.next(), few, whole);
+            } else {
+              whole.complete(new Reply.Page(few, page.next()));
+            }
+          });
     }
 
     private void advance() {

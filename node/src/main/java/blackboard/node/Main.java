@@ -8,6 +8,7 @@ import blackboard.node.cluster.ClusterCommand;
 import blackboard.node.data.BackupCommands;
 import blackboard.node.data.DataCommands;
 import blackboard.node.data.ExplainCommand;
+import blackboard.node.data.Preload;
 import blackboard.node.program.DeployCommand;
 import blackboard.node.program.DropCommand;
 import blackboard.node.program.NewCommand;
@@ -63,20 +64,25 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
+    named(args).forEach(Preload::forCommand);
     System.exit(commandLine(args).execute(args));
   }
 
   /** The parser for these arguments. It builds only the command named, to keep a node small. */
   public static CommandLine commandLine(String... args) {
-    List<Class<?>> named =
-        COMMANDS.stream()
-            .filter(
-                type -> args.length > 0 && type.getAnnotation(Command.class).name().equals(args[0]))
-            .toList();
+    List<Class<?>> named = named(args);
     CommandLine line = new CommandLine(new Main());
     (named.isEmpty() ? COMMANDS : named).forEach(line::addSubcommand);
     return Conventions.apply(line, CommandException.class)
         .registerConverter(Address.class, Main::address);
+  }
+
+  private static List<Class<?>> named(String[] args) {
+    return COMMANDS.stream()
+        .filter(type -> args.length > 0 && type.getAnnotation(Command.class).name().equals(args[0]))
+        .findFirst()
+        .stream()
+        .toList();
   }
 
   private static Address address(String text) {

@@ -98,6 +98,8 @@ final class RandomWorkload implements Workload {
     Match<? extends Record> match = Match.of(anyType(session));
     if (session.random.nextBoolean()) {
       match = match.where("key", session.random.nextLong(keyCount));
+    } else if (session.random.nextBoolean()) {
+      match = match.where("fuel", session.random.nextInt(3));
     }
     return session.take(match, _ -> false, Duration.ofMillis(session.random.nextLong(2) * 100));
   }

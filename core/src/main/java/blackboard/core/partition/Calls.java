@@ -7,6 +7,7 @@ import blackboard.core.engine.Parcel;
 import blackboard.core.engine.Spot;
 import blackboard.core.machine.Caller;
 import blackboard.core.store.Row;
+import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import java.util.ArrayDeque;
@@ -29,6 +30,12 @@ final class Calls implements Audience {
   /** All of it could come in one entry, beside the largest task. */
   private static final int MAX_WATCH_BYTES = 48 << 20;
 
+  /** What one batch may search through: a few hundred microseconds' worth. */
+  private static final int MAX_STRETCH_BYTES = 2 << 20;
+
+  /** Many calls may arrive in one batch, so a first look is this many times shorter. */
+  private static final int FIRST_LOOKS = 16;
+
   private final Context context;
   private final Outgoing outgoing;
   private final long queueBytes;
@@ -40,6 +47,11 @@ final class Calls implements Audience {
   private final ArrayDeque<Call> arrived = new ArrayDeque<>();
   private final Set<Call> queuingForKeys = new LinkedHashSet<>();
   private final ArrayDeque<Call> waitingForRun = new ArrayDeque<>();
+
+  /** Calls that have found no match so far. One goes on in each batch, so tasks keep running. */
+  private final ArrayDeque<Call> searching = new ArrayDeque<>();
+
+  private final long stretchBytes;
   private long heldBytes;
 
   /** Of all replies stored so far. A small take can put megabytes of them into the entry. */
@@ -51,6 +63,15 @@ final class Calls implements Audience {
     final Request request;
     final long sizeBytes;
     final long deadlineMillis;
+
+    /** How far its search has come. */
+    Optional<Position> searched = Optional.empty();
+
+    /** Its template, while it is {@link #searching} and may go on to wait. */
+    @Nullable Search search;
+
+    /** Whether a match may have arrived among the tuples that it had already passed. */
+    boolean overtaken;
 
     Call(Caller caller, Request request, long sizeBytes, long deadlineMillis) {
       this.caller = caller;
@@ -69,12 +90,14 @@ final class Calls implements Audience {
     this.context = context;
     this.outgoing = outgoing;
     queueBytes = surroundings.queueBytes();
+    stretchBytes = Math.min(queueBytes, MAX_STRETCH_BYTES);
     sessions = new Sessions(context);
     leases = new Leases(context);
     watches =
         new Watches(
             context, outgoing, Math.clamp(WATCH_QUEUES * queueBytes, 1 << 20, MAX_WATCH_BYTES));
-    changes = new Changes(context, ledger, surroundings, leases, watches, peeks, isBacklogged);
+    changes =
+        new Changes(context, ledger, surroundings, leases, watches, this::available, isBacklogged);
   }
 
   void add(Caller caller, Request request, int sizeBytes, long waitMillis) {
@@ -103,7 +126,16 @@ final class Calls implements Audience {
   @Override
   public void arrived(Parcel parcel) {
     watches.arrived(parcel);
+    available(parcel);
+  }
+
+  private void available(Parcel parcel) {
     peeks.arrived(parcel);
+    if (!searching.isEmpty()) {
+      for (Call call : searching) {
+        call.overtaken = call.overtaken || (call.search != null && call.search.matches(parcel));
+      }
+    }
   }
 
   /** Makes the changes that had to see a finished run, before the next one's writes enter. */
@@ -111,7 +143,7 @@ final class Calls implements Audience {
     changes.expireLeases(engine);
     long mostReplyBytes = replyBytes + Math.max(queueBytes, Search.MAX_BYTES);
     while (!waitingForRun.isEmpty() && replyBytes < mostReplyBytes) {
-      attempt(waitingForRun.remove(), new Turn(engine, Set.of()));
+      attempt(waitingForRun.remove(), new Turn(engine, Set.of(), Search.Stretch.WHOLE));
     }
   }
 
@@ -128,8 +160,11 @@ final class Calls implements Audience {
       if (inRuns && call.request instanceof Request.Change c && Changes.needsFinishedRun(c)) {
         waitingForRun.add(call);
       } else {
-        attempt(call, new Turn(engine, Set.of()));
+        attempt(call, firstLook(engine));
       }
+    }
+    if (!searching.isEmpty()) {
+      goOn(searching.remove(), engine, Set.of());
     }
   }
 
@@ -137,13 +172,13 @@ final class Calls implements Audience {
   long endBatch(Engine engine) {
     for (Call call : peeks.takeStirred(context.clockMillis)) {
       heldBytes += call.sizeBytes;
-      attempt(call, new Turn(engine, Set.of()));
+      attempt(call, firstLook(engine));
     }
     return Math.min(watches.endBatch(), peeks.nextDeadlineMillis());
   }
 
   boolean hasArrivals() {
-    return !arrived.isEmpty();
+    return !arrived.isEmpty() || !searching.isEmpty();
   }
 
   boolean wantsRun() {
@@ -156,6 +191,15 @@ final class Calls implements Audience {
 
   void sweep() {
     sessions.sweep();
+  }
+
+  private Turn firstLook(Engine engine) {
+    return new Turn(
+        engine, Set.of(), new Search.Stretch(Optional.empty(), stretchBytes / FIRST_LOOKS));
+  }
+
+  private void goOn(Call call, Engine engine, Set<Spot> held) {
+    attempt(call, new Turn(engine, held, new Search.Stretch(call.searched, stretchBytes)));
   }
 
   private void attempt(Call call, Turn turn) {
@@ -171,17 +215,23 @@ final class Calls implements Audience {
     } catch (Turn.MustQueue must) {
       queue(call, turn.engine(), must.spots);
       return;
+    } catch (Turn.MustGoOn must) {
+      call.searched = Optional.of(must.after);
+      call.search = context.clockMillis < call.deadlineMillis ? must.search : null;
+      searching.add(call);
+      return;
     }
     heldBytes -= call.sizeBytes;
   }
 
   private void queue(Call call, Engine engine, Set<Spot> spots) {
+    call.overtaken |= call.searched.isPresent();
     queuingForKeys.add(call);
     engine.whenHolding(
         spots,
         () -> {
           queuingForKeys.remove(call);
-          attempt(call, new Turn(engine, spots));
+          goOn(call, engine, spots);
         });
   }
 
@@ -199,7 +249,9 @@ final class Calls implements Audience {
   private void peek(Call call, Request.Peek peek, Turn turn) {
     var search = new Search(turn.engine().schema(), peek.filter(), peek.takeable());
     List<Row> rows = turn.matches(search, context.store, peek.most());
-    if (rows.isEmpty() && context.clockMillis < call.deadlineMillis) {
+    // One that was overtaken must not wait; its empty answer makes the client ask again.
+    if (rows.isEmpty() && !call.overtaken && context.clockMillis < call.deadlineMillis) {
+      call.searched = Optional.empty();
       peeks.add(call, search);
     } else {
       outgoing.answerIfLeading(

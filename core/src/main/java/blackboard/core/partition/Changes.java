@@ -19,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
@@ -30,7 +31,7 @@ record Changes(
     Surroundings surroundings,
     Leases leases,
     Watches watches,
-    Peeks peeks,
+    Consumer<Parcel> onReturn,
     BooleanSupplier isBacklogged) {
   /** The inbox may hold this many times what any other queue may, so that a run can fold work. */
   private static final int INBOX_QUEUES = 4;
@@ -224,7 +225,7 @@ record Changes(
     engine.returned(spot, row);
     byte[] bytes = context.store.get(Trees.tuples(spot.type()), spot.high(), spot.low(), row);
     if (bytes != null) {
-      peeks.arrived(new Parcel(spot.type(), spot.high(), spot.low(), row, bytes));
+      onReturn.accept(new Parcel(spot.type(), spot.high(), spot.low(), row, bytes));
     }
   }
 

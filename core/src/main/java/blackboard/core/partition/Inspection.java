@@ -42,7 +42,14 @@ record Inspection(Context context, Engine engine, Phase phase, String waitsFor) 
     var search = new Search(engine.schema(), explain.filter(), false);
     String otherwise = waitsFor.isEmpty() ? "it is about to run" : waitsFor;
     return new Reply.Explained(
-        search.first(context.store, Math.min(explain.most(), MAX_LISTED), _ -> true).stream()
+        search
+            .first(
+                context.store,
+                Search.Stretch.WHOLE,
+                Math.min(explain.most(), MAX_LISTED),
+                _ -> true)
+            .rows()
+            .stream()
             .map(row ->
                 new Reply.Explanation(
                     Search.found(row), engine.explain(Parcel.of(search.type.id(), row), otherwise)))

@@ -17,11 +17,27 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** A client's template, ready to be run against the live store or a snapshot. */
 final class Search {
   static final int MAX_TUPLES = 100_000;
   static final int MAX_BYTES = 4 << 20;
+
+  /**
+   * The part of a type's tuples that one look covers.
+   *
+   * @param mostMissedBytes it ends once it has passed over about so much that does not match
+   */
+  record Stretch(Optional<Position> after, long mostMissedBytes) {
+    static final Stretch WHOLE = new Stretch(Optional.empty(), Long.MAX_VALUE);
+  }
+
+  /** Matches, and where to go on if the stretch ended before the tuples did. */
+  record Finds(List<Row> rows, Optional<Position> next) {}
+
+  /** What looking at a tuple costs besides its bytes. */
+  private static final int ROW_BYTES = 100;
 
   final TupleType type;
   final Optional<Key> key;
@@ -44,7 +60,12 @@ final class Search {
                     "the template does not fit %s: %s".formatted(type.name(), error));
               });
       // A tuple that the program can no longer decode matches no field.
-      fields = bytes -> UserCode.orElse(() -> matcher.test(type.codec().decode(bytes)), _ -> false);
+      Predicate<byte[]> exact =
+          bytes -> UserCode.orElse(() -> matcher.test(type.codec().decode(bytes)), _ -> false);
+      fields =
+          key.isPresent() && filter.fields().size() == 1
+              ? exact
+              : schema.sieve(type, filter).and(exact);
     }
   }
 
@@ -75,8 +96,8 @@ final class Search {
   }
 
   boolean matches(Store store, Row row) {
-    return !(takeable && Tuples.isAside(store, type.id(), row.high(), row.low(), row.row()))
-        && fields.test(row.bytes());
+    return fields.test(row.bytes())
+        && !(takeable && Tuples.isAside(store, type.id(), row.high(), row.low(), row.row()));
   }
 
   /** Visits the tuples that could match, from just after a position on. */
@@ -97,21 +118,27 @@ final class Search {
   }
 
   /** The first matches that also pass a test, within the limits of one reply. */
-  List<Row> first(Store store, int most, Predicate<Row> allowed) {
+  Finds first(Store store, Stretch stretch, int most, Predicate<Row> allowed) {
     var rows = new ArrayList<Row>();
     int limit = Math.clamp(most, 1, MAX_TUPLES);
     long[] bytes = {0};
+    long[] missedBytes = {0};
+    @Nullable Row[] last = {null};
     candidates(
         store,
-        Optional.empty(),
+        stretch.after(),
         row -> {
           if (matches(store, row) && allowed.test(row)) {
             rows.add(row);
             bytes[0] += row.bytes().length;
+          } else if ((missedBytes[0] += ROW_BYTES + row.bytes().length)
+              > stretch.mostMissedBytes()) {
+            last[0] = row;
+            return false;
           }
           return rows.size() < limit && bytes[0] < MAX_BYTES;
         });
-    return rows;
+    return new Finds(rows, Optional.ofNullable(last[0]).map(Search::position));
   }
 
   private static boolean isAt(Row row, Position position) {

@@ -97,7 +97,6 @@ abstract class SpaceCommand implements Callable<Integer> {
 
   @Override
   public final Integer call() throws IOException {
-    Thread.ofPlatform().daemon().start(TupleJson::warmUp);
     try (Blackboard connection = cluster.connect()) {
       Space space = connection.space(spaceOption.name()).within(timeout);
       json = new TupleJson(space.async());

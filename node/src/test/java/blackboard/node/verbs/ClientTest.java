@@ -54,6 +54,23 @@ class ClientTest extends OnCluster {
   }
 
   @Test
+  void aRareMatchIsFoundAmongManyWhereverItLiesAndWheneverItArrives() {
+    Space space = deploy(new Workshop());
+    space.write(notes(0, 200_000));
+    Match<Note> rare = NOTES.where(Note::text, "rare");
+    assertThat(space.take(rare)).isEmpty();
+    for (long id : new long[] {199_999, -1, 100_000, -2, -3, -4}) {
+      CompletableFuture<Optional<Note>> waiting = space.async().take(rare, LONG);
+      space.write(new Note(id, "rare"));
+      assertThat(waiting.join()).contains(new Note(id, "rare"));
+    }
+    space.write(new Note(199_999, "rare"));
+    assertThat(space.readAll(rare)).containsExactly(new Note(199_999, "rare"));
+    assertThat(space.take(rare)).contains(new Note(199_999, "rare"));
+    assertThat(space.count(NOTES)).isEqualTo(200_000);
+  }
+
+  @Test
   void pagesShowOneStateThroughWritesAndANodesDeath() {
     Space space = deploy(new Workshop());
     space.write(notes(0, 1000));

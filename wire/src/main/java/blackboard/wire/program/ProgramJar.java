@@ -57,7 +57,7 @@ public final class ProgramJar {
         new ProgramCode(program.getName().replace('.', '/'), name -> resource(program, name)));
   }
 
-  private static Optional<byte[]> resource(Class<?> neighbour, String name) {
+  static Optional<byte[]> resource(Class<?> neighbour, String name) {
     if (ClassLoader.getPlatformClassLoader().getResource(name + CLASS) != null) {
       return Optional.empty();
     }

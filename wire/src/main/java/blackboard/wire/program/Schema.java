@@ -1,9 +1,11 @@
 package blackboard.wire.program;
 
 import blackboard.api.Program;
+import blackboard.wire.space.Filter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A program's types, rules and queries, checked against the space that it is for. Immutable. */
@@ -55,6 +57,11 @@ public final class Schema {
 
   public boolean inRuns() {
     return layout.inRuns();
+  }
+
+  /** A quick test of a type's encoded tuples that passes at least those that match a filter. */
+  public Predicate<byte[]> sieve(TupleType type, Filter filter) {
+    return Sieve.of(type.recordClass(), layout.types().get(type.id()).fixedWidth(), filter);
   }
 
   /** The space's layout with this program. It equals the previous one if nothing was added. */
