@@ -18,7 +18,10 @@ class ReleaseTest {
   }
 
   private String run(String... command) {
-    return Command.run(new ProcessBuilder(command).directory(folder.toFile())).ok();
+    var builder = new ProcessBuilder(command).directory(folder.toFile());
+    // A release keeps an archive of its classes there, which should not pile up in the user's home.
+    builder.environment().put("XDG_CACHE_HOME", Cluster.HOME.resolve("target/cache").toString());
+    return Command.run(builder).ok();
   }
 
   @Test

@@ -15,10 +15,14 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class HttpAndCommandsTest extends OnCluster {
   private static final HttpClient HTTP =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -197,11 +201,14 @@ class HttpAndCommandsTest extends OnCluster {
     assertThat(get(space).status()).isEqualTo(404);
   }
 
+  /** First, since other tests' load has leads handed over, and one could fall between two scrapes. */
   @Test
+  @Order(1)
   void theNodesReportOnThemselves() throws Exception {
     Space space = deploy(new Workshop());
     space.write(notes(0, 100));
     nodes.awaitHealthy(LONG);
+    while (!nodes.health().orElseThrow().isAtRest()) Thread.sleep(50);
     double counted = 0;
     for (int node : nodes.nodes()) {
       String http = nodes.http(node).orElseThrow();
