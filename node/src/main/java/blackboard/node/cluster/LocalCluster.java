@@ -221,11 +221,7 @@ public final class LocalCluster implements AutoCloseable {
           Processes.lowerSessionPriority(settings, process);
         }
       });
-      starting
-          .keySet()
-          .removeIf(node ->
-              answered.contains(settings.address(node))
-                  && (!started.contains(node) || hasOpenedHttp(settings, node)));
+      starting.keySet().removeIf(node -> answered.contains(settings.address(node)));
       starting.forEach(this::checkAlive);
       if (report.hasPassed()) {
         report = Deadline.inSeconds(5);
@@ -240,11 +236,6 @@ public final class LocalCluster implements AutoCloseable {
         return;
       }
     }
-  }
-
-  /** A node opens its HTTP port last. */
-  private static boolean hasOpenedHttp(Settings settings, int node) {
-    return !Processes.servesHttp(settings, node) || Processes.accepts(settings.httpPort(node));
   }
 
   private void checkAlive(int node, ProcessHandle process) {

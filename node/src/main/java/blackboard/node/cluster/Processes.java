@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.net.ServerSocket;
-import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -101,15 +100,6 @@ final class Processes {
   static boolean isFree(int port) {
     try (var socket = new ServerSocket()) {
       socket.bind(new Address(ClusterFolder.HOST, port).resolve());
-      return true;
-    } catch (IOException _) {
-      return false;
-    }
-  }
-
-  static boolean accepts(int port) {
-    try (var socket = new Socket()) {
-      socket.connect(new Address(ClusterFolder.HOST, port).resolve(), 1000);
       return true;
     } catch (IOException _) {
       return false;

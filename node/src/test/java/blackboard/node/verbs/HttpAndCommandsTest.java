@@ -201,7 +201,9 @@ class HttpAndCommandsTest extends OnCluster {
     assertThat(get(space).status()).isEqualTo(404);
   }
 
-  /** First, since other tests' load has leads handed over, and one could fall between two scrapes. */
+  /**
+   * First, since other tests' load has leads handed over, and one could fall between two scrapes.
+   */
   @Test
   @Order(1)
   void theNodesReportOnThemselves() throws Exception {
