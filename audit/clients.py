@@ -10,14 +10,17 @@ import traceback
 
 from loads.bank import Bank
 from loads.dials import Dials
+from loads.java import Java
 from loads.jobs import Jobs
 from loads.parcels import Parcels
 from loads.relay import Relay
 from loads.roads import Roads
+from loads.rush import Rush
+from loads.shapes import Diners, Rides, Words
 from loads.upgrades import Upgrades
 from record import Recorder, now
 
-WORKLOADS = [Bank, Dials, Jobs, Parcels, Relay, Roads, Upgrades]
+WORKLOADS = [Bank, Dials, Diners, Java, Jobs, Parcels, Relay, Rides, Roads, Rush, Upgrades, Words]
 
 
 def run(options):

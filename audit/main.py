@@ -26,13 +26,13 @@ def parse():
     load.add_argument("--minutes", type=float, default=4, help="of load; default 4")
     load.add_argument("--seed", type=int, default=random.randrange(10**6), help="default: fresh")
     load.add_argument("--edges", type=int, default=20_000, help="of the graph; default 20,000")
+    load.add_argument("--rate", type=int, default=1000, help="the rush's updates a second")
 
     parser = argparse.ArgumentParser(prog="audit/run", description=__doc__, parents=[load])
     parser.add_argument("--keep", type=Path, metavar="DIR", help="work here, and keep the record")
-    parser.add_argument("--port", type=int, help="the first of 21 ports; default: free ones")
+    parser.add_argument("--port", type=int, help="the first of 22 ports; default: free ones")
     parser.add_argument("--faults", type=comma_list, help="only these, by name")
     parser.add_argument("--power", action="store_true", help="add power cuts; needs root")
-    parser.add_argument("--bench", type=int, metavar="RATE", help="run meridian bench beside it")
     parser.set_defaults(run=whole.run)
     parts = parser.add_subparsers(title="parts, for a cluster and faults of your own")
 
@@ -40,12 +40,9 @@ def parse():
     part.add_argument("record", type=Path, help="a new folder")
     part.add_argument("--cluster", required=True, help="host:port,... of any nodes")
     part.add_argument("--http", required=True, type=comma_list, help="the nodes' URLs")
-    part.add_argument(
-        "--meridian",
-        required=True,
-        type=comma_list,
-        help="URLs of 'meridian serve --space audit-roads'",
-    )
+    for flag, space in ("--meridian", "audit-roads"), ("--rush", "audit-rush"):
+        urls = f"URLs of 'meridian serve --space {space}'"
+        part.add_argument(flag, required=True, type=comma_list, help=urls)
     part.set_defaults(run=clients.run)
 
     part = parts.add_parser("check", help="only hold a record against the promises")

@@ -1,23 +1,25 @@
 """Holds a record against every promise, and prints the verdicts."""
 
+from functools import partial
+
 import record as records
-from checks import bank, dials, jobs, operations, outages, parcels, relay, replies, roads
+from checks import bank, chains, dials, jobs, operations, outages, parcels, relay, replies
+from checks import roads, rush, shapes
 
 SHOWN = 5
 
 
-def judge(record, folder):
-    verdicts = []
-    for checker in bank, relay, dials, parcels, jobs, outages, replies:
-        verdicts += checker.check(record)
-    verdicts += roads.check(record, folder)
-    return verdicts + (operations.check(record) if record["fault"] else [])
+def checkers(folder):
+    """Each takes a record and gives some verdicts."""
+    plain = bank, relay, dials, parcels, jobs, shapes, chains, outages, replies
+    graphs = [partial(module.check, folder=folder) for module in (roads, rush)]
+    return [module.check for module in plain] + graphs + [operations.check]
 
 
 def run(folder, known_outages=()):
     record = records.read(folder)
     record["outage"] += [{"begin": begin, "end": end} for begin, end in known_outages]
-    verdicts = judge(record, folder)
+    verdicts = [verdict for check in checkers(folder) for verdict in check(record)]
     for verdict in verdicts:
         word = "kept" if verdict.kept else "BROKEN" if verdict.violations else "UNTESTED"
         print(f"{word:9}{verdict.name}: {verdict.promise}")

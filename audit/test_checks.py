@@ -1,9 +1,10 @@
 """Each checker accepts a real record, and rejects that record with one thing changed.
 
-sample-record.zip holds the record of `audit/run --minutes 0 --edges 3000 --faults
-kill_majority,kill_one --keep DIR`. It needs making again only if the record's form changes.
+sample-record.zip holds the record of `audit/run --minutes 0 --edges 3000 --rate 100
+--faults kill_majority,kill_one,lose_two --keep DIR`. Make it again if the record's form changes.
 """
 
+import pickle
 import tempfile
 import unittest
 import zipfile
@@ -218,9 +219,53 @@ def status_is_slow(record):
     record["status"][0]["seconds"] = 5.1
 
 
-@breaks("bench")
-def the_benchmark_finds_a_wrong_answer(record):
-    record["bench"].append({"exit": 1, "rate": 1000, "said": "1 wrong"})
+@breaks("two-lost")
+def a_refusal_names_no_node(record):
+    record["two.write"][0]["got"]["message"] = "partition 1 is not available"
+
+
+@breaks("mirror")
+def a_fresh_view_is_stale(record):
+    first, last = record["bank.scan"][0], record["bank.scan"][-1]
+    record["bank.mirror"].append(last | {"tuples": first["tuples"]})
+
+
+@breaks("pipelined")
+def two_writes_change_places(record):
+    record["chain"][-1]["links"][0][3] = 3
+
+
+@breaks("take-any")
+def a_driver_is_taken_and_stays(record):
+    ride = next(ride for ride in scanned(record["ride.rides"]) if ride["driver"])
+    record["ride.idle"][0]["tuples"].append({"id": ride["driver"]})
+
+
+@breaks("merge")
+def a_merge_drops_a_word(record):
+    record["word.round"][-1]["counts"][0]["times"] -= 1
+
+
+@breaks("new-space")
+def a_fork_is_doubled(record):
+    forks = record["dinner"][0]["forks"]
+    forks.append(forks[0])
+
+
+@breaks("rush-exact")
+def a_sampled_time_is_off_by_one(record):
+    next(r for r in record["rush.route"] if r["got"]["reachable"])["got"]["time"] += 1
+
+
+@breaks("rush-fresh")
+def a_lookup_misses_the_update_before_it(record):
+    *_, route = (route for route in record["rush.route"] if "stale" not in route["ask"])
+    route["got"] = record["rush.route"][0]["got"]
+
+
+@breaks("rush-traffic")
+def an_edge_ends_with_another_weight(record):
+    record["rush.changes"][0]["got"]["rows"][0][2] = 1
 
 
 class CheckersTest(unittest.TestCase):
@@ -229,22 +274,24 @@ class CheckersTest(unittest.TestCase):
         cls.folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
         with zipfile.ZipFile(Path(__file__).with_name("sample-record.zip")) as sample:
             sample.extractall(cls.folder)
-
-    def judge(self, record):
-        return {verdict.name: verdict for verdict in report.judge(record, self.folder)}
+        cls.pickled = pickle.dumps(records.read(cls.folder))
+        cls.verdicts, cls.checkers = {}, {}
+        for check in report.checkers(cls.folder):
+            for verdict in check(pickle.loads(cls.pickled)):
+                cls.verdicts[verdict.name], cls.checkers[verdict.name] = verdict, check
 
     def test_the_real_record_keeps_every_promise(self):
-        verdicts = self.judge(records.read(self.folder))
-        self.assertEqual([], [name for name, verdict in verdicts.items() if not verdict.kept])
-        self.assertLessEqual(verdicts.keys(), {promise for promise, _ in DOCTORS})
+        self.assertEqual([], [name for name, verdict in self.verdicts.items() if not verdict.kept])
+        self.assertEqual(self.verdicts.keys(), {promise for promise, _ in DOCTORS})
 
     def test_an_empty_record_keeps_none(self):
-        verdicts = self.judge(defaultdict(list))
-        self.assertEqual([], [name for name, verdict in verdicts.items() if verdict.kept])
+        for check in report.checkers(self.folder):
+            self.assertEqual([], [v.name for v in check(defaultdict(list)) if v.kept])
 
     def test_each_doctored_record_is_rejected(self):
         for promise, doctor in DOCTORS:
             with self.subTest(doctor.__name__):
-                record = records.read(self.folder)
+                record = pickle.loads(self.pickled)
                 doctor(record)
-                self.assertTrue(self.judge(record)[promise].violations)
+                (verdict,) = (v for v in self.checkers[promise](record) if v.name == promise)
+                self.assertTrue(verdict.violations)

@@ -64,24 +64,33 @@ def check(record):
     once.same(history.transfers.keys(), ids(receipts), "receipts")
     once.same([], ids(scanned(record["bank.left"])), "unconsumed transfers")
     once.saw("transfers", len(history.transfers))
-    checks = snapshots, outputs, upgrades, backups
+    checks = snapshots, mirrors, outputs, upgrades, backups
     return [once, serial] + [each(record, history) for each in checks]
 
 
 def snapshots(record, history):
     verdict = Verdict("snapshot", "a scan's pages show one fresh state, with no task half done")
+    return whole_states(verdict, record["bank.scan"], record, history)
+
+
+def mirrors(record, history):
+    verdict = Verdict("mirror", "a mirror's view shows one state, and a fresh one is fresh")
+    return whole_states(verdict, record["bank.mirror"], record, history)
+
+
+def whole_states(verdict, scans, record, history):
     known = defaultdict(list)
     for event in record["bank.output"] + record["bank.watch"]:
         for number in ids(received([event])):
             for account, step in history.places(number) if number in history.receipts else []:
                 known[account].append((event["end"], step + 1))
-    for scan in record["bank.scan"]:
+    for scan in record["bank.scan"] + record["bank.mirror"]:
         for account in scan["tuples"]:
             known[account["id"]].append((scan["end"], account["step"]))
     known = {account: Highest(steps) for account, steps in known.items()}
     needs = prerequisites(history)
     states = set()
-    for scan in record["bank.scan"]:
+    for scan in scans:
         verdict.same(history.balances.keys(), ids(scan["tuples"]), "scanned accounts")
         steps = {account["id"]: account["step"] for account in scan["tuples"]}
         states.add(sum(steps.values()))
@@ -94,7 +103,7 @@ def snapshots(record, history):
             for other, least in needs.get((number, step), {}).items():
                 whole = steps.get(other, 0) >= least
                 verdict.require(whole, f"{where}: half a transfer between {number} and {other}")
-    verdict.saw("scans", len(record["bank.scan"]))
+    verdict.saw("scans", len(scans))
     verdict.saw("different states", len(states))
     return verdict
 

@@ -1,13 +1,16 @@
 """What the cluster promises its operator. Only a run that makes its own faults records this."""
 
+import re
+
 from checks.verdict import Verdict, answered
 
 STATUS_SECONDS = 5
 
 
 def check(record):
-    verdicts = [recovery(record), minority(record), status(record)]
-    return verdicts + ([bench(record)] if record["bench"] else [])
+    if not record["fault"]:
+        return []
+    return [recovery(record), minority(record), two_lost(record), status(record)]
 
 
 def recovery(record):
@@ -24,11 +27,7 @@ def minority(record):
     verdict = Verdict("minority", "with one node lost, writes and runs go on")
     for window in record["one.lost"]:
         for op in "dial.set", "bank.transfer", "road.traffic":
-            inside = [
-                call
-                for call in answered(record[op])
-                if window["begin"] < call["begin"] and call["end"] < window["end"]
-            ]
+            inside = within(window, record[op])
             verdict.require(inside, f"no {op} succeeded during {window}")
             verdict.saw("writes", len(inside))
     verdict.saw("losses", len(record["one.lost"]))
@@ -44,10 +43,19 @@ def status(record):
     return verdict
 
 
-def bench(record):
-    verdict = Verdict("bench", "meridian bench, run beside the faults, finds no wrong answer")
-    for run in record["bench"]:
-        # 3 is a missed speed limit, which the faults make certain.
-        verdict.require(run["exit"] in (0, 3), f"it exited with {run['exit']}: {run['said']}")
-        verdict.saw("updates a second", run["rate"])
+def two_lost(record):
+    verdict = Verdict("two-lost", "a partition names the nodes that it lacks, and others go on")
+    for write in record["two.write"]:
+        said = write["got"].get("message", "") if write["status"] == 503 else ""
+        named = {int(number) for number in re.findall(r"\d+", said.partition("node")[2])}
+        verdict.require(named >= set(write["nodes"]), f"no refusal that names the nodes: {write}")
+        verdict.saw("refusals", 1)
+    for window in record["two.lost"]:
+        inside = within(window, record["parcel.probe"])
+        verdict.require(inside or not window["spared"], f"no write succeeded during {window}")
+        verdict.saw("writes elsewhere", len(inside))
     return verdict
+
+
+def within(window, calls):
+    return [c for c in answered(calls) if window["begin"] < c["begin"] and c["end"] < window["end"]]

@@ -32,4 +32,8 @@ def check(record):
     for tried, _ in first_tries(at_once):
         stale.require(tried["status"] == 200, f"a stale=ok lookup failed in an outage: {tried}")
         stale.saw("stale lookups", 1)
+    for some in record["rush.lookups"]:
+        if any(begin < some["begin"] and some["end"] < end for begin, end in outages):
+            failed = sum(some["statuses"].values()) - some["statuses"].get("200", 0)
+            stale.require(not failed, f"stale=ok lookups failed in an outage: {some}")
     return [refusal, stale]

@@ -2,6 +2,7 @@
 
 import multiprocessing
 import os
+import signal
 from collections import deque
 
 from checks.verdict import Highest, Verdict, answered
@@ -10,7 +11,6 @@ from graph import Graph, parse_origins
 
 def check(record, folder):
     answers = answered(record["road.route"] + record["road.table"] + record["road.reach"])
-    answers.sort(key=lambda answer: answer["got"]["run"])
     rows = [
         (run, row)
         for event in answered(record["road.traffic"])
@@ -18,42 +18,52 @@ def check(record, folder):
         if run is not None
     ]
     origins = [(e["got"]["run"], e["sent"]) for e in answered(record["road.origin"])]
-    exact = exactness(folder, rows, origins, answers)
-    return [exact, freshness(record, answers), traffic(record, Graph(folder), rows)]
-
-
-def exactness(folder, rows, origins, answers):
-    verdict = Verdict("route-exact", "an answer, path included, is exact for the run that it names")
+    exact = Verdict("route-exact", "an answer, path included, is exact for the run that it names")
     # The sorts are stable, so one edge's rows stay in the order in which they were sent.
-    rows, origins = (sorted(each, key=lambda change: change[0]) for each in (rows, origins))
+    by_run = (sorted(each, key=lambda change: change[0]) for each in (rows, origins))
+    exactness(exact, folder, *by_run, answers)
+    exact.saw("unreachable", sum(answer["got"].get("reachable") is False for answer in answers))
+    exact.saw("tables and reach sets", sum(answer["op"] != "road.route" for answer in answers))
+
+    fresh = Verdict("route-fresh", "a lookup covers all acknowledged writes, or its min_run")
+    saved = [(e["end"], run) for e in answered(record["road.traffic"]) for run in e["got"]["runs"]]
+    saved += [(e["end"], e["got"]["run"]) for e in answered(record["road.origin"])]
+    freshness(fresh, saved, answers)
+    fresh.saw("with min_run", sum("min_run" in answer["ask"] for answer in answers))
+    return [exact, fresh, traffic(record, Graph(folder), rows)]
+
+
+def exactness(verdict, folder, rows, origins, answers):
+    """The rows and the origins come with their runs, and in that order."""
+    answers = sorted(answers, key=lambda answer: answer["got"]["run"])
     workers = min(8, os.cpu_count())
     shares = [(folder, rows, origins, answers[n::workers]) for n in range(workers)]
-    with multiprocessing.get_context("fork").Pool(workers) as pool:
+    # With the handler that it would inherit, a worker can hang when the pool ends.
+    plain_end = signal.signal, (signal.SIGTERM, signal.SIG_DFL)
+    with multiprocessing.get_context("fork").Pool(workers, *plain_end) as pool:
         for mistakes in pool.starmap(mistakes_in, shares):
             verdict.violations += mistakes
-        # Left to be terminated, a worker can hang in the signal handler that it inherited.
         pool.close()
         pool.join()
-    routes = [answer for answer in answers if answer["op"] == "road.route"]
+    routes = [answer for answer in answers if answer["op"].endswith(".route")]
     verdict.saw("pairs", sum("from" in route["ask"] for route in routes))
     verdict.saw("from origins", sum("origin" in route["ask"] for route in routes))
     verdict.saw("paths", sum(bool(route["got"].get("path")) for route in routes))
-    verdict.saw("unreachable", sum(not route["got"]["reachable"] for route in routes))
-    verdict.saw("tables and reach sets", len(answers) - len(routes))
     verdict.saw("runs", len({answer["got"]["run"] for answer in answers}))
-    return verdict
 
 
 def mistakes_in(folder, rows, origins, answers):
-    graph, rows, origins, mistakes = Graph(folder), deque(rows), deque(origins), []
-    judges = {"road.route": judge_route, "road.table": judge_table, "road.reach": judge_reach}
+    graph, rows, origins, mistakes = Graph(folder), iter(rows), deque(origins), []
+    judges = {"route": judge_route, "table": judge_table, "reach": judge_reach}
+    coming = next(rows, None)
     for answer in answers:
         got = answer["got"]
-        while rows and rows[0][0] <= got["run"]:
-            graph.apply(*rows.popleft()[1])
+        while coming and coming[0] <= got["run"]:
+            graph.apply(*coming[1])
+            coming = next(rows, None)
         while origins and origins[0][0] <= got["run"]:
             graph.origins |= parse_origins(origins.popleft()[1].splitlines())
-        if mistake := judges[answer["op"]](graph, answer["ask"], got):
+        if mistake := judges[answer["op"].partition(".")[2]](graph, answer["ask"], got):
             mistakes.append(f"{answer['path']} at {answer['end']:.3f}, run {got['run']}: {mistake}")
     return mistakes
 
@@ -82,19 +92,14 @@ def judge_reach(graph, ask, got):
         return f"its {len(got['vertices'])} vertices and times differ from the true {len(times)}"
 
 
-def freshness(record, answers):
-    verdict = Verdict("route-fresh", "a lookup covers all acknowledged writes, or its min_run")
-    saved = [(e["end"], run) for e in answered(record["road.traffic"]) for run in e["got"]["runs"]]
-    saved += [(e["end"], e["got"]["run"]) for e in answered(record["road.origin"])]
+def freshness(verdict, saved, answers):
     known = Highest((time, run) for time, run in saved if run is not None)
     for answer in answers:
         ask, run = answer["ask"], answer["got"]["run"]
         least = max(ask.get("min_run", 0), 0 if "stale" in ask else known.before(answer["begin"]))
         verdict.require(run >= least, f"{answer['path']} at {answer['end']:.3f}: {run} < {least}")
         verdict.saw("by default", "stale" not in ask and "min_run" not in ask)
-        verdict.saw("with min_run", "min_run" in ask)
         verdict.saw("stale", "stale" in ask)
-    return verdict
 
 
 def traffic(record, graph, rows):
@@ -106,22 +111,28 @@ def traffic(record, graph, rows):
         verdict.same(bad, [n for n, run in enumerate(got["runs"], 1) if run is None], "null runs")
         verdict.same(bad, [rejected["row"] for rejected in got["rejected"]], "rejections")
         verdict.saw("rejected rows", len(bad))
-    last = {}
-    for run, (tail, head, weight) in rows:
-        verdict.require(run >= last.get((tail, head), 0), f"{tail},{head} went back to run {run}")
+    verdict.require(not answered(record["road.malformed"]), "a malformed body was accepted")
+    verdict.saw("malformed bodies", len(record["road.malformed"]))
+    final_state(verdict, graph, rows, record, "road")
+    return verdict
+
+
+def final_state(verdict, graph, rows, record, prefix):
+    """Each edge's rows come in the order in which they were sent."""
+    last, count = {}, 0
+    for count, (run, (tail, head, weight)) in enumerate(rows, 1):
+        if run < last.get((tail, head), 0):
+            verdict.require(False, f"{tail},{head} went back to run {run}")
         last[tail, head] = run
         graph.apply(tail, head, weight)
     weights = {(tail, head): graph.open[tail].get(head, "closed") for tail, head in last}
     changed = [
         (*e, weight) for e, weight in weights.items() if weight != graph.loaded.get(e, "closed")
     ]
-    listed = [tuple(row) for page in record["road.changes"] for row in page["got"]["rows"]]
+    listed = [tuple(row) for page in record[f"{prefix}.changes"] for row in page["got"]["rows"]]
     # An added edge that has been closed again may be listed or not.
     listed = [row for row in listed if row[:2] in graph.loaded or row[2] != "closed"]
     verdict.same(changed, listed, "changed edges at the end")
-    verdict.require(not answered(record["road.malformed"]), "a malformed body was accepted")
-    for status in record["road.status"]:
+    for status in record[f"{prefix}.status"]:
         verdict.require(status["got"]["failed_tasks"] == 0, f"tasks failed: {status['got']}")
-    verdict.saw("rows", len(rows))
-    verdict.saw("malformed bodies", len(record["road.malformed"]))
-    return verdict
+    verdict.saw("rows", count)

@@ -61,7 +61,7 @@ class Bank(SpaceLoad):
 
     def restore(self, begin, file):
         copy = "/v1/spaces/audit-copy"
-        self.caller.call("drop", "DELETE", copy, answers=(200, 404), timeout=60)
+        self.drop(copy)
         where = "--cluster", self.options.cluster, "--space", "audit-copy"
         commands.output("blackboard", "restore", *where, "--partitions", 3, file)
         self.settle("copy.await", copy)

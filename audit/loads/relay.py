@@ -14,7 +14,7 @@ class Relay(SpaceLoad):
 
     def round(self):
         # A lone token is nearly always between partitions, where it is easiest to overlook.
-        count, hops = random.choice([(1, 150), (100, 20)])
+        count, hops = random.choice([(1, 150), (100, 20), (100, 20), (300, 300)])
         tokens = [self.token(hops) for _ in range(count)]
         if next(self.ids) % 10 == 2:
             tokens.append(self.token(-3))

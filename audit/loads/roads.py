@@ -19,21 +19,14 @@ class Roads:
         self.caller = Caller(options.meridian, recorder)
 
     def prepare(self):
-        options, folder = self.options, self.options.record
-        size = "--edges", options.edges, "--seed", options.seed, "--updates", 1, "--lookups", 1
-        commands.output("meridian", "generate", "--out", folder, *size)
-        files = folder / "graph.gr", "--coords", folder / "graph.co"
-        files += "--origins", folder / "origins.csv"
-        where = "--cluster", options.cluster, "--space", "audit-roads", "--partitions", PARTITIONS
-        commands.output("meridian", "load", *where, "--replace", *files)
+        folder = self.options.record
+        size = "--edges", self.options.edges, "--updates", 1, "--lookups", 1
+        load_graph(self.options, self.caller, "audit-roads", folder, size)
         self.graph = Graph(folder)
         # Each edge has one writer, so the order of its rows is known.
         edges = list(self.graph.loaded) + [tuple(self.vertices(2)) for _ in range(30)]
         edges = list(dict.fromkeys(edges))
         self.edges = [edges[writer::WRITERS] for writer in range(WRITERS)]
-        for server in options.meridian:
-            ready = partial(self.caller.once, "ready", "GET", "/ready", server=server)
-            until(lambda: ready()["status"] == 200, f"a warm cache at {server}")
         self.move_origin()
 
     def steps(self):
@@ -101,8 +94,24 @@ class Roads:
 
     def finish(self):
         self.wide_look()
-        path = "/v1/traffic"
-        while path:
-            path = self.caller.call("road.changes", "GET", path)["got"].get("next")
-            path = path and local_part(path)
-        self.caller.call("road.status", "GET", "/v1/status")
+        list_changes(self.caller, "road")
+
+
+def load_graph(options, caller, space, folder, size):
+    """Generates a graph, loads it, and waits for the caller's services."""
+    commands.output("meridian", "generate", "--out", folder, "--seed", options.seed, *size)
+    files = folder / "graph.gr", "--coords", folder / "graph.co"
+    files += "--origins", folder / "origins.csv"
+    where = "--cluster", options.cluster, "--space", space, "--partitions", PARTITIONS
+    commands.output("meridian", "load", *where, "--replace", *files)
+    for server in caller.servers:
+        ready = partial(caller.once, "ready", "GET", "/ready", server=server)
+        until(lambda: ready()["status"] == 200, f"a warm cache at {server}")
+
+
+def list_changes(caller, prefix):
+    path = "/v1/traffic"
+    while path:
+        path = caller.call(f"{prefix}.changes", "GET", path, timeout=30)["got"].get("next")
+        path = path and local_part(path)
+    caller.call(f"{prefix}.status", "GET", "/v1/status")

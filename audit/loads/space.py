@@ -24,10 +24,13 @@ class SpaceLoad:
         self.ids = itertools.count(1)
 
     def prepare(self):
-        self.caller.call("drop", "DELETE", self.space, answers=(200, 404), timeout=60)
+        self.drop(self.space)
         source = HOME / self.program
         path = f"{self.space}?partitions={PARTITIONS}&source={source.name}"
         self.caller.call("deploy", "PUT", path, source.read_text(), timeout=120)
+
+    def drop(self, space):
+        self.caller.call("drop", "DELETE", space, answers=(200, 404), timeout=60)
 
     def write(self, op, kind, tuples):
         return self.caller.keyed(op, "POST", f"{self.space}/tuples/{kind}", tuples)

@@ -15,8 +15,8 @@ from record import now
 
 NODES = 5
 SLOTS = NODES + 1
-SERVICES = ["service-1", "service-2"]
-PORTS = 3 * SLOTS + len(SERVICES) + 1
+SERVICES = {f"{graph}-{n}": f"audit-{graph}" for n in (1, 2) for graph in ("roads", "rush")}
+PORTS = 3 * SLOTS + len(SERVICES)
 JAVA_OPTIONS = "-Xms128m -Xmx{}m -XX:ActiveProcessorCount=4"
 
 
@@ -33,16 +33,15 @@ class Cluster:
         self.listen, self.advertised, self.http = (
             {slot: f"{LOOPBACK}:{next(ports)}" for slot in self.slots} for _ in range(3)
         )
-        self.service_ports = {name: next(ports) for name in SERVICES + ["service-bench"]}
+        self.service_ports = {name: next(ports) for name in SERVICES}
         self.members = self.slots[:NODES]
         self.addresses = ",".join(self.advertised.values())
         for slot in self.slots:
             self.network.expose(slot, port_of(self.advertised[slot]), port_of(self.listen[slot]))
 
     def cuttable(self):
-        """Not the benchmark and its service, whose many sockets are slow to search."""
-        running = list(self.running.items())
-        return {name: process.pid for name, process in running if name in self.slots + SERVICES}
+        running, names = list(self.running.items()), [*self.slots, *SERVICES]
+        return {name: process.pid for name, process in running if name in names}
 
     def data(self, slot):
         return self.folder / slot / "data"
@@ -61,9 +60,9 @@ class Cluster:
         where += "--http", self.http[slot], "--data", self.data(slot), "--host", slot
         self.launch(slot, "blackboard", "node", *where, how or f"--join={others}")
 
-    def serve(self, name, space="audit-roads"):
-        where = "--cluster", self.addresses, "--space", space, "--port", self.service_ports[name]
-        self.launch(name, "meridian", "serve", *where)
+    def serve(self, name):
+        where = "--cluster", self.addresses, "--space", SERVICES[name]
+        self.launch(name, "meridian", "serve", *where, "--port", self.service_ports[name])
 
     def service_url(self, name):
         return f"http://{LOOPBACK}:{self.service_ports[name]}"
@@ -88,6 +87,12 @@ class Cluster:
             process.kill()
         for process in processes.values():
             process.wait()
+
+    def stop(self, name):
+        self.note_witnesses()
+        process = self.running.pop(name)
+        process.terminate()
+        process.wait(timeout=60)
 
     def pause(self, name):
         self.running[name].send_signal(signal.SIGSTOP)
@@ -126,6 +131,14 @@ class Cluster:
         words = "blackboard", "cluster", "status", "--json", "--cluster", self.addresses
         done = commands.attempt(*words, timeout=timeout)
         return json.loads(done.stdout or "{}") or {"healthy": None, "problems": [done.stderr]}
+
+    def numbers(self):
+        """Each member's node id, once the cluster is healthy."""
+        ids = {node["address"]: node["id"] for node in self.await_healthy()["nodes"]}
+        return {slot: ids[self.advertised[slot]] for slot in self.members}
+
+    def operate(self, verb, *words):
+        return commands.attempt("blackboard", "cluster", verb, "--cluster", self.addresses, *words)
 
     def await_healthy(self, seconds=180):
         end, wanted = now() + seconds, {self.advertised[slot] for slot in self.members}

@@ -53,6 +53,16 @@ class Disk:
         finally:
             run("fsfreeze", "--unfreeze", self.mounted())
 
+    @contextmanager
+    def filled(self):
+        filler = self.mounted() / "filler"
+        # It fails for lack of room, having taken all that there is.
+        subprocess.run(["fallocate", "-l", str(SIZE_BYTES), filler], capture_output=True)
+        try:
+            yield
+        finally:
+            filler.unlink()
+
     def close(self):
         run("umount", self.folder)
         self.image.unlink()

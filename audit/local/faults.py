@@ -5,6 +5,7 @@ import shutil
 import time
 from contextlib import ExitStack, contextmanager
 
+from calls import Caller
 from local.cluster import SERVICES
 from record import now
 
@@ -29,8 +30,13 @@ NAMES = [
     "add_and_drain",
     "kill_service",
     "lose_for_long",
+    "lose_for_good",
+    "lose_two",
+    "damage",
+    "change_address",
+    "rolling_restart",
 ]
-DISK_NAMES = ["power_one", "power_majority", "power_all", "stall_disk", "stall_majority"]
+DISK_NAMES = ["power_one", "power_majority", "power_all", "stall_disk", "stall_majority", "fill"]
 
 
 class Faults:
@@ -44,12 +50,12 @@ class Faults:
         return self.random.sample(self.cluster.members, len(self.cluster.members))
 
     @contextmanager
-    def window(self, op):
+    def window(self, op, **notes):
         # Bytes that had passed a proxy before a cut may still be on their way.
         time.sleep(0.2)
         begin = now()
         yield
-        self.recorder.add(op, begin=begin, end=now())
+        self.recorder.add(op, begin=begin, end=now(), **notes)
 
     def hold(self, op, seconds):
         with self.window(op):
@@ -93,7 +99,7 @@ class Faults:
 
     def cut_one(self):
         victim, *others = self.shuffled()
-        self.network.cut(between([victim], others + SERVICES))
+        self.network.cut(between([victim], [*others, *SERVICES]))
         self.hold("one.lost", LONG_SECONDS)
         self.network.heal()
 
@@ -110,8 +116,8 @@ class Faults:
         self.network.heal()
 
     def split(self):
-        slots = self.shuffled()
-        self.network.cut(between(slots[:2] + SERVICES[:1], slots[2:] + SERVICES[1:]))
+        slots, services = self.shuffled(), list(SERVICES)
+        self.network.cut(between(slots[:2] + services[:2], slots[2:] + services[2:]))
         time.sleep(SHORT_SECONDS)
         self.network.heal()
 
@@ -142,11 +148,8 @@ class Faults:
         """A third node is killed while the replicas move."""
         cluster = self.cluster
         leaver, victim = self.shuffled()[:2]
-        (joiner,) = set(cluster.slots) - set(cluster.members)
-        cluster.members.append(joiner)
-        self.start([joiner])
-        nodes = cluster.await_healthy()["nodes"]
-        (number,) = (node["id"] for node in nodes if node["address"] == cluster.advertised[leaver])
+        self.start([joiner := self.enlist()])
+        number = cluster.numbers()[leaver]
         cluster.note_witnesses()
         cluster.launch(
             "drain", "blackboard", "cluster", "drain", "--cluster", cluster.addresses, number
@@ -162,8 +165,80 @@ class Faults:
         cluster.wipe(leaver)
         self.copy_disk(joiner)
 
+    def enlist(self):
+        (spare,) = set(self.cluster.slots) - set(self.cluster.members)
+        self.cluster.members.append(spare)
+        return spare
+
+    def lose_for_good(self):
+        """A node and its disk are gone. The operator removes it, and another joins."""
+        cluster, victim = self.cluster, self.shuffled()[0]
+        number = cluster.numbers()[victim]
+        cluster.kill(victim)
+        cluster.wipe(victim)
+        self.hold("one.lost", SHORT_SECONDS)
+        if (done := cluster.operate("remove", number)).returncode:
+            raise RuntimeError(f"remove failed: {done.stderr}")
+        joiner = self.enlist()
+        cluster.members.remove(victim)
+        self.start([joiner])
+        cluster.await_healthy()
+        self.copy_disk(joiner)
+
+    def lose_two(self):
+        """Two nodes that share a partition die, and a write goes to every partition."""
+        cluster, numbers = self.cluster, self.cluster.numbers()
+        caller = Caller([f"http://{cluster.http[slot]}" for slot in numbers], self.recorder)
+        spaces = caller.call("map", "GET", "/v1/cluster")["got"]["spaces"]
+        groups = {space["name"]: [p["replicas"] for p in space["partitions"]] for space in spaces}
+        dead = set(self.random.sample(self.random.choice(groups["audit-dials"]), 2))
+        victims = [slot for slot in numbers if numbers[slot] in dead]
+        cluster.kill(*victims)
+        server = next(f"http://{cluster.http[slot]}" for slot in numbers if slot not in victims)
+        spared = any(not dead <= set(group) for group in groups["audit-parcels"])
+        with self.window("two.lost", spared=spared):
+            dials = [{"id": number, "value": 0} for number in range(1000, 1100)]
+            path = "/v1/spaces/audit-dials/tuples/Dial"
+            caller.once("two.write", "POST", path, dials, server, timeout=30, nodes=sorted(dead))
+        self.start(victims)
+
+    def damage(self):
+        """A stopped node's files get a flipped bit, lose their end, or go missing."""
+        victim = self.shuffled()[0]
+        self.cluster.kill(victim)
+        files = sorted(f for f in self.cluster.data(victim).glob("*-*") if f.stat().st_size)
+        for file in self.random.sample(files, min(len(files), self.random.randint(1, 3))):
+            data = bytearray(file.read_bytes())
+            place, harm = self.random.randrange(len(data)), self.random.choice("ffcd")
+            data[place] ^= 1 << self.random.randrange(8)
+            file.unlink() if harm == "d" else file.write_bytes(
+                data if harm == "f" else data[:place]
+            )
+            self.recorder.add("damage", node=victim, file=file.name, harm=harm, place=place)
+        self.start([victim])
+
+    def change_address(self):
+        cluster, victim = self.cluster, self.shuffled()[0]
+        cluster.kill(victim)
+        successor = self.enlist()
+        cluster.members.remove(victim)
+        shutil.move(cluster.data(victim), cluster.data(successor))
+        self.start([successor])
+        cluster.await_healthy()
+        self.copy_disk(successor)
+
+    def rolling_restart(self):
+        """As the manual has it: each node is stopped as soon as can-stop allows."""
+        for slot, number in self.cluster.numbers().items():
+            end = now() + 180
+            while (done := self.cluster.operate("can-stop", number)).returncode:
+                if now() > end:
+                    raise RuntimeError(f"node {number} may never stop: {done.stdout}{done.stderr}")
+            self.cluster.stop(slot)
+            self.start([slot])
+
     def kill_service(self):
-        name = self.random.choice(SERVICES)
+        name = self.random.choice(list(SERVICES))
         self.cluster.kill(name)
         self.cluster.serve(name)
         self.cluster.await_ready(name)
@@ -200,6 +275,10 @@ class Faults:
             for slot in self.shuffled()[1:]:
                 stalls.enter_context(self.cluster.disks[slot].stalled())
             self.hold("stall", 3)
+
+    def fill(self):
+        with self.cluster.disks[self.shuffled()[0]].filled():
+            time.sleep(LONG_SECONDS)
 
     def copy_disk(self, slot):
         copy = self.cluster.folder / f"{slot}.old"

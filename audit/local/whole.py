@@ -20,8 +20,6 @@ from local.disk import Disk
 from local.proxy import LOOPBACK
 from record import Recorder, now
 
-BENCH_EDGES = 1_000_000
-
 
 def run(options):
     known = faults.NAMES + (faults.DISK_NAMES if options.power else [])
@@ -51,7 +49,7 @@ def run(options):
 def exercise(options, folder, cleanup):
     recorder = Recorder(folder, "faults")
     ports = range(options.port, options.port + PORTS) if options.port else free_ports()
-    cluster = Cluster(folder, ports, recorder, heap_mb=2000 if options.bench else 700)
+    cluster = Cluster(folder, ports, recorder, heap_mb=700 + options.rate // 30)
     cleanup.callback(remove_disks, folder)
     cleanup.callback(cluster.close)
     for slot in cluster.slots if options.power else []:
@@ -60,25 +58,20 @@ def exercise(options, folder, cleanup):
     clients = start_clients(options, cluster, cleanup)
     # The record's folder is the clients' to make; the open file follows the rename.
     (folder / "faults.jsonl").rename(folder / "record" / "faults.jsonl")
-    if options.bench:
-        start_bench(options, cluster)
     inject(options, cluster, recorder)
     say("Reading the final state")
     clients.send_signal(signal.SIGUSR1)
     clients.wait()
-    if options.bench:
-        code = cluster.running["bench"].wait()
-        del cluster.running["bench"]
-        said = (folder / "bench.log").read_text()[-1500:]
-        recorder.add("bench", exit=code, rate=options.bench, said=said)
 
 
 def start_clients(options, cluster, cleanup):
     record = cluster.folder / "record"
     words = "audit/run", "clients", record, "--cluster", cluster.addresses, "--minutes", "inf"
     words += "--http", ",".join(f"http://{address}" for address in cluster.http.values())
-    words += "--meridian", ",".join(map(cluster.service_url, SERVICES))
-    words += "--seed", options.seed, "--edges", options.edges
+    for flag, space in ("--meridian", "audit-roads"), ("--rush", "audit-rush"):
+        names = [name for name in SERVICES if SERVICES[name] == space]
+        words += flag, ",".join(map(cluster.service_url, names))
+    words += "--seed", options.seed, "--edges", options.edges, "--rate", options.rate
     clients = subprocess.Popen(commands.line(*words), stdout=sys.stderr, start_new_session=True)
     cleanup.callback(kill_group, clients)
     while not (record / "started").exists():
@@ -86,21 +79,6 @@ def start_clients(options, cluster, cleanup):
             raise RuntimeError("the clients could not start")
         time.sleep(0.1)
     return clients
-
-
-def start_bench(options, cluster):
-    """The benchmark allows no other traffic, so it gets a graph and a service of its own."""
-    data = cluster.folder / "bench-graph"
-    seed = "--seed", options.seed
-    commands.output("meridian", "generate", "--out", data, "--edges", BENCH_EDGES, *seed)
-    graph = data / "graph.gr", "--coords", data / "graph.co"
-    where = "--cluster", cluster.addresses, "--space", "audit-bench"
-    commands.output("meridian", "load", *where, *graph, "--origins", data / "origins.csv")
-    cluster.serve("service-bench", "audit-bench")
-    cluster.await_ready("service-bench")
-    load = "--rate", options.bench, "--seconds", int(options.minutes * 60), "--storm-at", 20
-    url = "--url", cluster.service_url("service-bench")
-    cluster.launch("bench", "meridian", "bench", *graph, *url, *seed, *load, "--warm-up", 5)
 
 
 def inject(options, cluster, recorder):

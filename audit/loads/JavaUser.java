@@ -1,0 +1,69 @@
+import blackboard.client.Blackboard;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.client.Match;
+import blackboard.client.Mirror;
+import blackboard.client.MirrorView;
+import blackboard.client.Space;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+
+/** A user of the Java client. It answers each line of its input with one line of JSON. */
+public class JavaUser {
+  record Link(long id, long first, long last, long breaks) {}
+
+  record Account(long id, long balance, long step) {}
+
+  static final Duration PATIENCE = Duration.ofMinutes(4);
+
+  public static void main(String[] args) throws InterruptedException {
+    try (var cluster = Blackboard.connect(args[0])) {
+      Space chains = cluster.space("audit-chains").within(PATIENCE);
+      Mirror bank =
+          cluster.space("audit-bank").within(PATIENCE).mirror(1 << 20, List.of(Account.class));
+      IO.println("[]");
+      for (String line = IO.readln(); line != null; line = IO.readln()) {
+        long[] numbers = Arrays.stream(line.split(" ")).skip(1).mapToLong(Long::valueOf).toArray();
+        IO.println(
+            line.startsWith("chain")
+                ? chain(chains, numbers[0], numbers[1], numbers[2])
+                : accounts(bank, line.startsWith("fresh"), numbers[0]));
+      }
+    }
+  }
+
+  /** Writes the numbers at each key without waiting between them. */
+  static List<String> chain(Space space, long keys, long first, long last)
+      throws InterruptedException {
+    var writes = new ArrayList<CompletableFuture<?>>();
+    for (long number = first; number <= last; number++) {
+      for (long key = 0; key < keys; key++) {
+        writes.add(space.async().write(new Link(key, number, number, 0)));
+      }
+      Thread.sleep(10);
+    }
+    writes.forEach(CompletableFuture::join);
+    return space.readAll(Match.of(Link.class)).stream()
+        .map(link -> List.of(link.id(), link.first(), link.last(), link.breaks()).toString())
+        .toList();
+  }
+
+  /** Gives no accounts if the view has expired, which the manual allows. */
+  static List<String> accounts(Mirror mirror, boolean fresh, long count) {
+    MirrorView view = fresh ? mirror.fresh(PATIENCE).join() : mirror.latest();
+    try {
+      return LongStream.range(0, count)
+          .mapToObj(id -> view.get(Account.class, id))
+          .map(account -> List.of(account.id(), account.balance(), account.step()).toString())
+          .toList();
+    } catch (Refused refused) {
+      if (!refused.reason().name().equals("EXPIRED")) {
+        throw refused;
+      }
+      return List.of();
+    }
+  }
+}

@@ -1,0 +1,49 @@
+"""What only the Java client promises: the order of pipelined writes, and mirrors."""
+
+import json
+import random
+import subprocess
+
+from commands import HOME
+from loads.bank import ACCOUNTS
+from loads.space import SpaceLoad
+from record import now
+
+KEYS, LINKS = 5, 50
+RUN_JAVA = """home=$1; source "$home/scripts/launch.sh"; find_jdk; find_jars
+exec "$JAVA_HOME/bin/java" -Xmx256m -XX:+UseSerialGC --enable-native-access=ALL-UNNAMED \\
+  --sun-misc-unsafe-memory-access=allow -cp "$lib/blackboard/*" "${@:2}"
+"""
+
+
+class Java(SpaceLoad):
+    name = "chains"
+    program = "audit/programs/Chains.java"
+
+    def steps(self):
+        """It starts only now, since the bank is another workload's to deploy."""
+        words = HOME, HOME / "audit/loads/JavaUser.java", self.options.cluster
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+        self.user = subprocess.Popen(["bash", "-c", RUN_JAVA, "java", *words], **pipes)
+        self.user.stdout.readline()
+        return [(self.turn, 0)]
+
+    def ask(self, *words):
+        print(*words, file=self.user.stdin, flush=True)
+        return json.loads(self.user.stdout.readline())
+
+    def turn(self):
+        last = next(self.ids) * LINKS
+        links = self.ask("chain", KEYS, last - LINKS + 1, last)
+        self.recorder.add("chain", keys=KEYS, last=last, links=links)
+        begin, view = now(), random.choice(["fresh", "latest"])
+        rows = [dict(zip(("id", "balance", "step"), row)) for row in self.ask(view, ACCOUNTS)]
+        if rows:
+            # The latest view may be of any age.
+            begin = begin if view == "fresh" else 0
+            self.recorder.add("bank.mirror", begin=begin, end=now(), tuples=rows)
+
+    def finish(self):
+        self.turn()
+        self.user.kill()
+        self.user.wait()
