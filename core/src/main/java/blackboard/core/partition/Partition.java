@@ -43,9 +43,7 @@ public final class Partition implements Machine {
   private final SpaceSpec spec;
   private final Surroundings surroundings;
   private final Snapshots snapshots;
-
-  /** Changed in place while following, and frozen while leading. */
-  private Store committed = new Store();
+  private final Committed committed;
 
   private EntryHeader position;
   private @Nullable Term term;
@@ -60,6 +58,7 @@ public final class Partition implements Machine {
     this.spec = spec;
     this.surroundings = surroundings;
     snapshots = new Snapshots(surroundings::nanos, surroundings.turnover());
+    committed = new Committed(surroundings.queueBytes());
     position = new EntryHeader(Phase.first(spec.firstVersion()));
     trimNanos = surroundings.nanos();
   }
@@ -73,12 +72,12 @@ public final class Partition implements Machine {
   public void apply(byte[] entry) {
     var in = new Input(entry);
     moveTo(EntryHeader.read(in));
-    Delta.apply(in, committed);
+    committed.add(in);
   }
 
   @Override
   public void lead(Leadership leadership) {
-    var log = new Log(leadership, committed);
+    var log = new Log(leadership, committed.store());
     term =
         new Term(
             new Leader(
@@ -90,7 +89,7 @@ public final class Partition implements Machine {
   public void committed() {
     Log.Proposal proposal = Objects.requireNonNull(term).log.committed();
     moveTo(new EntryHeader(proposal.phase()));
-    committed = proposal.state();
+    committed.replace(proposal.state());
   }
 
   @Override
@@ -99,7 +98,7 @@ public final class Partition implements Machine {
       earlierBusyNanos += term.leader.busyNanos();
     }
     term = null;
-    committed = committed.fork();
+    committed.replace(committed.store().fork());
   }
 
   @Override
@@ -132,6 +131,7 @@ public final class Partition implements Machine {
     long now = surroundings.nanos();
     if (now - trimNanos >= 0) {
       trimNanos = now + TRIM_MILLIS * 1_000_000;
+      committed.applyAll();
       int fewest = versionsToKeepWhenFull();
       snapshots.trim(surroundings.full().isEmpty() ? Snapshots.USUALLY_KEPT : fewest);
       // The node may fill up while this replica is idle, and nothing else would then wake it.
@@ -144,7 +144,7 @@ public final class Partition implements Machine {
                 earlierBusyNanos + term.leader.busyNanos(),
                 term.leader.backlog(),
                 committed.sizeBytes());
-    return mayTrimLater ? Math.min(dueMillis, TRIM_MILLIS) : dueMillis;
+    return mayTrimLater || committed.isBehind() ? Math.min(dueMillis, TRIM_MILLIS) : dueMillis;
   }
 
   /**
@@ -172,7 +172,7 @@ public final class Partition implements Machine {
 
   @Override
   public Image image() {
-    Store frozen = committed.fork();
+    Store frozen = committed.store().fork();
     int pieceBytes = (int) Math.min(MAX_PIECE_BYTES, surroundings.queueBytes() / 4 + 1);
     return new Image() {
       @Override
@@ -200,7 +200,7 @@ public final class Partition implements Machine {
 
       @Override
       public void finish() {
-        committed = restored;
+        committed.replace(restored);
         Phase phase = Meta.of(restored, spec.firstVersion()).phase();
         position = new EntryHeader(phase);
         snapshots.restored(restored.fork(), phase, spec.firstVersion());
@@ -211,7 +211,7 @@ public final class Partition implements Machine {
   /** Called with the state just before an entry. */
   private void moveTo(EntryHeader next) {
     if (!next.equals(position)) {
-      snapshots.passed(committed.fork(), position, next);
+      snapshots.passed(committed.store().fork(), position, next);
       position = next;
       mayTrimLater = true;
     }

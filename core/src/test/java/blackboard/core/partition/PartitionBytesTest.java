@@ -59,7 +59,13 @@ class PartitionBytesTest {
     partition.lead(alone);
     write(1, 10);
     Damage.assertSurvives(
-        alone.entries.getLast(), bytes -> new Partition(GROUP, SPEC, alone).apply(bytes));
+        alone.entries.getLast(),
+        bytes -> {
+          var follower = new Partition(GROUP, SPEC, alone);
+          follower.apply(bytes);
+          // Only now does it look at the entry's rows.
+          var _ = follower.image();
+        });
     Damage.assertSurvives(
         partition.image().pieces().next(), bytes -> partition.restore().add(bytes));
   }
