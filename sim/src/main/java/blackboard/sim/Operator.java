@@ -78,6 +78,17 @@ final class Operator {
     }
   }
 
+  /** Gives today's addresses to a new node whose {@code --join} names only nodes that have left. */
+  void restartStranded() {
+    for (SimNode node : cluster.nodes()) {
+      if (node.isStranded()) {
+        world.coverage().count("control: a new node's seeds had all left");
+        node.kill();
+        node.start();
+      }
+    }
+  }
+
   /** Removes a node that is gone for good, trying again until it is no member. */
   void remove(SimNode lost) {
     cluster.markDrained(lost.id());

@@ -24,6 +24,7 @@ final class SimNode {
   private final Map<Group, Auditor.Replica> replicas = new TreeMap<>();
   private @Nullable SimProcess process;
   private @Nullable Node node;
+  private List<SimNode> seeds = List.of();
   private boolean served;
   private boolean serving;
   private boolean askingForId;
@@ -64,6 +65,11 @@ final class SimNode {
   /** Whether it has started without being told its id, and has yet to find it out. */
   boolean isAskingForId() {
     return askingForId;
+  }
+
+  /** Whether it has yet to join, and every node that it was told to ask has left. */
+  boolean isStranded() {
+    return isRunning() && !serving && !seeds.isEmpty() && seeds.stream().allMatch(SimNode::hasLeft);
   }
 
   SimProcess process() {
@@ -113,8 +119,8 @@ final class SimNode {
     world
         .coverage()
         .count(storage.doubt().isPresent() ? "node: started unsure" : "node: started sure");
-    List<String> others =
-        cluster.nodes().stream().filter(other -> other.id != id).map(SimNode::address).toList();
+    seeds = cluster.nodes().stream().filter(other -> other.id != id).toList();
+    List<String> others = seeds.stream().map(SimNode::address).toList();
     askingForId = mayGoByAddress() && dice.nextBoolean();
     boolean create = id == 1 && !cluster.isCreated();
     node =

@@ -143,6 +143,7 @@ final class Simulation {
           PROGRESS_NANOS,
           () -> {
             operator.drainReturners();
+            operator.restartStranded();
             return cluster.unrest();
           });
       cluster.checkReplicasAgree();

@@ -290,7 +290,6 @@ final class Replicas {
               status.term(),
               status.leader(),
               status.sure(),
-              status.commitIndex(),
               status.lastTerm(),
               status.lastIndex(),
               status.voters(),

@@ -83,6 +83,24 @@ final class Leader {
     return followers;
   }
 
+  List<Raft.Peer> peers() {
+    return followers.stream()
+        .map(each ->
+            new Raft.Peer(
+                each.node, isAnswering(each), each.sure && each.bootId != 0, each.matchIndex))
+        .toList();
+  }
+
+  long lowestUnsentIndex() {
+    long lowest = Long.MAX_VALUE;
+    for (Progress peer : followers) {
+      if (peer.mode == Mode.STREAMING && isAnswering(peer)) {
+        lowest = Math.min(lowest, peer.nextIndex);
+      }
+    }
+    return lowest;
+  }
+
   /** Brings the records in line with a new list of members. */
   void adopt(Members next) {
     for (Progress follower : followers) {

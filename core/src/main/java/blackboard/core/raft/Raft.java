@@ -146,30 +146,12 @@ public final class Raft {
   }
 
   public List<Peer> peers() {
-    Leader leading = leader;
-    return leading == null
-        ? List.of()
-        : leading.followers().stream()
-            .map(each ->
-                new Peer(
-                    each.node,
-                    leading.isAnswering(each),
-                    each.sure && each.bootId != 0,
-                    each.matchIndex))
-            .toList();
+    return leader == null ? List.of() : leader.peers();
   }
 
   /** The lowest index that has yet to be sent to a member that is keeping up. */
   public long lowestUnsentIndex() {
-    long lowest = Long.MAX_VALUE;
-    if (leader != null) {
-      for (Progress peer : leader.followers()) {
-        if (peer.mode == Progress.Mode.STREAMING && leader.isAnswering(peer)) {
-          lowest = Math.min(lowest, peer.nextIndex);
-        }
-      }
-    }
-    return lowest;
+    return leader == null ? Long.MAX_VALUE : leader.lowestUnsentIndex();
   }
 
   /** Appends an entry for the machine, and returns its index. */

@@ -32,7 +32,6 @@ public record NodeStatus(
       long term,
       int leader,
       boolean sure,
-      long commit,
       long lastTerm,
       long lastIndex,
       List<Integer> voters,

@@ -1,0 +1,105 @@
+package blackboard.sim;
+
+import static blackboard.sim.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.api.Program;
+import blackboard.api.Rules;
+import blackboard.client.Match;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Some partitions have lost their majority, and the tasks that do not need them go on. */
+class LostMajorityTest {
+  private static final int PARTITIONS = 6;
+  private static final int KEYS_EACH = 100;
+
+  /** Adds one to a count, by way of a channel. */
+  record Hop(long key, long next, long[] load) {}
+
+  /** Adds one to two counts at once, by reserving them. */
+  record Pair(long key, long first, long second) {}
+
+  record Count(long key, long value) {}
+
+  private record Counting() implements Program {
+    @Override
+    public void define(Rules rules) {
+      var keys = rules.ranged(PARTITIONS * KEYS_EACH);
+      var counts = rules.table(Count.class, keys, Count::key);
+      var hops = rules.bag(Hop.class, keys, Hop::key);
+      rules
+          .rule("hop", hops)
+          .with(counts.slot())
+          .fire((hop, count, out) -> {
+            if (hop.next == hop.key) {
+              count.set(new Count(hop.key, count.orElse(new Count(0, 0)).value + 1));
+            } else {
+              out.emit(hops, new Hop(hop.next, hop.next, hop.load));
+            }
+          });
+      rules
+          .rule("pair", rules.bag(Pair.class, keys, Pair::key))
+          .with(counts.slot(Pair::first))
+          .with(counts.slot(Pair::second))
+          .fire((pair, first, second, _) -> {
+            first.set(new Count(pair.first, first.orElse(new Count(0, 0)).value + 1));
+            second.set(new Count(pair.second, second.orElse(new Count(0, 0)).value + 1));
+          });
+    }
+  }
+
+  private final Script script = new Script(6, PARTITIONS, new Counting());
+  private final List<Integer> down = script.placement(script.partition(2)).replicas().subList(0, 2);
+  private final long lost = 2 * KEYS_EACH;
+  private final List<Long> living =
+      IntStream.range(0, PARTITIONS)
+          .filter(p -> !script.placement(script.partition(p)).replicas().containsAll(down))
+          .mapToObj(p -> (long) p * KEYS_EACH)
+          .toList();
+  private final long here = living.getFirst();
+  private final long there = living.getLast();
+
+  @Test
+  void aFullChannelToALostPartitionHoldsUpNoOtherChannel() {
+    down.forEach(id -> script.cluster.node(id).kill());
+    script.await(
+        script.space.write(
+            LongStream.range(0, 1000).mapToObj(_ -> new Hop(here, lost, new long[1000])).toList()));
+    script.await(
+        script.space.write(new Hop(here, there, new long[0]), new Hop(there, here, new long[0])));
+    script.runFor(3 * SECONDS);
+    assertThat(List.of(count(here), count(there))).containsOnly(1L);
+
+    down.forEach(id -> script.cluster.node(id).start());
+    script.finish();
+    assertThat(count(lost)).isEqualTo(1000);
+  }
+
+  @Test
+  void tasksThatWaitForALostPartitionsKeysHoldUpNoTaskOnOtherKeys() {
+    down.forEach(id -> script.cluster.node(id).kill());
+    for (int i = 0; i < 40; i++) {
+      // Written together, so that they would share a round of reservations if anything let them.
+      script.await(
+          script.space.write(
+              new Pair(here, here + 1 + i, lost + i),
+              new Pair(here, there + 1 + i, lost + i),
+              new Pair(here, here, there)));
+      script.runFor(SECONDS / 10);
+    }
+    script.runFor(3 * SECONDS);
+    assertThat(List.of(count(here), count(there))).containsOnly(40L);
+
+    down.forEach(id -> script.cluster.node(id).start());
+    script.finish();
+    assertThat(count(lost)).isEqualTo(2);
+  }
+
+  private long count(long key) {
+    var match = Match.of(Count.class).where(Count::key, key);
+    return script.await(script.space.read(match)).map(Count::value).orElse(0L);
+  }
+}
