@@ -2,9 +2,10 @@ package blackboard.core.log;
 
 import blackboard.wire.Network;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -38,8 +39,8 @@ final class Chores {
 
   /** Hands the loop thread the answer to a question that needs no room on the disk. */
   <T> void ask(Supplier<T> question, Consumer<T> then) {
-    var answer = new CompletableFuture<T>();
-    run(() -> answer.complete(question.get()), _ -> then.accept(answer.resultNow()));
+    var answer = new AtomicReference<T>();
+    run(() -> answer.set(question.get()), _ -> then.accept(Objects.requireNonNull(answer.get())));
   }
 
   /** Runs something on the loop thread after a pause in which the disk may have gained room. */
