@@ -47,7 +47,8 @@ public final class Lookahead {
         }
       }
       for (int i = 0; i < count; i++) {
-        Page page = pages[i]; read += page == null ? 0 : page.touchKeys();
+        Page page = pages[i];
+        read += page == null ? 0 : page.touchKeys();
       }
     }
     for (int i = 0; i < count; i++) {
