@@ -32,4 +32,8 @@ histogram showed 2,448 snapshots holding 222 MB. A replica kept every version of
 Only the last was built. The count is an estimate from two counters in the store, bytes put and pages copied, because an exact
 one would walk both trees on every replica for every run. The same test now peaks at 53 MB of rows, against a bound of 54.
 
+The shorter window showed up a second fault within the hour. A mirror's reader with 200 misses in a row lost its version,
+started again on the newest, and lost that too, four times. Any reader slower than 1.5 s would have done so before. A reader
+that starts again now pins its version, as a scan's second try already did.
+
 The simulator does not model the heap, so it could have found none of these.

@@ -40,6 +40,7 @@ public final class MirrorView {
   private final Reply.Version version;
   private final boolean mayWait;
   private final MirrorView hasty;
+  private final ViewPin pin;
 
   MirrorView(Mirror mirror, Reply.Version version, MirrorTable.Epoch[] epochs) {
     this(mirror, version, epochs, true);
@@ -51,6 +52,7 @@ public final class MirrorView {
     this.version = version;
     this.epochs = epochs;
     this.mayWait = mayWait;
+    this.pin = new ViewPin(mirror.space, version.version());
     this.hasty = mayWait ? new MirrorView(mirror, version, epochs, false) : this;
   }
 
@@ -108,7 +110,8 @@ public final class MirrorView {
   /**
    * Runs code that only reads, without blocking the calling thread. It runs right here; at its
    * first miss it is abandoned and run again on a virtual thread. If the cluster has dropped this
-   * version by then, it is run once more, on the newest view.
+   * version by then, it is run once more, on the newest view, which the cluster then keeps for as
+   * long as the space's timeout.
    */
   public <T> CompletableFuture<T> compute(Function<MirrorView, T> body) {
     try {
@@ -126,7 +129,8 @@ public final class MirrorView {
     MirrorView view = this;
     for (int restarts = 0; ; restarts++) {
       try {
-        return body.apply(view);
+        MirrorView read = view;
+        return restarts == 0 ? body.apply(read) : read.pin.during(() -> body.apply(read));
       } catch (Refused e) {
         if (e.reason() != Reason.EXPIRED || restarts == MAX_RESTARTS) throw e;
         view =

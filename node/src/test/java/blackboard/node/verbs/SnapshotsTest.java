@@ -1,6 +1,7 @@
 package blackboard.node.verbs;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,6 +29,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
@@ -135,6 +137,39 @@ class SnapshotsTest extends OnCluster {
             assertThat(view.getValue())
                 .as("run " + view.getKey())
                 .isEqualTo(feed.expected(view.getKey())));
+  }
+
+  @Test
+  void aReaderSlowerThanVersionsAreKeptStillEndsOnOneRun() {
+    Space space = deploy(new Shelves());
+    var random = new SplittableRandom(3);
+    var digests = new ConcurrentSkipListMap<Long, Long>();
+    try (Mirror mirror = space.mirror(1 << 30, List.of(Shelf.class))) {
+      Runnable sixRuns =
+          () -> {
+            for (int i = 0; i < 6; i++) {
+              Shelves.Move move = Shelves.randomMoves(random, 1).getFirst();
+              long run = space.write(move).version();
+              digests.put(run, digest(move));
+              mirror.atLeast(run, LONG).join();
+            }
+          };
+      var seen =
+          mirror
+              .latest()
+              .compute(view -> {
+                // A miss, which ends the attempt that may not wait.
+                view.get(Shelf.class, 0);
+                sixRuns.run();
+                new CompletableFuture<>().completeOnTimeout(true, 1600, MILLISECONDS).join();
+                sixRuns.run();
+                return observe(view);
+              })
+              .join();
+      assertThat(seen.getValue())
+          .isEqualTo(
+              digests.headMap(seen.getKey(), true).values().stream().mapToLong(d -> d).sum());
+    }
   }
 
   @Test
