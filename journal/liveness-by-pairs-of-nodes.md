@@ -52,3 +52,22 @@ as each of the three nodes failed in turn:
 | `kill -9` | 58, 37, 52 |
 | Restart, with leadership handed back | 114, 123, 125 |
 | `SIGSTOP` | 995, 1,266, 1,222 |
+
+## Patience against the two seconds
+
+Growing patience broke the goal that it sat beside: a node that had been slow a few times, and then died silently, took
+up to 4 s to replace. Small heaps took 3 s always, since they beat twice a second.
+
+| option | trouble |
+|---|---|
+| No growth. | 20 elections in 20 short pauses, as above. |
+| A cap of 1.8 s, which rides out those pauses. | A cut-off leader must also resign and a client come round, so no margin is left. |
+| A detector that fits the spread of past beats. | It is the same trade with more arithmetic: a peer that was slow is given long. |
+| **A cap of 1.6 s, lifted while the listener is itself short of time.** | A node that dies silently on a machine that is starving its peers too still takes up to 4 s. |
+
+The reason for patience was that elections add to an overload. That holds only if the nodes that would take over are
+overloaded as well, and each can tell that from its own ticks. If they are well, taking over is the cure.
+
+The slow beat now needs a cluster of more than 80 as well as a small heap. A leader that has lost its quorum resigns
+after 100 ms, where it took two ticks of 200. In the simulator, with patience earned first, the slowest write over eight
+phases of the beat was 1.71 s for a pause, a power cut and each direction of cut, and 69 ms for a hung disk.

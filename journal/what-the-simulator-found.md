@@ -78,23 +78,64 @@ learner is now asked only whether its own log makes it a voter, and `cluster rem
 waits for. One of the 21 needed the simulated operator to do more: a drained node's last request to join arrived
 after its drain and left a member with no process, which must be removed like any lost node.
 
-## What is still open
+## Passing the seeds that had been fixed for proved little
 
-With those fixes, at 311b447, seeds 1 to 100,000 passed. But they were the seeds that the fixes had been made
-for. The next 100,000, from 1,000,001, had six failures, so the true rate is about one in 17,000.
+With those fixes, at 311b447, seeds 1 to 100,000 passed. The next 100,000 had six failures, so the true rate was
+about one in 17,000. Since then a range counts only if no fix was made for it.
 
-| seed | what is known |
+**A map was reported saved on a full disk.** *Three seeds.* Saving was treated as a cache that a full disk may skip.
+One node kept its identity and lost the map that founds the control group; another deleted a replica and came back
+with an older map, which the fence against revived groups relies on. There is now one way to save a small file, and
+it waits for room.
+
+**An election waited for a learner with no replica.** *Stuck.* The price of asking learners: the control group's log
+named one that no saved map did, so it never opened a replica, and only a leader could have told it to. A node with
+nothing of the group on its disk now answers "not promoted", unless its map shows a later move. It cannot promise to
+remember the term, and need not: both voters have voted, so nobody is left to commit a promotion in the old one.
+
+**`cluster remove` judged once, and by one replica.** *Two seeds, stuck.* In one, the survivors disagreed on whether
+there were three voters or four, and the command took the shorter log's word that a sure majority was left. In the
+other, one forming group had a voter with no replica yet, so the command refused to tell any group, the control group
+included. The simulator had its own copy of the command's logic, with its own mistake: it used a map that only the dead
+node had seen.
+
+| option | trouble |
 |---|---|
-| 1045722, 1055118 | The disk was full at the first start. The saved map is a cache that a full disk may skip, so probably the node kept its identity and lost the map that founds the control group. |
-| 1035937 | A node deleted a replica, and came back with map 17 after holding map 20. So the map had not been saved before the delete, which the fence against revived groups relies on. Here the space had been dropped; the same steps during a move were not seen, and are not ruled out. |
-| 1001050 | The price of asking learners. The control group's log named a learner that no node's saved map did yet. The learner should answer "not promoted" without a replica. |
-| 1040668 | The survivors disagreed on whether there were three voters or four, and `cluster remove` judged by the wrong one. |
-| 1069138 | The removal was never sent, probably because a group that was still forming had a voter with no replica, which the command refuses. |
+| Mend the two judgements. | Any one look can be overtaken: a group may lose its leader a second later. |
+| Tell every replica on every node. | Disabling "every voter" in groups that nobody checked for risk hides a loss. |
+| **Tell each leaderless group that counts on the node, by its longest log, and look again until the node has left.** | A group that was only electing is told too, which costs nothing when it has a sure majority. |
 
-The first three seeds had one cause: on a full disk, saving the map was reported done without being written. It now waits
-for room (5dd82d3), and they pass on 311b447 with that change alone. The other three are not fixed. At 5dd82d3 those seeds
-do other things: the 100,000 from 1,000,001 all pass, and of the first 100,000, seed 84924 stalls with a node that stays
-marked as down. It has not been diagnosed.
+The command and the simulator now share `Removal`. Working through the cases showed one more that no seed had reached:
+the lost leader's last entry is only on a learner, which a half-promoted voter needs and cannot get. A learner may
+now stand once a voter has been declared gone.
+
+**A node "could not announce itself".** *One seed.* The guess was the new wait for room. It was a slow disk: the
+simulator multiplied a stall of a second by 100, and that one sync outlasted the healing. Healing now ends it. But the
+story showed three real faults of a hung disk. Its replica held every call to the control group for an election that
+could not end, so a healthy newcomer was marked down too. Its leaders went on until their memory filled, and only then
+waited 4 s to resign. And its status said nothing. All three are mended.
+
+**The ghost was real.** A drained node's last request to join could arrive after it had left, and the simulated operator
+had been taught to clean up after it. A list of removed ids would have changed the stored state and grown for ever.
+Instead a request names its sender's map, and a non-member needs one from after the last departure. A second way in
+turned up beside it: a node that held nothing could get "draining" and "removed" in one answer, never see the first,
+and join again.
+
+## Storms that lean
+
+`--focus members`, `birth` and `disks` draw most faults from one corner, up to five times as thick, under a light load.
+The guess was that they would multiply the failures above. After those fixes they found nothing in the product. Two
+seeds in 30,000 drained both nodes that a newcomer had been told to join before it reached either, which is the operator's
+mistake, and the simulated operator now gives it other addresses.
+
+One plain seed reported a timer as enabled at the finish. A handover had set the partition's clock back during the
+checker's wait, as the manual says it may. The checker now repeats a wait in which a leader changed.
+
+## The loop thread read the disk in four places
+
+A review found two: free space, and jars. Making the simulator fail any read on a serving node's loop found two more
+within 200 seeds. A replica that opened late read its members from the log. And carrying a quiet group's entries forward
+read them all back first, up to half the log's budget, which is 256 MB.
 
 ## A trace was out of order across an upgrade
 

@@ -14,6 +14,12 @@ public interface Machine {
   /** Applies a committed entry that this replica did not propose in its present term. */
   void apply(byte[] entry);
 
+  /**
+   * The entries so far were committed long ago, so no reader will come for the states that they
+   * passed through. A replay runs through minutes of those in a second.
+   */
+  default void forgetPast() {}
+
   /** This replica now leads, and every earlier entry is committed and applied. */
   void lead(Leadership leadership);
 

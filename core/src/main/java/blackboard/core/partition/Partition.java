@@ -76,7 +76,11 @@ public final class Partition implements Machine {
   }
 
   @Override
-  public void lead(Leadership leadership) {
+public void forgetPast() {
+snapshots.keepOnlyNewest();
+}
+
+@Override public void lead(Leadership leadership) {
     var log = new Log(leadership, committed.store());
     term =
         new Term(

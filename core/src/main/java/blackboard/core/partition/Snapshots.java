@@ -113,6 +113,13 @@ final class Snapshots {
     pins.values().removeIf(pin -> now - pin.endNanos > 0);
   }
 
+  /** Lets go of all but the usual few and the pinned, however lately this replica saw them close. */
+  synchronized void keepOnlyNewest() {
+    while (recent.size() > USUALLY_KEPT) {
+      recent.pollFirstEntry();
+    }
+  }
+
   private boolean hasExpired(Recent version, long now) {
     return now - version.closedNanos > KEEP_NANOS || turnover.hasExpired(version.closedTurnover);
   }
