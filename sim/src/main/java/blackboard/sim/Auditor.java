@@ -120,12 +120,13 @@ final class Auditor {
     }
 
     @Override
-public void forgetPast() {
-world.coverage().count("log: a long replay dropped old versions");
-machine.forgetPast();
-}
+    public void forgetPast() {
+      world.coverage().count("log: a long replay dropped old versions");
+      machine.forgetPast();
+    }
 
-@Override public void lead(Leadership leadership) {
+    @Override
+    public void lead(Leadership leadership) {
       node.step();
       Integer rival = truth.leaders.put(leadership.term(), node.id());
       require(rival == null, "two leaders in one term");

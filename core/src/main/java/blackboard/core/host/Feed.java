@@ -17,8 +17,8 @@ final class Feed {
   private static final int MAX_PORTION_BYTES = 1 << 20;
 
   private static final int ENTRY_OVERHEAD_BYTES = 256;
-private static final int FAR_BEHIND_ENTRIES = 512;
-private static final int FORGET_EVERY_ENTRIES = 16;
+  private static final int FAR_BEHIND_ENTRIES = 512;
+  private static final int FORGET_EVERY_ENTRIES = 16;
 
   /** The machine's committed state as of an entry. */
   record Frozen(long index, long term, Members members, Image image) {}
@@ -65,7 +65,9 @@ private static final int FORGET_EVERY_ENTRIES = 16;
         return;
       }
       Entry entry = log.entry(++index);
-      if (entry.kind() == Raft.DATA) { apply(entry); }
+      if (entry.kind() == Raft.DATA) {
+        apply(entry);
+      }
       if (index % FORGET_EVERY_ENTRIES == 0 && commitIndex - index > FAR_BEHIND_ENTRIES) {
         actor.tell(machine::forgetPast);
       }

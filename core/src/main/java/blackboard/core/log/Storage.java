@@ -45,6 +45,8 @@ public final class Storage implements AutoCloseable {
   /** What an entry costs beside its body, in memory and in time to read, as bytes of checkpoint. */
   private static final int ENTRY_OVERHEAD_BYTES = 512;
 
+  private static final int LONG_REPLAY_ENTRIES = 16_384;
+
   private final Disk disk;
   private final Network loop;
   private final RandomGenerator random;
@@ -399,8 +401,12 @@ public final class Storage implements AutoCloseable {
   }
 
   private boolean hasManyEntries(GroupLog group) {
-    return (group.lastIndex() - group.checkpointIndex()) * ENTRY_OVERHEAD_BYTES
-        > Math.max(options.segmentBytes(), 2 * group.checkpointBytes());
+    long count = group.lastIndex() - group.checkpointIndex();
+    long costBytes = count * ENTRY_OVERHEAD_BYTES;
+    // A small entry that patches a large row is slow to replay, so a long run of entries is ended
+    // sooner where the checkpoint is cheap.
+    return costBytes > Math.max(options.segmentBytes(), 2 * group.checkpointBytes())
+        || (count > LONG_REPLAY_ENTRIES && 4 * costBytes > group.checkpointBytes());
   }
 
   /**

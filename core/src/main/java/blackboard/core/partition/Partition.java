@@ -76,11 +76,12 @@ public final class Partition implements Machine {
   }
 
   @Override
-public void forgetPast() {
-snapshots.keepOnlyNewest();
-}
+  public void forgetPast() {
+    snapshots.keepOnlyNewest();
+  }
 
-@Override public void lead(Leadership leadership) {
+  @Override
+  public void lead(Leadership leadership) {
     var log = new Log(leadership, committed.store());
     term =
         new Term(

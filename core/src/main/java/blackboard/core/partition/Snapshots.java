@@ -113,7 +113,9 @@ final class Snapshots {
     pins.values().removeIf(pin -> now - pin.endNanos > 0);
   }
 
-  /** Lets go of all but the usual few and the pinned, however lately this replica saw them close. */
+  /**
+   * Lets go of all but the usual few and the pinned, however lately this replica saw them close.
+   */
   synchronized void keepOnlyNewest() {
     while (recent.size() > USUALLY_KEPT) {
       recent.pollFirstEntry();

@@ -73,6 +73,15 @@ class OldVersionsTest {
   }
 
   @Test
+  void aReplayKeepsOnlyTheNewestAndThePinned() {
+    var replica = new Replica();
+    for (int i = 0; i < 20; i++) replica.run(putRows(1, 1, 8));
+    replica.snapshots.pin(0, 1, 1000);
+    replica.snapshots.keepOnlyNewest();
+    assertThat(replica.kept()).isEqualTo(Snapshots.USUALLY_KEPT + 1);
+  }
+
+  @Test
   void theNewestAndThePinnedStayWhateverTheyHold() {
     var replica = new Replica();
     replica.run(putRows(1, 1, KEPT_BYTES + 1));
