@@ -80,7 +80,8 @@ public final class Credentials {
     try (InputStream in = Files.newInputStream(folder.resolve(MEMBER_FILE))) {
       store.load(in, STORE_PASSWORD.toCharArray());
     }
-    KeyManagerFactory keys = KeyManagerFactory.getInstance("PKIX");
+    // The PKIX manager would derive the store's key from its password again for every handshake.
+    KeyManagerFactory keys = KeyManagerFactory.getInstance("SunX509");
     keys.init(store, STORE_PASSWORD.toCharArray());
     return keys;
   }
