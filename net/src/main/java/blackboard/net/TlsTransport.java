@@ -33,8 +33,14 @@ final class TlsTransport implements Transport {
   private static SSLEngine engine(SSLContext context, boolean accepted) {
     SSLEngine engine = context.createSSLEngine();
     engine.setUseClientMode(!accepted);
-    engine.setNeedClientAuth(accepted);
-    engine.setEnabledProtocols(new String[] {"TLSv1.3"});
+    var parameters = engine.getSSLParameters();
+    parameters.setNeedClientAuth(accepted);
+    parameters.setProtocols(new String[] {"TLSv1.3"});
+    if (!accepted) {
+      // By default a caller makes a key for a second curve too, which is a quarter of a handshake.
+      parameters.setNamedGroups(new String[] {"x25519"});
+    }
+    engine.setSSLParameters(parameters);
     return engine;
   }
 

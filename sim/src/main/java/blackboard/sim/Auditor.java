@@ -24,6 +24,9 @@ import java.util.zip.CRC32C;
  * It also loses, delays and repeats the messages between groups, across changes of leader.
  */
 final class Auditor {
+  static final String TREE_POSTS = "posts: phases and reports";
+  static final String CHANNEL_POSTS = "posts: on channels";
+
   private record Late(long dueNanos, long number, Group from, byte[] body)
       implements Comparable<Late> {
     @Override
@@ -290,13 +293,10 @@ final class Auditor {
       }
 
       @Override
-      public void send(Group to, byte[] body) {
-        leadership.send(to, body);
-      }
-
-      @Override
-      public void sendAfterCommit(Group to, byte[] body) {
-        leadership.sendAfterCommit(to, body);
+      public void sendAfterCommit(Group to, byte[] body, int lingerMillis) {
+        world.coverage().count(lingerMillis == DIRECT ? TREE_POSTS : CHANNEL_POSTS);
+        world.coverage().add("posts: may linger", lingerMillis > 0 ? 1 : 0);
+        leadership.sendAfterCommit(to, body, lingerMillis);
       }
 
       @Override

@@ -83,7 +83,7 @@ final class ListMachine implements Machine {
     } else {
       numbers.add(decode(body));
       leadership.propose(body);
-      leadership.sendAfterCommit(next, body);
+      leadership.sendAfterCommit(next, body, 0);
       leadership.answerAfterCommit(caller, encode(numbers.size()));
     }
   }

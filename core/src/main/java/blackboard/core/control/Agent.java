@@ -261,8 +261,8 @@ public final class Agent implements Owner {
   }
 
   @Override
-  public int relay(int node) {
-    return isLargeCluster() ? grid.relay(node) : node;
+  public List<Integer> relays(int node) {
+    return isLargeCluster() ? grid.relays(node) : List.of();
   }
 
   @Override

@@ -2,6 +2,7 @@ package blackboard.core.control;
 
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.Member;
+import java.util.List;
 
 /**
  * Keeps a node's links few when its partitions talk to all others. The members stand in a square by
@@ -27,14 +28,17 @@ final class Grid {
     }
   }
 
-  /** The node at the corner between this one and another; that other if there is none. */
-  int relay(int node) {
+  /** The nodes that are up at the corners between this one and another, own row first. */
+  List<Integer> relays(int node) {
     int slot = map.member(node).map(Member::slot).orElse(ownSlot);
     if (slot / side == ownSlot / side || slot % side == ownSlot % side) {
-      return node;
+      return List.of();
     }
     int corner = bySlot[ownSlot - ownSlot % side + slot % side];
     int otherCorner = bySlot[slot - slot % side + ownSlot % side];
-    return corner != 0 ? corner : otherCorner != 0 ? otherCorner : node;
+    if (corner == 0 || otherCorner == 0) {
+      return corner == otherCorner ? List.of() : List.of(Math.max(corner, otherCorner));
+    }
+    return List.of(corner, otherCorner);
   }
 }

@@ -114,12 +114,18 @@ final class Batch {
     write(post.to());
     head.varInt(post.origin());
     head.varInt(post.hops());
+    head.varInt(post.lingerMillis());
     write(post.body());
   }
 
   private static Post readPost(Input head, ByteBuffer rest) {
     return new Post(
-        readGroup(head), readGroup(head), head.varInt(), head.varInt(), readBody(head, rest));
+        readGroup(head),
+        readGroup(head),
+        head.varInt(),
+        head.varInt(),
+        head.varInt(),
+        readBody(head, rest));
   }
 
   private void write(Append append) {

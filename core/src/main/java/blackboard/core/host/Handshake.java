@@ -23,9 +23,10 @@ public sealed interface Handshake {
    * The answer to a hello, repeated at every beat. Nothing else travels in that direction.
    *
    * @param starved in an answer to a hello, whether the sender has just been kept from running
+   * @param rare whether the next will be long in coming, since the two nodes share no group
    * @param full why the sender has no room for more tuples, or empty
    */
-  record Beat(long session, boolean starved, String full) implements Handshake {}
+  record Beat(long session, boolean starved, boolean rare, String full) implements Handshake {}
 
   record Refusal(String reason) implements Handshake {}
 

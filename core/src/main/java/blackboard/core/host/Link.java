@@ -3,6 +3,7 @@ package blackboard.core.host;
 import blackboard.core.host.Handshake.Beat;
 import blackboard.core.host.Handshake.Hello;
 import blackboard.core.host.Handshake.Refusal;
+import blackboard.core.host.PeerMessage.Hint;
 import blackboard.core.host.PeerMessage.Post;
 import blackboard.core.host.PeerMessage.Relayed;
 import blackboard.wire.Network;
@@ -21,10 +22,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class Link implements Network.Receiver {
   private static final int FRAME_BYTES = 1 << 20;
+
+  /** A frame of this size is worth its system calls, and waits for no more. */
+  private static final int LINGERING_BYTES = 16 << 10;
+
   private static final long ROOM_BYTES = 4 << 20;
   private static final long UNREAD_BYTES = 128 << 20;
   private static final int FIRST_RETRY_MILLIS = 10;
   private static final int MAX_RETRY_MILLIS = 1000;
+  private static final int OPENING_TURN_MILLIS = 10;
 
   /** A connection has this many times the usual patience to open, since TLS starts slowly. */
   private static final int OPENING_FACTOR = 4;
@@ -43,6 +49,11 @@ final class Link implements Network.Receiver {
   private @Nullable Connection inbound;
   private @Nullable String announcedAddress;
   private long session;
+  private boolean flushDue;
+
+  /** Whether the batch has more than posts, which can wait their turn for a connection. */
+  private boolean mustOpen;
+
   private boolean welcomed;
   private boolean down;
   private boolean retired;
@@ -53,6 +64,9 @@ final class Link implements Network.Receiver {
   private int patienceTicks;
   private int ticksSinceSilence = Integer.MAX_VALUE / 2;
   private int idleTicks;
+  private int ticksSinceBeat;
+  private boolean sentRare;
+  private boolean heardRare;
   private long largestFrameBytes;
   private String full = "";
 
@@ -65,6 +79,10 @@ final class Link implements Network.Receiver {
 
   boolean isDown() {
     return down;
+  }
+
+  boolean isOpening() {
+    return outbound != null && !welcomed && !down;
   }
 
   int idleTicks() {
@@ -85,20 +103,39 @@ final class Link implements Network.Receiver {
     if (down || (repeated && queuedBytes() > 2 * limits.queueBytes())) {
       return;
     }
-    if (batch.sizeBytes() == 0) {
+    batch.add(message);
+    mustOpen |= !repeated && !(message instanceof Hint);
+    int lingerMillis = batch.sizeBytes() < LINGERING_BYTES ? lingerMillis(message) : 0;
+    if (lingerMillis > 0 && !flushDue) {
+      links.flushWithin(lingerMillis, this);
+    } else if (!flushDue) {
+      flushDue = true;
       links.flushAtEndOfTurn(this);
     }
-    batch.add(message);
     largestFrameBytes = Math.max(largestFrameBytes, batch.sizeBytes());
     if (batch.sizeBytes() >= FRAME_BYTES && outbound != null) {
       outbound.send(batch.take());
     }
   }
 
+  private static int lingerMillis(PeerMessage message) {
+    PeerMessage inner = message instanceof Relayed relayed ? relayed.message() : message;
+    return inner instanceof Post post ? post.lingerMillis() : 0;
+  }
+
   void flush() {
-    if (batch.sizeBytes() > 0 && outbound == null) {
-      connect();
+    flushDue = false;
+    if (retired) {
+      return;
     }
+    if (batch.sizeBytes() > 0 && outbound == null) {
+      if (mustOpen || links.mayOpenAnother()) {
+        connect();
+      } else {
+        links.flushWithin(OPENING_TURN_MILLIS, this);
+      }
+    }
+    mustOpen = false;
     if (batch.sizeBytes() > 0 && outbound != null) {
       outbound.send(batch.take());
     }
@@ -110,6 +147,7 @@ final class Link implements Network.Receiver {
     boolean lost = restarted || inbound != null;
     closeInbound();
     inbound = connection;
+    sentRare = false;
     announcedAddress = hello.address();
     session = hello.session();
     idleTicks = 0;
@@ -132,17 +170,25 @@ final class Link implements Network.Receiver {
     }
   }
 
-  void tick(byte[] beat) {
+  void tick() {
     idleTicks++;
     if (++ticksSinceSilence % FORGIVING_TICKS == 0 && patienceTicks > limits.silentBeats()) {
       patienceTicks--;
     }
-    sendBack(beat);
+    boolean rare = links.beatsRarely(node);
+    if (!rare || !sentRare || ++ticksSinceBeat >= limits.silentBeats()) {
+      sendBeat(rare);
+    }
     if (outbound == null) {
       return;
     }
     silentTicks++;
-    if (silentTicks > (welcomed ? patience() : OPENING_FACTOR * patienceTicks)) {
+    // Among many nodes, the handshakes that follow false alarms would cause more of them.
+    int closingTicks =
+        links.isLargeCluster()
+            ? OPENING_FACTOR * patience()
+            : welcomed ? patience() : OPENING_FACTOR * patienceTicks;
+    if (silentTicks > closingTicks) {
       ticksSinceSilence = welcomed ? 0 : ticksSinceSilence;
       closeInbound();
       fail("it has stopped answering");
@@ -154,14 +200,18 @@ final class Link implements Network.Receiver {
   }
 
   private int patience() {
-    return links.isShortOfTime()
-        ? patienceTicks
-        : Math.min(patienceTicks, limits.silentBeats() + SPARE_TICKS);
+    int ticks =
+        links.isShortOfTime()
+            ? patienceTicks
+            : Math.min(patienceTicks, limits.silentBeats() + SPARE_TICKS);
+    return heardRare ? ticks + 2 * limits.silentBeats() : ticks;
   }
 
-  void sendBack(byte[] beat) {
+  void sendBeat(boolean rare) {
+    sentRare = rare;
+    ticksSinceBeat = 0;
     if (inbound != null) {
-      inbound.send(beat);
+      inbound.send(links.beat(false, rare));
     }
   }
 
@@ -211,12 +261,13 @@ final class Link implements Network.Receiver {
 
   private void heard(Beat beat) {
     silentTicks = 0;
+    heardRare = beat.rare();
     if (!beat.full().equals(full)) {
       full = beat.full();
       links.roomChanged();
     }
-    if (!welcomed) {
-      if (beat.starved() && ticksSinceSilence <= limits.silentBeats()) {
+    if (!welcomed || down) {
+      if (welcomed || (beat.starved() && ticksSinceSilence <= limits.silentBeats())) {
         // It was only starved of time, and may be again. Elections would add to its load.
         int most = MAX_PATIENCE_FACTOR * limits.silentBeats();
         patienceTicks = Math.min(most, patienceTicks + limits.silentBeats());
@@ -242,6 +293,7 @@ final class Link implements Network.Receiver {
       return;
     }
     welcomed = false;
+    heardRare = false;
     silentTicks = 0;
     outbound = links.connect(known.get(), this);
   }

@@ -9,9 +9,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The links to other nodes. One opens when it is first used and closes once no group or call needs
@@ -19,6 +21,11 @@ import java.util.Optional;
  */
 final class Links {
   private static final int IDLE_TICKS = 100;
+
+  /** Each of many links is used more seldom, and costs less while it waits. */
+  private static final int LARGE_CLUSTER_IDLE_TICKS = 500;
+
+  private static final int MOST_OPENING = 2;
   private static final int STARVED_TICKS = 50;
   private static final int REFUSAL_LINGER_MILLIS = 1000;
 
@@ -30,8 +37,9 @@ final class Links {
   private final Map<Integer, Link> byNode = new LinkedHashMap<>();
   private final Map<Connection, Link> byInbound = new HashMap<>();
   private final List<Link> unflushed = new ArrayList<>();
+  private final Set<Link> lingering = new LinkedHashSet<>();
+  private long lingerEndNanos;
   private long lastTickNanos;
-  private byte[] beat;
 
   /** Why this node has no room, as its peers last heard it, or empty. */
   private String full = "";
@@ -43,7 +51,6 @@ final class Links {
     this.cluster = cluster;
     this.address = address;
     session = host.random.nextLong(1, Long.MAX_VALUE);
-    beat = new Beat(session, false, full).frame();
     lastTickNanos = host.network.nanos();
   }
 
@@ -87,8 +94,8 @@ final class Links {
     lastTickNanos = host.network.nanos();
     announceRoom();
     for (Link link : List.copyOf(byNode.values())) {
-      link.tick(beat);
-      if (link.idleTicks() >= IDLE_TICKS && !retireIfUnneeded(link)) {
+      link.tick();
+      if (link.idleTicks() >= mostIdleTicks() && !retireIfUnneeded(link)) {
         link.markUsed();
       }
     }
@@ -129,6 +136,28 @@ final class Links {
     return true;
   }
 
+  boolean isLargeCluster() {
+    return host.owner.isLargeCluster();
+  }
+
+  /** No election hangs on a link that only carries posts, and in a large cluster most are such. */
+  boolean beatsRarely(int node) {
+    return isLargeCluster() && !host.needs(node);
+  }
+
+  byte[] beat(boolean starved, boolean rare) {
+    return new Beat(session, starved, rare, full).frame();
+  }
+
+  private int mostIdleTicks() {
+    return isLargeCluster() ? LARGE_CLUSTER_IDLE_TICKS : IDLE_TICKS;
+  }
+
+  /** A node that shook hands with all its peers at once would be too busy to send its beats. */
+  boolean mayOpenAnother() {
+    return byNode.values().stream().filter(Link::isOpening).count() < MOST_OPENING;
+  }
+
   Connection connect(String to, Link link) {
     Connection connection = host.network.connect(to, link);
     connection.allowLargeFrames();
@@ -139,6 +168,23 @@ final class Links {
   void flushAtEndOfTurn(Link link) {
     unflushed.add(link);
     host.endTurnSoon();
+  }
+
+  /** All links that linger are flushed together, so that the node wakes once for them. */
+  void flushWithin(int millis, Link link) {
+    long endNanos = host.network.nanos() + millis * 1_000_000L;
+    if (lingering.isEmpty() || endNanos - lingerEndNanos < 0) {
+      lingerEndNanos = endNanos;
+      schedule(millis, () -> endLinger(endNanos));
+    }
+    lingering.add(link);
+  }
+
+  private void endLinger(long endNanos) {
+    if (endNanos == lingerEndNanos) {
+      lingering.forEach(this::flushAtEndOfTurn);
+      lingering.clear();
+    }
   }
 
   void forget(Connection inbound) {
@@ -174,8 +220,7 @@ final class Links {
     Optional<String> why = host.owner.full();
     if (why.isEmpty() != full.isEmpty()) {
       full = why.orElse("");
-      beat = new Beat(session, false, full).frame();
-      byNode.values().forEach(link -> link.sendBack(beat));
+      byNode.values().forEach(link -> link.sendBeat(false));
     }
   }
 
@@ -228,7 +273,7 @@ final class Links {
         byInbound.put(from, link);
         from.allowLargeFrames();
         boolean starved = ticksSinceStarved < 2L * host.limits.silentBeats() || isTickOverdue();
-        from.send(new Beat(session, starved, full).frame());
+        from.send(beat(starved, false));
         link.accept(from, hello);
       }
     } catch (MalformedException e) {

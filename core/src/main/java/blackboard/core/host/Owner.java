@@ -23,9 +23,11 @@ public interface Owner {
     return false;
   }
 
-  /** The node that should pass on posts for another, or that other itself to send them direct. */
-  default int relay(int node) {
-    return node;
+  /**
+   * The nodes that should pass on posts for another, the better first; none to send them direct.
+   */
+  default List<Integer> relays(int node) {
+    return List.of();
   }
 
   /** Why the node has no room for more tuples, in words for a user, or empty if it has. */

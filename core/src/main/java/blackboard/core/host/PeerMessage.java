@@ -14,8 +14,14 @@ public sealed interface PeerMessage {
    *
    * @param origin the node that first sent it
    * @param hops how many nodes have passed it on
+   * @param lingerMillis how long it may wait at each node for others to share its frame
    */
-  record Post(Group from, Group to, int origin, int hops, byte[] body) implements PeerMessage {}
+  record Post(Group from, Group to, int origin, int hops, int lingerMillis, byte[] body)
+      implements PeerMessage {
+    Post onward() {
+      return new Post(from, to, origin, hops + 1, lingerMillis, body);
+    }
+  }
 
   /** Where to send the next post for a group; 0 if the sender does not know either. */
   record Hint(Group group, int leader) implements PeerMessage {}

@@ -3,6 +3,7 @@ package blackboard.core.host;
 import blackboard.core.host.PeerMessage.Hint;
 import blackboard.core.host.PeerMessage.Post;
 import blackboard.core.host.PeerMessage.Relayed;
+import blackboard.core.machine.Leadership;
 import blackboard.wire.Group;
 import java.util.HashMap;
 import java.util.List;
@@ -23,8 +24,8 @@ final class Router {
     this.host = host;
   }
 
-  void send(Group from, Group to, byte[] body) {
-    route(new Post(from, to, host.node, 0, body));
+  void send(Group from, Group to, byte[] body, int lingerMillis) {
+    route(new Post(from, to, host.node, 0, lingerMillis, body));
   }
 
   void receive(Post post) {
@@ -46,9 +47,9 @@ final class Router {
     }
     int next = leader != 0 ? leader : otherReplica(post.to(), post.hops());
     if (next != 0 && post.hops() < MAX_HOPS) {
-      Post onward = new Post(post.from(), post.to(), post.origin(), post.hops() + 1, post.body());
+      Post onward = post.onward();
       // Only the first hop is relayed, so that a post can get round a link that is cut.
-      if (post.hops() == 0) {
+      if (post.hops() == 0 && post.lingerMillis() != Leadership.DIRECT) {
         dispatch(next, onward);
       } else {
         host.links.send(next, onward);
@@ -57,12 +58,13 @@ final class Router {
   }
 
   private void dispatch(int node, PeerMessage message) {
-    int relay = host.owner.relay(node);
-    if (relay != node && host.links.reachable(relay)) {
-      host.links.send(relay, new Relayed(node, message));
-    } else {
-      host.links.send(node, message);
+    for (int relay : host.owner.relays(node)) {
+      if (host.links.reachable(relay)) {
+        host.links.send(relay, new Relayed(node, message));
+        return;
+      }
     }
+    host.links.send(node, message);
   }
 
   /** The origin has no link on which to notice that a node is gone, so its relay finds another. */

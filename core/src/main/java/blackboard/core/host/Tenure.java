@@ -21,8 +21,6 @@ final class Tenure implements Leadership {
 
   private record Propose(byte[] entry) implements Wish {}
 
-  private record Now(Runnable effect) implements Wish {}
-
   private record AfterCommit(Runnable effect) implements Wish {}
 
   private record Confirmed(Runnable effect) implements Wish {}
@@ -79,13 +77,8 @@ final class Tenure implements Leadership {
   }
 
   @Override
-  public void send(Group to, byte[] body) {
-    gathered.add(new Now(() -> host.router.send(replica.group, to, body)));
-  }
-
-  @Override
-  public void sendAfterCommit(Group to, byte[] body) {
-    gathered.add(new AfterCommit(() -> host.router.send(replica.group, to, body)));
+  public void sendAfterCommit(Group to, byte[] body, int lingerMillis) {
+    gathered.add(new AfterCommit(() -> host.router.send(replica.group, to, body, lingerMillis)));
   }
 
   @Override
@@ -138,7 +131,6 @@ final class Tenure implements Leadership {
           lastProposedIndex = raft.propose(entry);
           proposals.add(lastProposedIndex);
         }
-        case Now(Runnable effect) -> effect.run();
         case AfterCommit(Runnable effect) ->
             awaitingCommit.add(new Held(lastProposedIndex, 0, effect));
         case Confirmed(Runnable effect) ->

@@ -8,6 +8,9 @@ import java.util.Optional;
  * every call is ignored.
  */
 public interface Leadership {
+  /** For a message that neither lingers nor is relayed. A group should have few such partners. */
+  int DIRECT = -1;
+
   long term();
 
   /** Why some follower that answers has no room for more tuples, in words for a user, or empty. */
@@ -16,11 +19,14 @@ public interface Leadership {
   /** Appends an entry to the group's log. */
   void propose(byte[] entry);
 
-  /** Sends to another group's leader now. Only for facts that are already committed. */
-  void send(Group to, byte[] body);
-
-  /** Sends once every entry proposed so far has committed, in the order of these calls. */
-  void sendAfterCommit(Group to, byte[] body);
+  /**
+   * Sends to another group's leader once every entry proposed so far has committed, in the order of
+   * these calls.
+   *
+   * @param lingerMillis how long it may wait at each node on its way for others to share its frame,
+   *     or {@link #DIRECT}
+   */
+  void sendAfterCommit(Group to, byte[] body, int lingerMillis);
 
   /** Answers once every entry proposed so far has committed. */
   void answerAfterCommit(Caller caller, byte[] body);

@@ -29,17 +29,20 @@ final class Batch {
   final long mostBytes;
   private final Surroundings surroundings;
   private final Store store;
+
+  /** The limits on time count from here. */
   private final long startNanos;
+
   private final long startBytes;
   private long stepsLeft;
   private long nowNanos;
   private int stride = 1;
   private int untilClock = 1;
 
-  Batch(Surroundings surroundings, Store store, long startNanos) {
+  Batch(Surroundings surroundings, Store store, long startNanos, int extraMillis) {
     this.surroundings = surroundings;
     this.store = store;
-    this.startNanos = startNanos;
+    this.startNanos = startNanos + extraMillis * 1_000_000L;
     nowNanos = startNanos;
     startBytes = store.putBytes();
     mostBytes = Math.min(4 << 20, surroundings.queueBytes() / 4 + 1);
@@ -59,13 +62,15 @@ final class Batch {
 
   /** Accepts chunks and runs tasks. */
   void run(Engine engine, Receivers receivers) {
+    boolean takesIn = receivers.hasDueArrivals();
     long intakeBytes = 0;
     long leastBytes = Math.min(MIN_INTAKE_BYTES, mostBytes);
     while (intakeBytes < leastBytes && receivers.hasUrgentArrivals()) {
       intakeBytes += receivers.acceptNext(engine);
     }
     do {
-      if (receivers.hasArrivals()
+      if (takesIn
+          && receivers.hasArrivals()
           && engine.wantsArrivals()
           && intakeBytes < mostBytes
           && nowNanos - startNanos < INTAKE_NANOS) {

@@ -27,6 +27,7 @@ final class Coordinator {
   private final Outgoing outgoing;
   private final Reporter reporter;
   private final long firstVersion;
+  private final long repeatMillis;
   private final List<Waiter> waiters = new ArrayList<>();
   private long readable;
   private long parked;
@@ -43,10 +44,12 @@ final class Coordinator {
     this.outgoing = outgoing;
     this.reporter = reporter;
     this.firstVersion = firstVersion;
+    // Asking again costs every partition a message, and a large space is slower to answer.
+    repeatMillis = Reporter.REPEAT_MILLIS + context.partitions / 4;
     lastPhase = phase;
     // A version is closed only after all have reported the one before.
     readable = phase.closed() - 1;
-    probeMillis = context.clockMillis + Reporter.REPEAT_MILLIS;
+    probeMillis = context.clockMillis + repeatMillis;
   }
 
   void waitFor(Caller caller, Request.LatestVersion request) {
@@ -95,7 +98,7 @@ final class Coordinator {
     }
     boolean again = probeMillis <= context.clockMillis && phase.equals(lastPhase);
     if (again || !phase.equals(lastPhase) || !isUnfinished(phase, report, inRuns)) {
-      probeMillis = context.clockMillis + Reporter.REPEAT_MILLIS;
+      probeMillis = context.clockMillis + repeatMillis;
     }
     lastPhase = phase;
     reporter.probed(

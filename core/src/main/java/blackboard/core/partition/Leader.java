@@ -47,6 +47,7 @@ final class Leader {
   private final Context context;
   private final Ledger ledger;
   private final Outgoing outgoing;
+  private final Pace pace;
   private final Senders senders;
   private final Receivers receivers;
   private final Calls calls;
@@ -71,8 +72,9 @@ final class Leader {
     heard = ledger.phase();
     outgoing = new Outgoing(leadership, group.space());
     long channelBytes = surroundings.queueBytes() / 2;
-    senders = new Senders(context, ledger, outgoing, channelBytes);
-    receivers = new Receivers(context, ledger, outgoing, channelBytes / 16);
+    pace = new Pace(surroundings.queueBytes());
+    receivers = new Receivers(context, ledger, outgoing, pace, channelBytes);
+    senders = new Senders(context, ledger, outgoing, receivers, channelBytes);
     calls = new Calls(context, ledger, outgoing, surroundings, this::isBacklogged);
     reporter = new Reporter(context, outgoing);
     coordinator =
@@ -84,7 +86,10 @@ final class Leader {
   void receive(int from, Message.Mail mail) {
     heard = heard.orLater(mail.phase());
     switch (mail.message()) {
-      case Message.Data data -> receivers.arrived(from, data);
+      case Message.Data data -> {
+        receivers.arrived(from, data);
+        senders.committed(from, data.committed());
+      }
       case Message.Poke poke -> receivers.poked(from, poke);
       case Message.Ack ack -> senders.acknowledged(from, ack);
       case Message.Probe probe -> reporter.probed(probe);
@@ -129,15 +134,19 @@ final class Leader {
     long dueMillis = Long.MAX_VALUE;
     Engine current = currentEngine();
     if (current != null) {
-      runBatch(current, new Batch(surroundings, context.store, startNanos), admits);
+      runBatch(
+          current, new Batch(surroundings, context.store, startNanos, pace.spanMillis()), admits);
       dueMillis = calls.endBatch(current);
-      senders.endBatch();
+      if (senders.endBatch()) {
+        pace.sent(context.clockMillis, senders.busyCount());
+      }
+      dueMillis = Math.min(dueMillis, receivers.nextIntakeMillis());
     }
     dueMillis = Math.min(dueMillis, Math.min(senders.poke(), receivers.acknowledge()));
     dueMillis = Math.min(dueMillis, report(phase, loaded));
     boolean hasWork = current != null && hasWork(current);
     dueMillis = Math.min(dueMillis, write(before.mustLog(phase), hasWork));
-    outgoing.flush(phase);
+    outgoing.flush(phase, pace.lingerMillis());
     busyNanos += surroundings.nanos() - startNanos;
     if (hasWork || !heard.equals(phase)) {
       return 0;
@@ -220,7 +229,7 @@ final class Leader {
 
   private boolean hasWork(Engine engine) {
     return engine.hasWork()
-        || receivers.hasArrivals()
+        || receivers.hasDueArrivals()
         || calls.hasArrivals()
         || nextToAdmit() != null;
   }

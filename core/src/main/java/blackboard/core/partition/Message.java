@@ -5,8 +5,12 @@ sealed interface Message {
   /** A message as it travels, with its sender's phase. */
   record Mail(Phase phase, Message message) {}
 
-  /** A channel's encoded {@link Chunk}, numbered from 0. */
-  record Data(long sequence, byte[] chunk) implements Message {}
+  /**
+   * A channel's encoded {@link Chunk}, numbered from 0.
+   *
+   * @param committed how many chunks its sender has committed from the opposite channel, at least
+   */
+  record Data(long sequence, byte[] chunk, long committed) implements Message {}
 
   /**
    * How many chunks the receiver has committed, and how many it holds in all.

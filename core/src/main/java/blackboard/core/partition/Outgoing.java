@@ -48,11 +48,15 @@ final class Outgoing {
     answers.add(new Answer(caller, REPLIES.encode(reply), true));
   }
 
-  void flush(Phase phase) {
+  /** Messages on channels may linger; phases and reports never do. */
+  void flush(Phase phase, int lingerMillis) {
     for (Addressed addressed : messages) {
+      boolean prompt =
+          addressed.message instanceof Message.Probe || addressed.message instanceof Message.Report;
       leadership.sendAfterCommit(
           new Group(space, addressed.partition),
-          MAIL.encode(new Message.Mail(phase, addressed.message)));
+          MAIL.encode(new Message.Mail(phase, addressed.message)),
+          prompt ? Leadership.DIRECT : lingerMillis);
     }
     messages.clear();
     for (Answer answer : answers) {

@@ -6,7 +6,7 @@ import blackboard.core.engine.Letter;
 import blackboard.core.engine.Trees;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Receivers {
   private static final long ACK_MILLIS = 40;
+
+  /** A paced partition will soon send on most channels, and each chunk acknowledges for free. */
+  private static final int ACK_SPANS = 8;
+
   private static final long COMPLAINT_MILLIS = 20;
 
   /** Behind a backlog chunks are cheapest left as they are, but some are taken this often. */
@@ -28,10 +32,12 @@ final class Receivers {
   private final Context context;
   private final Ledger ledger;
   private final Outgoing outgoing;
+  private final Pace pace;
   private final long ackBytes;
+  private final long enoughBytes;
   private final @Nullable Receiver[] receivers;
   private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
-  private final Set<Receiver> owedAck = new LinkedHashSet<>();
+  private final SequencedSet<Receiver> owedAck = new LinkedHashSet<>();
   private long arrivalBytes;
   private int arrivalsWithLetters;
   private long intakeMillis;
@@ -42,6 +48,7 @@ final class Receivers {
     long accepted;
     long held;
     long unacknowledgedBytes;
+    long owedSinceMillis;
     long complainAfterMillis;
 
     Receiver(int from, long accepted) {
@@ -51,11 +58,13 @@ final class Receivers {
     }
   }
 
-  Receivers(Context context, Ledger ledger, Outgoing outgoing, long ackBytes) {
+  Receivers(Context context, Ledger ledger, Outgoing outgoing, Pace pace, long channelBytes) {
     this.context = context;
     this.ledger = ledger;
     this.outgoing = outgoing;
-    this.ackBytes = ackBytes;
+    this.pace = pace;
+    ackBytes = channelBytes / 16;
+    enoughBytes = channelBytes / 2;
     receivers = new Receiver[context.partitions];
     // What the last leader held and had not accepted is lost; its senders need not wait to find
     // out.
@@ -85,10 +94,22 @@ final class Receivers {
     return !arrivals.isEmpty();
   }
 
+  /** When to accept the next chunk, which may be in the past. */
+  long nextIntakeMillis() {
+    if (arrivals.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    return arrivalsWithLetters > 0 || arrivalBytes > enoughBytes ? 0 : pace.restEndMillis();
+  }
+
+  boolean hasDueArrivals() {
+    return nextIntakeMillis() <= context.clockMillis;
+  }
+
   /** Whether a chunk must be accepted even behind a backlog: others may be waiting for it. */
   boolean hasUrgentArrivals() {
     return arrivalsWithLetters > 0
-        || (hasArrivals() && context.clockMillis - intakeMillis >= INTAKE_MILLIS);
+        || (hasDueArrivals() && context.clockMillis - intakeMillis >= INTAKE_MILLIS);
   }
 
   long arrivalBytes() {
@@ -119,6 +140,7 @@ final class Receivers {
     if (receiver.unacknowledgedBytes >= ackBytes) {
       acknowledge(receiver, false);
     } else if (owedAck.add(receiver)) {
+      receiver.owedSinceMillis = context.clockMillis;
       nextAckMillis = Math.min(nextAckMillis, context.clockMillis + ACK_MILLIS);
     }
     return arrival.bytes.length;
@@ -127,12 +149,25 @@ final class Receivers {
   /** Sends the acknowledgements that are due, and returns when to do so next. */
   long acknowledge() {
     if (context.clockMillis >= nextAckMillis) {
-      while (!owedAck.isEmpty()) {
-        acknowledge(owedAck.iterator().next(), false);
+      long sinceMillis = context.clockMillis - (long) ACK_SPANS * pace.spanMillis();
+      while (!owedAck.isEmpty() && owedAck.getFirst().owedSinceMillis <= sinceMillis) {
+        acknowledge(owedAck.getFirst(), false);
       }
-      nextAckMillis = Long.MAX_VALUE;
+      nextAckMillis =
+          owedAck.isEmpty() ? Long.MAX_VALUE : context.clockMillis + ACK_MILLIS + pace.spanMillis();
     }
     return nextAckMillis;
+  }
+
+  /** How many chunks were accepted from a partition, for a message that is going there anyway. */
+  long ackInPassing(int partition) {
+    Receiver receiver = receivers[partition];
+    if (receiver == null) {
+      return 0;
+    }
+    owedAck.remove(receiver);
+    receiver.unacknowledgedBytes = 0;
+    return receiver.accepted;
   }
 
   private void acknowledge(Receiver receiver, boolean resend) {

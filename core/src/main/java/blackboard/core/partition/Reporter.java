@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
  * accepted, then they form one consistent state of the space in which nothing can happen. The
  * reports may be of any age and order, so none need be withdrawn, and a failover or a move changes
  * nothing.
+ *
+ * <p>So a report of having no task up to some stage holds for all those stages, and such a subtree
+ * is not told that they open. Whatever brings it work carries the phase, and leaves the counts
+ * unequal until it has reported again.
  */
 final class Reporter {
   static final long REPEAT_MILLIS = 200;
@@ -23,16 +27,21 @@ final class Reporter {
   /** A busy free-running partition goes quiet after every batch; the end needs only the last. */
   private static final long FREE_RUNNING_GAP_MILLIS = 4;
 
-  private record Heard(Phase phase, Report report) {}
+  private record Heard(Phase phase, Report report) {
+    boolean holdsFor(Phase present) {
+      return phase.equals(present)
+          || (!phase.mustLog(present) && report.quiet() && report.nextStage() > present.stage());
+    }
+  }
 
   private final Context context;
   private final Outgoing outgoing;
   private final int firstChild;
   private final @Nullable Heard[] children;
+  private final @Nullable Phase[] probedPhases;
   private boolean wantsQuiet;
   private boolean probeAgain = true;
   private boolean reportAgain;
-  private @Nullable Phase probedPhase;
   private boolean probedWantsQuiet;
   private @Nullable Heard reported;
   private long reportedMillis;
@@ -42,6 +51,7 @@ final class Reporter {
     this.outgoing = outgoing;
     firstChild = context.partition * FAN_OUT + 1;
     children = new Heard[Math.clamp(context.partitions - firstChild, 0, FAN_OUT)];
+    probedPhases = new Phase[children.length];
   }
 
   void probed(Probe probe) {
@@ -81,7 +91,7 @@ final class Reporter {
     if (!sum.current()) {
       return wantsRun == sum.wantsRun() ? sum : behind(wantsRun, sum.waitsFor());
     }
-    if (heard == null || !heard.phase.equals(phase)) {
+    if (heard == null || !heard.holdsFor(phase)) {
       return behind(wantsRun, "partition " + child + " has not answered; it may lack a majority");
     }
     Report other = heard.report;
@@ -104,16 +114,19 @@ final class Reporter {
         false, Balance.ZERO, false, Balance.ZERO, Engine.NO_STAGE, wantsRun, 0, waitsFor);
   }
 
-  /** Passes on what the children have not been told. */
+  /** Passes on what the children need and have not been told. */
   void probeChildren(Phase phase) {
-    if (probeAgain || !phase.equals(probedPhase) || wantsQuiet != probedWantsQuiet) {
-      for (int i = 0; i < children.length; i++) {
+    boolean toAll = probeAgain || wantsQuiet != probedWantsQuiet;
+    for (int i = 0; i < children.length; i++) {
+      Heard heard = children[i];
+      boolean unconcerned = heard != null && !heard.phase.equals(phase) && heard.holdsFor(phase);
+      if (toAll || (!unconcerned && !phase.equals(probedPhases[i]))) {
         outgoing.send(firstChild + i, new Probe(wantsQuiet, probeAgain));
+        probedPhases[i] = phase;
       }
-      probeAgain = false;
-      probedPhase = phase;
-      probedWantsQuiet = wantsQuiet;
     }
+    probeAgain = false;
+    probedWantsQuiet = wantsQuiet;
   }
 
   /** Sends a report to the parent if it needs it, and returns when to think about that again. */

@@ -34,6 +34,7 @@ final class Senders implements Post {
   private final Context context;
   private final Ledger ledger;
   private final Outgoing outgoing;
+  private final Receivers receivers;
   private final long fullBytes;
   private final @Nullable Sender[] senders;
   private final List<Sender> filling = new ArrayList<>();
@@ -61,10 +62,11 @@ final class Senders implements Post {
     }
   }
 
-  Senders(Context context, Ledger ledger, Outgoing outgoing, long fullBytes) {
+  Senders(Context context, Ledger ledger, Outgoing outgoing, Receivers receivers, long fullBytes) {
     this.context = context;
     this.ledger = ledger;
     this.outgoing = outgoing;
+    this.receivers = receivers;
     this.fullBytes = fullBytes;
     senders = new Sender[context.partitions];
     context.store.scan(
@@ -103,8 +105,14 @@ final class Senders implements Post {
     return sender != null && sender.unacknowledgedBytes > fullBytes;
   }
 
-  /** Puts all that the batch sent into the outbox. */
-  void endBatch() {
+  /** How many channels await an acknowledgement. */
+  int busyCount() {
+    return unacknowledged.size();
+  }
+
+  /** Puts all that the batch sent into the outbox, and says whether there was anything. */
+  boolean endBatch() {
+    boolean sent = !filling.isEmpty();
     for (Sender sender : filling) {
       Output parcels = Objects.requireNonNull(sender.parcels);
       if (parcels.size() > 0 || !sender.letters.isEmpty()) {
@@ -113,13 +121,15 @@ final class Senders implements Post {
       sender.parcels = null;
     }
     filling.clear();
+    return sent;
   }
 
-  void acknowledged(int from, Message.Ack ack) {
-    Sender sender = sender(from);
-    if (ack.committed() > sender.acknowledged) {
+  /** A receiver has committed this many chunks. */
+  void committed(int receiver, long count) {
+    Sender sender = sender(receiver);
+    if (count > sender.acknowledged) {
       // Only a deposed leader can hear of chunks that it has not sent.
-      long upTo = Math.min(ack.committed(), sender.sent);
+      long upTo = Math.min(count, sender.sent);
       forEachChunk(
           sender,
           sender.acknowledged,
@@ -132,17 +142,18 @@ final class Senders implements Post {
         unacknowledged.remove(sender);
       }
     }
+  }
+
+  void acknowledged(int from, Message.Ack ack) {
+    committed(from, ack.committed());
+    Sender sender = sender(from);
     long start = Math.max(ack.held(), sender.acknowledged);
     if (ack.resend()
         && (start != sender.resentFrom
             || context.clockMillis - sender.resentMillis >= RESEND_MILLIS)) {
       sender.resentFrom = start;
       sender.resentMillis = context.clockMillis;
-      forEachChunk(
-          sender,
-          start,
-          sender.sent,
-          row -> outgoing.send(sender.to, new Message.Data(row.row(), row.bytes())));
+      forEachChunk(sender, start, sender.sent, row -> post(sender, row.row(), row.bytes()));
     }
   }
 
@@ -203,7 +214,11 @@ final class Senders implements Post {
     ledger.noteSent(sender.to, sequence);
     sender.unacknowledgedBytes += chunk.length;
     awaitAck(sender);
-    outgoing.send(sender.to, new Message.Data(sequence, chunk));
+    post(sender, sequence, chunk);
+  }
+
+  private void post(Sender sender, long sequence, byte[] chunk) {
+    outgoing.send(sender.to, new Message.Data(sequence, chunk, receivers.ackInPassing(sender.to)));
   }
 
   private void awaitAck(Sender sender) {

@@ -23,7 +23,7 @@ class GridTest {
     for (int from : up) {
       Grid grid = new Grid(map, from);
       for (int to : up) {
-        int relay = grid.relay(to);
+        int relay = grid.relays(to).stream().findFirst().orElse(to);
         links.get(from).add(relay);
         links.get(relay).add(to);
       }

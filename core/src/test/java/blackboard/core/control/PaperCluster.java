@@ -148,13 +148,8 @@ final class PaperCluster implements Leadership {
   }
 
   @Override
-  public void send(Group to, byte[] body) {
+  public void sendAfterCommit(Group to, byte[] body, int lingerMillis) {
     throw new AssertionError("the control group has nothing to tell " + to);
-  }
-
-  @Override
-  public void sendAfterCommit(Group to, byte[] body) {
-    send(to, body);
   }
 
   @Override

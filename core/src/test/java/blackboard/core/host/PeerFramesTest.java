@@ -21,7 +21,7 @@ class PeerFramesTest {
   @Test
   void aBatchComesBackWholeAndADamagedOneIsReadOrRefused() {
     var entries = List.of(new Entry(4, 0, new byte[9]), new Entry(5, 1, new byte[3000]));
-    var post = new Post(GROUP, new Group(3, 2), 7, 1, new byte[2500]);
+    var post = new Post(GROUP, new Group(3, 2), 7, 1, 20, new byte[2500]);
     List<PeerMessage> messages =
         List.of(
             new ForReplica(GROUP, new Message.Append(5, 10, 4, 9, 2, 3, true, entries)),

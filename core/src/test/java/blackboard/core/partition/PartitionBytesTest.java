@@ -78,7 +78,7 @@ class PartitionBytesTest {
     byte[] chunk = Chunk.encode(new Chunk.Header(1, 2, List.of()), parcels);
     Damage.assertSurvives(chunk, bytes -> new Chunk(bytes).readParcels(_ -> {}));
     byte[] mail =
-        Outgoing.MAIL.encode(new Message.Mail(Phase.first(0), new Message.Data(0, chunk)));
+        Outgoing.MAIL.encode(new Message.Mail(Phase.first(0), new Message.Data(0, chunk, 0)));
     Damage.assertSurvives(mail, Outgoing.MAIL::decode);
   }
 
@@ -185,10 +185,7 @@ class PartitionBytesTest {
     }
 
     @Override
-    public void send(Group to, byte[] body) {}
-
-    @Override
-    public void sendAfterCommit(Group to, byte[] body) {}
+    public void sendAfterCommit(Group to, byte[] body, int lingerMillis) {}
 
     @Override
     public void answerAfterCommit(Caller caller, byte[] body) {

@@ -5,8 +5,10 @@ import blackboard.client.Match;
 import blackboard.client.Space;
 import blackboard.node.CommandException;
 import blackboard.node.data.Documents;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -17,6 +19,7 @@ import picocli.CommandLine.Option;
 abstract class RelayBench extends Bench {
   private static final int WARM_TOKENS = 200_000;
   private static final int WARM_HOPS = 20;
+  private static final int ENDING_HOPS = 50;
 
   @Command(
       name = "relay",
@@ -49,6 +52,12 @@ abstract class RelayBench extends Bench {
       paramLabel = "H",
       description = "Tasks for each token. Default: ${DEFAULT-VALUE}.")
   private int hopCount = 100;
+
+  @Option(
+      names = "--endings",
+      paramLabel = "N",
+      description = "Then time how soon the end of N lone tokens is reported. Default: none.")
+  private int endings;
 
   private final Relay.Draw draw;
 
@@ -105,21 +114,63 @@ abstract class RelayBench extends Bench {
       throw new CommandException(
           "counter %d is %d, but should be %d".formatted(wrong, stored[wrong], expected[wrong]));
     }
-    return Documents.object(
-        "tasks_per_s",
-        Math.round(tasks / seconds),
-        "seconds",
-        seconds,
-        "counter0",
-        stored[0],
-        "weighted_sum",
-        IntStream.range(0, stored.length).mapToLong(key -> key * stored[key]).sum(),
-        "tasks",
-        tasks,
-        "partitions",
-        space.spec().partitions(),
-        "counters_checked",
-        stored.length);
+    Map<String, Object> result =
+        Documents.object(
+            "tasks_per_s",
+            Math.round(tasks / seconds),
+            "seconds",
+            seconds,
+            "counter0",
+            stored[0],
+            "weighted_sum",
+            IntStream.range(0, stored.length).mapToLong(key -> key * stored[key]).sum(),
+            "tasks",
+            tasks,
+            "partitions",
+            space.spec().partitions(),
+            "counters_checked",
+            stored.length);
+    if (endings > 0) {
+      timeEndings(result, "waiting_await_ms", id -> endingMillis(space, hops, id, stored));
+      timeEndings(result, "new_await_ms", id -> lateAwaitMillis(space, hops, id));
+    }
+    return result;
+  }
+
+  private void timeEndings(Map<String, Object> result, String name, IntToDoubleFunction ending) {
+    double[] millis = IntStream.range(0, endings).mapToDouble(ending).sorted().toArray();
+    result.put(name + "_p50", millis[millis.length / 2]);
+    result.put(name + "_worst", millis[millis.length - 1]);
+  }
+
+  /** A token's only task commits with its write, so this await is called at the last commit. */
+  private double lateAwaitMillis(Space space, Relay.Hops hops, int id) {
+    space.write(hops.token(id, 1, draw));
+    long start = System.nanoTime();
+    finish(space);
+    return millis(System.nanoTime() - start);
+  }
+
+  private static double millis(long nanos) {
+    return Math.round(nanos / 1e5) / 10.0;
+  }
+
+  /** Sends one token round, and times "finished" from when its last counter was seen to change. */
+  private double endingMillis(Space space, Relay.Hops hops, int id, long[] counts) {
+    for (int left = ENDING_HOPS; left > 0; left--) counts[hops.key(id, left, draw)]++;
+    long key = hops.key(id, 1, draw);
+    var last = Match.of(Relay.Counter.class).at(key).where(Relay.Counter::count, counts[(int) key]);
+    var seenNanos =
+        space
+            .async()
+            .read(last, Duration.ofMinutes(1))
+            .thenApply(found -> found.map(_ -> System.nanoTime()));
+    space.write(hops.token(id, ENDING_HOPS, draw));
+    finish(space);
+    long finishedNanos = System.nanoTime();
+    long lastNanos =
+        seenNanos.join().orElseThrow(() -> new CommandException("counter " + key + " is wrong"));
+    return millis(finishedNanos - lastNanos);
   }
 
   private long[] expected(Relay.Hops hops) {
