@@ -46,7 +46,7 @@ class ManyPartitionsTest {
 
     long posts = postsToWalk(script, 1, Auditor.TREE_POSTS);
 
-    assertThat(posts).isBetween(2L * stages, stages * PARTITIONS / 2L);
+    assertThat(posts).isBetween(2L * stages, stages * (PARTITIONS / 2L));
   }
 
   @Test
