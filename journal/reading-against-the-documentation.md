@@ -97,11 +97,25 @@ It took five seconds because its port is new, and the control group would not be
 had been silent. A cluster's only node is the one deciding, so it now believes itself. The test that starts twice
 takes 0.4 s.
 
+## Pipelined writes and large frames
+
+Pipelined HTTP requests used to run at the same time, so two writes to one row could land in either order. Now only
+`GET`s that follow one another overlap, as RFC 9112 allows.
+
+Many clients, each part-way through a large frame, could together fill a heap, and a call over the limit got a closed
+connection and so a timeout.
+
+| Option | Outcome |
+|---|---|
+| Stop reading a connection until there is room | Not built. The rest of the read buffer must be kept for each connection, and a paused one answers no ping, so its client takes the node for dead. |
+| Count bytes as they arrive | Not built. Many half-read frames can spend the room with none able to finish. |
+| **Reserve a frame's whole length, or pass over it and say so** | Chosen. It wastes the sender's bandwidth under overload, and the same answer names the limit for a call that can never fit. |
+
+Sixty clients each wrote two tuples of 8 MB at once to three nodes with 184 MiB of heap: 83 were saved, the rest
+got an error, and no node stopped.
+
 ## Left as it is
 
-- Pipelined HTTP requests run at the same time, writes included; only their replies are ordered.
 - A client that half-closes its socket counts as gone.
-- Many clients, each part-way through a large frame, can together fill a heap.
-- A call over an eighth of the heap gets a closed connection, and so a timeout, not a message.
 - The loop thread still asks for free space, reads programs' jars, and copies a quiet group's few entries forward.
 - Nodes trust each other's well-formed messages.

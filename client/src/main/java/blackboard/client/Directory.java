@@ -108,6 +108,7 @@ final class Directory {
               switch (outcome) {
                 case Links.Answered(byte[] answer) -> absorb(answer);
                 case Links.Redirected(int _, String reason) -> Optional.of(reason);
+                case Links.Unread(boolean _, String reason) -> Optional.of(reason);
                 case Links.Lost(boolean _, String reason) -> Optional.of(reason);
               };
           if (failure.isPresent() && source == asked) source++;

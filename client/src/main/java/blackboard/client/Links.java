@@ -32,6 +32,8 @@ final class Links {
 
   record Redirected(int leader, String reason) implements Outcome {}
 
+  record Unread(boolean forGood, String reason) implements Outcome {}
+
   record Lost(boolean sent, String reason) implements Outcome {}
 
   /** How many ticks make up the silence after which a node gets no more calls. */
@@ -191,6 +193,8 @@ final class Links {
         case Envelope.Answer(long call, byte[] body) -> end(call, new Answered(body));
         case Envelope.Redirect(long call, int leader, String reason) ->
             end(call, new Redirected(leader, reason));
+        case Envelope.Unread(long call, boolean forGood, String reason) ->
+            end(call, new Unread(forGood, reason));
         case Envelope.ToLeader _, Envelope.ToReplica _, Envelope.ToNode _ ->
             fail("it sent a call instead of an answer");
       }

@@ -236,6 +236,14 @@ final class Router {
           if (leader != 0 && leader != node) leaders.put(errand.group(), leader);
           moveOn(node);
         }
+        case Links.Unread(boolean forGood, String why) -> {
+          note(forGood ? Reason.TOO_LARGE : Reason.BUSY, why);
+          if (forGood) {
+            fail(reason, advice);
+          } else {
+            network.schedule(pauseMillis(), this::attempt);
+          }
+        }
         case Links.Lost(boolean sent, String why) -> {
           mayHaveApplied |= sent;
           lastLoss = "node " + node + ": " + why;

@@ -152,6 +152,15 @@ public final class Node implements Network.Receiver, AutoCloseable {
   }
 
   @Override
+  public void skipped(Network.Connection from, ByteBuffer head, int bytes, int mostBytes) {
+    if (agent != null) {
+      agent.host().skipped(from, head, bytes, mostBytes);
+    } else {
+      from.close();
+    }
+  }
+
+  @Override
   public void closed(Network.Connection connection, String reason) {
     if (agent != null) {
       agent.host().closed(connection, reason);

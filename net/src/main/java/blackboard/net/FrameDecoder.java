@@ -18,6 +18,9 @@ final class FrameDecoder {
   /** A length is only a claim, so memory for a larger frame is taken as its bytes arrive. */
   private static final int FIRST_ALLOCATION_BYTES = 2 << 20;
 
+  /** How much of a frame that finds no room is kept, so that its sender can be told. */
+  private static final int HEAD_BYTES = 32;
+
   private enum Expecting {
     MAGIC,
     VERSION,
@@ -31,13 +34,38 @@ final class FrameDecoder {
   private int partialBytes;
   private int frameBytes;
   private int mostFrameBytes = NioNetwork.MAX_FRAME_BYTES;
+  private @Nullable FrameRoom room;
+  private int heldBytes;
+  private boolean skipping;
 
   static byte[] greeting() {
     return ByteBuffer.allocate(2 * Integer.BYTES).putInt(MAGIC).putInt(VERSION).array();
   }
 
-  void limitFrames(int mostBytes) {
-    mostFrameBytes = mostBytes;
+  /** From now on a large frame that finds no room there comes out as just its head. */
+  void share(FrameRoom shared) {
+    room = shared;
+  }
+
+  void allowLargeFrames() {
+    mostFrameBytes = NioNetwork.MAX_LARGE_FRAME_BYTES;
+    room = null;
+  }
+
+  /** The whole length of the last frame given, of which only the head may have been kept. */
+  int frameBytes() {
+    return frameBytes;
+  }
+
+  boolean holdsRoom() {
+    return heldBytes > 0;
+  }
+
+  void giveRoomBack() {
+    if (room != null) {
+      room.giveBack(heldBytes);
+    }
+    heldBytes = 0;
   }
 
   boolean greeted() {
@@ -57,16 +85,37 @@ final class FrameDecoder {
             "a frame of %d bytes is over the limit of %d"
                 .formatted(Integer.toUnsignedLong(word), mostFrameBytes));
       } else if (word <= input.remaining()) {
+        frameBytes = word;
         ByteBuffer whole = input.slice(input.position(), word);
         input.position(input.position() + word);
         return whole;
       } else {
         frameBytes = word;
-        partial = new byte[Math.min(frameBytes, FIRST_ALLOCATION_BYTES)];
+        skipping = !findRoom();
+        partial = new byte[skipping ? HEAD_BYTES : Math.min(frameBytes, FIRST_ALLOCATION_BYTES)];
         partialBytes = 0;
       }
     }
-    return gather(input, partial);
+    return skipping ? skip(input, partial) : gather(input, partial);
+  }
+
+  private boolean findRoom() {
+    if (room == null || frameBytes <= FrameRoom.SMALL_FRAME_BYTES) {
+      return true;
+    }
+    heldBytes = frameBytes <= room.mostFrameBytes && room.take(frameBytes) ? frameBytes : 0;
+    return holdsRoom();
+  }
+
+  private @Nullable ByteBuffer skip(ByteBuffer input, byte[] head) {
+    int count = Math.min(input.remaining(), frameBytes - partialBytes);
+    if (partialBytes < head.length) {
+      input.get(input.position(), head, partialBytes, Math.min(count, head.length - partialBytes));
+    }
+    input.position(input.position() + count);
+    partialBytes += count;
+    partial = partialBytes < frameBytes ? head : null;
+    return partial == null ? ByteBuffer.wrap(head) : null;
   }
 
   private @Nullable ByteBuffer gather(ByteBuffer input, byte[] soFar) {
@@ -78,7 +127,11 @@ final class FrameDecoder {
     input.get(bytes, partialBytes, count);
     partialBytes += count;
     partial = partialBytes < frameBytes ? bytes : null;
-    return partial == null ? ByteBuffer.wrap(bytes) : null;
+    if (partial != null) {
+      return null;
+    }
+    giveRoomBack();
+    return ByteBuffer.wrap(bytes);
   }
 
   private boolean readWord(ByteBuffer input) {

@@ -22,6 +22,7 @@ final class NioConnection implements Network.Connection {
   private static final int READS_PER_TURN = 4;
 
   private static final long GREETING_MILLIS = 10_000;
+  private static final long STALL_MILLIS = 10_000;
 
   private final NioNetwork network;
   private final Network.Receiver receiver;
@@ -36,6 +37,7 @@ final class NioConnection implements Network.Connection {
   private boolean writeUnfinished;
   private boolean readDue;
   private boolean flushDue;
+  private boolean stallCheckDue;
   private boolean closed;
 
   NioConnection(NioNetwork network, Network.Receiver receiver, String peer) {
@@ -74,7 +76,7 @@ final class NioConnection implements Network.Connection {
   @Override
   public void allowLargeFrames() {
     mostSentBytes = NioNetwork.MAX_LARGE_FRAME_BYTES;
-    decoder.limitFrames(NioNetwork.MAX_LARGE_FRAME_BYTES);
+    decoder.allowLargeFrames();
   }
 
   @Override
@@ -132,7 +134,7 @@ final class NioConnection implements Network.Connection {
   }
 
   void accept(SocketChannel socket) {
-    decoder.limitFrames(NioNetwork.MAX_CALL_BYTES);
+    decoder.share(network.frameRoom);
     try {
       register(socket, 0);
       begin(socket, true);
@@ -270,8 +272,31 @@ final class NioConnection implements Network.Connection {
   private void deliver(ByteBuffer input) {
     ByteBuffer frame;
     while (!closed && (frame = decoder.next(input)) != null) {
-      receiver.frame(this, frame);
+      if (frame.remaining() == decoder.frameBytes()) {
+        receiver.frame(this, frame);
+      } else {
+        receiver.skipped(this, frame, decoder.frameBytes(), network.frameRoom.mostFrameBytes);
+      }
     }
+    if (decoder.holdsRoom() && !stallCheckDue) {
+      checkStalledLater();
+    }
+  }
+
+  /** A client that stops in the middle of a large frame must not keep the others' room. */
+  private void checkStalledLater() {
+    long before = receivedBytes;
+    stallCheckDue = true;
+    network.schedule(
+        STALL_MILLIS,
+        () -> {
+          stallCheckDue = false;
+          if (decoder.holdsRoom() && reading && receivedBytes == before) {
+            fail("it stopped in the middle of a frame");
+          } else if (decoder.holdsRoom()) {
+            checkStalledLater();
+          }
+        });
   }
 
   private void write() throws IOException {
@@ -305,6 +330,7 @@ final class NioConnection implements Network.Connection {
     closed = true;
     transport = null;
     queue.clear();
+    decoder.giveRoomBack();
     if (key != null) {
       NioNetwork.closeQuietly(key.channel());
       key = null;

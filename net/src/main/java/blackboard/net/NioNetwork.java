@@ -27,13 +27,6 @@ import java.util.function.Consumer;
 public final class NioNetwork implements Network, AutoCloseable {
   public static final int MAX_FRAME_BYTES = 128 << 20;
 
-  /**
-   * A call is copied several times on its way to the log, so a stranger's must be far smaller than
-   * the heap.
-   */
-  static final int MAX_CALL_BYTES =
-      (int) Math.min(MAX_FRAME_BYTES, Runtime.getRuntime().maxMemory() / 8);
-
   /** The largest array. */
   static final int MAX_LARGE_FRAME_BYTES = Integer.MAX_VALUE - 8;
 
@@ -49,6 +42,8 @@ public final class NioNetwork implements Network, AutoCloseable {
       return gap != 0 ? Long.signum(gap) : Long.compare(order, other.order);
     }
   }
+
+  final FrameRoom frameRoom = new FrameRoom(Runtime.getRuntime().maxMemory() / 8);
 
   private final Selector selector;
   private final Optional<Credentials> credentials;

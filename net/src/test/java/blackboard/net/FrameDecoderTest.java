@@ -48,6 +48,26 @@ class FrameDecoderTest {
   }
 
   @Test
+  void aLargeFrameThatFindsNoRoomComesOutAsItsHeadAndTheStreamGoesOn() {
+    var room = new FrameRoom(300_000);
+    var first = new FrameDecoder();
+    var second = new FrameDecoder();
+    first.share(room);
+    second.share(room);
+    byte[] large = new byte[200_000];
+    new SplittableRandom(1).nextBytes(large);
+    byte[] stream = stream(List.of(large, new byte[] {7}));
+    byte[] head = Arrays.copyOf(large, 32);
+
+    assertThat(first.next(ByteBuffer.wrap(stream, 0, 1000))).isNull();
+    assertThat(decode(second, stream, new SplittableRandom(2))).containsExactly(head, new byte[] {7});
+    first.giveRoomBack();
+    byte[] more = stream(List.of(large, new byte[300_001], large));
+    assertThat(decode(second, Arrays.copyOfRange(more, 8, more.length), new SplittableRandom(3)))
+        .containsExactly(large, new byte[32], large);
+  }
+
+  @Test
   void anotherVersionIsNamed() {
     ByteBuffer greeting = ByteBuffer.wrap(FrameDecoder.greeting()).putInt(4, 9);
     assertThatThrownBy(() -> new FrameDecoder().next(greeting))
@@ -65,13 +85,16 @@ class FrameDecoderTest {
   }
 
   private static byte[] stream(List<byte[]> frames) {
-    ByteBuffer stream = ByteBuffer.allocate(4096).put(FrameDecoder.greeting());
+    ByteBuffer stream = ByteBuffer.allocate(8 + frames.stream().mapToInt(frame -> 4 + frame.length).sum()).put(FrameDecoder.greeting());
     frames.forEach(frame -> stream.putInt(frame.length).put(frame));
     return Arrays.copyOf(stream.array(), stream.position());
   }
 
   private static List<byte[]> decode(byte[] stream, SplittableRandom random) {
-    FrameDecoder decoder = new FrameDecoder();
+    return decode(new FrameDecoder(), stream, random);
+  }
+
+  private static List<byte[]> decode(FrameDecoder decoder, byte[] stream, SplittableRandom random) {
     List<byte[]> frames = new ArrayList<>();
     int at = 0;
     while (at < stream.length) {

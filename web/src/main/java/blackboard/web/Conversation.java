@@ -25,7 +25,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** One connection: gathers each request, and sends the replies in the requests' order. */
+/**
+ * One connection: gathers each request, and sends the replies in the requests' order. Pipelined
+ * reads run side by side, and any other request runs alone, in its turn (RFC 9112, section 9.3.2).
+ */
 final class Conversation extends ChannelInboundHandlerAdapter {
   private static final int MAX_PIPELINED = 256;
   private static final byte[] EMPTY = {};
@@ -129,13 +132,34 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     if (!(content instanceof LastHttpContent)) return;
     byte[] whole = takeBody();
     var abandoned = new CompletableFuture<Void>();
+    var caller = new Call.Caller(secure, context.executor(), abandoned);
     CompletableFuture<Response> reply =
-        routes.answer(head, whole, new Call.Caller(secure, context.executor(), abandoned));
+        exchanges.isEmpty() ? routes.answer(head, whole, caller) : inTurn(head, whole, caller);
     int held = whole.length;
     if (held > 0) {
       var _ = reply.thenRun(() -> room.addAndGet(held));
     }
     enqueue(context, new Exchange(head, reply, abandoned, HttpUtil.isKeepAlive(head)));
+  }
+
+  private CompletableFuture<Response> inTurn(HttpRequest head, byte[] whole, Call.Caller caller) {
+    CompletableFuture<?>[] earlier =
+        exchanges.stream()
+            .filter(other -> !(onlyReads(head) && onlyReads(other.request())))
+            .map(Exchange::reply)
+            .toArray(CompletableFuture<?>[]::new);
+    if (earlier.length == 0) return routes.answer(head, whole, caller);
+    return CompletableFuture.allOf(earlier)
+        .thenComposeAsync(
+            _ ->
+                caller.abandoned().isDone()
+                    ? HttpError.badRequest("the client has hung up").response().now()
+                    : routes.answer(head, whole, caller),
+            caller.thread());
+  }
+
+  private static boolean onlyReads(HttpRequest head) {
+    return head.method().equals(HttpMethod.GET) || head.method().equals(HttpMethod.HEAD);
   }
 
   private byte[] takeBody() {

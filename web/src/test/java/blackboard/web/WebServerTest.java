@@ -20,6 +20,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -33,10 +36,22 @@ class WebServerTest {
 
   private final CompletableFuture<Response> slow = new CompletableFuture<>();
   private final AtomicInteger writes = new AtomicInteger();
+  private final CompletableFuture<Boolean> visited = new CompletableFuture<>();
+  private final Semaphore slowWrites = new Semaphore(0);
   private final Routes routes =
       new Routes()
           .get("/slow", _ -> slow)
-          .post("/slow", _ -> slow)
+          .post(
+              "/slow",
+              _ -> {
+                slowWrites.release();
+                return slow;
+              })
+          .post(
+              "/later",
+              call -> CompletableFuture.supplyAsync(() -> Response.json("wrote " + writes.incrementAndGet()), call.executor()))
+          .get("/visit", _ -> Response.json(visited.complete(true)).now())
+          .get("/writes", _ -> Response.json("saw " + writes.get()).now())
           .get("/echo/{word}", call -> Response.json(call.path("word")).now())
           .get("/query", call -> Response.json(call.parameters()).now())
           .post("/size", call -> Response.json(call.body().length).now())
@@ -87,6 +102,13 @@ class WebServerTest {
   }
 
   @Test
+  void aPipelinedRequestSeesTheWritesBeforeIt() throws IOException {
+    String later = request("POST /later", "");
+    assertThat(exchange(later, request("GET /writes", ""), later, request("POST /write", "")))
+        .containsSubsequence("wrote 1", "saw 1", "wrote 2", "\r\n\r\n3");
+  }
+
+  @Test
   void anotherSitesPageCannotWriteButCurlAndTheServersOwnPageCan() throws IOException {
     assertThat(exchange(request("POST /write", "", "Origin: http://example.test")))
         .startsWith("HTTP/1.1 403");
@@ -132,11 +154,16 @@ class WebServerTest {
   }
 
   @Test
-  void tooManyBytesOfOpenRequestsGet429UntilSomeEnd() throws IOException {
+  void tooManyBytesOfOpenRequestsGet429UntilSomeEnd() throws Exception {
     String full = request("POST /slow", "x".repeat(MAX_BODY));
-    assertThat(exchange(full.repeat(9), request("GET /release", ""), full))
-        .containsOnlyOnce("429 Too Many")
-        .containsSubsequence("busy", "true", "\"first\"");
+    try (var clients = Executors.newVirtualThreadPerTaskExecutor()) {
+      var open = Stream.generate(() -> clients.submit(() -> exchange(full))).limit(8).toList();
+      slowWrites.acquire(8);
+      assertThat(exchange(full, request("GET /release", "")))
+          .containsSubsequence("429 Too Many", "busy", "true");
+      for (var each : open) assertThat(each.get()).startsWith("HTTP/1.1 200").contains("first");
+    }
+    assertThat(exchange(full)).startsWith("HTTP/1.1 200").contains("first");
   }
 
   @Test
@@ -183,9 +210,9 @@ class WebServerTest {
     try (var socket = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
       socket.setSoTimeout(20_000);
       String asking = request("POST /size", "?", "Expect: 100-continue", "Connection: close");
-      String held = request("GET /slow", "") + request("POST /write", "") + asking.replace("?", "");
+      String held = request("GET /slow", "") + request("GET /visit", "") + asking.replace("?", "");
       socket.getOutputStream().write(held.getBytes(UTF_8));
-      while (writes.get() == 0) Thread.onSpinWait();
+      visited.join();
       exchange(request("GET /release", ""));
       var heard = new StringBuilder();
       while (heard.indexOf("100 Continue") < 0) heard.append((char) socket.getInputStream().read());

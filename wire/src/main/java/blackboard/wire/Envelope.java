@@ -1,5 +1,8 @@
 package blackboard.wire;
 
+import blackboard.wire.codec.Input;
+import java.nio.ByteBuffer;
+
 /** One frame between a client and a node. The body belongs to whoever is addressed. */
 public sealed interface Envelope {
   /**
@@ -25,4 +28,18 @@ public sealed interface Envelope {
    * @param reason what the group waits for, in words for a user; empty if it has a leader
    */
   record Redirect(long call, int leader, String reason) implements Envelope {}
+
+  /**
+   * The node had no room to read the call, which changed nothing.
+   *
+   * @param forGood whether it is over the node's limit, so that it is no use to send it again
+   */
+  record Unread(long call, boolean forGood, String reason) implements Envelope {}
+
+  /** The number of the call whose encoding starts with these bytes. Each has it first, at full width. */
+  static long callOf(ByteBuffer head) {
+    Input in = Input.of(head);
+    in.unsigned();
+    return in.fixedLong();
+  }
 }

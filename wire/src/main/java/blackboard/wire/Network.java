@@ -51,6 +51,17 @@ public interface Network extends java.util.concurrent.Executor {
     /** The buffer is valid only during the call. */
     void frame(Connection from, java.nio.ByteBuffer frame);
 
+    /**
+     * A stranger's frame was passed over: for good if it is over {@code mostBytes}, or else because
+     * other large frames hold the room for now.
+     *
+     * @param head its first bytes
+     */
+    default void skipped(Connection from, java.nio.ByteBuffer head, int bytes, int mostBytes) {
+      from.close();
+      closed(from, "there was no room for a frame of " + bytes + " bytes");
+    }
+
     /** The connection failed to open, broke or was closed by the other end. */
     void closed(Connection connection, String reason);
   }

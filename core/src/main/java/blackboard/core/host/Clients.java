@@ -3,6 +3,7 @@ package blackboard.core.host;
 import blackboard.wire.Envelope;
 import blackboard.wire.Envelope.Answer;
 import blackboard.wire.Envelope.Redirect;
+import blackboard.wire.Envelope.Unread;
 import blackboard.wire.Network.Connection;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.MalformedException;
@@ -19,6 +20,8 @@ final class Clients {
   private static final Codec<Envelope> CODEC = Codec.of(Envelope.class);
   private static final int RECHECK_MILLIS = 2;
   private static final int LARGE_ANSWER_BYTES = 4 << 10;
+  private static final int LARGE_CALL_BYTES = 64 << 10;
+  private static final String BUSY = "its node has too many large calls waiting";
   private static final long MIN_UNREAD_BYTES = 8 << 20;
 
   private final Host host;
@@ -36,17 +39,34 @@ final class Clients {
     }
     Envelope envelope;
     try {
+      // A connection is paused only after a frame, and there may be any number of connections.
+      if (frame.remaining() > LARGE_CALL_BYTES
+          && host.waitingBytes.get() > 2 * host.limits.queueBytes()) {
+        client.reply(new Unread(Envelope.callOf(frame), false, BUSY));
+        client.pauseIfFull();
+        return;
+      }
       envelope = CODEC.decode(frame);
     } catch (MalformedException e) {
       client.malformed(0, String.valueOf(e.getMessage()));
       return;
     }
-    if (envelope instanceof Answer || envelope instanceof Redirect) {
+    if (envelope instanceof Answer || envelope instanceof Redirect || envelope instanceof Unread) {
       client.malformed(0, "it sent an answer, not a call");
     } else {
       host.serve(client, envelope);
       client.pauseIfFull();
     }
+  }
+
+  void skipped(Connection from, ByteBuffer head, int bytes, int mostBytes) {
+    boolean forGood = bytes > mostBytes;
+    String reason =
+        forGood
+            ? "this call has %d bytes, and node %d takes at most %d, an eighth of its heap"
+                .formatted(bytes, host.node, mostBytes)
+            : BUSY;
+    from.send(CODEC.encode(new Unread(Envelope.callOf(head), forGood, reason)));
   }
 
   void closed(Connection connection) {

@@ -228,6 +228,11 @@ public final class Host implements Network.Receiver {
   }
 
   @Override
+  public void skipped(Connection from, ByteBuffer head, int bytes, int mostBytes) {
+    clients.skipped(from, head, bytes, mostBytes);
+  }
+
+  @Override
   public void closed(Connection connection, String reason) {
     links.closed(connection);
     clients.closed(connection);
@@ -275,7 +280,7 @@ public final class Host implements Network.Receiver {
         Call call = new Call(this::execute, origin, id);
         call.handle(() -> owner.call(call, body));
       }
-      case Answer _, Redirect _ -> throw new IllegalArgumentException("not a call: " + envelope);
+      case Answer _, Redirect _, Envelope.Unread _ -> throw new IllegalArgumentException("not a call: " + envelope);
     }
   }
 

@@ -1,6 +1,8 @@
 package blackboard.node.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import blackboard.client.BlackboardException;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import blackboard.client.Blackboard;
@@ -40,6 +42,29 @@ class FullHeapTest {
           fillAndEmpty(client.space("shelf", new Shelf()));
         }
         assertThat(cluster.nodes().stream().map(cluster::pid)).isEqualTo(pids);
+      } finally {
+        cluster.kill(cluster.nodes());
+      }
+    }
+  }
+
+  @Test
+  void aCallTooLargeForItsNodeIsRefusedWithTheLimit(@TempDir Path folder) {
+    var options = new LocalCluster.Options(1, 0, 200L << 20, 1);
+    try (LocalCluster cluster = LocalCluster.create(folder, options, _ -> {})) {
+      try {
+        cluster.up();
+        try (Blackboard client = Blackboard.connect(folder.toString())) {
+          client.deploy("shelf", Shelf.class, Deployment.withPartitions(1));
+          Space shelf = client.space("shelf", new Shelf());
+          assertThatThrownBy(() -> shelf.write(new Shelf.Box(1, new byte[20 << 20])))
+              .isInstanceOfSatisfying(
+                  BlackboardException.class,
+                  e -> assertThat(e.reason()).isEqualTo(BlackboardException.Reason.TOO_LARGE))
+              .hasMessageContaining("an eighth of its heap");
+          shelf.write(new Shelf.Box(2, new byte[1 << 20]));
+          assertThat(shelf.count(Match.of(Shelf.Box.class))).isOne();
+        }
       } finally {
         cluster.kill(cluster.nodes());
       }
