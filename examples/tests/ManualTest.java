@@ -1,5 +1,6 @@
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.client.Deployment;
 import blackboard.wire.program.ProgramJar;
 import blackboard.wire.program.Programs;
 import blackboard.wire.program.RuleDef;
@@ -7,7 +8,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,11 +27,11 @@ class ManualTest {
 
   private static List<String> snippets(String page, String language) throws IOException {
     String text = Files.readString(Cluster.HOME.resolve("docs").resolve(page));
-    return Pattern.compile("```" + language + "\n(.*?)```", Pattern.DOTALL)
-        .matcher(text)
-        .results()
-        .map(block -> block.group(1))
-        .toList();
+    return groups("(?s)```" + language + "\n(.*?)```", text);
+  }
+
+  private static List<String> groups(String regex, String text) {
+    return Pattern.compile(regex).matcher(text).results().map(found -> found.group(1)).toList();
   }
 
   @Test
@@ -55,24 +58,90 @@ class ManualTest {
     for (String name : List.of("blackboard", "target")) {
       Files.createSymbolicLink(folder.resolve(name), Cluster.HOME.resolve(name));
     }
-    var script = new StringBuilder("set -e; PATH=$JAVA_HOME/bin:$PATH\n");
+    try {
+      replay(
+          "tutorial.md", "", line -> line.replace("--nodes 3", "--nodes 3 --port 0 --memory 1500"));
+    } finally {
+      bash("./blackboard cluster down --cluster shop-cluster");
+    }
+  }
+
+  @Test
+  void theClientsSnippetsPrintWhatTheirCommentsShow() throws IOException {
+    String code = String.join("", snippets("client.md", "java"));
+    deployBank("manual-client");
+    String source =
+        """
+        import blackboard.client.*;
+        import java.time.*;
+        import java.util.*;
+        void main() {
+          %s
+          cluster.close();
+        }
+        """
+            .formatted(
+                code.replace("127.0.0.1:7100", Cluster.shared().folder.toString())
+                    .replace("\"bank\"", "\"manual-client\""));
+    Files.writeString(folder.resolve("Manual.java"), source);
+    String jars = Cluster.HOME + "/target/builds/current/lib/blackboard/*";
+    assertThat(bash("$JAVA_HOME/bin/java -cp '" + jars + "' Manual.java").ok().lines())
+        .containsExactlyElementsOf(groups("IO.println.*; // (.*)", code));
+  }
+
+  @Test
+  void theHttpRequestsGetTheRepliesShown() throws IOException {
+    deployBank("manual-http");
+    String space =
+        Cluster.shared().nodes().get(0).get("http").asString() + "/v1/spaces/manual-http";
+    replay(
+        "http.md",
+        "curl() { command curl -sS --noproxy '*' \"$@\"; echo; }",
+        line -> line.startsWith("S=") ? "S=" + space : line);
+  }
+
+  @Test
+  void theCommandsPrintWhatIsShown() throws IOException {
+    deployBank("manual-commands");
+    replay(
+        "commands.md",
+        "cd '%s'; export BLACKBOARD_CLUSTER='%s' BLACKBOARD_SPACE=manual-commands"
+            .formatted(Cluster.HOME, Cluster.shared().folder),
+        line -> line);
+  }
+
+  @Test
+  void noOtherPageHasJavaAndTheReadmesIsTheBanks() throws IOException {
+    try (Stream<Path> pages = Files.list(Cluster.HOME.resolve("docs"))) {
+      for (String page : pages.map(path -> path.getFileName().toString()).toList()) {
+        if (page.endsWith(".md") && !snippets(page, "java").isEmpty()) {
+          assertThat(page).isIn("model.md", "tutorial.md", "client.md");
+        }
+      }
+    }
+    assertThat(Files.readString(Cluster.HOME.resolve("examples/Bank.java")))
+        .containsIgnoringWhitespaces(snippets("../README.md", "java").toArray(String[]::new));
+  }
+
+  private static void deployBank(String space) {
+    byte[] jar = ProgramJar.read(Cluster.HOME.resolve("examples/Bank.java"));
+    Cluster.shared().client.deploy(space, jar, Deployment.withPartitions(2));
+  }
+
+  /** Runs a page's console commands, and compares their output wherever it shows any. */
+  private void replay(String page, String setUp, UnaryOperator<String> adapt) throws IOException {
+    var script = new StringBuilder("set -e; PATH=$JAVA_HOME/bin:$PATH\n" + setUp + "\n");
     var shown = new StringBuilder();
-    List<String> lines = String.join("", snippets("tutorial.md", "console")).lines().toList();
+    List<String> lines = String.join("", snippets(page, "console")).lines().toList();
     for (int i = 0; i < lines.size(); i++) {
       if (lines.get(i).startsWith("$ ")) {
         boolean showsOutput = i + 1 < lines.size() && !lines.get(i + 1).startsWith("$ ");
-        script.append(
-            lines.get(i).substring(2).replace("--nodes 3", "--nodes 3 --port 0 --memory 1500"));
-        script.append(showsOutput ? "\n" : " >&2\n");
+        script.append(adapt.apply(lines.get(i).substring(2))).append(showsOutput ? "\n" : " >&2\n");
       } else {
         shown.append(lines.get(i)).append('\n');
       }
     }
-    try {
-      assertThat(bash(script.toString()).ok()).isEqualTo(shown.toString());
-    } finally {
-      bash("./blackboard cluster down --cluster shop-cluster");
-    }
+    assertThat(bash(script.toString()).ok()).isNotEmpty().isEqualTo(shown.toString());
   }
 
   private Command.Result bash(String script) {

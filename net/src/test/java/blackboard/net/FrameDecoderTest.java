@@ -60,7 +60,8 @@ class FrameDecoderTest {
     byte[] head = Arrays.copyOf(large, 32);
 
     assertThat(first.next(ByteBuffer.wrap(stream, 0, 1000))).isNull();
-    assertThat(decode(second, stream, new SplittableRandom(2))).containsExactly(head, new byte[] {7});
+    assertThat(decode(second, stream, new SplittableRandom(2)))
+        .containsExactly(head, new byte[] {7});
     first.giveRoomBack();
     byte[] more = stream(List.of(large, new byte[300_001], large));
     assertThat(decode(second, Arrays.copyOfRange(more, 8, more.length), new SplittableRandom(3)))
@@ -85,7 +86,9 @@ class FrameDecoderTest {
   }
 
   private static byte[] stream(List<byte[]> frames) {
-    ByteBuffer stream = ByteBuffer.allocate(8 + frames.stream().mapToInt(frame -> 4 + frame.length).sum()).put(FrameDecoder.greeting());
+    ByteBuffer stream =
+        ByteBuffer.allocate(8 + frames.stream().mapToInt(frame -> 4 + frame.length).sum())
+            .put(FrameDecoder.greeting());
     frames.forEach(frame -> stream.putInt(frame.length).put(frame));
     return Arrays.copyOf(stream.array(), stream.position());
   }

@@ -22,8 +22,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
-import java.util.stream.Stream;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -49,7 +49,9 @@ class WebServerTest {
               })
           .post(
               "/later",
-              call -> CompletableFuture.supplyAsync(() -> Response.json("wrote " + writes.incrementAndGet()), call.executor()))
+              call ->
+                  CompletableFuture.supplyAsync(
+                      () -> Response.json("wrote " + writes.incrementAndGet()), call.executor()))
           .get("/visit", _ -> Response.json(visited.complete(true)).now())
           .get("/writes", _ -> Response.json("saw " + writes.get()).now())
           .get("/echo/{word}", call -> Response.json(call.path("word")).now())

@@ -36,7 +36,10 @@ public sealed interface Envelope {
    */
   record Unread(long call, boolean forGood, String reason) implements Envelope {}
 
-  /** The number of the call whose encoding starts with these bytes. Each has it first, at full width. */
+  /**
+   * The number of the call whose encoding starts with these bytes. Each has it first, at full
+   * width.
+   */
   static long callOf(ByteBuffer head) {
     Input in = Input.of(head);
     in.unsigned();

@@ -280,7 +280,8 @@ public final class Host implements Network.Receiver {
         Call call = new Call(this::execute, origin, id);
         call.handle(() -> owner.call(call, body));
       }
-      case Answer _, Redirect _, Envelope.Unread _ -> throw new IllegalArgumentException("not a call: " + envelope);
+      case Answer _, Redirect _, Envelope.Unread _ ->
+          throw new IllegalArgumentException("not a call: " + envelope);
     }
   }
 

@@ -2,7 +2,6 @@ package blackboard.node.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import blackboard.client.BlackboardException;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import blackboard.client.Blackboard;
