@@ -13,7 +13,10 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
-/** The tuples at one key, over a span of versions. Each is decoded when it is first read. */
+/**
+ * The tuples at one key, over a span of versions. Each is decoded when it is first read. Most keys
+ * never change, so the bytes are kept after that, for the next patch, only by a key that has.
+ */
 final class KeyRows<R> implements View<R> {
   private static final int OVERHEAD_BYTES = 200;
   private static final int ROW_OVERHEAD_BYTES = 64;
@@ -29,7 +32,7 @@ final class KeyRows<R> implements View<R> {
    */
   int usedSecond;
 
-  /** Roughly the heap that they take, as bytes and as records. */
+  /** Roughly the heap that they take, as bytes or as records or as both. */
   final long weightBytes;
 
   /** Most tables have only this row, and reading it here saves three misses in the CPU's cache. */
@@ -37,35 +40,47 @@ final class KeyRows<R> implements View<R> {
 
   private final Codec<Object> codec;
   private final long[] rows;
-  private final byte[][] encoded;
+  private final boolean keepsBytes;
+
+  /** Each row's bytes, or null once it is decoded and they are not kept. */
+  private final AtomicReferenceArray<byte @Nullable []> encoded;
+
   private final AtomicReferenceArray<@Nullable Object> decoded;
 
   /**
    * Takes in fetched rows.
    *
-   * @param before what any patches among them apply to
+   * @param before the rows that they replace, which any patches among them apply to
    */
   KeyRows(Codec<Object> codec, long version, List<Reply.Row> fetched, @Nullable KeyRows<R> before) {
     this.codec = codec;
     this.fromVersion = version;
+    this.keepsBytes = before != null;
     this.rows = new long[fetched.size()];
-    this.encoded = new byte[fetched.size()][];
+    this.encoded = new AtomicReferenceArray<>(fetched.size());
     this.decoded = new AtomicReferenceArray<>(fetched.size());
     long weight = OVERHEAD_BYTES;
     for (int i = 0; i < rows.length; i++) {
       Reply.Row row = fetched.get(i);
       rows[i] = row.row();
-      encoded[i] = row.bytes();
-      if (row.patch()) {
-        int old = Arrays.binarySearch(Objects.requireNonNull(before).rows, row.row());
-        boolean unchanged = Patch.isEmpty(row.bytes());
-        encoded[i] =
-            unchanged ? before.encoded[old] : Patch.apply(before.encoded[old], row.bytes());
-        if (unchanged) decoded.set(i, before.decoded.get(old));
-      }
-      weight += 2L * encoded[i].length + ROW_OVERHEAD_BYTES;
+      byte[] bytes = row.patch() ? patched(Objects.requireNonNull(before), row, i) : row.bytes();
+      encoded.set(i, bytes);
+      weight += (keepsBytes ? 2L : 1L) * bytes.length + ROW_OVERHEAD_BYTES;
     }
     this.weightBytes = weight;
+  }
+
+  private byte[] patched(KeyRows<R> before, Reply.Row patch, int index) {
+    int old = Arrays.binarySearch(before.rows, patch.row());
+    byte[] bytes = Objects.requireNonNull(before.encoded.get(old));
+    if (!Patch.isEmpty(patch.bytes())) return Patch.apply(bytes, patch.bytes());
+    decoded.set(index, before.decoded.get(old));
+    return bytes;
+  }
+
+  /** Whether the next version of these rows may come as patches. */
+  boolean takesPatches() {
+    return keepsBytes;
   }
 
   boolean covers(long version) {
@@ -85,7 +100,9 @@ final class KeyRows<R> implements View<R> {
   private R tuple(int index) {
     Object tuple = decoded.get(index);
     if (tuple == null) {
-      decoded.compareAndSet(index, null, codec.decode(encoded[index]));
+      byte[] bytes = encoded.get(index);
+      if (bytes != null) decoded.compareAndSet(index, null, codec.decode(bytes));
+      if (!keepsBytes) encoded.set(index, null);
       tuple = Objects.requireNonNull(decoded.get(index));
     }
     return (R) tuple;

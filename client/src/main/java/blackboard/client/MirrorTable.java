@@ -48,7 +48,7 @@ final class MirrorTable {
     }
   }
 
-  /** A key to fetch, and the rows that a patch may be sent against. */
+  /** A key to fetch, and the rows that it had, which a patch may be sent against. */
   private record Wanted(
       Key key, @Nullable KeyRows<Object> before, CompletableFuture<KeyRows<Object>> rows) {}
 
@@ -130,10 +130,10 @@ final class MirrorTable {
         }
         if (mirror.second - rows.usedSecond > WARM_SECONDS && mirror.isCrowded()) {
           evict(key);
-        } else if (current && !changes.unknown().get(partitionOf(key))) {
+        } else if (current && rows.takesPatches() && !changes.unknown().get(partitionOf(key))) {
           warming.add(want(key, rows, next, patched));
         } else {
-          warming.add(want(key, null, next, whole));
+          warming.add(want(key, rows, next, whole));
         }
       }
     }

@@ -1,10 +1,14 @@
 package meridian.bench;
 
+import blackboard.web.WebServer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -56,12 +60,43 @@ public final class Bench {
     var start = new StartingState(graph, services, progress);
     var history = new History(graph, start.weights(plan.reset()));
     List<Origin> origins = start.origins();
+    if (plan.warmUpSeconds() == 0) {
+      practise(origins);
+    }
+    // A cluster that has had traffic gets other traffic, which would else change nothing.
+    Offered offered = offer(origins, start.run() * 1000, cluster);
+    Shared shared = offered.shared();
+    TrafficLane traffic = offered.traffic();
+    long knownRun = traffic.recordInto(history);
+    List<Answer> answers =
+        shared.samples.answers().stream().filter(answer -> answer.run() <= knownRun).toList();
+    progress.accept("Checking %,d answers against Dijkstra".formatted(answers.size()));
+    var check =
+        new Report.Check(answers.size(), history.faults(answers), knownRun == Long.MAX_VALUE);
+    return Report.of(graph.edgeCount(), shared, traffic, lookupLanes, meter, check);
+  }
+
+  /** Has the driver's own code compiled, so that a run with no warm-up measures the services. */
+  private void practise(List<Origin> origins) throws InterruptedException {
+    progress.accept("Warming up the driver alone");
+    try (WebServer standIn = StandIn.start()) {
+      var client = new ServiceClient(URI.create(standIn.url()), Optional.empty());
+      var idle = new Meter(List.of(), Optional.empty(), "");
+      new Bench(graph, workload, List.of(client), plan.practice(), idle, _ -> {})
+          .offer(origins, 0, Optional.empty());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private record Offered(Shared shared, TrafficLane traffic) {}
+
+  private Offered offer(List<Origin> origins, long seed, Optional<LocalCluster> cluster)
+      throws InterruptedException {
     int laneCount = (int) Math.ceil(plan.lookupsPerSecond() / LOOKUPS_PER_THREAD);
     EventLoopGroup threads =
         new MultiThreadIoEventLoopGroup(
             laneCount + 1, new DefaultThreadFactory("bench", true), NioIoHandler.newFactory());
-    // A cluster that has had traffic gets other traffic, which would else change nothing.
-    long seed = start.run() * 1000;
     var updates = workload.traffic(seed);
     updates.nextAtHub();
     var shared = new Shared(plan, services.size(), graph.vertexCount());
@@ -88,13 +123,7 @@ public final class Bench {
     } finally {
       var _ = threads.shutdownGracefully(0, 5, TimeUnit.SECONDS).await();
     }
-    long knownRun = traffic.recordInto(history);
-    List<Answer> answers =
-        shared.samples.answers().stream().filter(answer -> answer.run() <= knownRun).toList();
-    progress.accept("Checking %,d answers against Dijkstra".formatted(answers.size()));
-    var check =
-        new Report.Check(answers.size(), history.faults(answers), knownRun == Long.MAX_VALUE);
-    return Report.of(graph.edgeCount(), shared, traffic, lookupLanes, meter, check);
+    return new Offered(shared, traffic);
   }
 
   private List<HttpPool> pools(EventLoop loop) {

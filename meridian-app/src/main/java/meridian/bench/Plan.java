@@ -39,6 +39,11 @@ public record Plan(
     }
   }
 
+  /** A few seconds at the same rates. */
+  Plan practice() {
+    return new Plan(updatesPerSecond, lookupsPerSecond, 3, 2, List.of(), 0, skipped, checks, false);
+  }
+
   /** The share of the full rates; they reach it two thirds of the way through the warm-up. */
   double ramp(double second) {
     return second >= 0 ? 1 : Math.clamp(1.5 * (1 + second / warmUpSeconds), 0.05, 1);

@@ -153,7 +153,7 @@ public final class BenchCommand implements Callable<Integer> {
     try (Blackboard connected = cluster.address == null ? null : cluster.connect()) {
       var meter = new Meter(services, Optional.ofNullable(connected), cluster.space);
       Graph graph = graphs.read(file, progress);
-      Heap.suit(graph.edgeCount() * 30L + rate * seconds * 20);
+      Heap.prepare(graph.edgeCount() * 30L + rate * seconds * 20);
       report =
           new Bench(graph, Workload.of(graph, seed), services, plan, meter, progress).run(local);
     }

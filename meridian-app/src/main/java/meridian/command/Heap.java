@@ -2,17 +2,38 @@ package meridian.command;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.stream.IntStream;
 
 /** Keeps the concurrent collector from filling all the heap it may have with garbage. */
 final class Heap {
-  private static final long ROOM_BYTES = 3L << 30;
+  private static final long LEAST_ROOM_BYTES = 256L << 20;
+  private static final long MOST_ROOM_BYTES = 4L << 30;
+  private static final int BLOCK_BYTES = 64 << 10;
 
   private Heap() {}
 
   /** Asks for a heap that suits this much live data. It can still grow to its maximum. */
   static void suit(long liveBytes) {
-    long bytes = Math.min(Runtime.getRuntime().maxMemory(), 2 * liveBytes + ROOM_BYTES);
     ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-        .setVMOption("SoftMaxHeapSize", Long.toString(bytes));
+        .setVMOption("SoftMaxHeapSize", Long.toString(bytesFor(liveBytes)));
+  }
+
+  /**
+   * Also uses that heap once. In a virtual machine the first touch of a gigabyte can take seconds,
+   * which requests would otherwise wait for.
+   */
+  static void prepare(long liveBytes) {
+    suit(liveBytes);
+    System.gc();
+    Runtime runtime = Runtime.getRuntime();
+    long wanted = Math.min(bytesFor(liveBytes), runtime.maxMemory() / 4 * 3);
+    long unused = wanted - (runtime.totalMemory() - runtime.freeMemory());
+    byte[][] blocks = new byte[(int) (Math.max(0, unused) / BLOCK_BYTES)][];
+    IntStream.range(0, blocks.length).parallel().forEach(i -> blocks[i] = new byte[BLOCK_BYTES]);
+  }
+
+  private static long bytesFor(long liveBytes) {
+    long room = Math.clamp(32 * liveBytes, LEAST_ROOM_BYTES, MOST_ROOM_BYTES);
+    return Math.min(Runtime.getRuntime().maxMemory(), liveBytes / 4 * 5 + room);
   }
 }

@@ -40,7 +40,7 @@ public final class RouteCommand implements Callable<Integer> {
   private boolean json;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     if ((from == null) == (origin == null)) {
       throw new BadInputException("give either --from or --origin");
     }

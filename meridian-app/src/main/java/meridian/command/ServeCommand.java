@@ -2,6 +2,7 @@ package meridian.command;
 
 import blackboard.client.Blackboard;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import meridian.service.Service;
 import picocli.CommandLine.Command;
@@ -28,6 +29,13 @@ public final class ServeCommand implements Callable<Integer> {
   @Option(names = "--cache-mib", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   private long cacheMib = Service.Options.usualCacheBytes() >> 20;
 
+  @Option(
+      names = "--warm-up",
+      paramLabel = "SECONDS",
+      description =
+          "The longest to prepare for full load before listening. Default: ${DEFAULT-VALUE}.")
+  private int warmUp = 20;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     int heapMib = (int) (Runtime.getRuntime().maxMemory() >> 20);
@@ -38,9 +46,11 @@ public final class ServeCommand implements Callable<Integer> {
             Flags.within("--threads", threads, 1, 1024),
             (long) Flags.within("--cache-mib", cacheMib, 1, heapMib) << 20,
             true,
+            Duration.ofSeconds(Flags.within("--warm-up", warmUp, 0, 3600)),
             cluster.credentials());
     try (Blackboard connected = cluster.connect();
-        var service = new Service(connected, cluster.space, options, new Progress())) {
+        var service =
+            new Service(connected, cluster.space, options, new Progress(), Heap::prepare)) {
       System.out.println("Serving on " + service.url());
       while (true) {
         Heap.suit(service.cachedBytes());

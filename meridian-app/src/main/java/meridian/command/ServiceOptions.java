@@ -22,7 +22,7 @@ final class ServiceOptions {
 
   @Mixin private ClusterOptions cluster = new ClusterOptions();
 
-  int use(ToIntFunction<ServiceClient> action) throws IOException {
+  int use(ToIntFunction<ServiceClient> action) throws IOException, InterruptedException {
     if ((url == null) == (cluster.address == null)) {
       throw new BadInputException("give either --cluster or --url");
     }

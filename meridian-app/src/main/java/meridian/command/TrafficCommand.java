@@ -39,7 +39,7 @@ public final class TrafficCommand implements Callable<Integer> {
   private final LongArrayList lines = new LongArrayList();
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     try (InputStream in = file.equals("-") ? System.in : InputFiles.open(Path.of(file))) {
       if (speeds) {
         TrafficCsv.readSpeeds(

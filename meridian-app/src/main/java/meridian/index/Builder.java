@@ -47,9 +47,7 @@ final class Builder {
     this.names = new long[graph.vertexCount()];
     name(root);
     this.origins =
-        origins.stream()
-            .map(origin -> RoadIndex.standing(origin, id -> names[vertexOf(graph, id)]))
-            .toList();
+        origins.stream().map(origin -> RoadIndex.standing(origin, this::nameOfId)).toList();
     for (Standing origin : this.origins) {
       origin
           .membersByCell()
@@ -80,6 +78,10 @@ final class Builder {
   /** Refuses origins that could not be built. */
   static void check(Graph graph, List<Origin> origins) {
     origins.forEach(origin -> RoadIndex.standing(origin, id -> vertexOf(graph, id)));
+  }
+
+  long nameOfId(long id) {
+    return names[vertexOf(graph, id)];
   }
 
   private static int vertexOf(Graph graph, long id) {

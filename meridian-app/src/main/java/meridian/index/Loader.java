@@ -32,6 +32,11 @@ public final class Loader {
   /** Smaller graphs load too quickly to need percentages. */
   private static final int LARGE_GRAPH = 1_000_000;
 
+  /** A smaller graph is someone trying things out, who would rather not wait. */
+  private static final int LEAST_EDGES_TO_TRY = 200_000;
+
+  private static final int TRIAL_RUNS = 100;
+
   private enum State {
     ABSENT,
     UNFINISHED,
@@ -71,10 +76,14 @@ public final class Loader {
     var builder =
         new Builder(
             graph, origins, Dealer.deal(cells, space.spec().partitions()), sizes.widestBoundary());
-    Upload upload = new Upload(space.async());
+    Upload upload = new Upload(space.async()::write);
     Catalog catalog = builder.build(upload::add, percentages("building and saving cells", graph));
     upload.finish();
     space.freshVersion();
+    if (graph.edgeCount() >= LEAST_EDGES_TO_TRY) {
+      progress.accept("trying out the rules");
+      new TrialRuns(graph, rows -> TrafficBatch.of(rows, builder::nameOfId), space).run(TRIAL_RUNS);
+    }
     space.write(catalog);
     space.freshVersion();
   }

@@ -10,10 +10,12 @@ import blackboard.client.Space;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.LongUnaryOperator;
+import java.util.random.RandomGenerator;
 import meridian.graph.BadInputException;
 import meridian.graph.Origin;
 import meridian.graph.TrafficRow;
@@ -72,12 +74,40 @@ public final class RoadIndex {
   /**
    * Fetches about {@code maxBytes} of the index into a mirror, upper cells first, and waits for it.
    *
+   * @return the names of the origins
    * @throws NotLoadedException unless a load has finished
    */
-  public static void warm(Space space, Mirror mirror, long maxBytes) {
+  public static List<String> warm(Space space, Mirror mirror, long maxBytes) {
     new Warming(mirror, of(mirror.latest()).catalog, maxBytes).run();
     long[] sources = space.scan(Match.of(Standing.class)).mapToLong(Standing::source).toArray();
-    mirror.latest().prefetch(Standing.class, sources);
+    return mirror.latest().compute(view -> of(view).originNames(sources)).join();
+  }
+
+  private List<String> originNames(long[] sources) {
+    tables.prefetch(Standing.class, sources);
+    return Arrays.stream(sources)
+        .mapToObj(source -> tables.get(Standing.class, source))
+        .filter(Objects::nonNull)
+        .map(Standing::name)
+        .toList();
+  }
+
+  /** Two vertices at random from one cell of about this level. The graph must have a vertex. */
+  public long[] randomPair(RandomGenerator random, int level) {
+    Shape cell = descend(tables.shape(catalog.root()), level, random);
+    return new long[] {randomVertex(cell, random), randomVertex(cell, random)};
+  }
+
+  private long randomVertex(Shape cell, RandomGenerator random) {
+    long[] ids = tables.places(descend(cell, 0, random).cell()).ids();
+    return ids.length == 0 ? catalog.firstIds()[0] : ids[random.nextInt(ids.length)];
+  }
+
+  private Shape descend(Shape from, int level, RandomGenerator random) {
+    long[] children = from.children().cells();
+    return Names.level(from.cell()) <= level || children.length == 0
+        ? from
+        : descend(tables.shape(children[random.nextInt(children.length)]), level, random);
   }
 
   public long vertexCount() {

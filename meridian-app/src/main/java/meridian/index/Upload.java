@@ -1,6 +1,5 @@
 package meridian.index;
 
-import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Saved;
@@ -11,6 +10,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /** Writes tuples from many threads, in batches, and holds the threads back if the cluster lags. */
 final class Upload {
@@ -23,7 +23,7 @@ final class Upload {
   private static final Executor LATER =
       CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS, Thread::startVirtualThread);
 
-  private final AsyncSpace space;
+  private final Function<List<Record>, CompletableFuture<Saved>> writer;
   private final Semaphore room = new Semaphore(BATCHES_IN_FLIGHT);
 
   /** Completes only with the first write that fails. */
@@ -31,8 +31,8 @@ final class Upload {
 
   private List<Record> batch = new ArrayList<>();
 
-  Upload(AsyncSpace space) {
-    this.space = space;
+  Upload(Function<List<Record>, CompletableFuture<Saved>> writer) {
+    this.writer = writer;
   }
 
   void add(Record tuple) {
@@ -82,8 +82,8 @@ final class Upload {
    * Batches of large cells can fill the client's own queue, and a refused write changed nothing.
    */
   private CompletableFuture<Saved> write(List<Record> tuples, long firstTriedNanos) {
-    return space
-        .write(tuples)
+    return writer
+        .apply(tuples)
         .exceptionallyCompose(error -> {
           Throwable cause = error instanceof CompletionException ? error.getCause() : error;
           boolean busy = cause instanceof Refused refused && refused.reason() == Reason.BUSY;

@@ -9,14 +9,17 @@ import blackboard.web.Call;
 import blackboard.web.HttpError;
 import blackboard.wire.space.SpaceSpec;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -44,7 +47,10 @@ final class Link implements AutoCloseable {
   private final String name;
   private final Service.Options options;
   private final Consumer<String> log;
-  private final Thread follower;
+  private final Consumer<List<String>> rehearse;
+  private final Thread follower =
+      Thread.ofPlatform().daemon().name("follow-space").unstarted(this::follow);
+  private final CountDownLatch firstWarming = new CountDownLatch(1);
   private final AtomicInteger waiting = new AtomicInteger();
   private final Semaphore longJobs = new Semaphore(MAX_LONG_JOBS);
   private final ExecutorService longJobThreads =
@@ -54,19 +60,32 @@ final class Link implements AutoCloseable {
   private volatile boolean warm;
   private volatile boolean closed;
 
-  Link(Blackboard cluster, String name, Service.Options options, Consumer<String> log) {
+  /** {@code rehearse} is given the origins' names each time that a cache has been filled. */
+  Link(
+      Blackboard cluster,
+      String name,
+      Service.Options options,
+      Consumer<String> log,
+      Consumer<List<String>> rehearse) {
     this.cluster = cluster;
     this.name = name;
     this.options = options;
     this.log = log;
+    this.rehearse = rehearse;
+  }
+
+  /** Returns when the service is warm, or cannot be made so now, or has had its time to try. */
+  void start() throws InterruptedException {
     refresh();
-    follower = Thread.ofPlatform().daemon().name("follow-space").start(this::follow);
+    follower.start();
+    var _ = firstWarming.await(options.warmUp().toMillis(), TimeUnit.MILLISECONDS);
   }
 
   private void follow() {
     try {
       while (!closed) {
         warmUp();
+        firstWarming.countDown();
         Thread.sleep(POLL);
         refresh();
       }
@@ -115,10 +134,15 @@ final class Link implements AutoCloseable {
     }
     try {
       long start = System.nanoTime();
-      RoadIndex.warm(now.space(), now.mirror(), options.cacheBytes());
+      List<String> origins = RoadIndex.warm(now.space(), now.mirror(), options.cacheBytes());
+      log.accept(
+          "Cached %,d MiB in %.1f s"
+              .formatted(cachedBytes() >> 20, (double) (System.nanoTime() - start) / 1e9));
+      rehearse.accept(origins);
       warm = true;
       log.accept(
-          "The cache is warm, after %.1f s".formatted((double) (System.nanoTime() - start) / 1e9));
+          "The service is warm, after %.1f s"
+              .formatted((double) (System.nanoTime() - start) / 1e9));
     } catch (NotLoadedException | BlackboardException | CompletionException _) {
       // Still loading, or the cluster did not answer; the next round goes on from what is cached.
     }

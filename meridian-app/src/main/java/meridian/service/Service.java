@@ -1,8 +1,11 @@
 package meridian.service;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
 import blackboard.client.MirrorView;
+import blackboard.client.Saved;
 import blackboard.net.Credentials;
 import blackboard.web.HttpError;
 import blackboard.web.Metrics;
@@ -10,14 +13,17 @@ import blackboard.web.Response;
 import blackboard.web.Routes;
 import blackboard.web.WebServer;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import meridian.graph.BadInputException;
 import meridian.index.NotFoundException;
 import meridian.index.NotLoadedException;
@@ -33,6 +39,7 @@ public final class Service implements AutoCloseable {
    *
    * @param port 0 for any free one
    * @param warm whether to fill the cache ahead of the lookups
+   * @param warmUp how long that may keep the service from listening
    * @param credentials for TLS and the token, which any host but a loopback address needs
    */
   public record Options(
@@ -41,11 +48,13 @@ public final class Service implements AutoCloseable {
       int threads,
       long cacheBytes,
       boolean warm,
+      Duration warmUp,
       Optional<Credentials> credentials) {
 
     /** For a service that a command starts for its own use. */
     public static Options privately(boolean warm) {
-      return new Options("127.0.0.1", 0, 2, usualCacheBytes(), warm, Optional.empty());
+      return new Options(
+          "127.0.0.1", 0, 2, usualCacheBytes(), warm, Duration.ZERO, Optional.empty());
     }
 
     public static long usualCacheBytes() {
@@ -53,26 +62,58 @@ public final class Service implements AutoCloseable {
     }
   }
 
+  private final Options options;
+  private final LongConsumer cacheFilled;
   private final Link link;
   private final Lookups lookups;
   private final Traffic traffic;
   private final WebServer server;
 
   public Service(Blackboard cluster, String space, Options options, Consumer<String> log)
-      throws IOException {
-    link = new Link(cluster, space, options, log);
+      throws IOException, InterruptedException {
+    this(cluster, space, options, log, _ -> {});
+  }
+
+  /** {@code cacheFilled} is told the cache's bytes each time that a graph has been fetched. */
+  public Service(
+      Blackboard cluster,
+      String space,
+      Options options,
+      Consumer<String> log,
+      LongConsumer cacheFilled)
+      throws IOException, InterruptedException {
+    this.options = options;
+    this.cacheFilled = cacheFilled;
+    link = new Link(cluster, space, options, log, this::rehearse);
     lookups = new Lookups(link);
     traffic = new Traffic(link);
-    var security = options.credentials().map(WebServer.Security::of);
     try {
-      server =
-          WebServer.start(
-              new WebServer.Options(
-                  options.host(), options.port(), options.threads(), MAX_BODY_BYTES, security),
-              routes());
-    } catch (IOException e) {
+      link.start();
+      server = listen(options.host(), options.port(), routes());
+    } catch (IOException | InterruptedException e) {
       link.close();
       throw e;
+    }
+  }
+
+  private WebServer listen(String host, int port, Routes routes) throws IOException {
+    var security = options.credentials().map(WebServer.Security::of);
+    return WebServer.start(
+        new WebServer.Options(host, port, options.threads(), MAX_BODY_BYTES, security), routes);
+  }
+
+  /** Gives way as soon as a real lookup comes. */
+  private void rehearse(List<String> origins) {
+    cacheFilled.accept(link.cachedBytes());
+    var unsaved =
+        new Traffic(link, (_, tuples) -> completedFuture(new Saved(new long[tuples.size()])));
+    long realLookups = lookups.count.sum();
+    String loopback = InetAddress.getLoopbackAddress().getHostAddress();
+    try (WebServer stage = listen(loopback, 0, routes(new Lookups(link), unsaved))) {
+      new Rehearsal(link, origins, options.credentials(), stage.port())
+          .run(Math.ceilDiv(options.threads(), 2), () -> lookups.count.sum() == realLookups);
+    } catch (IOException _) {
+      // The service works without it, only more slowly at first.
     }
   }
 
@@ -84,14 +125,19 @@ public final class Service implements AutoCloseable {
     return link.cachedBytes();
   }
 
+  private static Routes routes(Lookups lookups, Traffic traffic) {
+    return new Routes()
+        .get("/v1/route", lookups::route)
+        .post("/v1/traffic", traffic::postWeights)
+        .translating(Service::translate);
+  }
+
   private Routes routes() {
     var origins = new Origins(link);
     Routes routes =
-        new Routes()
-            .post("/v1/traffic", traffic::postWeights)
+        routes(lookups, traffic)
             .post("/v1/speeds", traffic::postSpeeds)
             .get("/v1/traffic", traffic::changes)
-            .get("/v1/route", lookups::route)
             .get("/v1/table", lookups::table)
             .get("/v1/reach", origins::reach)
             .get("/v1/origins", origins::list)
@@ -100,8 +146,7 @@ public final class Service implements AutoCloseable {
             .get("/v1/status", _ -> link.latest().compute(this::status))
             .get("/health", _ -> Response.json(Map.of("healthy", true)).now())
             .get("/ready", _ -> ready())
-            .get("/metrics", _ -> metrics().now())
-            .translating(Service::translate);
+            .get("/metrics", _ -> metrics().now());
     MapPage.addTo(routes, link);
     return routes;
   }

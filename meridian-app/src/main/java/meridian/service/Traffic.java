@@ -37,11 +37,22 @@ final class Traffic {
 
   private record Receipt(List<@Nullable Long> runs, List<Rejection> rejected) {}
 
+  /** Writes a request's tuples. */
+  interface Saver {
+    CompletableFuture<Saved> save(Call call, List<Record> tuples);
+  }
+
   private final Link link;
+  private final Saver saver;
   final LongAdder savedRows = new LongAdder();
 
   Traffic(Link link) {
+    this(link, (call, tuples) -> writer(link, call).write(tuples));
+  }
+
+  Traffic(Link link, Saver saver) {
     this.link = link;
+    this.saver = saver;
   }
 
   CompletableFuture<Response> postWeights(Call call) {
@@ -111,7 +122,6 @@ final class Traffic {
 
   private CompletableFuture<Response> post(
       Call call, BiFunction<ByteArrayInputStream, RoadIndex, TrafficBatch> reader) {
-    AsyncSpace space = writer(link, call);
     MirrorView latest = link.latest();
     Function<MirrorView, TrafficBatch> prepare =
         view -> reader.apply(new ByteArrayInputStream(call.body()), RoadIndex.of(view));
@@ -119,8 +129,8 @@ final class Traffic {
         (call.body().length < LARGE_BODY_BYTES
                 ? latest.compute(prepare)
                 : link.longJob(CompletableFuture.completedFuture(latest), prepare))
-            .thenCompose(
-                batch -> space.write(batch.tuples()).thenApply(saved -> receipt(batch, saved))));
+            .thenCompose(batch ->
+                saver.save(call, batch.tuples()).thenApply(saved -> receipt(batch, saved))));
   }
 
   static AsyncSpace writer(Link link, Call call) {

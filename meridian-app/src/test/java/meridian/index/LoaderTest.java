@@ -9,6 +9,7 @@ import blackboard.client.BlackboardException;
 import blackboard.client.Deployment;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
+import blackboard.client.MirrorView;
 import blackboard.client.Space;
 import blackboard.node.Embedded;
 import java.time.Duration;
@@ -103,6 +104,59 @@ class LoaderTest {
     loader("half").load(road(3), List.of(), false);
     assertThat(endToEnd("half")).isEqualTo(2997);
     assertThat(RoadIndex.origins(space("half"))).isEmpty();
+  }
+
+  /** A lookup that misses the cache is finished on another thread. */
+  private static long timeWithoutAMiss(MirrorView view, String origin) {
+    Thread caller = Thread.currentThread();
+    return view.compute(
+            cached -> {
+              assertThat(Thread.currentThread()).isSameAs(caller);
+              return RoadIndex.of(cached).route(origin, 1000, true).time();
+            })
+        .join();
+  }
+
+  @Test
+  void aWarmMirrorHasTheOriginsAndStaysWarmUnderTraffic() {
+    var origins =
+        List.of(
+            new Origin("one", new long[] {1}, OptionalLong.empty()),
+            new Origin("set", new long[] {1, 500}, OptionalLong.empty()));
+    loader("warm").load(road(1), origins, false);
+    Space space = space("warm");
+    try (Mirror mirror = space.mirror(1 << 30, RoadIndex.TABLES)) {
+      mirror.fresh(WAIT).join();
+      assertThat(RoadIndex.warm(space, mirror, 1 << 30)).containsExactlyInAnyOrder("one", "set");
+      assertThat(timeWithoutAMiss(mirror.latest(), "one")).isEqualTo(999);
+      // A row comes whole when it first changes, and as a patch from then on.
+      for (int weight = 2; weight < 6; weight++) {
+        MirrorView before = mirror.latest();
+        space.write(
+            RoadIndex.of(before).traffic(List.of(new TrafficRow(700, 701, weight))).tuples());
+        MirrorView after = mirror.fresh(WAIT).join();
+        assertThat(timeWithoutAMiss(after, "set")).isEqualTo(499 + weight);
+        assertThat(timeWithoutAMiss(before, "set")).isEqualTo(498 + weight);
+      }
+    }
+  }
+
+  @Test
+  void trialRunsLeaveEveryWeightAsItWasLoaded() {
+    loader("tried").load(road(8), List.of(), false);
+    Space space = space("tried");
+    try (Mirror mirror = space.mirror(1 << 30, RoadIndex.TABLES)) {
+      MirrorView loaded = mirror.fresh(WAIT).join();
+      new TrialRuns(
+              road(8),
+              rows -> mirror.latest().compute(view -> RoadIndex.of(view).traffic(rows)).join(),
+              space)
+          .run(2);
+      MirrorView tried = mirror.fresh(WAIT).join();
+      assertThat(tried.version()).isGreaterThanOrEqualTo(loaded.version() + 2);
+      assertThat(RoadIndex.of(tried).changes(OptionalLong.empty(), 10).rows()).isEmpty();
+      assertThat(RoadIndex.of(tried).route(1, 1000, false).time()).isEqualTo(8 * 999);
+    }
   }
 
   @Test

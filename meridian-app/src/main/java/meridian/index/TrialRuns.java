@@ -1,0 +1,60 @@
+package meridian.index;
+
+import blackboard.client.Space;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import meridian.graph.Graph;
+import meridian.graph.TrafficRow;
+
+/**
+ * Speeds up some roads and resets them, before the catalog lets anyone see the graph. The nodes
+ * compile the rules meanwhile; uncompiled, the first runs of real traffic would take seconds.
+ */
+final class TrialRuns {
+  private static final Duration LONGEST = Duration.ofSeconds(6);
+  private static final int ROWS_PER_RUN = 2000;
+
+  private final Graph graph;
+  private final Function<List<TrafficRow>, TrafficBatch> batches;
+  private final Space space;
+  private final SplittableRandom random = new SplittableRandom(0);
+
+  TrialRuns(Graph graph, Function<List<TrafficRow>, TrafficBatch> batches, Space space) {
+    this.graph = graph;
+    this.batches = batches;
+    this.space = space;
+  }
+
+  /** Returns when every weight is the loaded one again, in a finished run. */
+  void run(int mostRuns) {
+    long endNanos = System.nanoTime() + LONGEST.toNanos();
+    for (int run = 0; run < mostRuns && System.nanoTime() - endNanos < 0; run += 2) {
+      List<TrafficRow> rows = fasterRoads();
+      apply(rows);
+      apply(rows.stream().map(r -> new TrafficRow(r.from(), r.to(), TrafficRow.RESET)).toList());
+    }
+  }
+
+  private List<TrafficRow> fasterRoads() {
+    List<TrafficRow> rows = new ArrayList<>();
+    for (int i = 0; i < ROWS_PER_RUN; i++) {
+      int tail = random.nextInt(graph.vertexCount());
+      int edge = graph.firstEdge()[tail];
+      if (edge < graph.firstEdge()[tail + 1]) {
+        long head = graph.ids()[graph.heads()[edge]];
+        rows.add(new TrafficRow(graph.ids()[tail], head, graph.weights()[edge] / 2));
+      }
+    }
+    return rows;
+  }
+
+  private void apply(List<TrafficRow> rows) {
+    Upload upload = new Upload(space.async()::write);
+    batches.apply(rows).tuples().forEach(upload::add);
+    upload.finish();
+    space.freshVersion();
+  }
+}
