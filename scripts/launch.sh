@@ -112,6 +112,8 @@ launch() {
   shift 2
   find_jdk
   find_jars
+  # Without a locale, as under cron, the JVM would garble every argument that is not ASCII.
+  [[ $(locale charmap 2>/dev/null) != ANSI_X3.4-1968 ]] || export LC_ALL=C.UTF-8
   read -ra options <<<"${BLACKBOARD_JAVA_OPTS:-}"
   # JvmFlags says why allocation merges are left alone.
   exec "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED \

@@ -111,6 +111,24 @@ class ManualTest {
   }
 
   @Test
+  void aCommandKeepsItsTextWithoutALocale() {
+    Cluster.shared()
+        .client
+        .deploy(
+            "manual-text",
+            ProgramJar.read(Cluster.HOME.resolve("examples/Jobs.java")),
+            Deployment.withPartitions(1));
+    String script =
+        """
+        export LC_ALL=C BLACKBOARD_CLUSTER='%s' BLACKBOARD_SPACE=manual-text; cd '%s'
+        ./blackboard write Progress $'{"batch":"caf\\xc3\\xa9","done":1}' >&2
+        ./blackboard read Progress $'batch=caf\\xc3\\xa9'
+        """
+            .formatted(Cluster.shared().folder, Cluster.HOME);
+    assertThat(bash(script).ok()).isEqualTo("{\"batch\":\"café\",\"done\":1}\n");
+  }
+
+  @Test
   void noOtherPageHasJavaAndTheReadmesIsTheBanks() throws IOException {
     try (Stream<Path> pages = Files.list(Cluster.HOME.resolve("docs"))) {
       for (String page : pages.map(path -> path.getFileName().toString()).toList()) {

@@ -74,6 +74,11 @@ final class LoadMeter {
     return gauge == null ? 0 : gauge.partition.load().sizeBytes();
   }
 
+  long parked(Group group) {
+    Gauge gauge = gauges.get(group);
+    return gauge == null ? 0 : gauge.partition.load().parked();
+  }
+
   NodeLoad latest() {
     return latest;
   }

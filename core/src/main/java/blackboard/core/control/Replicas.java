@@ -297,7 +297,8 @@ final class Replicas {
               current(status),
               status.reason(),
               isReady(status.group()),
-              meter.sizeBytes(status.group())));
+              meter.sizeBytes(status.group()),
+              meter.parked(status.group())));
     }
     return all;
   }

@@ -1,5 +1,6 @@
 package blackboard.core.partition;
 
+import blackboard.core.engine.Tuples;
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Image;
 import blackboard.core.machine.Leadership;
@@ -30,12 +31,13 @@ public final class Partition implements Machine {
   private static final long TRIM_MILLIS = 1000;
 
   /**
-   * Figures for balancing.
+   * Figures for balancing and for status.
    *
    * @param busyNanos the time spent leading, in all terms
    * @param backlog the tasks that wait for their turn, if this replica leads
+   * @param parked the tasks that have failed, if this replica leads
    */
-  public record Load(long busyNanos, long backlog, long sizeBytes) {}
+  public record Load(long busyNanos, long backlog, long parked, long sizeBytes) {}
 
   private record Term(Leader leader, Log log) {}
 
@@ -50,7 +52,7 @@ public final class Partition implements Machine {
   private long earlierBusyNanos;
   private long trimNanos;
   private boolean mayTrimLater;
-  private volatile Load load = new Load(0, 0, 0);
+  private volatile Load load = new Load(0, 0, 0, 0);
 
   /** Only the parts of {@code spec} that no revision changes are used. */
   public Partition(Group group, SpaceSpec spec, Surroundings surroundings) {
@@ -144,10 +146,11 @@ public final class Partition implements Machine {
     }
     load =
         term == null
-            ? new Load(earlierBusyNanos, 0, committed.sizeBytes())
+            ? new Load(earlierBusyNanos, 0, 0, committed.sizeBytes())
             : new Load(
                 earlierBusyNanos + term.leader.busyNanos(),
                 term.leader.backlog(),
+                Tuples.parkedCount(term.log.newest()),
                 committed.sizeBytes());
     return mayTrimLater || committed.isBehind() ? Math.min(dueMillis, TRIM_MILLIS) : dueMillis;
   }

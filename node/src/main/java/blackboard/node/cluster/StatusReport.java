@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +51,8 @@ record StatusReport(
       long backlog,
       long sizeBytes) {}
 
-  record SpaceLine(String name, int revision, int partitions, long healthyPartitions) {}
+  record SpaceLine(
+      String name, int revision, int partitions, long healthyPartitions, long failedTasks) {}
 
   static StatusReport of(Optional<Health> health, Optional<LocalCluster> local) {
     TreeSet<Integer> localIds = new TreeSet<>(local.map(LocalCluster::nodes).orElse(List.of()));
@@ -71,11 +73,26 @@ record StatusReport(
               .count();
       spaces.add(
           new SpaceLine(
-              space.spec().name(), space.spec().revision(), space.partitions().size(), healthy));
+              space.spec().name(),
+              space.spec().revision(),
+              space.partitions().size(),
+              healthy,
+              failedTasks(found, space.spec().id())));
     }
     long moves = found.groups().stream().filter(group -> !group.placement().settled()).count();
     return new StatusReport(
         found.healthy(), found.available(), moves, nodes, spaces, found.problems());
+  }
+
+  /** A deposed leader may not know it yet, so each partition is counted once. */
+  private static long failedTasks(Health health, int space) {
+    return health.nodes().values().stream()
+        .flatMap(node -> node.replicas().stream())
+        .filter(replica -> replica.group().space() == space)
+        .collect(Collectors.toMap(NodeStatus.Replica::group, NodeStatus.Replica::parked, Math::max))
+        .values()
+        .stream()
+        .reduce(0L, Long::sum);
   }
 
   private static NodeLine line(int id, Optional<Health> health, Optional<LocalCluster> local) {
@@ -128,8 +145,14 @@ record StatusReport(
     out.println();
     for (SpaceLine space : spaces) {
       out.printf(
-          "space %s: revision %d, %d of %d partitions healthy%n",
-          space.name(), space.revision(), space.healthyPartitions(), space.partitions());
+          "space %s: revision %d, %d of %d partitions healthy%s%n",
+          space.name(),
+          space.revision(),
+          space.healthyPartitions(),
+          space.partitions(),
+          space.failedTasks() == 0
+              ? ""
+              : "; failed tasks: " + space.failedTasks() + ", which 'blackboard parked' lists");
     }
     problems.stream().limit(PROBLEMS_SHOWN).forEach(out::println);
     if (problems.size() > PROBLEMS_SHOWN) {

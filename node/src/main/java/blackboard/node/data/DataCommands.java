@@ -1,7 +1,6 @@
 package blackboard.node.data;
 
 import static blackboard.node.data.Documents.object;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import blackboard.client.BlackboardException;
 import blackboard.client.Events;
@@ -28,7 +27,6 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init")
 public final class DataCommands {
   private static final int PAGE = 10_000;
-  private static final String WAIT = "How long to wait for a match. Default: ${DEFAULT-VALUE}.";
   private static final String EXIT = "Exits with 3 if there is none.";
 
   private DataCommands() {}
@@ -56,7 +54,7 @@ public final class DataCommands {
     @Override
     boolean run(Space space) throws IOException {
       if (text.isPresent()) {
-        save(space, json.tuples(type, text.get().getBytes(UTF_8)));
+        save(space, json.tuples(type, utf8(text.get())));
       } else {
         saveInput(space);
       }
@@ -110,19 +108,14 @@ public final class DataCommands {
     @Option(names = "--limit", paramLabel = "N", description = "Prints at most this many.")
     private long limit = Long.MAX_VALUE;
 
-    @Option(
-        names = "--wait",
-        paramLabel = "SECONDS",
-        defaultValue = "0",
-        converter = Seconds.class,
-        description = WAIT)
-    private Duration wait;
+    @Mixin private Wait wait;
 
     @Override
     boolean run(Space space) {
       if (limit < 1) throw new CommandException("--limit must be positive");
       Match<Record> match = where.match(json);
-      Optional<Record> awaited = wait.isZero() ? Optional.empty() : space.read(match, wait);
+      Optional<Record> awaited =
+          wait.time.isZero() ? Optional.empty() : space.read(match, wait.time);
       long left = limit;
       var coming = space.async().page(match, Math.clamp(left, 1, PAGE), Optional.empty());
       while (coming != null) {
@@ -159,13 +152,7 @@ public final class DataCommands {
     @Mixin private Where where;
     @Mixin private Once once;
 
-    @Option(
-        names = "--wait",
-        paramLabel = "SECONDS",
-        defaultValue = "0",
-        converter = Seconds.class,
-        description = WAIT)
-    private Duration wait;
+    @Mixin private Wait wait;
 
     @Option(
         names = "--lease",
@@ -180,7 +167,9 @@ public final class DataCommands {
       Space keyed = once.apply(space, "");
       Match<Record> match = where.match(json);
       Optional<?> taken =
-          lease.isPresent() ? keyed.lease(match, lease.get(), wait) : keyed.take(match, wait);
+          lease.isPresent()
+              ? keyed.lease(match, lease.get(), wait.time)
+              : keyed.take(match, wait.time);
       print(taken.stream().toList());
       return taken.isPresent();
     }
@@ -203,7 +192,7 @@ public final class DataCommands {
 
     @Override
     boolean run(Space space) {
-      space.complete(lease, json.tuplesByType(outputs.getBytes(UTF_8)));
+      space.complete(lease, json.tuplesByType(utf8(outputs)));
       return true;
     }
   }
@@ -315,7 +304,7 @@ public final class DataCommands {
 
     @Override
     boolean run(Space space) {
-      print(List.of(space.query(json.question(question, fields.getBytes(UTF_8)), Object.class)));
+      print(List.of(space.query(json.question(question, utf8(fields)), Object.class)));
       return true;
     }
   }

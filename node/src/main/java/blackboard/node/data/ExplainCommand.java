@@ -32,6 +32,9 @@ public final class ExplainCommand extends SpaceCommand {
       description = "Only tuples with this value.")
   private Map<String, String> fields = new LinkedHashMap<>();
 
+  @Option(names = "--key", paramLabel = "VALUE", description = Where.KEY)
+  private Optional<String> key = Optional.empty();
+
   @Option(
       names = "--limit",
       paramLabel = "N",
@@ -44,7 +47,7 @@ public final class ExplainCommand extends SpaceCommand {
       explainSpace(space);
       return true;
     }
-    Match<Record> match = json.match(type.get(), fields, Optional.empty());
+    Match<Record> match = json.match(type.get(), fields, key);
     List<Explanation<Record>> explanations = space.explain(match, limit);
     for (Explanation<Record> each : explanations) {
       say(
@@ -52,7 +55,6 @@ public final class ExplainCommand extends SpaceCommand {
               .formatted(
                   type.get(), new String(json.write(each.tuple()), UTF_8), each.partition()));
       each.reasons().forEach(reason -> say("  " + reason));
-      if (each.reasons().isEmpty()) say("  no rule has it as its trigger");
     }
     if (explanations.isEmpty())
       say("No tuple matches " + match + ": it has fired or been taken, or has not arrived.");
@@ -74,12 +76,12 @@ public final class ExplainCommand extends SpaceCommand {
     for (SpaceFigures.RuleFigures rule : figures.rules()) {
       if (rule.blocked() > 0) {
         say(
-            "Triggers of '%s' that wait for an input, a guard or a timer: %d"
+            "Triggers of '%s' that wait for an input or a guard: %d"
                 .formatted(rule.name(), rule.blocked()));
       }
     }
     space.spec().pausedRules().forEach(rule -> say("The rule '" + rule + "' is paused."));
     if (figures.parked() > 0)
-      say(figures.parked() + " tasks failed; 'blackboard parked' lists them.");
+      say("Failed tasks: " + figures.parked() + ", which 'blackboard parked' lists.");
   }
 }

@@ -6,6 +6,7 @@ import blackboard.client.Blackboard;
 import blackboard.client.Match;
 import blackboard.client.Space;
 import blackboard.node.ClusterOption;
+import blackboard.node.CommandException;
 import blackboard.node.SpaceOption;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -59,6 +60,8 @@ abstract class SpaceCommand implements Callable<Integer> {
   /** A tuple type and the fields that narrow it. */
   @SuppressWarnings("NullAway.Init")
   static final class Where {
+    static final String KEY = "Only this key, for a type that computes it.";
+
     @Parameters(index = "0", paramLabel = "TYPE", description = "The tuple type.")
     private String type;
 
@@ -68,15 +71,24 @@ abstract class SpaceCommand implements Callable<Integer> {
         description = "Only tuples with this value.")
     private Map<String, String> fields = new LinkedHashMap<>();
 
-    @Option(
-        names = "--key",
-        paramLabel = "VALUE",
-        description = "Only this key, for a type that computes it.")
+    @Option(names = "--key", paramLabel = "VALUE", description = KEY)
     private Optional<String> key = Optional.empty();
 
     Match<Record> match(TupleJson json) {
       return json.match(type, fields, key);
     }
+  }
+
+  /** How long to wait for a match. */
+  @SuppressWarnings("NullAway.Init")
+  static final class Wait {
+    @Option(
+        names = "--wait",
+        paramLabel = "SECONDS",
+        defaultValue = "0",
+        converter = Seconds.class,
+        description = "How long to wait for a match. Default: ${DEFAULT-VALUE}.")
+    Duration time;
   }
 
   /** An idempotency key. */
@@ -102,6 +114,15 @@ abstract class SpaceCommand implements Callable<Integer> {
       json = new TupleJson(space.async());
       return run(space) ? 0 : NOTHING;
     }
+  }
+
+  /** The JVM turns each byte of an argument that it cannot decode into U+FFFD. */
+  static byte[] utf8(String argument) {
+    if (argument.indexOf('\uFFFD') >= 0) {
+      throw new CommandException(
+          "the JSON is not valid text in this locale; if it is meant to hold U+FFFD, escape that");
+    }
+    return argument.getBytes(UTF_8);
   }
 
   /** Prints values, and returns whether anybody still reads them. */

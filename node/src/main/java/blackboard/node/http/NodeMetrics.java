@@ -88,7 +88,7 @@ final class NodeMetrics {
       gauge("backlog_tasks", "Tasks that can fire.", labels, rule.backlog());
       gauge(
           "blocked_triggers",
-          "Triggers that wait for an input, a guard or a timer.",
+          "Triggers that wait for an input or a guard.",
           labels,
           rule.blocked());
     }

@@ -96,6 +96,8 @@ class HttpAndCommandsTest extends OnCluster {
       assertThat(answer.status()).as(mistake.getKey()).isEqualTo(400);
       assertThat(answer.json().get("message").asString()).containsPattern(mistake.getValue());
     }
+    assertThat(post(space + "/tuples/Note", "[{'id':1,'text':'\\ud83d\\ude00 \\ud800'}]").body())
+        .containsPattern("Note 1, field text.*half a surrogate pair");
     assertThat(get(space + "/tuples/Note").ok()).isEqualTo("{'tuples':[]}");
     assertThat(get(space + "/tuples/Note?id=one").status()).isEqualTo(400);
     assertThat(get(space + "/tuples/Note?di=1").body()).contains("no field di; it has id, text");
@@ -252,6 +254,9 @@ class HttpAndCommandsTest extends OnCluster {
     run(0, "write", space, "Divide", "[{'id':5,'by':0}]");
     assertThat(run(0, "await", space)).isEqualTo("{'finished':true,'failed_tasks':1}");
     assertThat(run(0, "explain", space, "Divide", "id=5")).contains("by zero");
+    assertThat(Ran.on(nodes.path(), Stream.of("cluster", "status")).out())
+        .containsPattern(
+            "space " + space.substring(space.indexOf('=') + 1) + ":.*failed tasks: 1,");
     assertThat(run(0, "parked", space, "--discard=all")).isEqualTo("{'discarded':1}");
   }
 

@@ -26,6 +26,7 @@ public record NodeStatus(
    * @param current from a leader: the voters that are in touch, sure and caught up
    * @param reason what the group waits for, in words for a user; empty if it has a leader
    * @param ready whether its space's present program is loaded
+   * @param parked from a leader: the tasks that have failed
    */
   public record Replica(
       Group group,
@@ -39,5 +40,6 @@ public record NodeStatus(
       List<Integer> current,
       String reason,
       boolean ready,
-      long sizeBytes) {}
+      long sizeBytes,
+      long parked) {}
 }
