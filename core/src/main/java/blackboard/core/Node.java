@@ -41,6 +41,7 @@ public final class Node implements Network.Receiver, AutoCloseable {
    * @param join addresses of other nodes, for an empty data folder or when all known ones fail
    * @param address where others reach this node, as {@code host:port}
    * @param http the URL of its HTTP service, or empty
+   * @param tupleBytes the most tuples that its heap could hold
    * @param queueBytes what one partition may keep queued, for each purpose
    * @param oldVersionBytes what all partitions together may hold for readers who might come
    */
@@ -53,6 +54,7 @@ public final class Node implements Network.Receiver, AutoCloseable {
       String host,
       String zone,
       int cores,
+      long tupleBytes,
       long queueBytes,
       long oldVersionBytes,
       Limits limits,

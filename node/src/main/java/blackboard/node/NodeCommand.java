@@ -6,6 +6,7 @@ import blackboard.core.log.DamagedException;
 import blackboard.net.Address;
 import blackboard.net.Credentials;
 import blackboard.node.http.NodeHttp;
+import blackboard.node.process.HeapWarmer;
 import blackboard.node.process.NodeLog;
 import blackboard.node.process.RunningNode;
 import blackboard.wire.program.Programs;
@@ -94,6 +95,12 @@ final class NodeCommand implements Callable<Integer> {
       description = "Lets a cluster's only node start though its data folder has lost data.")
   private boolean acceptLoss;
 
+  @Option(
+      names = "--log",
+      paramLabel = "FILE",
+      description = "Logs here in place of stderr. At 2 MB its lines move to FILE.1.")
+  private @Nullable Path logFile;
+
   @Mixin private CredentialsOption credentialsOption;
 
   @Override
@@ -106,7 +113,8 @@ final class NodeCommand implements Callable<Integer> {
             ? null
             : NodeHttp.start(
                 http, (advertise == null ? listen : advertise).toString(), credentials);
-    NodeLog log = new NodeLog(System.err);
+    NodeLog log = logFile == null ? new NodeLog(System.err) : NodeLog.toFile(logFile);
+    HeapWarmer.start(log);
     RunningNode node = RunningNode.start(settings(credentials), Programs::load, log);
     if (service != null) {
       service.useMapOf(node::map);

@@ -134,6 +134,7 @@ final class SimNode {
                 "host" + id,
                 "",
                 1,
+                1L << 30,
                 sizes.partitionQueueBytes(),
                 sizes.oldVersionBytes(),
                 sizes.limits(),

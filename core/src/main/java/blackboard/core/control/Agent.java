@@ -83,6 +83,7 @@ public final class Agent implements Owner {
     draining = map().member(self).map(Member::draining).orElse(false);
     jars.want(saved);
     replicas.match(saved);
+    meter.saved(saved);
     feed.follow();
     joinIfNeeded();
     parts.network().schedule(1 + parts.random().nextLong(config.tuning().beatMillis()), this::beat);
@@ -174,6 +175,7 @@ public final class Agent implements Owner {
 
   private void act(ClusterMap map) {
     replicas.match(map);
+    meter.saved(map);
     jars.keepOnly(map, map());
     if (hasLeft(map)) {
       replicas.prune(map);
@@ -202,6 +204,7 @@ public final class Agent implements Owner {
       return;
     }
     joining = true;
+    meter.reportAgain();
     calls.report(
         new ControlRequest.Join(map.cluster(), self, profile, map.version()),
         reply -> {

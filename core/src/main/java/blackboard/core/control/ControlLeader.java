@@ -8,6 +8,7 @@ import blackboard.core.control.ControlState.Receipt;
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Leadership;
 import blackboard.wire.Envelope;
+import blackboard.wire.Group;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.control.ClusterMap;
@@ -54,6 +55,11 @@ final class ControlLeader {
   private ControlState latest;
 
   private boolean mustPlan = true;
+
+  /** Whether the last round knew enough to balance, as well as to repair. */
+  private boolean balanced;
+
+  private List<Group> homeless = List.of();
   private long nextBeatMillis;
   private long nextRoundMillis;
 
@@ -132,7 +138,7 @@ final class ControlLeader {
         answer(caller, new ControlReply.Jar(jar.bytes()));
       }
       case ControlRequest.GetMoves _ ->
-          confirm(caller, new ControlReply.Moves(latest.map(), !mustPlan && membership.isSteady()));
+          confirm(caller, new ControlReply.Moves(latest.map(), !mustPlan && balanced, homeless));
       case ControlRequest.GetLoads _ ->
           answer(caller, new ControlReply.Loads(loads.ofNodesUp(latest.map())));
       case ControlRequest.Join join -> joiners.add(new Joiner(caller, join));
@@ -190,7 +196,7 @@ final class ControlLeader {
       nextBeatMillis = now + tuning.beatMillis();
       answerFollowers();
       mustPlan |= membership.beat(latest.map());
-      mustPlan |= loads.beat(latest.map());
+      mustPlan |= loads.beat(latest.map()) || !balanced;
     }
     boolean due = mustPlan || !joiners.isEmpty() || !settled.isEmpty();
     if (due && now >= nextRoundMillis) {
@@ -216,8 +222,11 @@ final class ControlLeader {
     }
     joiners.clear();
     finishMoves(draft);
-    new Planner(draft, tuning, membership::isDead, loads).plan(membership.isSteady());
-    membership.release(draft);
+    var planner = new Planner(draft, tuning, membership::isDead, loads);
+    balanced = membership.isSteady() && loads.isInformed(draft.map());
+    planner.plan(balanced);
+    homeless = planner.homeless();
+    membership.release(draft, node -> loads.holdings(node).leaving());
     // One round's edits can make the next round's possible.
     mustPlan = !draft.isEmpty();
     if (!draft.isEmpty()) {

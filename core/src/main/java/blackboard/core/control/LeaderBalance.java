@@ -14,17 +14,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Evens out the work of leading, since only leaders run tasks. A partition weighs a little for
  * existing and the rest by its measured work, so an idle cluster balances by count and a busy one
- * by load. Every step lowers a heavy node and leaves each other node that it raises below that one
- * by a margin, so with steady weights the steps come to an end.
+ * by load, in proportion to each node's cores. Every step lowers a heavy node and leaves each other
+ * node that it raises below that one by a margin, so with steady weights the steps come to an end.
  */
 final class LeaderBalance {
   /** A step must gain this share of the heavy node's measured work, which is more than noise. */
   private static final int MARGIN_PERCENT = 20;
-
-  /** Says whether one node may take over another's replica of a group now. */
-  interface Movable {
-    boolean test(Group group, Share from, Share to);
-  }
 
   /** The last of a chain of handovers. */
   private record Step(Group group, Share to, @Nullable Step before) {}
@@ -59,7 +54,11 @@ final class LeaderBalance {
 
   /** What a node that takes work from this one must stay below. */
   private static long limit(Share heavy) {
-    return heavy.weight() - heavy.work * MARGIN_PERCENT / 100;
+    return heavy.weight() - burden(heavy) * MARGIN_PERCENT / 100;
+  }
+
+  private static long burden(Share node) {
+    return node.burden(node.work);
   }
 
   private long weight(Group group) {
@@ -82,7 +81,7 @@ final class LeaderBalance {
       if (passesThrough(step.before(), node) || node == heavy) {
         continue;
       }
-      if (node.weight() + weight(step.group()) < limit(heavy)) {
+      if (node.weightWith(loads.work(step.group())) < limit(heavy)) {
         return step;
       }
       if (seen.add(node.id())) {
@@ -123,27 +122,27 @@ final class LeaderBalance {
    * Where busy partitions share all their replicas, handing over is not enough: moves one from each
    * node that is still far above the mean to a node below it.
    */
-  void moveHottest(Movable movable) {
+  void moveHottest(Planner.Movable movable) {
     List<Share> nodes = new ArrayList<>(tally.takers());
     nodes.sort(Comparator.comparingLong(Share::weight));
-    double mean = nodes.stream().mapToLong(share -> share.work).average().orElse(0);
+    double mean = nodes.stream().mapToLong(LeaderBalance::burden).average().orElse(0);
     for (Share heavy : nodes.reversed()) {
-      if (heavy.moves == 0 && heavy.leads > 1 && heavy.work > 1.5 * mean) {
-        moveOne(heavy, nodes.stream().filter(share -> share.work < mean).toList(), movable);
+      if (heavy.moves == 0 && heavy.leads > 1 && burden(heavy) > 1.5 * mean) {
+        moveOne(heavy, nodes.stream().filter(share -> burden(share) < mean).toList(), movable);
       }
     }
   }
 
-  private void moveOne(Share heavy, List<Share> light, Movable movable) {
+  private void moveOne(Share heavy, List<Share> light, Planner.Movable movable) {
     long margin = heavy.weight() - limit(heavy);
     for (Share to : light) {
       for (Group group : heavy.partitions) {
         if (tally.placement(group).leader() == heavy.id()
             && !loads.isResting(group)
-            && loads.work(group) >= margin
-            && to.weight() + weight(group) < limit(heavy)
+            && heavy.burden(loads.work(group)) >= margin
+            && to.weightWith(loads.work(group)) < limit(heavy)
             && movable.test(group, heavy, to)) {
-          tally.replace(group, heavy.id(), to.id());
+          tally.replaceAndLead(group, heavy.id(), to.id());
           loads.moved(group);
           return;
         }

@@ -5,23 +5,29 @@ import blackboard.core.host.GroupStatus;
 import blackboard.core.host.Host;
 import blackboard.core.partition.Partition;
 import blackboard.wire.Group;
+import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
+import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeLoad;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Measures how busy a node and the partitions that it leads are. It reports only a marked change,
- * so neither an idle cluster nor a steady one gives the control group anything to do.
+ * Measures how busy and how full a node and its partitions are. It reports only a marked change, so
+ * neither an idle cluster nor a steady one gives the control group anything to do.
  */
 final class LoadMeter {
   /** Less work than this, in thousandths of a core, counts as none. */
   private static final int NOISE = 30;
 
   private static final int NOISE_TASKS = 1000;
+
+  /** Sizes are reported again once they have changed by this part of the node's capacity. */
+  private static final int NOISE_OF_CAPACITY = 50;
 
   private static final class Gauge {
     final Partition partition;
@@ -49,6 +55,8 @@ final class LoadMeter {
   private NodeLoad latest;
   private @Nullable NodeLoad reported;
   private long reportedInTerm;
+  private boolean reporting;
+  private boolean leaving;
 
   LoadMeter(int self, Node.Config config, Node.Parts parts, Host host, Calls calls) {
     this.self = self;
@@ -58,7 +66,7 @@ final class LoadMeter {
     this.calls = calls;
     readAtNanos = parts.network().nanos();
     cpuNanos = parts.cpuNanos().getAsLong();
-    latest = new NodeLoad(self, config.cores(), 0, 0, List.of());
+    latest = new NodeLoad(self, config.cores(), 0, 0, List.of(), holdings());
   }
 
   void add(Group group, Partition partition) {
@@ -83,23 +91,53 @@ final class LoadMeter {
     return latest;
   }
 
-  /** Takes a reading if a window has passed. A new term of the control group has heard nothing. */
+  /** Notes a map that is on disk. */
+  void saved(ClusterMap map) {
+    leaving = map.member(self).map(Member::draining).orElse(false);
+    if (leaving != latest.holdings().leaving()) {
+      latest =
+          new NodeLoad(
+              self, latest.cores(), latest.work(), latest.backlog(), latest.leading(), holdings());
+    }
+  }
+
+  /** The control group may have forgotten this node. */
+  void reportAgain() {
+    reported = null;
+  }
+
+  /**
+   * Takes a reading if a window has passed. A new term of the control group has heard nothing, and
+   * balances nothing until it has, so it is told at once.
+   */
   void beat(long controlTerm) {
     long elapsedNanos = parts.network().nanos() - readAtNanos;
-    if (elapsedNanos < config.tuning().loadWindowMillis() * 1_000_000) {
-      return;
+    if (elapsedNanos >= config.tuning().loadWindowMillis() * 1_000_000) {
+      readAtNanos += elapsedNanos;
+      latest = read(elapsedNanos);
     }
-    readAtNanos += elapsedNanos;
-    NodeLoad load = read(elapsedNanos);
-    latest = load;
-    if (reported == null || reportedInTerm != controlTerm || differs(reported, load)) {
+    NodeLoad load = latest;
+    boolean due = reported == null || reportedInTerm != controlTerm || differs(reported, load);
+    if (due && !reporting) {
+      reporting = true;
       calls.report(
           new ControlRequest.ReportLoad(load),
           reply -> {
+            reporting = false;
             reported = reply instanceof ControlReply.Done ? load : null;
             reportedInTerm = controlTerm;
           });
     }
+  }
+
+  private NodeLoad.Holdings holdings() {
+    return new NodeLoad.Holdings(
+        Math.min(config.tupleBytes(), parts.storage().capacityBytes()),
+        parts.full().isPresent(),
+        leaving,
+        gauges.keySet().stream()
+            .map(group -> new NodeLoad.GroupSize(group, sizeBytes(group)))
+            .toList());
   }
 
   private NodeLoad read(long elapsedNanos) {
@@ -127,7 +165,7 @@ final class LoadMeter {
     long usedNanos = parts.cpuNanos().getAsLong() - cpuNanos;
     cpuNanos += usedNanos;
     int work = aboveNoise(1000.0 * usedNanos / elapsedNanos);
-    return new NodeLoad(self, config.cores(), work, backlog, leading);
+    return new NodeLoad(self, config.cores(), work, backlog, leading, holdings());
   }
 
   private static int aboveNoise(double work) {
@@ -137,6 +175,7 @@ final class LoadMeter {
   private static boolean differs(NodeLoad old, NodeLoad now) {
     if (differs(old.work(), now.work(), NOISE)
         || differs(old.backlog(), now.backlog(), NOISE_TASKS)
+        || differs(old.holdings(), now.holdings())
         || old.leading().size() != now.leading().size()) {
       return true;
     }
@@ -148,6 +187,17 @@ final class LoadMeter {
       }
     }
     return false;
+  }
+
+  private static boolean differs(NodeLoad.Holdings old, NodeLoad.Holdings now) {
+    Map<Group, Long> growth = new TreeMap<>();
+    now.replicas().forEach(each -> growth.put(each.group(), each.sizeBytes()));
+    old.replicas().forEach(each -> growth.merge(each.group(), -each.sizeBytes(), Long::sum));
+    long changedBytes = growth.values().stream().mapToLong(Math::abs).sum();
+    return old.full() != now.full()
+        || old.leaving() != now.leaving()
+        || differs(old.capacityBytes(), now.capacityBytes(), 1)
+        || changedBytes > now.capacityBytes() / NOISE_OF_CAPACITY;
   }
 
   private static boolean differs(long old, long now, long noise) {

@@ -2,6 +2,7 @@ package blackboard.core.control;
 
 import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeLoad;
 import java.util.HashMap;
 import java.util.List;
@@ -17,12 +18,22 @@ final class Loads {
   private static final int WINDOWS_PER_REVIEW = 3;
   private static final int REVIEWS_OF_REST = 8;
 
+  /** Balancing waits this long for a node's first report. */
+  private static final int BEATS_TO_REPORT = 10;
+
+  /** A node that has been full is given nothing that it need not take for this long. */
+  private static final int REVIEWS_OF_CAUTION = 40;
+
   private final long beatsPerReview;
   private final TreeMap<Integer, NodeLoad> nodes = new TreeMap<>();
   private final Map<Group, Integer> reported = new HashMap<>();
   private final Map<Group, Long> restsUntilBeat = new HashMap<>();
   private Map<Group, Integer> atLastReview = new HashMap<>();
   private Map<Group, Integer> lasting = new HashMap<>();
+  private final Map<Integer, Long> awaitedSinceBeat = new HashMap<>();
+  private final Map<Integer, Long> crampedUntilBeat = new HashMap<>();
+  private final Map<Integer, Long> shedsAgainAtBeat = new HashMap<>();
+  private boolean holdingsChanged;
   private long beats;
 
   Loads(Tuning tuning) {
@@ -31,7 +42,11 @@ final class Loads {
   }
 
   void report(NodeLoad load) {
-    nodes.put(load.node(), load);
+    NodeLoad before = nodes.put(load.node(), load);
+    holdingsChanged |= before == null || !before.holdings().equals(load.holdings());
+    if (load.holdings().full() || (before != null && before.holdings().full())) {
+      crampedUntilBeat.put(load.node(), beats + REVIEWS_OF_CAUTION * beatsPerReview);
+    }
     for (NodeLoad.GroupLoad each : load.leading()) {
       if (each.work() > 0) {
         reported.put(each.group(), each.work());
@@ -43,9 +58,22 @@ final class Loads {
 
   /** Counts one beat, and says whether the balance is worth another look. */
   boolean beat(ClusterMap map) {
-    if (++beats % beatsPerReview != 0) {
-      return false;
+    beats++;
+    nodes.keySet().removeIf(node -> map.member(node).isEmpty());
+    awaitedSinceBeat.keySet().removeIf(node -> !map.isUp(node) || nodes.containsKey(node));
+    for (Member member : map.members()) {
+      if (member.up() && !nodes.containsKey(member.id())) {
+        awaitedSinceBeat.putIfAbsent(member.id(), beats);
+      }
     }
+    boolean due = holdingsChanged;
+    holdingsChanged = false;
+    due |= crampedUntilBeat.values().removeIf(beat -> beat <= beats);
+    due |= shedsAgainAtBeat.values().removeIf(beat -> beat <= beats);
+    return (beats % beatsPerReview == 0 && review(map)) || due;
+  }
+
+  private boolean review(ClusterMap map) {
     reported.keySet().removeIf(group -> map.placement(group).isEmpty());
     boolean rested = restsUntilBeat.values().removeIf(beat -> beat <= beats);
     Map<Group, Integer> before = lasting;
@@ -54,6 +82,43 @@ final class Loads {
         (group, work) -> lasting.put(group, Math.min(work, atLastReview.getOrDefault(group, 0))));
     atLastReview = new HashMap<>(reported);
     return rested || !lasting.equals(before);
+  }
+
+  /** Whether enough is known to balance: without sizes, it would undo the moves made for them. */
+  boolean isInformed(ClusterMap map) {
+    return map.members().stream()
+        .filter(member -> member.up() && !nodes.containsKey(member.id()))
+        .allMatch(m -> beats - awaitedSinceBeat.getOrDefault(m.id(), beats) >= BEATS_TO_REPORT);
+  }
+
+  /** Each partition's size, as its largest replica has it: a new one starts from nothing. */
+  Map<Group, Long> sizes(ClusterMap map) {
+    Map<Group, Long> sizes = new HashMap<>();
+    for (NodeLoad load : ofNodesUp(map)) {
+      load.holdings().replicas().forEach(it -> sizes.merge(it.group(), it.sizeBytes(), Math::max));
+    }
+    return sizes;
+  }
+
+  /** A node that has not reported is taken to have room. */
+  NodeLoad.Holdings holdings(int node) {
+    NodeLoad load = nodes.get(node);
+    return load == null
+        ? new NodeLoad.Holdings(Long.MAX_VALUE, false, false, List.of())
+        : load.holdings();
+  }
+
+  /** Whether a full node has had time to report what its last loss of a replica did for it. */
+  boolean mayShed(int node) {
+    return !shedsAgainAtBeat.containsKey(node);
+  }
+
+  void shed(int node) {
+    shedsAgainAtBeat.put(node, beats + beatsPerReview);
+  }
+
+  boolean wasLatelyFull(int node) {
+    return holdings(node).full() || crampedUntilBeat.containsKey(node);
   }
 
   /** A partition's lasting work, in thousandths of a core. */
@@ -72,7 +137,6 @@ final class Loads {
   }
 
   List<NodeLoad> ofNodesUp(ClusterMap map) {
-    nodes.keySet().removeIf(node -> map.member(node).isEmpty());
     return nodes.values().stream().filter(load -> map.isUp(load.node())).toList();
   }
 }

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 
 /**
  * What the control group's leader believes about who is alive. None of it is replicated: a new
@@ -162,13 +163,18 @@ final class Membership {
     return taken.nextClearBit(1);
   }
 
-  /** Removes the members that hold nothing, and are leaving or long gone. */
-  void release(Draft draft) {
+  /**
+   * Removes the members that hold nothing, and are leaving or long gone. One that is up must first
+   * know that it is leaving, or it would join again as a node that had been forgotten.
+   */
+  void release(Draft draft, IntPredicate knowsItIsLeaving) {
     ClusterMap map = draft.map();
     Set<Integer> holders = new HashSet<>();
     map.forEachGroup((_, placement) -> holders.addAll(placement.holders()));
     for (Member member : map.members()) {
-      boolean unwanted = member.draining() || isDownFor(member.id(), tuning.forgetAfterMillis());
+      boolean unwanted =
+          (member.draining() && (!member.up() || knowsItIsLeaving.test(member.id())))
+              || isDownFor(member.id(), tuning.forgetAfterMillis());
       if (unwanted && !holders.contains(member.id())) {
         draft.edit(new MapDelta.RemoveMember(member.id()));
         lastLeftVersion = draft.version();

@@ -11,12 +11,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
 /**
  * One round of deciding which replicas should move. Safety comes first: replicas on dead or
- * draining nodes, missing ones, and ones that share a zone or a host needlessly. Then it evens out
- * the number of replicas on each node, and last the leaders. A group makes one move at a time and a
- * node takes part in only a few, so a large change takes many rounds.
+ * draining nodes, missing ones, and ones that share a zone or a host needlessly. Then it relieves
+ * nodes that are short of room, evens out the number of replicas on each node, and last the
+ * leaders. A group makes one move at a time and a node takes part in only a few, so a large change
+ * takes many rounds.
  *
  * <p>It only edits the map. Each group's own leader carries a move out, so a move outlives any
  * node.
@@ -24,7 +26,14 @@ import java.util.function.IntPredicate;
 final class Planner {
   private static final int NOBODY = 0;
 
+  /** Says whether one node may take over another's replica of a group now. */
+  interface Movable {
+    boolean test(Group group, Share from, Share to);
+  }
+
   private final Tally tally;
+  private final Room room;
+  private final List<Group> homeless = new ArrayList<>();
   private final Loads loads;
   private final IntPredicate isDead;
   private final int movesPerNode;
@@ -36,6 +45,7 @@ final class Planner {
     this.loads = loads;
     this.isDead = isDead;
     tally = new Tally(draft, loads);
+    room = new Room(tally, loads);
     movesPerNode = tuning.movesPerNode();
     replicasWanted = Spread.replicasWanted(draft.map());
     controlReplicasWanted = Spread.controlReplicasWanted(draft.map());
@@ -56,11 +66,17 @@ final class Planner {
       for (Group group : tally.groups()) {
         separate(group);
       }
+      room.relieve(this::mayReplace);
       evenOutReplicas();
       var leaders = new LeaderBalance(tally, loads);
       leaders.handOver();
       leaders.moveHottest(this::mayReplace);
     }
+  }
+
+  /** The groups that need another replica, for which no node has room. */
+  List<Group> homeless() {
+    return List.copyOf(homeless);
   }
 
   private void repair(Group group) {
@@ -90,7 +106,11 @@ final class Planner {
       tally.move(group, replicas);
       return;
     }
-    Optional<Share> newcomer = bestNewcomer(group, unwanted);
+    List<Share> roomy = outsiders(placement).filter(share -> room.fits(group, share)).toList();
+    if (roomy.isEmpty() && outsiders(placement).findAny().isPresent()) {
+      homeless.add(group);
+    }
+    Optional<Share> newcomer = bestNewcomer(group, unwanted, roomy);
     if (newcomer.isPresent() && unwanted != NOBODY) {
       tally.replace(group, unwanted, newcomer.get().id());
     } else if (newcomer.isPresent()) {
@@ -118,18 +138,23 @@ final class Planner {
         .allMatch(share -> !share.member.up() || share.moves < movesPerNode);
   }
 
+  private Stream<Share> outsiders(Placement placement) {
+    return tally.takers().stream().filter(share -> !placement.replicas().contains(share.id()));
+  }
+
   /**
    * The node that should join a group in place of another: the furthest from the rest, then the
-   * emptiest, then one that already shares groups with them. Empty if it must wait its turn.
+   * least crowded, then the one with fewest replicas, then one that already shares groups with
+   * them. Empty if it must wait its turn.
    */
-  private Optional<Share> bestNewcomer(Group group, int replaced) {
+  private Optional<Share> bestNewcomer(Group group, int replaced, List<Share> candidates) {
     Placement placement = tally.placement(group);
     List<Member> others = tally.others(placement, replaced);
     Set<Integer> partners = partners(others);
-    return tally.takers().stream()
-        .filter(share -> !placement.replicas().contains(share.id()))
+    return candidates.stream()
         .min(
             Comparator.<Share>comparingInt(share -> Spread.overlap(others, share.member))
+                .thenComparingDouble(share -> room.crowding(group, share))
                 .thenComparingInt(share -> share.partitions.size())
                 .thenComparing(share -> share.moves >= movesPerNode)
                 .thenComparing(share -> !partners.contains(share.id()))
@@ -160,12 +185,12 @@ final class Planner {
     for (int node : placement.replicas().reversed()) {
       List<Member> others = tally.others(placement, node);
       int overlap = Spread.overlap(others, tally.share(node).member);
-      if (tally.takers().stream()
-          .anyMatch(share ->
-              share.id() != node
-                  && Spread.overlap(others, share.member) < overlap
-                  && !placement.replicas().contains(share.id()))) {
-        bestNewcomer(group, node).ifPresent(to -> tally.replace(group, node, to.id()));
+      List<Share> better =
+          outsiders(placement)
+              .filter(to -> Spread.overlap(others, to.member) < overlap && room.fitsWell(group, to))
+              .toList();
+      if (!better.isEmpty()) {
+        bestNewcomer(group, node, better).ifPresent(to -> tally.replace(group, node, to.id()));
         return;
       }
     }
@@ -184,7 +209,8 @@ final class Planner {
       return false;
     }
     List<Member> others = tally.others(placement, from.id());
-    return Spread.overlap(others, to.member) <= Spread.overlap(others, from.member);
+    return room.allows(group, from, to)
+        && Spread.overlap(others, to.member) <= Spread.overlap(others, from.member);
   }
 
   private void evenOutReplicas() {
@@ -204,11 +230,13 @@ final class Planner {
       if (from.partitions.size() - to.partitions.size() < 2) {
         return false;
       }
+      // Where busy partitions are led is for the balance of leaders to say.
       Optional<Group> best =
           from.partitions.stream()
+              .filter(group -> !leads(from, group) || loads.work(group) == 0)
               .filter(group -> mayReplace(group, from, to))
               .min(
-                  Comparator.<Group>comparingInt(group -> leaderCost(group, from, to))
+                  Comparator.<Group, Boolean>comparing(group -> leads(from, group))
                       .thenComparingInt(g -> to.countIn(g.space()) - from.countIn(g.space()))
                       .thenComparing(group -> makesNewSet(group, from, to)));
       if (best.isPresent()) {
@@ -223,12 +251,8 @@ final class Planner {
     return false;
   }
 
-  /** Below 0 if moving this replica also evens out the leaders, above 0 if it upsets them. */
-  private int leaderCost(Group group, Share from, Share to) {
-    if (tally.placement(group).leader() != from.id()) {
-      return 0;
-    }
-    return to.weight() + Tally.IDLE_WEIGHT + loads.work(group) < from.weight() ? -1 : 1;
+  private boolean leads(Share node, Group group) {
+    return tally.placement(group).leader() == node.id();
   }
 
   private boolean makesNewSet(Group group, Share from, Share to) {

@@ -16,6 +16,7 @@ import blackboard.wire.control.Placement;
 import blackboard.wire.space.SpaceSpec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -34,12 +35,15 @@ final class Replicas {
 
   private static final int BEATS_AFTER_ASKING = 6;
   private static final int BEATS_TO_TAKE_ALL = 4;
+  private static final int MOST_PRACTISING = 2;
 
   private static final class Replica {
+    final Machine machine;
     Placement placement;
     int readyBeats;
 
-    Replica(Placement placement) {
+    Replica(Machine machine, Placement placement) {
+      this.machine = machine;
       this.placement = placement;
     }
   }
@@ -102,8 +106,8 @@ final class Replicas {
       if (replica != null) {
         replica.placement = placement;
         host.fence(group, placement.settledEpoch());
-        // A leader that must leave hands over to the first of these. Its successor in the map is a
-        // newcomer, which will ask for the lead when it is ready.
+        // A leader that must leave hands over to the first of these. Its successor in the map may
+        // be a newcomer, and will ask for the lead when it is ready.
         host.place(group, placement.epoch(), placement.replicas().reversed());
       }
     });
@@ -121,7 +125,7 @@ final class Replicas {
             : partition(group, map.space(group.space()).orElseThrow().spec());
     List<Founder> founders =
         placement.founders().stream().map(each -> new Founder(each.node(), each.boot())).toList();
-    Replica replica = new Replica(placement);
+    Replica replica = new Replica(machine, placement);
     open.put(group, replica);
     strays.remove(group);
     host.open(group, parts.wrap().apply(group, machine), founders);
@@ -208,6 +212,7 @@ final class Replicas {
     long preferred = open.values().stream().filter(each -> each.placement.leader() == self).count();
     long turns = Math.ceilDiv(preferred, BEATS_TO_TAKE_ALL);
     TreeMap<Integer, List<Group>> byLeader = new TreeMap<>();
+    TreeMap<Integer, List<Group>> soonBySpace = new TreeMap<>();
     for (var entry : open.entrySet()) {
       Replica replica = entry.getValue();
       int leader = replica.placement.leader() == self ? leaderToRelieve(entry.getKey()) : 0;
@@ -218,10 +223,27 @@ final class Replicas {
       } else if (++replica.readyBeats >= BEATS_BEFORE_ASKING && turns-- > 0) {
         replica.readyBeats = -BEATS_AFTER_ASKING;
         byLeader.computeIfAbsent(leader, _ -> new ArrayList<>()).add(entry.getKey());
+      } else if (replica.readyBeats == BEATS_BEFORE_ASKING - 1) {
+        soonBySpace
+            .computeIfAbsent(entry.getKey().space(), _ -> new ArrayList<>())
+            .add(entry.getKey());
       }
     }
+    soonBySpace.forEach(this::practiseIfCold);
     byLeader.forEach(
         (leader, groups) -> calls.node(leader, new NodeRequest.WantLead(self, groups), _ -> {}));
+  }
+
+  /** A node that leads none of a space may never have run its program. */
+  private void practiseIfCold(int space, List<Group> groups) {
+    if (groupsOf(space).stream().allMatch(group -> leading(group).isEmpty())) {
+      for (Group group : groups.subList(0, Math.min(groups.size(), MOST_PRACTISING))) {
+        if (Objects.requireNonNull(open.get(group)).machine instanceof Partition partition) {
+          partition.practise();
+          host.wake(group);
+        }
+      }
+    }
   }
 
   /** The other node that leads a group, if this replica could take over at once; else 0. */

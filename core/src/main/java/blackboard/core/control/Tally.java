@@ -5,6 +5,7 @@ import blackboard.wire.control.MapDelta;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.Placement;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,16 +31,41 @@ final class Tally {
 
     int leads;
 
-    Share(Member member) {
+    /** The tuples in its partitions. */
+    long sizeBytes;
+
+    private final long capacityBytes;
+
+    /** How much harder the same work is for the node with the fewest cores. */
+    private final double strength;
+
+    Share(Member member, long capacityBytes, int fewestCores) {
       this.member = member;
+      this.capacityBytes = Math.max(1, capacityBytes);
+      strength = Math.max(1, (double) member.profile().cores() / fewestCores);
     }
 
     int id() {
       return member.id();
     }
 
+    /** Measured work, as the burden that it would be to this node. */
+    long burden(long someWork) {
+      return (long) (someWork / strength);
+    }
+
     long weight() {
-      return work + (long) IDLE_WEIGHT * leads;
+      return burden(work) + (long) IDLE_WEIGHT * leads;
+    }
+
+    /** Its weight if it led one more partition, which has this much work. */
+    long weightWith(long moreWork) {
+      return burden(work + moreWork) + IDLE_WEIGHT * (leads + 1L);
+    }
+
+    /** The share of its capacity that it would use with this many more bytes. */
+    double fill(long moreBytes) {
+      return (double) (sizeBytes + moreBytes) / capacityBytes;
     }
 
     int countIn(int space) {
@@ -49,6 +75,7 @@ final class Tally {
 
   private final Draft draft;
   private final Loads loads;
+  private final Map<Group, Long> sizes;
   private final Map<Integer, Share> shares = new HashMap<>();
   private final List<Share> takers = new ArrayList<>();
   private final TreeMap<Group, Placement> placements = new TreeMap<>();
@@ -56,8 +83,12 @@ final class Tally {
   Tally(Draft draft, Loads loads) {
     this.draft = draft;
     this.loads = loads;
+    sizes = loads.sizes(draft.map());
+    int fewestCores =
+        draft.map().members().stream().mapToInt(m -> m.profile().cores()).min().orElse(1);
     for (Member member : draft.map().members()) {
-      Share share = new Share(member);
+      long capacityBytes = loads.holdings(member.id()).capacityBytes();
+      Share share = new Share(member, capacityBytes, Math.max(1, fewestCores));
       shares.put(member.id(), share);
       if (Spread.canTake(member)) {
         takers.add(share);
@@ -76,6 +107,7 @@ final class Tally {
       return;
     }
     for (int node : placement.replicas()) {
+      share(node).sizeBytes += sign * sizeBytes(group);
       if (sign > 0) {
         share(node).partitions.add(group);
       } else {
@@ -95,6 +127,10 @@ final class Tally {
             .filter(member -> member.up() || !member.draining())
             .count();
     return 2 * up > counted;
+  }
+
+  long sizeBytes(Group group) {
+    return sizes.getOrDefault(group, 0L);
   }
 
   Share share(int node) {
@@ -132,8 +168,23 @@ final class Tally {
             old.epoch() + 1, List.copyOf(replicas), leaving, old.settledEpoch(), List.of()));
   }
 
-  /** Starts a move in which one node takes over another's replica, and with it any lead. */
+  /**
+   * Starts a move in which one node takes over another's replica. Any lead passes to a replica that
+   * stays, because a node that is taking in copies pauses too often to lead.
+   */
   void replace(Group group, int from, int to) {
+    Placement old = placement(group);
+    replaceAndLead(group, from, to);
+    if (old.leader() == from) {
+      old.replicas().stream()
+          .filter(node -> node != from && Spread.canTake(share(node).member))
+          .min(Comparator.comparingLong(node -> share(node).weightWith(loads.work(group))))
+          .ifPresent(node -> lead(group, node));
+    }
+  }
+
+  /** Starts a move in which one node takes over another's replica, and with it any lead. */
+  void replaceAndLead(Group group, int from, int to) {
     move(group, placement(group).replicas().stream().map(n -> n == from ? to : n).toList());
   }
 

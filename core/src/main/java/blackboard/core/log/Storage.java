@@ -60,6 +60,10 @@ public final class Storage implements AutoCloseable {
   private final long bootId;
   private final TreeMap<Group, GroupLog> groups = new TreeMap<>();
   private Optional<Identity> identity;
+
+  /** Plenty, until it has been measured. */
+  private long freeBytes = Long.MAX_VALUE / 2;
+
   private long nextFreeSpaceNanos;
   private boolean measuring;
   private long nextCheckpointNanos;
@@ -185,6 +189,11 @@ public final class Storage implements AutoCloseable {
   /** The bytes of log and checkpoints in use. */
   public long sizeBytes() {
     return log.sizeBytes() + checkpointBytes();
+  }
+
+  /** The most tuples that there is room for: each is in a checkpoint, with a log of thrice that. */
+  public long capacityBytes() {
+    return Math.max(0, freeBytes + sizeBytes() - options.reserveBytes()) / 4;
   }
 
   /** Why clients' writes should be refused, in words for a user. Any thread may call this. */
@@ -350,7 +359,7 @@ public final class Storage implements AutoCloseable {
     for (GroupLog group : groups.values()) {
       neededBytes = Math.max(neededBytes, options.reserveBytes() + group.checkpointBytes());
     }
-
+    this.freeBytes = freeBytes;
     full =
         freeBytes >= neededBytes
             ? Optional.empty()

@@ -49,6 +49,8 @@ public final class Partition implements Machine {
 
   private EntryHeader position;
   private @Nullable Term term;
+  private volatile boolean practiceWanted;
+  private @Nullable Practice practice;
   private long earlierBusyNanos;
   private long trimNanos;
   private boolean mayTrimLater;
@@ -70,6 +72,11 @@ public final class Partition implements Machine {
     return load;
   }
 
+  /** Asks for a {@link Practice}, from the next step on. Any thread may call this. */
+  public void practise() {
+    practiceWanted = true;
+  }
+
   @Override
   public void apply(byte[] entry) {
     var in = new Input(entry);
@@ -84,6 +91,8 @@ public final class Partition implements Machine {
 
   @Override
   public void lead(Leadership leadership) {
+    practiceWanted = false;
+    practice = null;
     var log = new Log(leadership, committed.store());
     term =
         new Term(
@@ -134,7 +143,7 @@ public final class Partition implements Machine {
 
   @Override
   public long step() {
-    long dueMillis = term == null ? Long.MAX_VALUE : term.leader.step();
+    long dueMillis = term == null ? stepPractice() : term.leader.step();
     long now = surroundings.nanos();
     if (now - trimNanos >= 0) {
       trimNanos = now + TRIM_MILLIS * 1_000_000;
@@ -153,6 +162,18 @@ public final class Partition implements Machine {
                 Tuples.parkedCount(term.log.newest()),
                 committed.sizeBytes());
     return mayTrimLater || committed.isBehind() ? Math.min(dueMillis, TRIM_MILLIS) : dueMillis;
+  }
+
+  private long stepPractice() {
+    if (practiceWanted) {
+      practiceWanted = false;
+      practice = new Practice(group, spec, surroundings);
+    }
+    if (practice == null || practice.isOver()) {
+      practice = null;
+      return Long.MAX_VALUE;
+    }
+    return practice.step(committed::store);
   }
 
   /**

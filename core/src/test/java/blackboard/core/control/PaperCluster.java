@@ -8,13 +8,18 @@ import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.Member;
+import blackboard.wire.control.NodeLoad;
 import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.Placement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 
 /** The control machine among nodes that exist only on paper: they report, and moves just finish. */
 final class PaperCluster implements Leadership {
@@ -26,6 +31,14 @@ final class PaperCluster implements Leadership {
   final ControlMachine machine;
   boolean movesFinish = true;
   int finishedMoves;
+
+  // What the nodes report, by partition or by node.
+  IntUnaryOperator work = _ -> 0;
+  IntUnaryOperator megabytes = _ -> 0;
+  IntUnaryOperator capacityMegabytes = _ -> 1000;
+  IntPredicate isFull = _ -> false;
+  IntPredicate reports = _ -> true;
+  IntUnaryOperator cores = _ -> 4;
 
   private final Function<Integer, String> hostOf;
   private final Function<Integer, String> zoneOf;
@@ -49,7 +62,8 @@ final class PaperCluster implements Leadership {
   }
 
   Member.Profile profile(int node) {
-    return new Member.Profile("n" + node + ":1", "", hostOf.apply(node), zoneOf.apply(node), 4, 1);
+    return new Member.Profile(
+        "n" + node + ":1", "", hostOf.apply(node), zoneOf.apply(node), cores.applyAsInt(node), 1);
   }
 
   void grow(int nodes) {
@@ -107,6 +121,9 @@ final class PaperCluster implements Leadership {
         }
       }
       send(new ControlRequest.Suspect(List.copyOf(dead)));
+      if (nanos % (TUNING.loadWindowMillis() * 1_000_000) == 0) {
+        reportLoads(map);
+      }
       if (movesFinish) {
         finishMoves(map);
       }
@@ -114,6 +131,56 @@ final class PaperCluster implements Leadership {
       machine.step();
       commit();
     }
+  }
+
+  private void reportLoads(ClusterMap map) {
+    Map<Integer, List<NodeLoad.GroupLoad>> leading = new TreeMap<>();
+    Map<Integer, List<NodeLoad.GroupSize>> held = new TreeMap<>();
+    map.forEachGroup((group, placement) -> {
+      if (!group.equals(Group.CONTROL)) {
+        var load = new NodeLoad.GroupLoad(group, work.applyAsInt(group.partition()));
+        leading.computeIfAbsent(placement.leader(), _ -> new ArrayList<>()).add(load);
+        var size =
+            new NodeLoad.GroupSize(group, (long) megabytes.applyAsInt(group.partition()) << 20);
+        placement.holders().forEach(n -> held.computeIfAbsent(n, _ -> new ArrayList<>()).add(size));
+      }
+    });
+    for (Member member : map.members()) {
+      int node = member.id();
+      if (!dead.contains(node) && reports.test(node)) {
+        var holdings =
+            new NodeLoad.Holdings(
+                (long) capacityMegabytes.applyAsInt(node) << 20,
+                isFull.test(node),
+                member.draining(),
+                held.getOrDefault(node, List.of()));
+        List<NodeLoad.GroupLoad> led = leading.getOrDefault(node, List.of());
+        send(
+            new ControlRequest.ReportLoad(
+                new NodeLoad(node, member.profile().cores(), 0, 0, led, holdings)));
+      }
+    }
+  }
+
+  /** A figure of each partition, summed over the nodes that its placement names in some role. */
+  Map<Integer, Integer> sumByNode(
+      IntUnaryOperator figure, Function<Placement, List<Integer>> role) {
+    Map<Integer, Integer> sums = new TreeMap<>();
+    map().members().stream().filter(Member::up).forEach(member -> sums.put(member.id(), 0));
+    List<Placement> partitions = partitions();
+    for (int i = 0; i < partitions.size(); i++) {
+      for (int node : role.apply(partitions.get(i))) {
+        sums.merge(node, figure.applyAsInt(i), Integer::sum);
+      }
+    }
+    return sums;
+  }
+
+  /** Lets time pass, and says whether the map stayed as it was. */
+  boolean staysStill(int seconds) {
+    int entries = log.size();
+    pass(seconds);
+    return log.size() == entries;
   }
 
   private void finishMoves(ClusterMap map) {

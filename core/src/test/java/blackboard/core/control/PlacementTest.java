@@ -2,20 +2,15 @@ package blackboard.core.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.Member;
-import blackboard.wire.control.NodeLoad;
 import blackboard.wire.control.Placement;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -23,13 +18,8 @@ import org.junit.jupiter.api.Test;
 
 class PlacementTest {
   private static Map<Integer, Integer> count(
-      PaperCluster cluster, Function<Placement, Collection<Integer>> nodes) {
-    Map<Integer, Integer> counts = new TreeMap<>();
-    cluster.map().members().stream().filter(Member::up).forEach(m -> counts.put(m.id(), 0));
-    cluster
-        .partitions()
-        .forEach(p -> nodes.apply(p).forEach(n -> counts.merge(n, 1, Integer::sum)));
-    return counts;
+      PaperCluster cluster, Function<Placement, List<Integer>> nodes) {
+    return cluster.sumByNode(_ -> 1, nodes);
   }
 
   private static int spread(Map<Integer, Integer> counts) {
@@ -175,21 +165,19 @@ class PlacementTest {
   /** Reports each partition's work from whichever node should lead it, for a while. */
   private static Map<Integer, Integer> work(
       PaperCluster cluster, int seconds, IntUnaryOperator of) {
-    Map<Integer, Integer> byNode = new TreeMap<>();
-    for (int second = 0; second < seconds; second += 5) {
-      Map<Integer, List<NodeLoad.GroupLoad>> leading = new TreeMap<>();
-      byNode.clear();
-      List<Placement> partitions = cluster.partitions();
-      for (int i = 0; i < partitions.size(); i++) {
-        var load = new NodeLoad.GroupLoad(new Group(1, i), of.applyAsInt(i));
-        leading.computeIfAbsent(partitions.get(i).leader(), _ -> new ArrayList<>()).add(load);
-        byNode.merge(partitions.get(i).leader(), load.work(), Integer::sum);
-      }
-      leading.forEach((n, loads) ->
-          cluster.send(new ControlRequest.ReportLoad(new NodeLoad(n, 4, 0, 0, loads))));
-      cluster.pass(5);
-    }
-    return byNode;
+    cluster.work = of;
+    cluster.pass(seconds);
+    return cluster.sumByNode(of, placement -> List.of(placement.leader()));
+  }
+
+  @Test
+  void nodesWithMoreCoresLeadMoreOfTheWork() {
+    var cluster = new PaperCluster(2);
+    cluster.cores = _ -> 16;
+    cluster.grow(3);
+    cluster.create("s", 12);
+    assertThat(work(cluster, 600, _ -> 900).get(3)).isGreaterThanOrEqualTo(7 * 900);
+    assertThat(cluster.staysStill(600)).isTrue();
   }
 
   @Test

@@ -7,8 +7,10 @@ import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeLoad;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -17,11 +19,12 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /**
- * Runs the {@link Autoscaler} in the foreground. It keeps nothing, so it can be stopped any time.
+ * Runs the {@link Autoscaler} in the foreground. It keeps nothing on disk, and stopping it never
+ * harms the cluster.
  */
 @Command(
     name = "autoscale",
-    description = "Keeps growing and shrinking the cluster to fit its CPU use and backlog.")
+    description = "Keeps growing and shrinking the cluster to fit its CPU use, backlog and data.")
 final class AutoscaleCommand implements Callable<Integer> {
   @Mixin private final ClusterCommand.Where where = new ClusterCommand.Where();
 
@@ -62,6 +65,14 @@ final class AutoscaleCommand implements Callable<Integer> {
           "Releases a drained node: $BLACKBOARD_NODE, $BLACKBOARD_ADDRESS, $BLACKBOARD_HOST.")
   private @Nullable String removeCommand;
 
+  /** New machines may take minutes to boot, and must not be ordered twice meanwhile. */
+  private record Order(int nodes, Deadline deadline) {}
+
+  private @Nullable Order order;
+
+  /** The nodes that it has begun to drain, until each has been released. */
+  private final List<Member> leaving = new ArrayList<>();
+
   @Override
   public Integer call() throws IOException {
     if (least < 1 || most < least) {
@@ -94,59 +105,94 @@ final class AutoscaleCommand implements Callable<Integer> {
 
   private void review(Target target, Autoscaler autoscaler) throws IOException {
     ClusterMap map = target.probe().currentMap();
+    release(target, map);
+    List<Member> nodes = working(map);
+    if (order != null && nodes.size() < order.nodes()) {
+      if (!order.deadline().hasPassed()) {
+        return;
+      }
+      where.progress("the new nodes have not joined in 10 minutes");
+    }
+    order = null;
+    // Moves take CPU and hold some replicas twice, so readings taken meanwhile would mislead.
+    if (isChanging(target)) {
+      return;
+    }
     List<NodeLoad> loads =
         ((ControlReply.Loads) target.probe().control(new ControlRequest.GetLoads())).nodes();
-    List<Member> nodes = working(map);
     int partitions = map.spaces().stream().mapToInt(space -> space.partitions().size()).sum();
     int wanted = autoscaler.read(nodes.size(), partitions, loads);
     if (wanted == nodes.size()) {
       return;
     }
     where.result(
-        "%d -> %d nodes: CPU %.0f%%, backlog %,d"
+        "%d -> %d nodes: CPU %.0f%%, backlog %,d, %.0f%% full"
             .formatted(
-                nodes.size(), wanted, 100 * Autoscaler.cpu(loads), Autoscaler.backlog(loads)));
+                nodes.size(),
+                wanted,
+                100 * Autoscaler.cpu(loads),
+                Autoscaler.backlog(loads),
+                100 * Autoscaler.fill(loads)));
     if (wanted > nodes.size()) {
       grow(target, nodes, wanted);
     } else {
-      shrink(target, nodes.subList(wanted, nodes.size()));
+      List<Member> spare = Autoscaler.spare(nodes, nodes.size() - wanted);
+      leaving.addAll(spare);
+      new Moves(target.probe(), where::progress)
+          .setDraining(spare.stream().map(Member::id).toList(), true);
     }
+  }
+
+  /** A move that waits for a dead node does not count: its replacement may be what it needs. */
+  private static boolean isChanging(Target target) {
+    var moves = (ControlReply.Moves) target.probe().control(new ControlRequest.GetMoves());
+    ClusterMap map = moves.map();
+    return map.spaces().stream()
+        .flatMap(space -> space.partitions().stream())
+        .anyMatch(each -> !each.settled() && each.replicas().stream().allMatch(map::isUp));
   }
 
   private void grow(Target target, List<Member> nodes, int wanted) throws IOException {
     if (addCommand == null) {
       LocalCluster local = target.local().orElseThrow();
-      local.addNodes(wanted);
+      local.addNodes(wanted + leaving.size());
       local.up();
     } else {
       String join = nodes.stream().limit(5).map(Member::address).collect(Collectors.joining(","));
       run(
           addCommand,
           Map.of("BLACKBOARD_COUNT", "" + (wanted - nodes.size()), "BLACKBOARD_JOIN", join));
-      // New machines may take minutes to boot, and must not be ordered twice meanwhile.
-      Deadline deadline = Deadline.inSeconds(600);
-      while (working(target.probe().currentMap()).size() < wanted) {
-        if (!deadline.pause(1000)) {
-          throw new CommandException("the new nodes have not joined in 10 minutes");
-        }
-      }
+      order = new Order(wanted, Deadline.inSeconds(600));
     }
-    new Moves(target.probe(), where::progress).await();
   }
 
-  private void shrink(Target target, List<Member> leaving) throws IOException {
-    List<Integer> ids = leaving.stream().map(Member::id).toList();
-    new Moves(target.probe(), where::progress).drain(ids);
-    target.local().ifPresent(local -> local.forget(ids));
-    if (removeCommand != null) {
-      for (Member member : leaving) {
-        run(
-            removeCommand,
-            Map.of(
-                "BLACKBOARD_NODE", "" + member.id(),
-                "BLACKBOARD_ADDRESS", member.address(),
-                "BLACKBOARD_HOST", member.profile().host()));
+  /** Gives back the nodes that have left. One whose command fails is tried again next time. */
+  private void release(Target target, ClusterMap map) throws IOException {
+    for (Member member : List.copyOf(leaving)) {
+      Optional<Member> now = map.member(member.id());
+      try {
+        if (now.isEmpty()) {
+          target.local().ifPresent(local -> local.forget(List.of(member.id())));
+          runRemoveCommand(member);
+          where.result("node " + member.id() + " has left");
+        }
+        if (now.filter(Member::draining).isEmpty()) {
+          leaving.remove(member);
+        }
+      } catch (CommandException failed) {
+        where.progress("will try again: " + failed.getMessage());
       }
+    }
+  }
+
+  private void runRemoveCommand(Member member) throws IOException {
+    if (removeCommand != null) {
+      run(
+          removeCommand,
+          Map.of(
+              "BLACKBOARD_NODE", "" + member.id(),
+              "BLACKBOARD_ADDRESS", member.address(),
+              "BLACKBOARD_HOST", member.profile().host()));
     }
   }
 

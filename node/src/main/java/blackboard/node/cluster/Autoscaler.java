@@ -1,7 +1,15 @@
 package blackboard.node.cluster;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
+import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeLoad;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Decides how many nodes a cluster should have. It grows quickly and shrinks slowly, a step at a
@@ -10,6 +18,9 @@ import java.util.List;
 final class Autoscaler {
   private static final int READINGS_TO_GROW = 3;
   private static final int READINGS_TO_SHRINK = 12;
+
+  /** The share of the nodes' capacity that tuples should use at most. */
+  private static final double TARGET_FILL = 0.4;
 
   /**
    * An operator's bounds.
@@ -36,21 +47,50 @@ final class Autoscaler {
     return loads.stream().mapToLong(NodeLoad::backlog).sum();
   }
 
+  static double fill(List<NodeLoad> loads) {
+    long capacityBytes = loads.stream().mapToLong(load -> load.holdings().capacityBytes()).sum();
+    double heldBytes =
+        loads.stream()
+            .flatMap(load -> load.holdings().replicas().stream())
+            .mapToLong(NodeLoad.GroupSize::sizeBytes)
+            .sum();
+    return heldBytes / Math.max(1, capacityBytes);
+  }
+
+  /** Which nodes to give up: always one of the largest zone, so that the zones stay even. */
+  static List<Member> spare(List<Member> nodes, int count) {
+    List<Member> staying = new ArrayList<>(nodes);
+    List<Member> spare = new ArrayList<>();
+    while (spare.size() < count) {
+      Map<String, Long> zoneSizes =
+          staying.stream().collect(groupingBy(member -> member.profile().zone(), counting()));
+      Member last =
+          Collections.max(
+              staying,
+              Comparator.<Member>comparingLong(m -> zoneSizes.getOrDefault(m.profile().zone(), 0L))
+                  .thenComparingInt(Member::id));
+      staying.remove(last);
+      spare.add(last);
+    }
+    return spare;
+  }
+
   /**
    * Takes one reading, and returns the number of nodes to have now.
    *
    * @param partitions how many there are in all: a node beyond that would have nothing to lead
    */
   int read(int nodes, int partitions, List<NodeLoad> loads) {
-    double cpu = cpu(loads);
+    // Of what it should be, whichever is scarcer.
+    double use = Math.max(cpu(loads) / policy.targetCpu(), fill(loads) / TARGET_FILL);
     long backlog = backlog(loads);
-    int needed = (int) Math.ceil(nodes * cpu / policy.targetCpu());
-    boolean high = cpu > 1.2 * policy.targetCpu() || backlog > policy.backlogPerNode() * nodes;
+    int needed = (int) Math.ceil(nodes * use);
+    boolean high = use > 1.2 || backlog > policy.backlogPerNode() * nodes;
     // A node that has not reported, as after a change of control leader, is not known to be idle.
     boolean low =
         loads.size() >= nodes
             && needed < nodes
-            && cpu < 0.6 * policy.targetCpu()
+            && use < 0.6
             && backlog < policy.backlogPerNode() * nodes / 10;
     highReadings = high ? highReadings + 1 : 0;
     lowReadings = low ? lowReadings + 1 : 0;

@@ -65,7 +65,7 @@ final class Moves {
         still = Deadline.inSeconds(STILL_SECONDS);
       }
       if (!(probe.tryControl(new ControlRequest.GetMoves()).orElse(null)
-          instanceof ControlReply.Moves(ClusterMap map, boolean planned))) {
+          instanceof ControlReply.Moves(ClusterMap map, boolean planned, List<Group> homeless))) {
         continue;
       }
       List<Member> leaving = nodes.stream().flatMap(node -> map.member(node).stream()).toList();
@@ -88,7 +88,8 @@ final class Moves {
       }
       if (!moving.isEmpty() && report.hasPassed()) {
         report = Deadline.inSeconds(5);
-        progress.accept("moving replicas of %d groups%s".formatted(moving.size(), hindrance(map)));
+        progress.accept(
+            "moving replicas of %d groups%s".formatted(moving.size(), hindrance(map, homeless)));
       }
     } while (stall.pause(250));
     throw new CommandException(
@@ -96,7 +97,11 @@ final class Moves {
             .formatted(STALL_SECONDS / 60, String.join("\n  ", probe.requireHealth().problems())));
   }
 
-  private static String hindrance(ClusterMap map) {
+  private static String hindrance(ClusterMap map, List<Group> homeless) {
+    if (!homeless.isEmpty()) {
+      return "; no node has room for %s: add a node, or cancel the drain"
+          .formatted(map.describe(homeless.getFirst()));
+    }
     List<Integer> down =
         map.members().stream().filter(m -> !m.up() && !m.draining()).map(Member::id).toList();
     return down.isEmpty() ? "" : "; down: " + Health.name(down);

@@ -138,6 +138,7 @@ final class Processes {
     command.addAll(List.of("-cp", classPath(), Main.class.getName(), "node"));
     command.addAll(List.of("--data", folder.data(node).toString(), "--id", "" + node));
     command.addAll(List.of("--listen", settings.address(node)));
+    command.addAll(List.of("--log", folder.log(node).toString()));
     if (advertised.containsKey(node)) {
       command.addAll(List.of("--advertise", advertised.get(node)));
     }

@@ -34,6 +34,7 @@ record StatusReport(
    * @param state "up"; "unreachable" if its process runs here and does not answer; else "down"
    * @param busyCores what its process has lately used
    * @param sizeBytes the tuples that it holds
+   * @param capacityBytes the most that its heap and its disk could take
    */
   record NodeLine(
       int id,
@@ -49,7 +50,8 @@ record StatusReport(
       long leaders,
       double busyCores,
       long backlog,
-      long sizeBytes) {}
+      long sizeBytes,
+      long capacityBytes) {}
 
   record SpaceLine(
       String name, int revision, int partitions, long healthyPartitions, long failedTasks) {}
@@ -122,13 +124,24 @@ record StatusReport(
         partitions.stream().filter(replica -> !replica.current().isEmpty()).count(),
         status.map(each -> each.load().work() / 1000.0).orElse(0.0),
         status.map(each -> each.load().backlog()).orElse(0L),
-        partitions.stream().mapToLong(NodeStatus.Replica::sizeBytes).sum());
+        partitions.stream().mapToLong(NodeStatus.Replica::sizeBytes).sum(),
+        status.map(each -> each.load().holdings().capacityBytes()).orElse(0L));
   }
 
   void print(PrintWriter out) {
-    String format = "%4s  %-11s  %-21s  %7s  %8s  %7s  %5s  %8s  %s%n";
+    String format = "%4s  %-11s  %-21s  %7s  %8s  %7s  %5s  %8s  %8s  %s%n";
     out.printf(
-        format, "node", "state", "address", "pid", "replicas", "leaders", "cores", "MB", "http");
+        format,
+        "node",
+        "state",
+        "address",
+        "pid",
+        "replicas",
+        "leaders",
+        "cores",
+        "MB",
+        "of",
+        "http");
     for (NodeLine node : nodes) {
       out.printf(
           format,
@@ -140,6 +153,7 @@ record StatusReport(
           node.leaders(),
           "%.1f".formatted(node.busyCores()),
           node.sizeBytes() >> 20,
+          node.capacityBytes() >> 20,
           Objects.toString(node.http(), "-"));
     }
     out.println();

@@ -102,8 +102,11 @@ final class HeapBudget {
   }
 
   private static long limitBytes(MemoryUsage usage) {
-    long most = usage.getMax() > 0 ? usage.getMax() : Runtime.getRuntime().maxMemory();
-    return (long) (most * FULL_SHARE);
+    return allowedBytes(usage.getMax() > 0 ? usage.getMax() : Runtime.getRuntime().maxMemory());
+  }
+
+  static long allowedBytes(long heapBytes) {
+    return (long) (heapBytes * FULL_SHARE);
   }
 
   /** Found late, since the management classes cost a small node memory. */

@@ -225,6 +225,7 @@ public final class RunningNode implements AutoCloseable {
         settings.host().isEmpty() ? advertised.host() : settings.host(),
         settings.zone(),
         settings.cores(),
+        HeapBudget.allowedBytes(heapBytes),
         Math.clamp(heapBytes / 256, 256 << 10, 32 << 20),
         heapBytes / 8,
         Limits.forHeap(heapBytes),

@@ -2,6 +2,8 @@ package blackboard.node.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.wire.Group;
+import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeLoad;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,14 +14,19 @@ class AutoscalerTest {
   private final Autoscaler autoscaler = new Autoscaler(new Autoscaler.Policy(3, 12, 0.6, 1000));
   private final List<Integer> sizes = new ArrayList<>(List.of(3));
 
+  /** How many nodes' whole capacity the tuples would fill. */
+  private double data;
+
   /** Offers some cores' worth of work to one-core nodes, for a number of readings. */
   private void offer(double cores, long backlog, int readings) {
     for (int i = 0; i < readings; i++) {
       int nodes = sizes.getLast();
       int work = (int) (1000 * Math.min(1, cores / nodes));
+      var share = new NodeLoad.GroupSize(new Group(1, 0), (long) (1000 * data / nodes));
+      var holdings = new NodeLoad.Holdings(1000, false, false, List.of(share));
       List<NodeLoad> loads =
           IntStream.range(0, nodes)
-              .mapToObj(n -> new NodeLoad(n, 1, work, backlog, List.of()))
+              .mapToObj(n -> new NodeLoad(n, 1, work, backlog, List.of(), holdings))
               .toList();
       int wanted = autoscaler.read(nodes, 100, loads);
       if (wanted != nodes) {
@@ -40,6 +47,26 @@ class AutoscalerTest {
     assertThat(sizes).isSorted().endsWith(12);
     offer(0.1, 0, 100);
     assertThat(sizes).endsWith(12, 9, 6, 4, 3);
+  }
+
+  @Test
+  void anIdleClusterKeepsRoomForItsData() {
+    data = 2.7;
+    offer(0, 0, 1000);
+    assertThat(sizes).containsExactly(3, 6);
+    data = 1;
+    offer(0, 0, 1000);
+    assertThat(sizes).endsWith(6, 4);
+  }
+
+  @Test
+  void shrinkingKeepsTheZonesEven() {
+    List<Member> nodes =
+        IntStream.range(0, 9)
+            .mapToObj(n ->
+                new Member(n, new Member.Profile("", "", "", "z" + n / 3, 1, 1), n, true, false))
+            .toList();
+    assertThat(Autoscaler.spare(nodes, 4)).extracting(Member::id).containsExactly(8, 5, 2, 7);
   }
 
   @Test

@@ -12,8 +12,10 @@ import blackboard.node.Ran;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -140,6 +142,50 @@ class ClusterCommandTest {
     cluster.awaitHealthy(PATIENCE);
     assertThat(status().get("nodes")).hasSize(3).allMatch(n -> n.get("replicas").asInt() == 6);
     assertThat(cluster.data(5)).doesNotExist();
+    assertEachArrivedOnce();
+  }
+
+  /** Runs the autoscaler until it has written this many lines to a file. */
+  private List<String> autoscaleUntil(Path file, int lines, Runnable then, String... options)
+      throws IOException, InterruptedException {
+    String[] words =
+        Stream.concat(Stream.of("autoscale", "--interval", "1"), Stream.of(options))
+            .toArray(String[]::new);
+    Files.writeString(file, "");
+    Thread autoscaler = Thread.ofPlatform().start(() -> run(words));
+    try {
+      while (Files.readString(file).chars().filter(c -> c == '\n').count() < lines) {
+        assertThat(autoscaler.isAlive()).isTrue();
+        Thread.sleep(50);
+      }
+      then.run();
+    } finally {
+      autoscaler.interrupt();
+      autoscaler.join();
+    }
+    return Files.readAllLines(file);
+  }
+
+  @Test
+  void theAutoscalerOrdersNodesOnceAndReleasesThemOnlyWhenDrained(@TempDir Path notes)
+      throws IOException, InterruptedException {
+    start(1);
+    Path calls = notes.resolve("calls");
+    String add = "echo $BLACKBOARD_COUNT $BLACKBOARD_JOIN >> '%s'".formatted(calls);
+    assertThat(
+            autoscaleUntil(
+                calls, 1, () -> cluster.scale(2), "--min=2", "--max=2", "--add-command=" + add))
+        .containsExactly("1 " + cluster.address(1));
+
+    // The first call fails, and must be made again.
+    String remove =
+        "echo $BLACKBOARD_NODE $BLACKBOARD_ADDRESS >> '%s'; ! mkdir '%s' 2>/dev/null"
+            .formatted(calls, notes.resolve("failed"));
+    String second = "2 " + cluster.address(2);
+    assertThat(
+            autoscaleUntil(calls, 2, () -> {}, "--min=1", "--max=1", "--remove-command=" + remove))
+        .containsExactly(second, second);
+    assertThat(status().get("nodes")).hasSize(1);
     assertEachArrivedOnce();
   }
 

@@ -1,5 +1,6 @@
 package blackboard.wire.control;
 
+import blackboard.wire.Group;
 import blackboard.wire.space.SpaceSpec;
 import java.util.List;
 
@@ -33,8 +34,12 @@ public sealed interface ControlReply {
 
   record Jar(byte[] bytes) implements ControlReply {}
 
-  /** The map, and whether the leader has no further moves in mind for now. */
-  record Moves(ClusterMap map, boolean planned) implements ControlReply {}
+  /**
+   * The map, and whether the leader has no further moves in mind for now.
+   *
+   * @param homeless the groups that need another replica, for which no node has room
+   */
+  record Moves(ClusterMap map, boolean planned, List<Group> homeless) implements ControlReply {}
 
   /** The last report of each node that is up. */
   record Loads(List<NodeLoad> nodes) implements ControlReply {}

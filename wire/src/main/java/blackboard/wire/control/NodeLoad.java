@@ -4,12 +4,25 @@ import blackboard.wire.Group;
 import java.util.List;
 
 /**
- * How busy a node has lately been. Work is in thousandths of a core.
+ * How busy and how full a node has lately been. Work is in thousandths of a core.
  *
  * @param work what its whole process uses
  * @param backlog tasks waiting in the partitions that it leads
  * @param leading the partitions that it has led for long enough to measure
  */
-public record NodeLoad(int node, int cores, int work, long backlog, List<GroupLoad> leading) {
+public record NodeLoad(
+    int node, int cores, int work, long backlog, List<GroupLoad> leading, Holdings holdings) {
+  /**
+   * The tuples that a node holds.
+   *
+   * @param capacityBytes the most that both its heap and its disk could take
+   * @param full whether it refuses writes, which it may do well below its capacity
+   * @param leaving whether its disk knows that it is being drained
+   */
+  public record Holdings(
+      long capacityBytes, boolean full, boolean leaving, List<GroupSize> replicas) {}
+
+  public record GroupSize(Group group, long sizeBytes) {}
+
   public record GroupLoad(Group group, int work) {}
 }

@@ -1,0 +1,35 @@
+package blackboard.node.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+class NodeLogTest {
+  @Test
+  void aFileKeepsOnlyItsLatestLines(@TempDir Path folder) throws Exception {
+    Path file = folder.resolve("node.log");
+    NodeLog log = NodeLog.toFile(file);
+    IntStream.range(0, 100).forEach(line -> log.accept("x".repeat(100_000) + " " + line));
+    log.accept("the end");
+    while (!Files.readString(file).strip().endsWith("the end")) {
+      Thread.sleep(10);
+    }
+    List<String> kept =
+        Stream.concat(lastWords(folder.resolve("node.log.1")), lastWords(file)).toList();
+    assertThat(kept.subList(0, kept.size() - 1))
+        .isEqualTo(IntStream.range(63, 100).mapToObj(String::valueOf).toList());
+  }
+
+  private static Stream<String> lastWords(Path file) throws IOException {
+    return Files.readAllLines(file).stream().map(line -> line.substring(line.lastIndexOf(' ') + 1));
+  }
+}
