@@ -232,7 +232,12 @@ def a_fresh_view_is_stale(record):
 
 @breaks("pipelined")
 def two_writes_change_places(record):
-    record["chain"][-1]["links"][0][3] = 3
+    record["chain"][-1]["links"][0][2] = 1
+
+
+@breaks("pipelined")
+def a_refused_write_applies(record):
+    record["chain"][-1]["refused"].append([0, 1])
 
 
 @breaks("take-any")

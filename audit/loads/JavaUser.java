@@ -7,13 +7,15 @@ import blackboard.client.Space;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.stream.LongStream;
 
 /** A user of the Java client. It answers each line of its input with one line of JSON. */
 public class JavaUser {
-  record Link(long id, long first, long last, long breaks) {}
+  record Link(long id, long first, long last, long sum, long falls) {}
 
   record Account(long id, long balance, long step) {}
 
@@ -35,34 +37,46 @@ public class JavaUser {
     }
   }
 
-  /** Writes the numbers at each key without waiting between them. */
-  static List<String> chain(Space space, long keys, long first, long last)
+  /**
+   * Writes the numbers at each key without waiting between them. Gives the writes that were refused
+   * for lack of room, and the chains.
+   */
+  static List<List<List<Long>>> chain(Space space, long keys, long first, long last)
       throws InterruptedException {
-    var writes = new ArrayList<CompletableFuture<?>>();
-    for (long number = first; number <= last; number++) {
+    var writes = new LinkedHashMap<List<Long>, CompletableFuture<?>>();
+    for (long n = first; n <= last; n++) {
       for (long key = 0; key < keys; key++) {
-        writes.add(space.async().write(new Link(key, number, number, 0)));
+        writes.put(List.of(key, n), space.async().write(new Link(key, n, n, n, 0)));
       }
       Thread.sleep(10);
     }
-    writes.forEach(CompletableFuture::join);
-    return space.readAll(Match.of(Link.class)).stream()
-        .map(link -> List.of(link.id(), link.first(), link.last(), link.breaks()).toString())
-        .toList();
+    var refused = new ArrayList<List<Long>>();
+    writes.forEach((write, result) -> {
+      try {
+        result.join();
+      } catch (CompletionException failure) {
+        if (!isRefusal(failure.getCause(), "FULL")) throw failure;
+        refused.add(write);
+      }
+    });
+    var links = space.readAll(Match.of(Link.class)).stream();
+    return List.of(refused, links.map(link -> List.of(link.id(), link.sum(), link.falls())).toList());
+  }
+
+  static boolean isRefusal(Throwable failure, String reason) {
+    return failure instanceof Refused refused && refused.reason().name().equals(reason);
   }
 
   /** Gives no accounts if the view has expired, which the manual allows. */
-  static List<String> accounts(Mirror mirror, boolean fresh, long count) {
+  static List<List<Long>> accounts(Mirror mirror, boolean fresh, long count) {
     MirrorView view = fresh ? mirror.fresh(PATIENCE).join() : mirror.latest();
     try {
       return LongStream.range(0, count)
           .mapToObj(id -> view.get(Account.class, id))
-          .map(account -> List.of(account.id(), account.balance(), account.step()).toString())
+          .map(account -> List.of(account.id(), account.balance(), account.step()))
           .toList();
     } catch (Refused refused) {
-      if (!refused.reason().name().equals("EXPIRED")) {
-        throw refused;
-      }
+      if (!isRefusal(refused, "EXPIRED")) throw refused;
       return List.of();
     }
   }
