@@ -322,6 +322,22 @@ class ScriptedFaultsTest {
     assertThat(script.cluster.map().orElseThrow().member(5)).isEmpty();
   }
 
+  @Test
+  void aNodeThatHasLostItsMapSoonFindsTheOneSeedThatAnswers() {
+    Script script = new Script(8, 1, new TreeSum(false));
+    SimNode lost = script.cluster.node(8);
+    script.cluster.nodes().subList(1, 7).forEach(SimNode::cutPower);
+    for (int i = 0; i < 5; i++) {
+      lost.cutPower();
+      Map<String, byte[]> files = lost.disk.copy();
+      assertThat(files.remove("blob-map")).isNotNull();
+      lost.disk.restore(files);
+      lost.start();
+      script.runFor(5 * SECONDS);
+      assertThat(lost.map()).isPresent();
+    }
+  }
+
   private static List<NodeStatus.Replica> replicas(SimNode node) {
     return node.status().orElseThrow().replicas();
   }

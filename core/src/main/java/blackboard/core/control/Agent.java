@@ -226,7 +226,9 @@ public final class Agent implements Owner {
     parts.storage().full().ifPresent(problems::add);
     parts.storage().stall().ifPresent(problems::add);
     parts.heapFull().get().ifPresent(problems::add);
-    if (!joinProblem.isEmpty()) {
+    if (map().version() == 0) {
+      problems.add("it has lost its map, and waits for another from a node that --join names");
+    } else if (!joinProblem.isEmpty()) {
       problems.add(joinProblem);
     }
     return new NodeStatus(

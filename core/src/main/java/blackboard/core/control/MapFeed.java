@@ -11,7 +11,10 @@ import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * A node's place in the {@link Tree}. It always has one call waiting at its parent, which brings
@@ -20,6 +23,8 @@ import java.util.List;
  * group may be waiting for this node to hear that it is a voter.
  */
 final class MapFeed {
+  private static final int ASKED_AT_ONCE = 8;
+
   private record Child(Caller caller, long have) {}
 
   private final int self;
@@ -131,11 +136,14 @@ final class MapFeed {
         });
   }
 
+  /** Asks several at once, since most of the nodes that an old map or command names may be gone. */
   private void askAnyone() {
     List<String> addresses = new ArrayList<>(config.join());
     List<Member> members = history.map().members();
     // Seeds get half the tries, since they are what an operator gives when addresses have changed.
-    if (addresses.isEmpty() || (inTouch && isLarge()) || parts.random().nextBoolean()) {
+    if (addresses.isEmpty()
+        || (inTouch && isLarge())
+        || (members.size() > 1 && parts.random().nextBoolean())) {
       addresses = new ArrayList<>(members.stream().map(Member::address).toList());
     }
     addresses.removeIf(config.address()::equals);
@@ -143,15 +151,26 @@ final class MapFeed {
       rest();
       return;
     }
-    DirectCall.make(
-        parts.network(),
-        addresses.get(parts.random().nextInt(addresses.size())),
-        new Envelope.ToNode(1, Codec.of(NodeRequest.class).encode(request())),
-        config.tuning().callMillis(),
-        body -> {
-          body.map(Codec.of(NodeReply.class)::decode).ifPresent(this::learn);
-          rest();
-        });
+    Collections.shuffle(addresses, parts.random());
+    Set<String> awaited = new HashSet<>();
+    for (String address :
+        addresses.stream().distinct().limit(isLarge() ? 1 : ASKED_AT_ONCE).toList()) {
+      awaited.add(address);
+      DirectCall.make(
+          parts.network(),
+          address,
+          new Envelope.ToNode(1, Codec.of(NodeRequest.class).encode(request())),
+          config.tuning().callMillis(),
+          body -> {
+            body.map(Codec.of(NodeReply.class)::decode).ifPresent(this::learn);
+            // The first answer ends the round: waiting on a dead address would make this node
+            // silent.
+            if (awaited.remove(address) && (body.isPresent() || awaited.isEmpty())) {
+              awaited.clear();
+              rest();
+            }
+          });
+    }
   }
 
   private void rest() {

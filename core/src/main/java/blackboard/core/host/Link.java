@@ -55,7 +55,13 @@ final class Link implements Network.Receiver {
   private boolean mustOpen;
 
   private boolean welcomed;
+
+  /** Whether messages for the peer are dropped. Its hello ends that, so that it can be answered. */
   private boolean down;
+
+  /** Whether the peer has been given up. Only its beat ends that: a hello shows one direction. */
+  private boolean givenUp;
+
   private boolean retired;
   private boolean noted;
   private String lastRefusal = "";
@@ -77,8 +83,8 @@ final class Link implements Network.Receiver {
     patienceTicks = limits.silentBeats();
   }
 
-  boolean isDown() {
-    return down;
+  boolean isGivenUp() {
+    return givenUp;
   }
 
   boolean isOpening() {
@@ -270,7 +276,11 @@ final class Link implements Network.Receiver {
       if (welcomed || (beat.starved() && ticksSinceSilence <= limits.silentBeats())) {
         // It was only starved of time, and may be again. Elections would add to its load.
         int most = MAX_PATIENCE_FACTOR * limits.silentBeats();
-        patienceTicks = Math.min(most, patienceTicks + limits.silentBeats());
+        int more =
+            patienceTicks == limits.silentBeats() && !links.isCrowded()
+                ? SPARE_TICKS
+                : limits.silentBeats();
+        patienceTicks = Math.min(most, patienceTicks + more);
       }
       if (noted) {
         links.note("node " + node + " is reachable");
@@ -280,6 +290,10 @@ final class Link implements Network.Receiver {
       noted = false;
       retryMillis = 0;
       comeUp();
+      if (givenUp) {
+        givenUp = false;
+        links.found(node);
+      }
     }
   }
 
@@ -319,6 +333,7 @@ final class Link implements Network.Receiver {
     }
     if (!down) {
       down = true;
+      givenUp = true;
       links.lost(node);
     }
   }
@@ -327,7 +342,6 @@ final class Link implements Network.Receiver {
     if (down && outbound != null) {
       down = false;
       send(new PeerMessage.Reconnected());
-      links.found(node);
     }
   }
 

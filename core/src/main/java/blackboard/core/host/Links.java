@@ -57,7 +57,7 @@ final class Links {
   /** True until an attempt to reach the node has failed. */
   boolean reachable(int node) {
     Link link = byNode.get(node);
-    return link == null || !link.isDown();
+    return link == null || !link.isGivenUp();
   }
 
   /**
@@ -65,7 +65,11 @@ final class Links {
    * node that is well does better to take over from one that is not.
    */
   boolean isShortOfTime() {
-    return ticksSinceStarved < STARVED_TICKS || host.beatMillis() > host.limits.beatMillis();
+    return ticksSinceStarved < STARVED_TICKS || isCrowded();
+  }
+
+  boolean isCrowded() {
+    return host.beatMillis() > host.limits.beatMillis();
   }
 
   /** Why a node that answers has no room for more tuples, if so. */
