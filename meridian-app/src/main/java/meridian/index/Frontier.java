@@ -3,6 +3,7 @@ package meridian.index;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import meridian.rules.Names;
 import meridian.rules.Shape;
@@ -12,16 +13,26 @@ import org.jspecify.annotations.Nullable;
 /**
  * Dijkstra's search in one direction over the open cells: their edges, and the cliques of their
  * closed children. A vertex has a copy in every open cell that touches it, and settles in all at
- * once.
+ * once. Each clique keeps its own times, in a {@link Crossing}, and queues only its least.
  */
 final class Frontier {
+  /** What settling a vertex, or following an edge, costs beside one entry of a clique's row. */
+  private static final int VERTEX_WORK = 1000;
+
+  private static final int EDGE_WORK = 50;
+
+  /** How a label got its time. */
+  sealed interface Via permits Edge, Crossing {}
+
+  /** An edge from a vertex with this label and this number in the cell. */
+  record Edge(Label label, int local) implements Via {}
+
   /**
-   * A time for one copy of a vertex, and the hop in that cell which gave it.
+   * A time for one copy of a vertex.
    *
-   * @param previous null where the search began
+   * @param via null where the search began
    */
-  record Label(long time, Shape shape, int local, @Nullable Label previous, int previousLocal)
-      implements Comparable<Label> {
+  record Label(long time, Frame frame, int local, @Nullable Via via) implements Comparable<Label> {
     @Override
     public int compareTo(Label other) {
       return Long.compare(time, other.time);
@@ -39,7 +50,36 @@ final class Frontier {
     }
   }
 
-  private record Frame(Shape shape, long[] times, Label[] labels, boolean[] settled) {}
+  /** What the search knows of one open cell. */
+  static final class Frame {
+    final Shape shape;
+    private final int[] weights;
+    private final long[] times;
+    private final @Nullable Label[] labels;
+    private final boolean[] settled;
+    private final @Nullable Crossing[] crossings;
+
+    /** Each vertex's places in the children's boundaries, as linked lists that count from 1. */
+    private final int[] firstPlace;
+
+    private final int[] nextPlace;
+
+    private Frame(Shape shape, int[] weights) {
+      this.shape = shape;
+      this.weights = weights;
+      times = Climb.unreached(shape);
+      labels = new Label[times.length];
+      settled = new boolean[times.length];
+      crossings = new Crossing[shape.children().cells().length];
+      int[] vertices = shape.children().vertices();
+      firstPlace = new int[times.length];
+      nextPlace = new int[vertices.length];
+      for (int place = vertices.length - 1; place >= 0; place--) {
+        nextPlace[place] = firstPlace[vertices[place]];
+        firstPlace[vertices[place]] = place + 1;
+      }
+    }
+  }
 
   private final Tables tables;
   private final boolean forward;
@@ -47,6 +87,7 @@ final class Frontier {
   private final LongObjectHashMap<Frame> frames = new LongObjectHashMap<>();
   private final PriorityQueue<Label> queue = new PriorityQueue<>();
   private @Nullable Frontier opposite;
+  private long work;
 
   Frontier(Tables tables, boolean forward, Meeting meeting) {
     this.tables = tables;
@@ -56,9 +97,11 @@ final class Frontier {
 
   /** Begins from the labels that a climb brought to an open cell. */
   Frontier seed(Climb.Step step) {
-    Frame frame = frame(step.shape());
+    Frame frame = frame(step.shape().cell());
     for (int local = 0; local < step.labels().length; local++) {
-      offer(frame, null, local, step.labels()[local], null, -1);
+      if (step.labels()[local] < meeting.time) {
+        offer(new Label(step.labels()[local], frame, local, null));
+      }
     }
     return this;
   }
@@ -71,40 +114,45 @@ final class Frontier {
     return this;
   }
 
-  /** Searches from both ends until the meeting cannot improve. */
+  /** Searches from both ends, with equal work, until the meeting cannot improve. */
   void meet(Frontier other) {
     opposite = other;
     other.opposite = this;
     while (nextTime() + other.nextTime() < meeting.time) {
-      (queue.size() <= other.queue.size() ? this : other).settleNext();
+      (work <= other.work ? this : other).settleNext();
     }
   }
 
   /** The times of an open cell's vertices. */
   long[] times(Shape shape) {
-    return frame(shape).times;
+    return frame(shape.cell()).times;
   }
 
-  /** The hops between a label and where the search began, in the order of travel. */
-  List<Hop> hops(Label last) {
+  /**
+   * The way back from a label to where the search began.
+   *
+   * @param hops in the order of travel
+   * @param seed the local vertex, in the seeding step, from which the label descends
+   */
+  record Trail(List<Hop> hops, int seed) {}
+
+  Trail trail(Label last) {
     List<Hop> hops = new ArrayList<>();
-    for (Label label = last; label.previous != null; label = label.previous) {
-      long time = label.time - label.previous.time;
+    Label label = last;
+    while (label.via() != null) {
+      Edge edge =
+          switch (Objects.requireNonNull(label.via())) {
+            case Edge known -> known;
+            case Crossing crossing -> crossing.edgeTo(label);
+          };
+      long time = label.time - edge.label.time;
       hops.add(
           forward
-              ? new Hop(label.shape, label.previousLocal, label.local, time)
-              : new Hop(label.shape, label.local, label.previousLocal, time));
+              ? new Hop(label.frame.shape, edge.local, label.local, time)
+              : new Hop(label.frame.shape, label.local, edge.local, time));
+      label = edge.label;
     }
-    return forward ? hops.reversed() : hops;
-  }
-
-  /** The local vertex, in the seeding step, from which a label descends. */
-  static int seedOf(Label last) {
-    Label label = last;
-    while (label.previous != null) {
-      label = label.previous;
-    }
-    return label.local;
+    return new Trail(forward ? hops.reversed() : hops, label.local);
   }
 
   private long nextTime() {
@@ -114,105 +162,107 @@ final class Frontier {
 
   private void settleNext() {
     Label label = queue.remove();
-    Shape shape = label.shape;
+    Frame frame = label.frame;
     int local = label.local;
-    if (frame(shape).settled[local]) {
+    if (frame.settled[local]) {
       return;
     }
-    while (local >= shape.own() && shape.site().parent() != Names.NO_CELL) {
-      Shape parent = tables.shape(shape.site().parent());
-      Shape.Children children = parent.children();
-      int first = children.start()[children.indexOf(shape.cell())];
-      local = children.vertices()[first + local - shape.own()];
-      shape = parent;
+    while (local >= frame.shape.own() && frame.shape.site().parent() != Names.NO_CELL) {
+      Frame parent = frame(frame.shape.site().parent());
+      Shape.Children children = parent.shape.children();
+      int first = children.start()[children.indexOf(frame.shape.cell())];
+      local = children.vertices()[first + local - frame.shape.own()];
+      frame = parent;
     }
-    settle(shape, local, label);
+    work += VERTEX_WORK;
+    settle(frame, local, label);
   }
 
-  /** Settles a vertex in a cell and in all the open cells beneath it. */
-  private void settle(Shape shape, int local, Label label) {
-    Frame frame = frame(shape);
-    Frame other = opposite == null ? null : opposite.frames.get(shape.cell());
+  /**
+   * Settles a vertex in a cell and in all the open cells beneath it. The last of a route's vertices
+   * to settle finds the other side's time for it waiting, so meetings are looked for only here.
+   */
+  private void settle(Frame frame, int local, Label label) {
+    Frame other = opposite == null ? null : opposite.frames.get(frame.shape.cell());
     frame.settled[local] = true;
-    record(frame, other, local, label);
-    followEdges(frame, other, local, label);
-    Shape.Children children = shape.children();
-    for (int child = 0; child < children.cells().length; child++) {
-      int position = shape.positionIn(child, local);
-      if (position < 0) {
-        continue;
-      }
-      if (children.open()[child]) {
-        Shape below = tables.shape(children.cells()[child]);
-        settle(below, below.own() + position, label);
-      } else {
-        crossClique(frame, other, child, position, label);
-      }
-    }
-  }
-
-  private void followEdges(Frame frame, @Nullable Frame other, int local, Label label) {
-    Shape.Edges edges = frame.shape.edges();
-    Shape.Arcs arcs = frame.shape.arcs();
-    int[] weights = tables.weights(frame.shape.cell()).edges();
-    int flip = forward ? 0 : 1;
-    for (int pair = edges.start()[local]; pair < edges.start()[local + 1]; pair++) {
-      long time = label.time + (weights[2 * pair + flip] & Times.NEVER);
-      offer(frame, other, edges.heads()[pair], time, label, local);
-    }
-    for (int i = arcs.belowStart()[local]; i < arcs.belowStart()[local + 1]; i++) {
-      int lower = arcs.below()[i];
-      long time = label.time + (weights[edges.slot(local, lower) ^ flip] & Times.NEVER);
-      offer(frame, other, lower, time, label, local);
-    }
-  }
-
-  private void crossClique(
-      Frame frame, @Nullable Frame other, int child, int position, Label label) {
-    Shape.Children children = frame.shape.children();
-    Times clique = tables.clique(frame.shape.cell(), children.cells()[child]);
-    int first = children.start()[child];
-    int columns = children.real()[child];
-    int local = children.vertices()[first + position];
-    int count = forward ? columns : position < columns ? children.size(child) : 0;
-    int entry = forward ? position * columns : position;
-    int stride = forward ? 1 : columns;
-    for (int i = 0; i < count; i++, entry += stride) {
-      long time = label.time + clique.get(entry);
-      offer(frame, other, children.vertices()[first + i], time, label, local);
-    }
-  }
-
-  private void offer(
-      Frame frame,
-      @Nullable Frame other,
-      int local,
-      long time,
-      @Nullable Label previous,
-      int previousLocal) {
-    if (time < frame.times[local] && time < meeting.time) {
-      Label label = new Label(time, frame.shape, local, previous, previousLocal);
-      record(frame, other, local, label);
-      queue.add(label);
-    }
-  }
-
-  private void record(Frame frame, @Nullable Frame other, int local, Label label) {
     frame.times[local] = label.time;
     frame.labels[local] = label;
     if (other != null && label.time + other.times[local] < meeting.time) {
-      meeting.time = label.time + other.times[local];
-      meeting.forward = forward ? label : other.labels[local];
-      meeting.backward = forward ? other.labels[local] : label;
+      noteMeeting(label, Objects.requireNonNull(other.labels[local]));
+    }
+    followEdges(frame, local, label);
+    Shape.Children children = frame.shape.children();
+    int child = 0;
+    for (int next = frame.firstPlace[local]; next > 0; next = frame.nextPlace[next - 1]) {
+      while (children.start()[child + 1] < next) {
+        child++;
+      }
+      int position = next - 1 - children.start()[child];
+      if (children.open()[child]) {
+        Frame below = frame(children.cells()[child]);
+        settle(below, below.shape.own() + position, label);
+      } else {
+        Crossing facing = other == null ? null : other.crossings[child];
+        if (facing != null && label.time + facing.time(position) < meeting.time) {
+          noteMeeting(label, facing.label(position));
+        }
+        cross(frame, child, position, label);
+      }
     }
   }
 
-  private Frame frame(Shape shape) {
-    Frame frame = frames.get(shape.cell());
+  private void noteMeeting(Label mine, Label other) {
+    meeting.time = mine.time + other.time;
+    meeting.forward = forward ? mine : other;
+    meeting.backward = forward ? other : mine;
+  }
+
+  private void followEdges(Frame frame, int local, Label label) {
+    Shape.Edges edges = frame.shape.edges();
+    Shape.Arcs arcs = frame.shape.arcs();
+    int flip = forward ? 0 : 1;
+    for (int pair = edges.start()[local]; pair < edges.start()[local + 1]; pair++) {
+      follow(frame, local, edges.heads()[pair], 2 * pair + flip, label);
+    }
+    for (int i = arcs.belowStart()[local]; i < arcs.belowStart()[local + 1]; i++) {
+      int lower = arcs.below()[i];
+      follow(frame, local, lower, edges.slot(local, lower) ^ flip, label);
+    }
+  }
+
+  private void follow(Frame frame, int from, int to, int slot, Label label) {
+    work += EDGE_WORK;
+    long time = label.time + (frame.weights[slot] & Times.NEVER);
+    if (time < frame.times[to] && time < meeting.time) {
+      offer(new Label(time, frame, to, new Edge(label, from)));
+    }
+  }
+
+  private void offer(Label label) {
+    label.frame.times[label.local] = label.time;
+    label.frame.labels[label.local] = label;
+    queue.add(label);
+  }
+
+  private void cross(Frame frame, int child, int position, Label label) {
+    Crossing crossing = frame.crossings[child];
+    if (crossing == null) {
+      Times clique = tables.clique(frame.shape.cell(), frame.shape.children().cells()[child]);
+      crossing = new Crossing(frame, child, clique, forward);
+      frame.crossings[child] = crossing;
+    }
+    work += crossing.work();
+    Label least = crossing.settle(position, label);
+    if (least != null && least.time < meeting.time) {
+      queue.add(least);
+    }
+  }
+
+  private Frame frame(long cell) {
+    Frame frame = frames.get(cell);
     if (frame == null) {
-      int size = shape.vertices().length;
-      frame = new Frame(shape, Climb.unreached(shape), new Label[size], new boolean[size]);
-      frames.put(shape.cell(), frame);
+      frame = new Frame(tables.shape(cell), tables.weights(cell).edges());
+      frames.put(cell, frame);
     }
     return frame;
   }

@@ -141,13 +141,16 @@ final class Search {
       best = meeting.time;
       found = true;
       hops =
-          () ->
-              joined(
-                  List.of(
-                      approach.hopsTo(Frontier.seedOf(first)),
-                      forward.hops(first),
-                      backward.hops(second),
-                      back.hops(back.top(), Frontier.seedOf(second))));
+          () -> {
+            Frontier.Trail ahead = forward.trail(first);
+            Frontier.Trail behind = backward.trail(second);
+            return joined(
+                List.of(
+                    approach.hopsTo(ahead.seed()),
+                    ahead.hops(),
+                    behind.hops(),
+                    back.hops(back.top(), behind.seed())));
+          };
     }
   }
 
