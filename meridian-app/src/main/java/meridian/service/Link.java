@@ -1,9 +1,11 @@
 package meridian.service;
 
+import blackboard.client.AsyncSpace;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
+import blackboard.client.Saved;
 import blackboard.client.Space;
 import blackboard.web.Call;
 import blackboard.web.HttpError;
@@ -26,6 +28,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import meridian.index.NotLoadedException;
 import meridian.index.RoadIndex;
+import meridian.index.TrafficBatch;
 import meridian.rules.Meridian;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +44,11 @@ final class Link implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(200);
   private static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
 
-  private record Open(Space space, Mirror mirror) {}
+  private static final HttpError OVERLOADED =
+      HttpError.busy(
+          "this service has more requests than it can answer; retry soon, or run another");
+
+  private record Open(Space space, Mirror mirror, Backlog backlog) {}
 
   private final Blackboard cluster;
   private final String name;
@@ -51,6 +58,8 @@ final class Link implements AutoCloseable {
   private final Thread follower =
       Thread.ofPlatform().daemon().name("follow-space").unstarted(this::follow);
   private final CountDownLatch firstWarming = new CountDownLatch(1);
+  private final ThreadLocal<Crowding> crowding =
+      ThreadLocal.withInitial(() -> new Crowding(System::nanoTime));
   private final AtomicInteger waiting = new AtomicInteger();
   private final Semaphore longJobs = new Semaphore(MAX_LONG_JOBS);
   private final ExecutorService longJobThreads =
@@ -104,7 +113,11 @@ final class Link implements AutoCloseable {
       } else if (old == null || old.space().spec().id() != spec.get().id()) {
         forget();
         Space space = cluster.space(name, new Meridian());
-        open = new Open(space, space.mirror(options.cacheBytes(), RoadIndex.TABLES));
+        open =
+            new Open(
+                space,
+                space.mirror(options.cacheBytes(), RoadIndex.TABLES),
+                new Backlog(System::nanoTime));
       }
     } catch (BlackboardException e) {
       report(e.getMessage());
@@ -173,6 +186,26 @@ final class Link implements AutoCloseable {
     return opened().space();
   }
 
+  /** Writes traffic, unless too much of it is not in the answers yet. */
+  CompletableFuture<Saved> save(Call call, TrafficBatch batch) {
+    Open now = opened();
+    AsyncSpace writer = writer(call);
+    Backlog.Entry entry =
+        now.backlog().add(batch.tupleOfRow().length, now.mirror().latest().version());
+    if (entry == null) {
+      throw HttpError.busy("the cluster is seconds behind the traffic that it has; retry soon");
+    }
+    return CompletableFuture.completedFuture(batch.tuples())
+        .thenCompose(writer::write)
+        .whenComplete((saved, _) -> entry.shownIn(saved == null ? 0 : saved.version()));
+  }
+
+  /** The space, under the call's idempotency key if it has one. */
+  AsyncSpace writer(Call call) {
+    AsyncSpace space = space().async();
+    return call.idempotencyKey().map(space::once).orElse(space);
+  }
+
   MirrorView latest() {
     return opened().mirror().latest();
   }
@@ -202,12 +235,14 @@ final class Link implements AutoCloseable {
 
   /** Runs a short computation: at once if its run and its rows are here, and else elsewhere. */
   <T> CompletableFuture<T> lookUp(Call call, Function<MirrorView, T> body) {
-    return admit(() -> {
-      CompletableFuture<MirrorView> view = view(call);
-      return view.isDone()
-          ? view.join().compute(body)
-          : view.thenComposeAsync(v -> v.compute(body), VIRTUAL_THREADS);
-    });
+    return admit(
+        call,
+        () -> {
+          CompletableFuture<MirrorView> view = view(call);
+          return view.isDone()
+              ? view.join().compute(body)
+              : view.thenComposeAsync(v -> v.compute(body), VIRTUAL_THREADS);
+        });
   }
 
   /** Runs a computation that would hold up the other connections of an HTTP thread. */
@@ -221,7 +256,10 @@ final class Link implements AutoCloseable {
   }
 
   /** Starts a request unless too many are waiting already. */
-  <T> CompletableFuture<T> admit(Supplier<CompletableFuture<T>> request) {
+  <T> CompletableFuture<T> admit(Call call, Supplier<CompletableFuture<T>> request) {
+    if (crowding.get().isTooMany(call.executor())) {
+      throw OVERLOADED;
+    }
     if (waiting.get() >= MAX_WAITING) {
       throw HttpError.busy("too many requests are waiting for the cluster; retry soon");
     }

@@ -46,10 +46,12 @@ final class Origins {
 
   CompletableFuture<Response> list(Call call) {
     Space space = link.space();
-    return link.admit(() ->
-        CompletableFuture.supplyAsync(
-            () -> Response.json(Map.of("origins", RoadIndex.origins(space))),
-            Thread::startVirtualThread));
+    return link.admit(
+        call,
+        () ->
+            CompletableFuture.supplyAsync(
+                () -> Response.json(Map.of("origins", RoadIndex.origins(space))),
+                Thread::startVirtualThread));
   }
 
   CompletableFuture<Response> define(Call call) {
@@ -81,7 +83,7 @@ final class Origins {
   }
 
   private CompletableFuture<Response> change(Call call, Function<RoadIndex, List<Record>> tuples) {
-    AsyncSpace space = Traffic.writer(link, call);
+    AsyncSpace space = link.writer(call);
     return link.longJob(
             CompletableFuture.completedFuture(link.latest()),
             view -> tuples.apply(RoadIndex.of(view)))

@@ -9,6 +9,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URLEncoder;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executors;
@@ -29,8 +30,7 @@ import meridian.index.RoadIndex;
 final class Rehearsal {
   private static final Duration LONGEST = Duration.ofSeconds(5);
   private static final long MOST_LOOKUPS = 300_000;
-  private static final int LOOKUPS_PER_CONNECTION = 50;
-  private static final int ROWS_PER_CONNECTION = 40;
+  private static final int LOOKUPS_PER_CONNECTION = 100;
 
   private final Link link;
   private final List<String> origins;
@@ -61,13 +61,18 @@ final class Rehearsal {
         credentials
             .<SocketFactory>map(known -> known.sslContext().getSocketFactory())
             .orElseGet(SocketFactory::getDefault);
+    byte[] reply = new byte[64 << 10];
     while (lookupsLeft.addAndGet(-LOOKUPS_PER_CONNECTION) >= 0
         && System.nanoTime() - endNanos < 0
         && wanted.getAsBoolean()) {
       try (Socket socket = sockets.createSocket(InetAddress.getLoopbackAddress(), port)) {
         socket.setSoTimeout((int) LONGEST.toMillis());
-        String requests = link.latest().compute(view -> requests(RoadIndex.of(view))).join();
-        socket.getOutputStream().write(requests.getBytes(UTF_8));
+        socket.setTcpNoDelay(true);
+        for (String request : link.latest().compute(view -> requests(RoadIndex.of(view))).join()) {
+          socket.getOutputStream().write(request.getBytes(UTF_8));
+          // Some of the reply is enough to go on, one request at a time as most clients do.
+          var _ = socket.getInputStream().read(reply);
+        }
         socket.getInputStream().transferTo(OutputStream.nullOutputStream());
       } catch (IOException | RuntimeException _) {
         // Real requests will meet the same trouble, and report it.
@@ -77,30 +82,33 @@ final class Rehearsal {
   }
 
   /** Lookups of all kinds, and then traffic, whose reply closes the connection. */
-  private String requests(RoadIndex index) {
+  private List<String> requests(RoadIndex index) {
     RandomGenerator random = ThreadLocalRandom.current();
     String headers =
         " HTTP/1.1\r\nHost: 127.0.0.1:"
             + port
             + "\r\n"
+            + (random.nextBoolean() ? "" : "User-Agent: meridian\r\nAccept: */*\r\n")
             + credentials.map(c -> "Authorization: Bearer " + c.token() + "\r\n").orElse("");
-    var text = new StringBuilder();
+    List<String> requests = new ArrayList<>();
     var rows = new StringBuilder();
     for (int i = 0; i < LOOKUPS_PER_CONNECTION; i++) {
       long[] pair = index.randomPair(random, i == 0 ? Integer.MAX_VALUE : random.nextInt(4));
-      text.append("GET /v1/route?")
-          .append(i % 4 == 1 && !origins.isEmpty() ? origin(random) : "from=" + pair[0])
-          .append("&to=" + pair[1] + "&stale=ok" + (random.nextInt(8) == 0 ? "&path=true" : ""))
-          .append(headers + "\r\n");
-      if (i < ROWS_PER_CONNECTION) {
-        int weight = i == 0 ? TrafficRow.CLOSED : random.nextInt(100_000);
+      String from =
+          random.nextInt(4) == 0 && !origins.isEmpty() ? origin(random) : "from=" + pair[0];
+      String path = random.nextInt(8) == 0 ? "&path=true" : "";
+      requests.add(
+          "GET /v1/route?" + from + "&to=" + pair[1] + "&stale=ok" + path + headers + "\r\n");
+      int weight = i == 0 ? TrafficRow.CLOSED : random.nextInt(100_000);
+      for (int repeat = random.nextInt(3); repeat > 0; repeat--) {
         TrafficCsv.append(rows, new TrafficRow(pair[0], pair[1], weight));
       }
     }
-    return text
-        + "POST /v1/traffic"
-        + headers
-        + "Connection: close\r\nContent-Length: %d\r\n\r\n%s".formatted(rows.length(), rows);
+    requests.add(
+        "POST /v1/traffic"
+            + headers
+            + "Connection: close\r\nContent-Length: %d\r\n\r\n%s".formatted(rows.length(), rows));
+    return requests;
   }
 
   private String origin(RandomGenerator random) {

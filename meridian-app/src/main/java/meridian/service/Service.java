@@ -64,6 +64,7 @@ public final class Service implements AutoCloseable {
 
   private final Options options;
   private final LongConsumer cacheFilled;
+  private final WebServer.Threads threads;
   private final Link link;
   private final Lookups lookups;
   private final Traffic traffic;
@@ -84,6 +85,7 @@ public final class Service implements AutoCloseable {
       throws IOException, InterruptedException {
     this.options = options;
     this.cacheFilled = cacheFilled;
+    threads = new WebServer.Threads(options.threads());
     link = new Link(cluster, space, options, log, this::rehearse);
     lookups = new Lookups(link);
     traffic = new Traffic(link);
@@ -92,6 +94,7 @@ public final class Service implements AutoCloseable {
       server = listen(options.host(), options.port(), routes());
     } catch (IOException | InterruptedException e) {
       link.close();
+      threads.close();
       throw e;
     }
   }
@@ -99,14 +102,17 @@ public final class Service implements AutoCloseable {
   private WebServer listen(String host, int port, Routes routes) throws IOException {
     var security = options.credentials().map(WebServer.Security::of);
     return WebServer.start(
-        new WebServer.Options(host, port, options.threads(), MAX_BODY_BYTES, security), routes);
+        new WebServer.Options(host, port, options.threads(), MAX_BODY_BYTES, security),
+        routes,
+        threads);
   }
 
   /** Gives way as soon as a real lookup comes. */
   private void rehearse(List<String> origins) {
     cacheFilled.accept(link.cachedBytes());
     var unsaved =
-        new Traffic(link, (_, tuples) -> completedFuture(new Saved(new long[tuples.size()])));
+        new Traffic(
+            link, (_, batch) -> completedFuture(new Saved(new long[batch.tuples().size()])));
     long realLookups = lookups.count.sum();
     String loopback = InetAddress.getLoopbackAddress().getHostAddress();
     try (WebServer stage = listen(loopback, 0, routes(new Lookups(link), unsaved))) {
@@ -223,7 +229,7 @@ public final class Service implements AutoCloseable {
 
   @Override
   public void close() {
-    server.close();
+    threads.close();
     link.close();
   }
 }

@@ -19,6 +19,10 @@ import tools.jackson.databind.json.JsonMapper;
 /** Calls a service and waits, for the shell's commands. Any failure is worded for the user. */
 public final class ServiceClient {
   private static final int WRITE_ATTEMPTS = 5;
+
+  /** Over a minute in all, since a long file can be sent faster than it is applied. */
+  private static final int BUSY_ATTEMPTS = 25;
+
   private static final Duration TIMEOUT = Duration.ofSeconds(90);
 
   private final URI url;
@@ -69,7 +73,7 @@ public final class ServiceClient {
   private JsonNode call(HttpRequest request, int attempts) {
     String failure = "";
     try {
-      for (int attempt = 0; attempt < attempts; attempt++) {
+      for (int attempt = 0, most = attempts; attempt < most; attempt++) {
         Thread.sleep(attempt * 250L);
         try {
           HttpResponse<byte[]> reply = http.send(request, HttpResponse.BodyHandlers.ofByteArray());
@@ -78,7 +82,9 @@ public final class ServiceClient {
             return json;
           }
           failure = json.path("message").asString("status " + reply.statusCode());
-          if (reply.statusCode() != 429 && reply.statusCode() != 503) {
+          if (reply.statusCode() == 429) {
+            most = BUSY_ATTEMPTS;
+          } else if (reply.statusCode() != 503) {
             break;
           }
         } catch (ConnectException _) {

@@ -1,6 +1,5 @@
 package meridian.service;
 
-import blackboard.client.AsyncSpace;
 import blackboard.client.MirrorView;
 import blackboard.client.Saved;
 import blackboard.web.Call;
@@ -39,7 +38,7 @@ final class Traffic {
 
   /** Writes a request's tuples. */
   interface Saver {
-    CompletableFuture<Saved> save(Call call, List<Record> tuples);
+    CompletableFuture<Saved> save(Call call, TrafficBatch batch);
   }
 
   private final Link link;
@@ -47,7 +46,7 @@ final class Traffic {
   final LongAdder savedRows = new LongAdder();
 
   Traffic(Link link) {
-    this(link, (call, tuples) -> writer(link, call).write(tuples));
+    this(link, link::save);
   }
 
   Traffic(Link link, Saver saver) {
@@ -125,17 +124,14 @@ final class Traffic {
     MirrorView latest = link.latest();
     Function<MirrorView, TrafficBatch> prepare =
         view -> reader.apply(new ByteArrayInputStream(call.body()), RoadIndex.of(view));
-    return link.admit(() ->
-        (call.body().length < LARGE_BODY_BYTES
-                ? latest.compute(prepare)
-                : link.longJob(CompletableFuture.completedFuture(latest), prepare))
-            .thenCompose(batch ->
-                saver.save(call, batch.tuples()).thenApply(saved -> receipt(batch, saved))));
-  }
-
-  static AsyncSpace writer(Link link, Call call) {
-    AsyncSpace space = link.space().async();
-    return call.idempotencyKey().map(space::once).orElse(space);
+    return link.admit(
+        call,
+        () ->
+            (call.body().length < LARGE_BODY_BYTES
+                    ? latest.compute(prepare)
+                    : link.longJob(CompletableFuture.completedFuture(latest), prepare))
+                .thenCompose(
+                    batch -> saver.save(call, batch).thenApply(saved -> receipt(batch, saved))));
   }
 
   private Response receipt(TrafficBatch batch, Saved saved) {

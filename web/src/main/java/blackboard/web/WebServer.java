@@ -19,6 +19,7 @@ import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -50,29 +51,67 @@ public final class WebServer implements AutoCloseable {
   public record Options(
       String host, int port, int threads, int maxBodyBytes, Optional<Security> security) {}
 
-  private final EventLoopGroup threads;
+  /** The threads of one or more servers. */
+  public static final class Threads implements AutoCloseable {
+    private final EventLoopGroup workers;
+
+    /** A busy worker would take in only a few connections between its rounds of requests. */
+    private final EventLoopGroup acceptor;
+
+    public Threads(int workerCount) {
+      workers = group(workerCount, "http");
+      acceptor = workerCount > 1 ? group(1, "http-accept") : workers;
+    }
+
+    private static EventLoopGroup group(int count, String name) {
+      return new MultiThreadIoEventLoopGroup(
+          count, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
+    }
+
+    @Override
+    public void close() {
+      for (EventLoopGroup group : List.of(acceptor, workers)) {
+        var _ = group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+      }
+    }
+  }
+
   private final Channel listener;
   private final Options options;
+  private final Optional<Threads> ownThreads;
 
-  private WebServer(EventLoopGroup threads, Channel listener, Options options) {
-    this.threads = threads;
+  private WebServer(Channel listener, Options options, Optional<Threads> ownThreads) {
     this.listener = listener;
     this.options = options;
+    this.ownThreads = ownThreads;
   }
 
   public static WebServer start(Options options, Routes routes) throws IOException {
+    var threads = new Threads(options.threads());
+    try {
+      return new WebServer(bind(options, routes, threads), options, Optional.of(threads));
+    } catch (IOException e) {
+      threads.close();
+      throw e;
+    }
+  }
+
+  /** Starts on threads that outlive it, as do the connections that it has accepted. */
+  public static WebServer start(Options options, Routes routes, Threads threads)
+      throws IOException {
+    return new WebServer(bind(options, routes, threads), options, Optional.empty());
+  }
+
+  private static Channel bind(Options options, Routes routes, Threads threads) throws IOException {
     var address = new InetSocketAddress(options.host(), options.port());
     if (address.isUnresolved()) throw new IOException("unknown host " + options.host());
     if (options.security().isEmpty() && !address.getAddress().isLoopbackAddress()) {
       throw new IOException(
           "serving HTTP on " + options.host() + " needs credentials; see 'blackboard credentials'");
     }
-    var threads =
-        new MultiThreadIoEventLoopGroup(
-            options.threads(), new DefaultThreadFactory("http", true), NioIoHandler.newFactory());
     ChannelFuture bound =
         new ServerBootstrap()
-            .group(threads)
+            .group(threads.acceptor, threads.workers)
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_BACKLOG, 4096)
@@ -80,13 +119,12 @@ public final class WebServer implements AutoCloseable {
             .bind(address)
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
-      var _ = threads.shutdownGracefully(0, 0, TimeUnit.SECONDS);
       throw new IOException(
           "cannot serve HTTP on %s:%d: %s"
               .formatted(options.host(), options.port(), bound.cause().getMessage()),
           bound.cause());
     }
-    return new WebServer(threads, bound.channel(), options);
+    return bound.channel();
   }
 
   private static ChannelInitializer<SocketChannel> pipeline(Options options, Routes routes) {
@@ -124,6 +162,6 @@ public final class WebServer implements AutoCloseable {
 
   @Override
   public void close() {
-    var _ = threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    ownThreads.ifPresentOrElse(Threads::close, () -> listener.close().awaitUninterruptibly());
   }
 }
