@@ -44,10 +44,6 @@ final class Link implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(200);
   private static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
 
-  private static final HttpError OVERLOADED =
-      HttpError.busy(
-          "this service has more requests than it can answer; retry soon, or run another");
-
   private record Open(Space space, Mirror mirror, Backlog backlog) {}
 
   private final Blackboard cluster;
@@ -258,7 +254,8 @@ final class Link implements AutoCloseable {
   /** Starts a request unless too many are waiting already. */
   <T> CompletableFuture<T> admit(Call call, Supplier<CompletableFuture<T>> request) {
     if (crowding.get().isTooMany(call.executor())) {
-      throw OVERLOADED;
+      throw HttpError.busy(
+          "this service has more requests than it can answer; retry soon, or run another");
     }
     if (waiting.get() >= MAX_WAITING) {
       throw HttpError.busy("too many requests are waiting for the cluster; retry soon");
