@@ -13,6 +13,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,8 +52,14 @@ class DamageTest {
     client = Blackboard.connect(folder.toString());
     client.deploy("shelf", Shelf.class, Deployment.withPartitions(3));
     space = client.space("shelf", new Shelf());
+    // A checkpoint that is still being written counts for nothing, and damage to it is no damage.
+    // Once a node has let go of its first segment, it depends on its checkpoints.
+    List<Path> firstSegments = new ArrayList<>();
     for (int node : cluster.nodes()) {
-      while (files(cluster.data(node), "checkpoint-1-").size() < 3) {
+      firstSegments.add(files(cluster.data(node), "log-").getFirst());
+    }
+    for (Path first : firstSegments) {
+      while (Files.exists(first) || files(first.getParent(), "checkpoint-1-").size() < 3) {
         write();
       }
     }
