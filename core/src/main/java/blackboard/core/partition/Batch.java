@@ -8,9 +8,6 @@ import blackboard.core.store.Store;
  * lone tuple never waits for company; under load it grows until its time or its bytes are spent.
  */
 final class Batch {
-  /** After this no more arrivals are taken in, so that their tasks can finish unwritten. */
-  private static final long INTAKE_NANOS = 1_500_000;
-
   private static final long MAX_NANOS = 4_000_000;
 
   /** Storing a small task's trigger for the next batch costs more than running it in this one. */
@@ -73,7 +70,7 @@ final class Batch {
           && receivers.hasArrivals()
           && engine.wantsArrivals()
           && intakeBytes < mostBytes
-          && nowNanos - startNanos < INTAKE_NANOS) {
+          && nowNanos - startNanos < MAX_NANOS) {
         intakeBytes += receivers.acceptNext(engine);
       } else if (!engine.work()) {
         return;

@@ -25,6 +25,15 @@ final class Calls implements Audience {
   /** What a call costs in memory besides its bytes. */
   private static final int CALL_BYTES = 100;
 
+  /**
+   * A trigger that must wait in the store costs five times one that runs at once. So behind a
+   * backlog a batch serves only so much, unless it has been {@link #BACKLOG_MILLIS} since it did
+   * more.
+   */
+  private static final int BACKLOG_BYTES = 16 << 10;
+
+  private static final long BACKLOG_MILLIS = 50;
+
   private static final int WATCH_QUEUES = 8;
 
   /** All of it could come in one entry, beside the largest task. */
@@ -53,6 +62,7 @@ final class Calls implements Audience {
 
   private final long stretchBytes;
   private long heldBytes;
+  private long servedMuchMillis;
 
   /** Of all replies stored so far. A small take can put megabytes of them into the entry. */
   private long replyBytes;
@@ -154,9 +164,19 @@ final class Calls implements Audience {
       changes.expireLeases(engine);
     }
     long mostReplyBytes = replyBytes + Math.max(mostBytes, Search.MAX_BYTES);
+    boolean holdsBack =
+        !inRuns
+            && !engine.wantsArrivals()
+            && context.clockMillis - servedMuchMillis < BACKLOG_MILLIS;
     for (long bytes = 0; bytes < mostBytes && replyBytes < mostReplyBytes && !arrived.isEmpty(); ) {
+      bytes += arrived.element().sizeBytes;
+      if (bytes > BACKLOG_BYTES) {
+        if (holdsBack) {
+          break;
+        }
+        servedMuchMillis = context.clockMillis;
+      }
       Call call = arrived.remove();
-      bytes += call.sizeBytes;
       if (inRuns && call.request instanceof Request.Change c && Changes.needsFinishedRun(c)) {
         waitingForRun.add(call);
       } else {

@@ -6,6 +6,7 @@ import blackboard.core.engine.ParcelView;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.Output;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -30,10 +31,10 @@ final class Chunk {
   }
 
   static byte[] encode(Header header, Output parcels) {
-    var out = new Output(parcels.size() + 32);
-    HEADERS.write(header, out);
-    out.raw(parcels.array(), 0, parcels.size());
-    return out.toArray();
+    byte[] head = HEADERS.encode(header);
+    byte[] chunk = Arrays.copyOf(head, head.length + parcels.size());
+    System.arraycopy(parcels.array(), 0, chunk, head.length, parcels.size());
+    return chunk;
   }
 
   void readParcels(Consumer<Parcel> reader) {

@@ -30,7 +30,7 @@ final class Leader {
   private static final long FULL_MILLIS = 100;
 
   /** Where writes start tasks at once, a batch takes few enough to run them all unwritten. */
-  private static final int CALL_BYTES_PER_BATCH = 256 << 10;
+  private static final int CALL_BYTES_PER_BATCH = 128 << 10;
 
   /**
    * For calls that are stored whole even on a full node: a watch's template, in every entry that it

@@ -46,6 +46,7 @@ final class Senders implements Post {
     final int to;
     @Nullable Output parcels;
     List<Letter> letters = new ArrayList<>(0);
+    int lastChunkBytes;
     long sent;
     long acknowledged;
     long trimmed;
@@ -198,7 +199,7 @@ final class Senders implements Post {
 
   private Output open(Sender sender) {
     if (sender.parcels == null) {
-      sender.parcels = new Output();
+      sender.parcels = new Output(sender.lastChunkBytes + sender.lastChunkBytes / 4 + 64);
       filling.add(sender);
     }
     return sender.parcels;
@@ -207,6 +208,7 @@ final class Senders implements Post {
   private void seal(Sender sender, Output parcels) {
     var header = new Chunk.Header(ledger.version(), context.logicalTime, sender.letters);
     byte[] chunk = Chunk.encode(header, parcels);
+    sender.lastChunkBytes = Math.min(parcels.size(), CHUNK_BYTES);
     parcels.reset();
     sender.letters = new ArrayList<>(0);
     long sequence = sender.sent++;

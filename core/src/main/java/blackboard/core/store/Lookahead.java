@@ -17,6 +17,8 @@ public final class Lookahead {
   private final @Nullable Page[] pages = new Page[MAX_ROWS];
   private final int[] indexes = new int[MAX_ROWS];
   private int count;
+  private int lastTree = -1;
+  private long lastHigh;
 
   /** What is read goes here, or the compiler would leave the reads out. */
   @SuppressWarnings("UnusedVariable")
@@ -28,7 +30,10 @@ public final class Lookahead {
 
   /** Asks for row 0 of a key. */
   public void add(int tree, long high, long low) {
-    if (count < MAX_ROWS && !store.hasShortcut(tree, high, low)) {
+    boolean repeated = high == lastHigh && tree == lastTree;
+    lastHigh = high;
+    lastTree = tree;
+    if (!repeated && count < MAX_ROWS && !store.hasShortcut(tree, high, low)) {
       trees[count] = tree;
       highs[count] = high;
       lows[count] = low;
