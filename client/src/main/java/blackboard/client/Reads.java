@@ -37,6 +37,7 @@ final class Reads {
   private static final int FILTERED_WINDOW = 16;
 
   private static final long POLL_MILLIS = 2000;
+  private static final long LONGEST_POLL_MILLIS = 16_000;
   private static final int SNAPSHOT_TRIES = 4;
 
   /** Matches in scan order, with where to go on from. */
@@ -52,8 +53,9 @@ final class Reads {
   }
 
   CompletableFuture<Reply.Version> fresh(long timeoutMillis) {
-    // The wait is short so that the leader says what is missing before the time is up.
-    long wait = Math.min(POLL_MILLIS, timeoutMillis / 2);
+    // The leader must say what is missing before the time is up. But each try asks for a newer
+    // version, so with short waits a space that is slow to close one would never be read.
+    long wait = timeoutMillis / 2;
     return partitions.ask(
         0, new Request.FreshVersion(wait), Reply.Version.class, wait, timeoutMillis - wait);
   }
@@ -61,14 +63,14 @@ final class Reads {
   /** A partition that cannot answer means "not finished", with the reason. */
   CompletableFuture<Reply.Progress> await(long waitMillis, long timeoutMillis) {
     var result = new CompletableFuture<Reply.Progress>();
-    awaitUntil(partitions.millis() + waitMillis, Math.min(timeoutMillis, POLL_MILLIS), result);
+    awaitUntil(partitions.millis() + waitMillis, POLL_MILLIS, Math.min(timeoutMillis, POLL_MILLIS), result);
     return result;
   }
 
-  /** In short waits, so that a change of leader does not start the whole wait again. */
+  /** In waits that start short, so that a change of leader does not start the whole wait again. They grow, since each must be long enough to close a version. */
   private void awaitUntil(
-      long endMillis, long graceMillis, CompletableFuture<Reply.Progress> result) {
-    long wait = Math.clamp(endMillis - partitions.millis(), 0, POLL_MILLIS);
+      long endMillis, long pollMillis, long graceMillis, CompletableFuture<Reply.Progress> result) {
+    long wait = Math.clamp(endMillis - partitions.millis(), 0, pollMillis);
     Futures.then(
         partitions
             .ask(0, new Request.Await(wait), Reply.Progress.class, wait, graceMillis)
@@ -83,7 +85,8 @@ final class Reads {
           if (progress.finished() || partitions.millis() >= endMillis) {
             result.complete(progress);
           } else {
-            partitions.network.schedule(1, () -> awaitUntil(endMillis, graceMillis, result));
+            long longer = Math.min(2 * pollMillis, LONGEST_POLL_MILLIS);
+            partitions.network.schedule(1, () -> awaitUntil(endMillis, longer, graceMillis, result));
           }
         });
   }

@@ -60,6 +60,18 @@ class ManyPartitionsTest {
     assertThat(posts).isBetween((long) PARTITIONS, (long) walkers * steps);
   }
 
+  @Test
+  void aSpaceThatTakesSecondsToCloseAVersionCanStillBeRead() {
+    Script script = new Script(3, 3, new Walk(false, 0));
+    script.finish();
+    long before = script.await(script.space.freshVersion()).version();
+    script.cluster.nodes().forEach(node -> node.slowDownDisk(200));
+    long began = script.world.timeline().nanos();
+
+    assertThat(script.await(script.space.freshVersion()).version()).isGreaterThan(before);
+    assertThat(script.world.timeline().nanos() - began).isGreaterThan(2 * Timeline.SECONDS);
+  }
+
   private static long postsToWalk(Script script, int count, String kind) {
     List<Walk.Walker> walkers =
         LongStream.range(0, count).mapToObj(key -> new Walk.Walker(key, 0)).toList();

@@ -21,8 +21,15 @@ final class LeaderBalance {
   /** A step must gain this share of the heavy node's measured work, which is more than noise. */
   private static final int MARGIN_PERCENT = 20;
 
+  /** Round a ring of a thousand nodes, evening out one could take hundreds of handovers. */
+  private static final int LONGEST_CHAIN = 6;
+
   /** The last of a chain of handovers. */
-  private record Step(Group group, Share to, @Nullable Step before) {}
+  private record Step(Group group, Share to, @Nullable Step before) {
+    int length() {
+      return before == null ? 1 : before.length() + 1;
+    }
+  }
 
   private final Tally tally;
   private final Loads loads;
@@ -84,7 +91,7 @@ final class LeaderBalance {
       if (node.weightWith(loads.work(step.group())) < limit(heavy)) {
         return step;
       }
-      if (seen.add(node.id())) {
+      if (step.length() < LONGEST_CHAIN && seen.add(node.id())) {
         queue.addAll(handovers(node, weight(step.group()), step));
       }
     }

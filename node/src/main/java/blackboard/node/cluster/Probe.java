@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -40,6 +41,9 @@ final class Probe implements AutoCloseable {
 
   /** With TLS, one thread could not greet a thousand nodes in time. */
   private static final int CALLS_PER_THREAD = 50;
+
+  /** A call must not spend its time waiting behind the handshakes of all the others. */
+  private static final int MOST_CALLS_AT_ONCE = 100;
 
   private final List<NioNetwork> networks = new ArrayList<>();
   private final Optional<Credentials> credentials;
@@ -75,8 +79,12 @@ final class Probe implements AutoCloseable {
   /** The statuses of the nodes that answer, by address. */
   Map<String, NodeStatus> statuses(Collection<String> addresses) {
     Map<String, CompletableFuture<Optional<NodeReply>>> calls = new LinkedHashMap<>();
-    addresses.forEach(
-        each -> calls.put(each, node(each, new NodeRequest.GetStatus(), STATUS_MILLIS)));
+    var turns = new Semaphore(MOST_CALLS_AT_ONCE);
+    for (String each : addresses) {
+      turns.acquireUninterruptibly();
+      var call = node(each, new NodeRequest.GetStatus(), STATUS_MILLIS);
+      calls.put(each, call.whenComplete((_, _) -> turns.release()));
+    }
     Map<String, NodeStatus> statuses = new LinkedHashMap<>();
     calls.forEach((address, call) -> {
       if (call.join().orElse(null) instanceof NodeReply.Status(NodeStatus status)) {
@@ -113,7 +121,7 @@ final class Probe implements AutoCloseable {
     return new ArrayList<>(addresses);
   }
 
-  /** Asks every node, in under four seconds. Empty if no map can be had. */
+  /** Asks every node, in two seconds for each hundred that are silent. Empty if no map can be had. */
   Optional<Health> health() {
     if (known.isEmpty()) {
       refresh(addresses());

@@ -29,9 +29,9 @@ final class Processes {
   private static final String JAVA_OPTIONS = "BLACKBOARD_NODE_JAVA_OPTS";
 
   /** About 30 MB of this are the JDK's own pages, which all nodes share. */
-  private static final long MIN_MEMORY_BYTES = 124L << 20;
+  private static final long MIN_MEMORY_BYTES = 110L << 20;
 
-  private static final long MIN_OWN_BYTES = 95L << 20;
+  private static final long MIN_OWN_BYTES = 82L << 20;
 
   /** With less than this, only a few nodes carry an HTTP server. */
   private static final long HTTP_MEMORY_BYTES = 512L << 20;
