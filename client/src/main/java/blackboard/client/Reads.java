@@ -63,11 +63,18 @@ final class Reads {
   /** A partition that cannot answer means "not finished", with the reason. */
   CompletableFuture<Reply.Progress> await(long waitMillis, long timeoutMillis) {
     var result = new CompletableFuture<Reply.Progress>();
-    awaitUntil(partitions.millis() + waitMillis, POLL_MILLIS, Math.min(timeoutMillis, POLL_MILLIS), result);
+    awaitUntil(
+        partitions.millis() + waitMillis,
+        POLL_MILLIS,
+        Math.min(timeoutMillis, POLL_MILLIS),
+        result);
     return result;
   }
 
-  /** In waits that start short, so that a change of leader does not start the whole wait again. They grow, since each must be long enough to close a version. */
+  /**
+   * In waits that start short, so that a change of leader does not start the whole wait again. They
+   * grow, since each must be long enough to close a version.
+   */
   private void awaitUntil(
       long endMillis, long pollMillis, long graceMillis, CompletableFuture<Reply.Progress> result) {
     long wait = Math.clamp(endMillis - partitions.millis(), 0, pollMillis);
@@ -86,7 +93,8 @@ final class Reads {
             result.complete(progress);
           } else {
             long longer = Math.min(2 * pollMillis, LONGEST_POLL_MILLIS);
-            partitions.network.schedule(1, () -> awaitUntil(endMillis, longer, graceMillis, result));
+            partitions.network.schedule(
+                1, () -> awaitUntil(endMillis, longer, graceMillis, result));
           }
         });
   }

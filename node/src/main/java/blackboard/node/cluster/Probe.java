@@ -121,7 +121,9 @@ final class Probe implements AutoCloseable {
     return new ArrayList<>(addresses);
   }
 
-  /** Asks every node, in two seconds for each hundred that are silent. Empty if no map can be had. */
+  /**
+   * Asks every node, in two seconds for each hundred that are silent. Empty if no map can be had.
+   */
   Optional<Health> health() {
     if (known.isEmpty()) {
       refresh(addresses());
