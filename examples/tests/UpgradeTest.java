@@ -157,7 +157,7 @@ class UpgradeTest {
         .contains("Notes.java:6", "is stored as `String tag`");
     assertThat(
             deploy(", String tag", "p.rule(\"r\", notes).fire((n, out) -> Math.random());").err())
-        .contains("Notes.java:8: Math.random is random");
+        .contains("Notes.java:8: rule \"r\": Math.random is random");
 
     cluster.ok("pause", "--space", "notes", "file");
     space.write(new Note(2));

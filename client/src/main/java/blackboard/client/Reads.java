@@ -11,6 +11,7 @@ import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,10 +41,24 @@ final class Reads {
   private static final long LONGEST_POLL_MILLIS = 16_000;
   private static final int SNAPSHOT_TRIES = 4;
 
+  /**
+   * Few pages are read ahead, and only after a small one, since a node's HTTP server does it too.
+   */
+  private static final int MAX_PAGES_AHEAD = 4;
+
+  private static final int AHEAD_BYTES = 2 << 20;
+  private static final long AHEAD_MILLIS = 1000;
+
+  /** What a match costs in memory besides its bytes. */
+  private static final int FOUND_BYTES = 100;
+
   /** Matches in scan order, with where to go on from. */
   record Slice(long version, List<Found> found, Optional<Tokens.ScanCursor> next) {}
 
+  private record PageOrder(String template, Tokens.ScanCursor from, int most) {}
+
   private final Partitions partitions;
+  private final Map<PageOrder, CompletableFuture<Slice>> readAhead = new HashMap<>();
 
   /** When each scan's snapshot was last pinned, oldest first. */
   private final Map<Long, Long> pinnedMillis = new LinkedHashMap<>();
@@ -193,7 +208,7 @@ final class Reads {
                 search.first(),
                 search.end(),
                 timeoutMillis,
-                version -> nextPage(search, start(search, version), most, timeoutMillis));
+                version -> page(search, start(search, version), most, timeoutMillis));
     if (!search.atLeader()) return fromSnapshot.get();
     return peek(search.first(), search.filter(), most + 1, false, 0, timeoutMillis)
         .thenCompose(found ->
@@ -207,7 +222,27 @@ final class Reads {
         partitions.space, version, partitions.random.nextLong(), search.first(), Optional.empty());
   }
 
+  /** Whoever asks for a second page will want a third, so it is fetched while they use theirs. */
   CompletableFuture<Slice> nextPage(
+      Search search, Tokens.ScanCursor from, int most, long timeoutMillis) {
+    CompletableFuture<Slice> early = readAhead.remove(new PageOrder(search.identity(), from, most));
+    CompletableFuture<Slice> page =
+        early == null || early.isCompletedExceptionally()
+            ? page(search, from, most, timeoutMillis)
+            : early;
+    return page.thenApply(slice -> {
+      if (slice.next().isPresent()
+          && readAhead.size() < MAX_PAGES_AHEAD
+          && bytes(slice.found()) + (long) FOUND_BYTES * slice.found().size() < AHEAD_BYTES) {
+        var order = new PageOrder(search.identity(), slice.next().get(), most);
+        readAhead.put(order, page(search, order.from(), most, timeoutMillis));
+        partitions.network.schedule(AHEAD_MILLIS, () -> readAhead.remove(order));
+      }
+      return slice;
+    });
+  }
+
+  private CompletableFuture<Slice> page(
       Search search, Tokens.ScanCursor from, int most, long timeoutMillis) {
     // One more than asked for shows whether there is a next page at all.
     return new Scan(search, false, from, most + 1, timeoutMillis)

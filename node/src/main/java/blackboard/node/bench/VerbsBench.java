@@ -5,6 +5,7 @@ import blackboard.client.Space;
 import blackboard.node.CommandException;
 import blackboard.node.bench.Bank.Account;
 import blackboard.node.bench.Bank.Receipt;
+import blackboard.node.bench.Bank.Transfer;
 import blackboard.node.bench.Door.Where;
 import blackboard.node.data.Documents;
 import java.nio.file.Path;
@@ -39,6 +40,12 @@ final class VerbsBench extends Bench {
       description = "In a table, and as many in a bag. Default: ${DEFAULT-VALUE}.")
   private int tuples = PAGE;
 
+  @Option(
+      names = "--waiting",
+      paramLabel = "N",
+      description = "Triggers that wait meanwhile for inputs that never come. Default: none.")
+  private int waiting;
+
   private final RandomGenerator random = new SplittableRandom();
 
   @Override
@@ -49,12 +56,14 @@ final class VerbsBench extends Bench {
   @Override
   void validate() {
     if (tuples < PAGE) throw new CommandException("--tuples must be at least " + PAGE);
+    if (waiting < 0) throw new CommandException("--waiting cannot be negative");
   }
 
   @Override
   void prepare(Space space) {
     writeAll(space, tuples, id -> new Account(id, id));
     writeAll(space, tuples, id -> new Receipt(id, true));
+    writeAll(space, waiting, id -> new Transfer(~id, id % tuples, ~id, 0));
   }
 
   private static Where accounts(String field, long value) {
@@ -92,7 +101,13 @@ final class VerbsBench extends Bench {
             false,
             (door, _) -> door.read(new Where(Account.class, Map.of()), PAGE)),
         new Verb("explain at a key", 1, false, (door, id) -> door.explain(receipts("id", id))),
-        new Verb("await", 1, false, (door, _) -> door.await()));
+        new Verb("await", 1, false, (door, _) -> door.await()),
+        new Verb(
+            "fire a rule and await",
+            2,
+            false,
+            (door, id) ->
+                door.write(List.of(new Transfer(id, id, tuples - 1 - id, 0))) + door.await()));
   }
 
   /** These may look at every tuple of a type. */
@@ -144,7 +159,8 @@ final class VerbsBench extends Bench {
   @Override
   Map<String, Object> measure(Space space) {
     Map<String, Object> results =
-        Documents.object("tuples", tuples, "partitions", space.spec().partitions());
+        Documents.object(
+            "tuples", tuples, "waiting", waiting, "partitions", space.spec().partitions());
     Map<String, Door> doors = doors(space);
     for (Verb verb : Stream.concat(keyedVerbs().stream(), searchingVerbs().stream()).toList()) {
       Map<String, Double> millis = new LinkedHashMap<>();

@@ -127,10 +127,8 @@ abstract class SpaceCommand implements Callable<Integer> {
 
   /** Prints values, and returns whether anybody still reads them. */
   final boolean print(List<?> values) {
-    var lines = new StringBuilder();
-    for (Object value : values) lines.append(new String(json.write(value), UTF_8)).append('\n');
     PrintWriter out = command.commandLine().getOut();
-    out.print(lines);
+    out.print(json.lines(values));
     return !out.checkError();
   }
 

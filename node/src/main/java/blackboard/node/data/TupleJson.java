@@ -13,6 +13,7 @@ import blackboard.wire.program.TupleType;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
+import java.io.StringWriter;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
@@ -39,6 +40,7 @@ import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.SequenceWriter;
 import tools.jackson.databind.cfg.CoercionAction;
 import tools.jackson.databind.cfg.CoercionInputShape;
 import tools.jackson.databind.cfg.EnumFeature;
@@ -162,6 +164,15 @@ public final class TupleJson {
   /** Writes a value that may hold the program's records. */
   public byte[] write(Object value) {
     return programCode("the reply", () -> mapper.writeValueAsBytes(value));
+  }
+
+  /** Writes each value on a line of its own. */
+  String lines(List<?> values) {
+    var text = new StringWriter();
+    try (SequenceWriter lines = mapper.writer().withRootValueSeparator("\n").writeValues(text)) {
+      var _ = programCode("the reply", () -> lines.writeAll(values));
+    }
+    return values.isEmpty() ? "" : text + "\n";
   }
 
   /** Reads tuples from an array of objects, or from objects one after another. */

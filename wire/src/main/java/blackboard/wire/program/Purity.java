@@ -41,7 +41,10 @@ final class Purity {
     purity.problems.addAll(HiddenState.find(code));
     if (!purity.problems.isEmpty()) {
       throw new ProgramException(
-          purity.problems.stream().limit(MAX_REPORTED).collect(Collectors.joining("\n")));
+          purity.problems.stream()
+              .limit(MAX_REPORTED)
+              .map(new RuleLines(code)::label)
+              .collect(Collectors.joining("\n")));
     }
   }
 

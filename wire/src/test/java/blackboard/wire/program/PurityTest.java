@@ -35,8 +35,25 @@ class PurityTest {
   void theOutsideWorldIsRefusedByLine(String body, String reason) {
     assertThatThrownBy(() -> Programs.load(Sources.rule(folder, "", "", body), null))
         .isInstanceOf(ProgramException.class)
-        .hasMessageStartingWith("P.java:4: ")
+        .hasMessageStartingWith("P.java:4: rule \"r\": ")
         .hasMessageContaining(reason);
+  }
+
+  @Test
+  void aHelpersLineNamesTheRulesThatCallIt() {
+    byte[] jar =
+        Sources.jar(
+            folder,
+            "record Job(long id) {} static long now() { return System.nanoTime(); }",
+            """
+            var jobs = p.bag(Job.class, p.hashed(Long.class), Job::id);
+            p.rule("a", jobs).when(j -> now() > 0).fire((j, out) -> {});
+            p.rule("b", jobs).fire((j, out) -> {});
+            p.rule("c", jobs).fire((j, out) -> out.emit(jobs, new Job(now())));
+            p.rule("d" + jobs, jobs).fire((j, out) -> now());
+            """);
+    assertThatThrownBy(() -> Programs.load(jar, null))
+        .hasMessageStartingWith("P.java:2: rules \"a\", \"c\": System.nanoTime reads a clock");
   }
 
   @ParameterizedTest
