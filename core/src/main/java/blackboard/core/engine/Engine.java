@@ -7,7 +7,6 @@ import blackboard.wire.space.Reply;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One leader's tasks under one revision of the program. They run one after another, so rivals for a
@@ -34,7 +33,7 @@ public final class Engine {
   private final Matcher matcher;
   private final Runner runner;
   private final Tally tally;
-  private @Nullable Intake intake;
+  private final Intake intake;
   private boolean mayStartTasks;
   private long version;
 
@@ -58,7 +57,7 @@ public final class Engine {
     rounds = new Rounds(context, locks, post, this::decide);
     tally = new Tally(schema);
     matcher = new Matcher(context, plan, agenda, blocked, locks, reservations, audience);
-
+    intake = new Intake(matcher);
     runner = new Runner(context, plan, agenda, blocked, locks, matcher, post, tally);
   }
 
@@ -90,9 +89,6 @@ public final class Engine {
 
   /** Adds a chunk's parcels in their order, by the end of the batch at the latest. */
   public void addAll(Input parcels) {
-    if (intake == null) {
-      intake = new Intake(context, plan, matcher);
-    }
     intake.open(parcels);
     if (plan.ordersTasks || !mayStartTasks || agenda.openStage() < 0) {
       intake.addRest();
@@ -138,7 +134,7 @@ public final class Engine {
   }
 
   public void receive(int from, Letter letter) {
-    finishIntake();
+    intake.addRest();
     switch (letter) {
       case Letter.Reserve reserve -> reservations.reserve(from, reserve);
       case Letter.Grant grant -> rounds.granted(from, grant);
@@ -157,12 +153,12 @@ public final class Engine {
   public boolean wantsArrivals() {
     return plan.ordersTasks
         || !mayStartTasks
-        || (!hasIntake() && agenda.readyCount() < ENOUGH_READY);
+        || (intake.isEmpty() && agenda.readyCount() < ENOUGH_READY);
   }
 
   /** Whether the next task's trigger would have to be stored if the batch ended now. */
   public boolean isRunningUnstoredTasks() {
-    return hasIntake() || agenda.nextIsUnstored();
+    return !intake.isEmpty() || agenda.nextIsUnstored();
   }
 
   /** Does the next small thing; false if there is none. */
@@ -178,34 +174,20 @@ public final class Engine {
       return true;
     }
     Task task = agenda.poll();
-    if (intake != null && !intake.isEmpty()) {
-      if (task == null) {
-        runArrival(intake.addNext());
-        return true;
-      }
-      intake.passOver();
-    }
     if (task != null) {
+      intake.passOver();
       run(task);
+      return true;
     }
-    return task != null;
-  }
-
-  private void runArrival(@Nullable Task task) {
+    if (intake.isEmpty()) {
+      return false;
+    }
+    task = intake.addNext();
     if (task != null) {
       run(task);
       matcher.ranOnArrival(task);
     }
-  }
-
-  private boolean hasIntake() {
-    return intake != null && !intake.isEmpty();
-  }
-
-  private void finishIntake() {
-    if (intake != null) {
-      intake.addRest();
-    }
+    return true;
   }
 
   private void run(Task task) {
@@ -220,8 +202,7 @@ public final class Engine {
   }
 
   public void endBatch() {
-    finishIntake();
-    intake = null;
+    intake.addRest();
     startRounds();
     while (locks.runGranted()) {
       // Rounds that begin with keys of this partition send their next request in this batch.

@@ -4,7 +4,6 @@ import blackboard.wire.program.InputDef;
 import blackboard.wire.program.RuleDef;
 import blackboard.wire.program.Schema;
 import blackboard.wire.program.TupleType;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -29,15 +28,8 @@ final class Plan {
    * @param timed whether a rule waits for its age
    * @param fleeting whether only its one task can see it, so that it need be stored only if that
    *     task has not run when the batch ends
-   * @param slotTrees the tables whose one row at its key its rules name
    */
-  record Role(
-      TupleType type,
-      RuleDef[] rules,
-      boolean shared,
-      boolean timed,
-      boolean fleeting,
-      int[] slotTrees) {
+  record Role(TupleType type, RuleDef[] rules, boolean shared, boolean timed, boolean fleeting) {
     /** Whether a tuple's one task can run as it arrives, with nothing to decide first. */
     boolean runsOnArrival() {
       return fleeting && !rules[0].looksAtTrigger();
@@ -54,7 +46,7 @@ final class Plan {
       boolean shared = inputs.stream().anyMatch(input -> input.type() == type);
       boolean timed = triggered.stream().anyMatch(rule -> rule.afterMillis() > 0);
       boolean fleeting = rules.length == 1 && !shared && !timed && type.merge() == null;
-      roles[type.id()] = new Role(type, rules, shared, timed, fleeting, slotTrees(rules));
+      roles[type.id()] = new Role(type, rules, shared, timed, fleeting);
     }
     pausedTriggers =
         schema.rules().stream()
@@ -64,15 +56,6 @@ final class Plan {
     ordersTasks =
         schema.rules().stream().anyMatch(r -> r.priority() != null || r.trigger().merge() != null)
             || inputs.stream().anyMatch(input -> input.kind() == InputDef.Kind.GATHER);
-  }
-
-  private static int[] slotTrees(RuleDef[] rules) {
-    return Arrays.stream(rules)
-        .flatMap(rule -> rule.inputs().stream())
-        .filter(input -> input.key() == null && input.kind() == InputDef.Kind.SLOT)
-        .mapToInt(input -> Trees.tuples(input.type().id()))
-        .distinct()
-        .toArray();
   }
 
   /** None for a type that only an earlier revision had. */

@@ -47,12 +47,6 @@ final class Leaf extends Page {
     return own != null ? own : Arrays.copyOfRange(data, start(index), ends[index]);
   }
 
-  /** Reads the first byte of a packed row. */
-  int touchRow(int index) {
-    int start = start(index);
-    return start < ends[index] ? data[start] : 0;
-  }
-
   void show(int index, Input input) {
     byte[] own = large(index);
     if (own != null) {

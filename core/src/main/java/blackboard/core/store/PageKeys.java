@@ -62,12 +62,6 @@ abstract sealed class PageKeys permits Page {
     return ~from;
   }
 
-  /** Reads a word from each cache line that {@link #find} may need. */
-  final long touchKeys() {
-    int last = count - 1;
-    return highs[last >> 2] + highs[last >> 1] + highs[last - (last >> 2)] + highs[last];
-  }
-
   /** All ones if {@code a < b}, and otherwise zero. */
   private static int isLess(long a, long b) {
     long difference = a - b;

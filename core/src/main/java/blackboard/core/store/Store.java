@@ -76,7 +76,9 @@ public final class Store {
     if (leaf == null || index < 0) {
       return false;
     }
-    noteShortcut(tree, high, row, leaf, index);
+    if (shortcuts != null && leaf.owner == owner) {
+      shortcuts.note(slot, tree, leaf, index);
+    }
     leaf.show(index, input);
     return true;
   }
@@ -235,24 +237,13 @@ public final class Store {
     Difference.between(older.root(tree), root(tree), visitor);
   }
 
-  boolean hasShortcut(int tree, long high, long low) {
-    return shortcuts != null
-        && shortcuts.leaf(Shortcuts.slot(tree, high, 0), tree, high, low, 0) != null;
-  }
-
-  void noteShortcut(int tree, long high, long row, Leaf leaf, int index) {
-    if (shortcuts != null && leaf.owner == owner) {
-      shortcuts.note(Shortcuts.slot(tree, high, row), tree, leaf, index);
-    }
-  }
-
   private void forgetShortcuts() {
     if (shortcuts != null) {
       shortcuts.clear();
     }
   }
 
-  @Nullable Page root(int tree) {
+  private @Nullable Page root(int tree) {
     return tree < roots.length ? roots[tree] : null;
   }
 
