@@ -6,7 +6,6 @@ import blackboard.core.log.DamagedException;
 import blackboard.net.Address;
 import blackboard.net.Credentials;
 import blackboard.node.http.NodeHttp;
-import blackboard.node.process.HeapWarmer;
 import blackboard.node.process.NodeLog;
 import blackboard.node.process.RunningNode;
 import blackboard.wire.program.Programs;
@@ -114,7 +113,6 @@ final class NodeCommand implements Callable<Integer> {
             : NodeHttp.start(
                 http, (advertise == null ? listen : advertise).toString(), credentials);
     NodeLog log = logFile == null ? new NodeLog(System.err) : NodeLog.toFile(logFile);
-    HeapWarmer.start(log);
     RunningNode node = RunningNode.start(settings(credentials), Programs::load, log);
     if (service != null) {
       service.useMapOf(node::map);

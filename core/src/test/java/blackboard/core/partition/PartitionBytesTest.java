@@ -6,20 +6,15 @@ import blackboard.api.Program;
 import blackboard.core.Damage;
 import blackboard.core.engine.Parcel;
 import blackboard.core.engine.ParcelView;
-import blackboard.core.machine.Caller;
-import blackboard.core.machine.Leadership;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Output;
-import blackboard.wire.program.Schema;
 import blackboard.wire.space.Filter;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
-import blackboard.wire.space.SpaceSpec;
 import blackboard.wire.space.Tuple;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -27,16 +22,14 @@ import org.junit.jupiter.api.Test;
 /** What a partition makes of damaged bytes, and how many it puts into one entry. */
 class PartitionBytesTest {
   private static final Group GROUP = new Group(1, 0);
-  private static final SpaceSpec SPEC =
-      new SpaceSpec(1, "boxes", 1, false, 0, 1, "", new byte[0], List.of());
 
   record Box(long id, byte[] content) {}
 
   private static final Program BOXES =
       rules -> rules.bag(Box.class, rules.hashed(Long.class), Box::id);
 
-  private final Alone alone = new Alone();
-  private final Partition partition = new Partition(GROUP, SPEC, alone);
+  private final Alone alone = new Alone(BOXES);
+  private final Partition partition = new Partition(GROUP, Alone.SPEC, alone);
   private int calls;
   private int committed;
 
@@ -61,7 +54,7 @@ class PartitionBytesTest {
     Damage.assertSurvives(
         alone.entries.getLast(),
         bytes -> {
-          var follower = new Partition(GROUP, SPEC, alone);
+          var follower = new Partition(GROUP, Alone.SPEC, alone);
           follower.apply(bytes);
           // Only now does it look at the entry's rows.
           var _ = follower.image();
@@ -136,65 +129,5 @@ class PartitionBytesTest {
         partition.committed();
       }
     } while (waitMillis == 0);
-  }
-
-  /** A node and a group that do all that they are asked at once. */
-  private static final class Alone implements Surroundings, Leadership {
-    final Schema schema = Schema.of(BOXES, null);
-    final List<byte[]> entries = new ArrayList<>();
-    final List<byte[]> answers = new ArrayList<>();
-
-    @Override
-    public long nanos() {
-      return 0;
-    }
-
-    @Override
-    public Optional<Loaded> program() {
-      return Optional.of(new Loaded(SPEC, schema));
-    }
-
-    @Override
-    public Optional<String> full() {
-      return Optional.empty();
-    }
-
-    @Override
-    public long queueBytes() {
-      return 32 << 20;
-    }
-
-    @Override
-    public Turnover turnover() {
-      return new Turnover(Long.MAX_VALUE);
-    }
-
-    @Override
-    public long term() {
-      return 1;
-    }
-
-    @Override
-    public Optional<String> followerFull() {
-      return Optional.empty();
-    }
-
-    @Override
-    public void propose(byte[] entry) {
-      entries.add(entry);
-    }
-
-    @Override
-    public void sendAfterCommit(Group to, byte[] body, int lingerMillis) {}
-
-    @Override
-    public void answerAfterCommit(Caller caller, byte[] body) {
-      caller.answer(body);
-    }
-
-    @Override
-    public void answerConfirmed(Caller caller, byte[] body) {
-      caller.answer(body);
-    }
   }
 }
