@@ -71,3 +71,18 @@ overloaded as well, and each can tell that from its own ticks. If they are well,
 The slow beat now needs a cluster of more than 80 as well as a small heap. A leader that has lost its quorum resigns
 after 100 ms, where it took two ticks of 200. In the simulator, with patience earned first, the slowest write over eight
 phases of the beat was 1.71 s for a pause, a power cut and each direction of cut, and 69 ms for a hung disk.
+
+Real processes then disagreed. Three clusters ran `chaos --workload flood --every 8` for 150 s, 19 faults each:
+
+| slowest write, ms | pause | cut |
+|---|---|---|
+| As the simulator had passed it | 2,032 | 2,308 |
+| After the two fixes below | 1,266 | 1,311 |
+
+**A hello is not a beat.** Every slow cut was of what the leader sends. Its peers gave it up and dialled again, their
+hellos got through, and the leader took those as proof that they were reachable, for another second. The simulator's
+connections need both directions to open, as TCP's do, but a proxy's do not. A hello now only lets messages flow; a
+peer counts again once its beat is heard.
+
+**One stall is not an overload.** The slow pause was not traced. It fits a listener that had itself been paused 8 s
+earlier, and so lifted the cap for a peer with one offence. A first offence now earns only the 1.6 s.

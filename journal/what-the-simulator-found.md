@@ -124,7 +124,9 @@ and join again.
 ## Storms that lean
 
 `--focus members`, `birth` and `disks` draw most faults from one corner, up to five times as thick, under a light load.
-The guess was that they would multiply the failures above. After those fixes they found nothing in the product. Two
+The guess was that they would multiply the failures above. After those fixes they found one stall in some
+150,000 seeds: a node that had lost its map tried one address every 3 s, five of its seven were gone, and a minute was not
+enough. It now asks eight at once. Two other
 seeds in 30,000 drained both nodes that a newcomer had been told to join before it reached either, which is the operator's
 mistake, and the simulated operator now gives it other addresses.
 
@@ -180,3 +182,17 @@ came every 10 s, and a sixth or seventh of them killed every node.
 
 Meridian kept up 3,633 updates a second through this. Its worst freshness was 49 s, across two kills of
 every node 20 s apart. After one such kill it often needed 10 to 15 s; the cause was not looked into.
+
+## Why a restart of every node was slow
+
+The guess was elections, or the services' retries. Both take a fraction of a second. With a short log, Meridian was fresh
+3.6 to 4.6 s after the kill, of which 1.6 s was the JVM and reading the log. The rest is replay, and it grew with the time
+since the last checkpoint, for two reasons.
+
+- **Replay kept every version that it passed.** A closed version is kept for 1.5 s of the node's time, and replay closes
+  thousands in that time. The heap reached 1.6 GB for 100 MB of tuples, and young collections took up to 880 ms. A replica
+  that is far behind now drops them as it goes, and the same replay stayed near 200 MB.
+- **An entry's size says little of its cost.** A patch of a few bytes copies its whole row, and the hub's rows are large:
+  a log of 237 MB allocated about 8 GB. A checkpoint was due only after 65,536 entries or 512 MB of log. One is now due
+  after 16,384 if the state is small. Patching in place would be better, but rows are shared between versions and
+  have no owner.
