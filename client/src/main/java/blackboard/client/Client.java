@@ -147,13 +147,21 @@ public final class Client implements AutoCloseable {
 
   private CompletableFuture<AsyncSpace> open(
       String name, Function<OpenSpace, ProgramCopy> program) {
-    return spec(name)
-        .thenCompose(spec ->
+    Function<SpaceSpec, CompletableFuture<AsyncSpace>> load =
+        spec ->
             onLoop(() -> {
               OpenSpace space = open(spec);
               ProgramCopy copy = program.apply(space);
               return copy.at(spec).thenApply(_ -> new AsyncSpace(space, copy));
-            }));
+            });
+    // A node that is far behind may name a program that the cluster no longer keeps.
+    return spec(name)
+        .thenCompose(spec ->
+            load.apply(spec)
+                .exceptionallyCompose(failure ->
+                    Futures.isRefusal(failure, Reason.NOT_FOUND)
+                        ? currentMap().thenApply(map -> specIn(map, name)).thenCompose(load)
+                        : CompletableFuture.failedFuture(failure)));
   }
 
   /** On the network's thread. */

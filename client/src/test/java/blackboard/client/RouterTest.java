@@ -2,6 +2,8 @@ package blackboard.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.api.Program;
+import blackboard.api.Rules;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
 import blackboard.wire.Envelope;
@@ -13,7 +15,9 @@ import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.Placement;
+import blackboard.wire.program.ProgramJar;
 import blackboard.wire.program.Programs;
+import blackboard.wire.space.SpaceSpec;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -21,6 +25,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +54,8 @@ class RouterTest {
     final int[] calls = new int[4];
     int leader = 1;
     boolean garbled;
+    List<SpaceSpec> spaces = List.of();
+    Function<ControlRequest, ControlReply> control = _ -> DONE;
     long millis;
     private long order;
 
@@ -93,27 +100,16 @@ class RouterTest {
     private Envelope answer(int node, Envelope call) {
       if (call instanceof Envelope.ToLeader ask) {
         return node == leader
-            ? new Envelope.Answer(ask.call(), Codec.of(ControlReply.class).encode(DONE))
+            ? new Envelope.Answer(
+                ask.call(),
+                Codec.of(ControlReply.class)
+                    .encode(control.apply(Codec.of(ControlRequest.class).decode(ask.body()))))
             : new Envelope.Redirect(ask.call(), leader, "");
       }
       if (garbled) return new Envelope.Answer(((Envelope.ToNode) call).call(), new byte[] {99});
-      List<Member> members =
-          Stream.of(1, 2, 3)
-              .map(id ->
-                  new Member(id, new Member.Profile("" + id, "", "", "", 1, 0), id, true, false))
-              .toList();
-      var map =
-          new ClusterMap(
-              1,
-              1,
-              1,
-              members,
-              new Placement(1, List.of(1, 2, 3), List.of(), 1, List.of()),
-              List.of(),
-              0);
       return new Envelope.Answer(
           ((Envelope.ToNode) call).call(),
-          Codec.of(NodeReply.class).encode(new NodeReply.Whole(map)));
+          Codec.of(NodeReply.class).encode(new NodeReply.Whole(map(1, spaces))));
     }
 
     @Override
@@ -176,5 +172,48 @@ class RouterTest {
     assertThat(change().exceptionNow()).isInstanceOf(Refused.class);
     Arrays.fill(nodes.wakesMillis, 0);
     assertThat(change()).isCompletedWithValue(DONE);
+  }
+
+  private static ClusterMap map(long version, List<SpaceSpec> specs) {
+    List<Member> members =
+        Stream.of(1, 2, 3)
+            .map(id ->
+                new Member(id, new Member.Profile("" + id, "", "", "", 1, 0), id, true, false))
+            .toList();
+    var placement = new Placement(1, List.of(1, 2, 3), List.of(), 1, List.of());
+    List<ClusterMap.Space> spaces =
+        specs.stream().map(spec -> new ClusterMap.Space(spec, List.of(placement))).toList();
+    return new ClusterMap(1, version, 1, members, placement, spaces, specs.size());
+  }
+
+  static final class Notes implements Program {
+    record Note(long id) {}
+
+    @Override
+    public void define(Rules rules) {
+      var _ = rules.bag(Note.class, rules.hashed(Long.class), Note::id);
+    }
+  }
+
+  @Test
+  void aSpaceOpensEvenIfTheNodeAskedNamesAProgramThatIsGone() {
+    byte[] jar = ProgramJar.of(Notes.class);
+    byte[] layout = Programs.load(jar, null).layout().encode();
+    nodes.spaces = List.of(new SpaceSpec(1, "notes", 1, false, 0, 1, "gone", layout, List.of()));
+    nodes.control =
+        request ->
+            switch (request) {
+              case ControlRequest.GetJar(String program) when program.equals("kept") ->
+                  new ControlReply.Jar(jar);
+              case ControlRequest.GetMap _ ->
+                  new ControlReply.Current(
+                      map(
+                          2,
+                          List.of(
+                              new SpaceSpec(
+                                  1, "notes", 1, false, 0, 30, "kept", layout, List.of()))));
+              default -> new ControlReply.Refused(ControlReply.Why.NOT_FOUND, "no such program");
+            };
+    assertThat(nodes.run(client.space("notes")).join().spec().revision()).isEqualTo(30);
   }
 }
