@@ -8,8 +8,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
@@ -40,6 +42,7 @@ final class Planner {
   private final int replicasWanted;
   private final int controlReplicasWanted;
   private final boolean oneFailureDomain;
+  private final Map<String, Member> onePerZone = new TreeMap<>();
 
   Planner(Draft draft, Tuning tuning, IntPredicate isDead, Loads loads) {
     this.loads = loads;
@@ -49,6 +52,7 @@ final class Planner {
     movesPerNode = tuning.movesPerNode();
     replicasWanted = Spread.replicasWanted(draft.map());
     controlReplicasWanted = Spread.controlReplicasWanted(draft.map());
+    tally.takers().forEach(share -> onePerZone.put(share.member.profile().zone(), share.member));
     oneFailureDomain =
         tally.takers().stream()
                 .map(share -> List.of(share.member.profile().zone(), share.member.profile().host()))
@@ -185,6 +189,11 @@ final class Planner {
     for (int node : placement.replicas().reversed()) {
       List<Member> others = tally.others(placement, node);
       int overlap = Spread.overlap(others, tally.share(node).member);
+      // Or every round would try every node for every replica.
+      if (onePerZone.values().stream()
+          .allMatch(any -> Spread.zoneOverlap(others, any) >= overlap)) {
+        continue;
+      }
       List<Share> better =
           outsiders(placement)
               .filter(to -> Spread.overlap(others, to.member) < overlap && room.fitsWell(group, to))

@@ -32,8 +32,12 @@ final class Spread {
 
   /** How much of a candidate's fate some nodes already share: 0 is none, and zones weigh most. */
   static int overlap(List<Member> others, Member candidate) {
-    return (LARGE_CONTROL_GROUP + 1) * sharing(others, candidate, Member.Profile::zone)
-        + sharing(others, candidate, Member.Profile::host);
+    return zoneOverlap(others, candidate) + sharing(others, candidate, Member.Profile::host);
+  }
+
+  /** The least overlap that any node in the candidate's zone can have. */
+  static int zoneOverlap(List<Member> others, Member candidate) {
+    return (LARGE_CONTROL_GROUP + 1) * sharing(others, candidate, Member.Profile::zone);
   }
 
   private static int sharing(
