@@ -49,5 +49,6 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [How the main job is measured](measuring-the-main-job.md)
 - [One simulator for the real nodes, and checkers that also judge real processes](the-simulator.md)
 - [What the simulator and the chaos runs found](what-the-simulator-found.md)
+- [Tests that pass on a fast machine and on a slow one](tests-that-pass-every-time.md)
 - [A check from outside](outside-check.md)
 - [Reading the code against what it relies on, and feeding it nonsense](reading-against-the-documentation.md)

@@ -1,0 +1,34 @@
+# Tests that pass on a fast machine and on a slow one
+
+`./test` had passed many times on a crowded machine, and then failed on an idle one. Load is only one way to shake out a
+race: it also slows every feed, and so hides whatever grows with speed.
+
+## How it was run
+
+Each run was of a fresh clone, in one of three ways.
+
+| Way | Stands in for | Found |
+|---|---|---|
+| 16 crowded cores, with `java.io.tmpdir` in memory | An idle, fast disk | [Old versions that filled the heap](a-full-heap-that-was-not.md), at the first try |
+| 16 crowded cores and the real disk | A busy build machine | A mirror's reader that never ended |
+| 2 cores | The smallest machine | That reader again, and a test that damaged nothing |
+
+Rerunning a failed test automatically was not an option: two of these three were faults of the product.
+
+**The test that damaged nothing.** `DamageTest` wrote until checkpoint files appeared, killed a node, cut them in half, and
+was told "all intact". That looked like the worst kind of bug. But the files were still being written, so the log did not yet
+name them. The test now waits until each node has dropped its first segment, after which it cannot do without them.
+
+## Found by reading, and never seen to fail
+
+| Hazard | Options | Chosen |
+|---|---|---|
+| Clusters started together each drew a random range of free ports. A starting or killed node's ports look free too. | Aligned ranges still collide while a cluster starts. A claim file for each range needs a rule for stale claims. | One position in a file for each user, which moves on under a lock and wraps after some 280 small clusters. |
+| A backup had to catch tuples that bounce 1,500 times. | A larger constant only moves the limit. An endless bounce has no exact final count. | The way grows fourfold until some are caught, and every count is checked. |
+| Metrics summed over three nodes count a partition twice if its lead moves between scrapes. | Scraping again until the terms stand still is a retry in disguise; it was written and thrown away. | The test runs first, on a cluster at rest. |
+| The dashboard's test skipped itself on a machine with no browser. | | `./test` installs one where it can. |
+
+## Dead code
+
+Searching the text for names that occur once found four unused members. Scanning the class files for methods that nothing
+calls, and record fields that nothing reads, found as many again, which had been hidden by common names such as `send`.
