@@ -14,6 +14,7 @@ language, and talks to the product as a user does.
 | What to do with a call whose outcome is unknown | Allow both outcomes; retry under its key until it is answered | Retry. Every account is then exact, and the keys get tested thousands of times. One stream of writes has no key and no retry, and may land once at most. |
 | How to cut nodes off | Network namespaces; proxies | Proxies need no root and no credentials. A proxy must know who is calling: it asks the kernel for the one socket, since `/proc/net/tcp` lists every socket of the machine. A cut holds bytes back and delivers them on healing, as TCP does. |
 | How to know that a checker can fail | Handwritten histories; a real record, doctored | A real record, so that the test cannot drift from what the clients write. A verdict also fails when any of its counts is 0. |
+| How to check Meridian at 40,000 updates a second | Run `meridian bench` beside the faults; drive it from here | The benchmark came first. But its checker is the product's own, and an exit code does not say how much it checked in an outage. Python turned out fast enough: 225 requests of rows and 500 pipelined batches of lookups a second. The rows are too many to record (54 million in 20 minutes), so client and checker both derive them from the generated file, and the record keeps a bit mask for each run. |
 
 ## What it found
 
@@ -38,6 +39,17 @@ had gone two minutes unread, even with room to spare.
 A row that is not cached still needs one replica of its partition. That is so for a graph larger than the cache,
 and for an origin that was added since the service started and has not been asked for.
 
+The second pass added the Java client, the examples, five more faults, and runs on six TLS nodes whose faults did not
+wait for the cluster to heal. Those runs and a newcomer's mistakes found the rest.
+
+| Finding | Seen as |
+|---|---|
+| With no locale, as under cron, `blackboard write` saved `café` with two replacement characters and exited with 0. | A `read` of the same text found nothing. |
+| JSON with half a surrogate pair was saved as `?`, and so collided with that key. | It now gets 400. |
+| A node that came back on a nine-minute-old disk answered a read with 404, "no space has program". Its client asked for the program of its old map, 25 upgrades behind. | One call in 119,761; `errors` caught it. |
+| Just after a TLS node restarted, its peers logged a client's frame that made no sense. | Five lines in nine minutes. |
+| At a load average of 100, `cluster drain` over TLS said that no node answered, while all served. | Six of eight, and three of seven. |
+
 ## What was wrong with the check
 
 Two runs with `--bench` never became healthy again: nodes connected and dropped each other for minutes. The first
@@ -47,6 +59,9 @@ after a cut the greetings timed out and the connections were made again. The sea
 cut, and one serves all that wait. Neither run reached its verdicts; the second had come through 15 faults, and its
 benchmark found 2,995 answers exact. Two more runs failed with "address already in use", on machines whose
 kernel hands out ports from 16,384; the check now reads that range.
+
+Two new workloads first reported the product for doing what the manual says. One repeated a call after it had dropped
+its space. The other died when a full disk refused a write; it now demands that the refused write never applies.
 
 `cluster status` once took 7.9 s against its promised 5, at a load average of about 500. It kept the limit in every
 other run.
