@@ -24,7 +24,7 @@ enum Fault {
   FULL_HEAP,
   JOIN,
   DRAIN,
-  /** A node is gone for good, and the operator removes it. */
+  /** A node is gone for good, or seems so, and the operator removes it. */
   LOSE_NODE,
   /** Another space is created and dropped. */
   PASSING_SPACE

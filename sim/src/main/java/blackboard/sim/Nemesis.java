@@ -201,7 +201,12 @@ final class Nemesis {
 
   private void lose(SimNode node) {
     spoilt = node;
-    node.destroy();
+    if (dice.chance(0.3)) {
+      world.coverage().count("control: a node was removed that was to come back");
+      crash(node, dice.nextBoolean() ? SimNode::kill : SimNode::cutPower);
+    } else {
+      node.destroy();
+    }
     operator.remove(node);
   }
 

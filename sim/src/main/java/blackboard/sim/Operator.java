@@ -97,6 +97,10 @@ final class Operator {
   }
 
   private void abandon(SimNode lost) {
+    if (lost.isRunning()) {
+      // The command refuses a node that answers. Its drain goes on.
+      return;
+    }
     tellWaitingGroups(lost);
     if (cluster.map().orElseThrow().member(lost.id()).isPresent()) {
       world.timeline().after(SECONDS, () -> abandon(lost));
