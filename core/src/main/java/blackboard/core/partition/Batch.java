@@ -13,6 +13,9 @@ final class Batch {
   /** Storing a small task's trigger for the next batch costs more than running it in this one. */
   private static final long OVERTIME_NANOS = 12_000_000;
 
+  /** What storing a trigger costs. Each task that ran earns so much more overtime. */
+  private static final long STORING_NANOS = 1_000;
+
   /**
    * So much is taken in even behind a backlog, since it may be what another partition waits for.
    */
@@ -60,6 +63,8 @@ final class Batch {
   /** Accepts chunks and runs tasks. */
   void run(Engine engine, Receivers receivers) {
     boolean takesIn = receivers.hasDueArrivals();
+    // A large write may have used up the time, and its tasks would then all be stored.
+    long overtimeNanos = Math.max(0, surroundings.nanos() - startNanos) + OVERTIME_NANOS;
     long intakeBytes = 0;
     long leastBytes = Math.min(MIN_INTAKE_BYTES, mostBytes);
     while (intakeBytes < leastBytes && receivers.hasUrgentArrivals()) {
@@ -76,7 +81,8 @@ final class Batch {
         return;
       }
       step();
-    } while (hasRoom() || (engine.isRunningUnstoredTasks() && hasRoom(OVERTIME_NANOS)));
+      overtimeNanos += STORING_NANOS;
+    } while (hasRoom() || (engine.isRunningUnstoredTasks() && hasRoom(overtimeNanos)));
   }
 
   void step() {
