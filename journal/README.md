@@ -33,6 +33,8 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [The control group says where; each group's leader does the moving](moves-belong-to-the-group.md)
 - [What broke on the way to 1,000 nodes](a-thousand-nodes.md)
 - [Retrying calls safely, in order, without piling up](retrying-calls-safely.md)
+- [Searching by a field without holding up tasks](searching-by-field.md)
+- [Why a command takes a third of a second](starting-a-command.md)
 - [Reading large rows in nanoseconds, at one version](mirroring-tables.md)
 
 ## Meridian

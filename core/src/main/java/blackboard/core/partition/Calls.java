@@ -45,6 +45,11 @@ final class Calls implements Audience {
   /** Many calls may arrive in one batch, so a first look is this many times shorter. */
   private static final int FIRST_LOOKS = 16;
 
+  /** Searches take turns, so with more of them all could outlast their clients' patience. */
+  private static final int MAX_SEARCHES = 32;
+
+  private static final int MAX_ENDED_PER_BATCH = 8;
+
   private final Context context;
   private final Outgoing outgoing;
   private final long queueBytes;
@@ -57,7 +62,7 @@ final class Calls implements Audience {
   private final Set<Call> queuingForKeys = new LinkedHashSet<>();
   private final ArrayDeque<Call> waitingForRun = new ArrayDeque<>();
 
-  /** Calls that have found no match so far. One goes on in each batch, so tasks keep running. */
+  /** Calls that have found no match so far. They go on a little in each batch, beside the tasks. */
   private final ArrayDeque<Call> searching = new ArrayDeque<>();
 
   private final long stretchBytes;
@@ -183,8 +188,13 @@ final class Calls implements Audience {
         attempt(call, firstLook(engine));
       }
     }
-    if (!searching.isEmpty()) {
+    // A search that ends has probably used little of its stretch.
+    for (int ended = 0; ended < MAX_ENDED_PER_BATCH && !searching.isEmpty(); ended++) {
+      int before = searching.size();
       goOn(searching.remove(), engine, Set.of());
+      if (searching.size() == before) {
+        break;
+      }
     }
   }
 
@@ -236,10 +246,14 @@ final class Calls implements Audience {
       queue(call, turn.engine(), must.spots);
       return;
     } catch (Turn.MustGoOn must) {
-      call.searched = Optional.of(must.after);
-      call.search = context.clockMillis < call.deadlineMillis ? must.search : null;
-      searching.add(call);
-      return;
+      if (searching.size() < MAX_SEARCHES) {
+        call.searched = Optional.of(must.after);
+        call.search = context.clockMillis < call.deadlineMillis ? must.search : null;
+        searching.add(call);
+        return;
+      }
+      String why = "partition %d has too many long searches; match by the key if you can".formatted(context.partition);
+      outgoing.answerIfLeading(call.caller, new Reply.Refused(Reply.Why.BUSY, why));
     }
     heldBytes -= call.sizeBytes;
   }

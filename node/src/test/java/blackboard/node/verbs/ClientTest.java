@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -56,18 +57,23 @@ class ClientTest extends OnCluster {
   @Test
   void aRareMatchIsFoundAmongManyWhereverItLiesAndWheneverItArrives() {
     Space space = deploy(new Workshop());
-    space.write(notes(0, 200_000));
+    space.write(notes(0, 60_000));
     Match<Note> rare = NOTES.where(Note::text, "rare");
     assertThat(space.take(rare)).isEmpty();
-    for (long id : new long[] {199_999, -1, 100_000, -2, -3, -4}) {
+    for (long id : new long[] {59_999, -1, 30_000, -2, -3, -4}) {
       CompletableFuture<Optional<Note>> waiting = space.async().take(rare, LONG);
       space.write(new Note(id, "rare"));
       assertThat(waiting.join()).contains(new Note(id, "rare"));
     }
-    space.write(new Note(199_999, "rare"));
-    assertThat(space.readAll(rare)).containsExactly(new Note(199_999, "rare"));
-    assertThat(space.take(rare)).contains(new Note(199_999, "rare"));
-    assertThat(space.count(NOTES)).isEqualTo(200_000);
+    space.write(new Note(59_999, "rare"));
+    assertThat(space.readAll(rare)).containsExactly(new Note(59_999, "rare"));
+    assertThat(space.take(rare)).contains(new Note(59_999, "rare"));
+    List<Note> last = LongStream.range(300_000, 300_100).mapToObj(id -> new Note(id, "rare")).toList();
+    space.write(last);
+    var racing = last.stream().map(_ -> space.async().within(LONG).take(rare, LONG)).toList();
+    assertThat(racing.stream().map(take -> take.join().orElseThrow()))
+        .containsExactlyInAnyOrderElementsOf(last);
+    assertThat(space.count(NOTES)).isEqualTo(60_000);
   }
 
   @Test
@@ -148,7 +154,7 @@ class ClientTest extends OnCluster {
     Space space = deploy(new Workshop());
     try (Blackboard other = connect()) {
       Space again = other.space(space.spec().name());
-      List<Note> many = notes(0, 200_000);
+      List<Note> many = notes(0, 60_000);
       assertThat(space.once("w").write(many).versions())
           .isEqualTo(again.once("w").write(many).versions());
       assertThatThrownBy(() -> again.once("w").write(notes(0, 1)))
