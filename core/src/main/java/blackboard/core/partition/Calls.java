@@ -252,7 +252,9 @@ final class Calls implements Audience {
         searching.add(call);
         return;
       }
-      String why = "partition %d has too many long searches; match by the key if you can".formatted(context.partition);
+      String why =
+          "partition %d has too many long searches; match by the key if you can"
+              .formatted(context.partition);
       outgoing.answerIfLeading(call.caller, new Reply.Refused(Reply.Why.BUSY, why));
     }
     heldBytes -= call.sizeBytes;

@@ -68,7 +68,8 @@ class ClientTest extends OnCluster {
     space.write(new Note(59_999, "rare"));
     assertThat(space.readAll(rare)).containsExactly(new Note(59_999, "rare"));
     assertThat(space.take(rare)).contains(new Note(59_999, "rare"));
-    List<Note> last = LongStream.range(300_000, 300_100).mapToObj(id -> new Note(id, "rare")).toList();
+    List<Note> last =
+        LongStream.range(300_000, 300_100).mapToObj(id -> new Note(id, "rare")).toList();
     space.write(last);
     var racing = last.stream().map(_ -> space.async().within(LONG).take(rare, LONG)).toList();
     assertThat(racing.stream().map(take -> take.join().orElseThrow()))
