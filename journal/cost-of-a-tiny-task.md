@@ -28,26 +28,60 @@ The baseline finished hot and the light workloads in only one of its three runs:
 and a hop of 0.68 ms. In the other two it failed during hot, and its error was not kept. None of this work changed the
 light workloads, which wait for the disk.
 
+**4. Garbage.** In a one-thread harness with no network or disk (12 leaders and a follower each), a task allocated 790 to
+880 bytes: a parcel and a copy of its bytes for each tuple read or written, a task, a spot, a need, a binding and a table
+access. The first version of this entry said that only a second, special path could avoid them. It did not take one.
+Parcels are now read where they lie in their chunk, outputs stay in one buffer, and one attempt serves a whole batch
+(acd0cd2). That left 310 bytes, and took a relay task from 645 to 570 ns, run side by side. We had hoped for half.
+
+The reused objects are made anew for each batch. Kept longer they would be promoted, and G1 then charges a memory fence
+for each reference stored in them.
+
+**5. Followers' cold pages.** Each entry touched nearly all of a partition's 260 leaves, on whichever core was free.
+Applying half a megabyte of entries in one go took a follower from 85 to 53 ns a task (e2a4893).
+
+**6. The cost of a batch.** A leader stopped taking in chunks after 1.5 ms, so that their tasks could finish unwritten.
+With parcels taken one at a time that margin has no purpose. At 4 ms an entry holds 7,500 tasks, not 2,200; each leaf is
+copied and compared a third as often, and more writes of one counter fold into one. The harness went from about 550 to
+440 ns for the leader and from 53 to 27 for a follower (4200033). This was the largest gain on the cluster, and the least
+work. An idle partition still ends its batch at once.
+
+**7. The first seconds.** Counters in the hot partition's leader showed 340 to 380 ns a task for most of a run, but
+1,100 to 2,100 in the first three seconds, with 365,000 triggers stored. The driver's writes of 50,000 tokens used up a
+batch's time in being parsed, so their triggers were stored; the next batch ran the stored ones first, and stored its own.
+Now overtime counts from the first task and grows with each, and behind a backlog a large write waits up to 50 ms
+(4200033, 362adb0). With only 10 hops a token, hot then ran as fast as with 50: 4.5 million against 4.4 and 4.8.
+
+## Tried and dropped
+
+| Idea | Result |
+|---|---|
+| Finding the rows of the next 32 arrivals in step, so that their cache misses overlap (906dd22) | In alternate rounds of one process: 438 ns against 445 without it, on 100,000 counters. On ten million, 1,380 to 2,210 against 1,550 to 1,880. Not worth 150 lines. |
+| Reading a variable-length integer as one word, with no branch on its length | 356 to 447 ns against 344 to 372. The larger method was no longer inlined, and allocation rose by 28 bytes. |
+| `-XX:InlineSmallCode=8000 -XX:FreqInlineSize=500` | 6 to 16% better in the harness, but 14 to 27% worse in one run on a cluster. |
+| Deeper prefetching for allocation; ordinary object headers | Nothing outside the noise. |
+| Spinning for 0.6 ms before a thread sleeps | A lone hop took 0.35 to 0.38 ms with the loops spinning and 0.32 with the pools too, against 0.42 in the best runs without. It costs two to five times the processor time, in every lightly loaded cluster. |
+| Direct I/O for the log | Three processes syncing at once: 176 to 224 µs, against 190 to 235 buffered. |
+
 ## Where it stops
 
-In a one-thread harness with no network or disk, a task costs the leader 500 to 700 ns and each follower about 90, and
-allocates 780 bytes. For hot:
+Hot puts 58% of all tasks on one thread, which is busy 99% of the time. Ten times Kafka Streams leaves it about 290 ns a
+task. Its profile in the harness:
 
 | Part | Share |
 |---|--:|
-| Writing the counter, and routing the output | 15% |
-| Reading the counter | 16% |
-| One follower applying the entry | 11% |
-| The rule's own table lookup | 11% |
-| Decoding, encoding and taking in chunks | 15% |
-| The difference for the entry | 5% |
-| Naming keys, binding, the agenda and the rest | 27% |
+| The rule's own body, nearly all of it two cache misses in its table of keys | 31% |
+| Reading and decoding the counter | 10% |
+| Encoding and storing the counter | 13% |
+| Reading the parcel and decoding the token | 9% |
+| Encoding, placing and sending the output | 10% |
+| Naming keys, binding, limits, counters and the loop | 24% |
+| The difference for the entry, and the rest of the batch | 3% |
 
-Hot puts 58% of all tasks on one thread, so 6 million a second leaves 290 ns a task, and we measured about 700 on the
-cluster. No single part is large any more. What would be needed is a second path for rules whose only inputs are slots at
-the trigger's key: compiled per rule, keeping a hot row decoded between tasks and encoding it once a batch, with no parcel,
-need or binding objects. That would be the engine's logic written twice, and we did not build it. Relay would gain from it
-too, and needs only a sixth more.
+The table is the same one that the peers' programs use. A smaller one would gain about a quarter, and would say nothing
+about the runtime, so it stays. What is left to try is keeping a hot row decoded between tasks and encoding it once a
+batch, worth about 13% since other tasks come between, and a separate loop for rules with one slot, worth about 25%. The
+first puts a cache in front of the store that every other reader must flush, and the second is the engine written twice.
 
 ## Not tried
 
@@ -60,3 +94,8 @@ tokens cannot be merged, and no profile pointed at them.
   buffered effects, and unboxed keys. Generality doubled it.
 - *"A branch-free search will fix the page search."* Its share rose, from 17% to 23%, as the rest got cheaper: the cost was
   the misses, not the branches.
+- *"Garbage is the cost, since it pushes rows out of the cache."* Removing two thirds of it gained an eighth. On these
+  virtual machines a line that is not used for a few milliseconds leaves the shared cache whatever we do: chasing pointers
+  through 2 MB costs 14 to 19 ns a step, and through 8 MB up to 70.
+- *"A quiet machine gives steady figures."* Six runs of one and the same engine gave 5.3 to 7.8 million on relay. The
+  host's other tenants decide a fifth of any figure here, so only comparisons within a run mean much.

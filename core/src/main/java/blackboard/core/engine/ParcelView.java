@@ -7,9 +7,8 @@ import blackboard.wire.space.Key;
 import java.util.Arrays;
 
 /**
- * A parcel where it lies, in a chunk or among a task's outputs. One view shows parcel after parcel:
- * garbage pushes a partition's rows out of the processor's cache, which costs a small task more
- * than its work does. Whoever keeps a parcel takes a {@link #copy}.
+ * A parcel where it lies, in a chunk or among a task's outputs. One view shows parcel after parcel,
+ * so a small task leaves little garbage. Whoever keeps a parcel takes a {@link #copy}.
  */
 public final class ParcelView {
   private static final int WIDE = 1;

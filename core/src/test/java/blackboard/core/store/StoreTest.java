@@ -6,6 +6,7 @@ import blackboard.wire.codec.Input;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.codec.Output;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -110,6 +111,9 @@ class StoreTest {
             random.nextInt(3));
     byte[] old = model.get(place);
     assertThat(store.get(place.tree, place.high, place.low, place.row)).isEqualTo(old);
+    var input = new Input(new byte[0]);
+    boolean found = store.read(place.tree, place.high, place.low, place.row, input);
+    assertThat(found ? input.raw(input.remaining()) : null).isEqualTo(old);
     if (random.nextDouble() < removals) {
       Place victim = model.ceilingKey(place);
       if (victim != null) {
@@ -127,7 +131,15 @@ class StoreTest {
       random.nextBytes(bytes);
     }
     model.put(place, bytes);
-    store.put(place.tree, place.high, place.low, place.row, bytes);
+    if (random.nextBoolean()) {
+      store.put(place.tree, place.high, place.low, place.row, bytes);
+    } else {
+      int offset = random.nextInt(2);
+      byte[] buffer = new byte[offset + bytes.length];
+      System.arraycopy(bytes, 0, buffer, offset, bytes.length);
+      store.putCopy(place.tree, place.high, place.low, place.row, buffer, offset, bytes.length);
+      Arrays.fill(buffer, (byte) -1);
+    }
   }
 
   private static byte[] delta(Store older, Store newer) {
