@@ -7,6 +7,7 @@ import blackboard.wire.codec.Output;
 import blackboard.wire.space.Filter;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeModel;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
@@ -21,6 +22,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -110,6 +112,8 @@ final class Sieve {
   }
 
   private static Set<String> storedAsGiven(Class<?> record) {
+    Optional<List<CodeElement>> constructor = canonicalConstructor(record);
+    if (constructor.isEmpty()) return Set.of();
     Map<Integer, String> names = new HashMap<>();
     int slot = 1;
     for (RecordComponent field : record.getRecordComponents()) {
@@ -118,7 +122,7 @@ final class Sieve {
     }
     Set<String> given = new HashSet<>(names.values());
     CodeElement last = null;
-    for (CodeElement next : canonicalConstructor(record)) {
+    for (CodeElement next : constructor.get()) {
       switch (next) {
         case StoreInstruction store -> given.remove(names.get(store.slot()));
         case IncrementInstruction add -> given.remove(names.get(add.slot()));
@@ -135,26 +139,25 @@ final class Sieve {
     return given;
   }
 
-  private static List<CodeElement> canonicalConstructor(Class<?> record) {
+  private static Optional<List<CodeElement>> canonicalConstructor(Class<?> record) {
     List<Class<?>> types =
         Arrays.stream(record.getRecordComponents())
             .<Class<?>>map(RecordComponent::getType)
             .toList();
     String descriptor = MethodType.methodType(void.class, types).descriptorString();
-    return ClassFile.of().parse(classFile(record)).methods().stream()
+    return classFile(record).stream()
+        .flatMap(bytes -> ClassFile.of().parse(bytes).methods().stream())
         .filter(method -> method.methodName().equalsString("<init>"))
         .filter(method -> method.methodType().equalsString(descriptor))
         .findFirst()
         .flatMap(MethodModel::code)
-        .orElseThrow()
-        .elementList();
+        .map(CodeModel::elementList);
   }
 
-  private static byte[] classFile(Class<?> record) {
+  private static Optional<byte[]> classFile(Class<?> record) {
     String name = record.getName().replace('.', '/');
-    return (record.getClassLoader() instanceof ProgramLoader program
-            ? program.classFile(name)
-            : ProgramJar.resource(record, name))
-        .orElseThrow();
+    return record.getClassLoader() instanceof ProgramLoader program
+        ? program.classFile(name)
+        : ProgramJar.resource(record, name);
   }
 }

@@ -1,0 +1,13 @@
+package blackboard.node;
+
+import static org.assertj.core.api.Assertions.assertThatNoException;
+
+import org.junit.jupiter.api.Test;
+
+class RehearsalTest {
+  /** The launcher hides its output, so a failure would only make every command slower. */
+  @Test
+  void everyRehearsedCommandSucceeds() {
+    assertThatNoException().isThrownBy(() -> Rehearsal.main(new String[0]));
+  }
+}
