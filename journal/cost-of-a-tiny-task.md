@@ -60,7 +60,7 @@ Now overtime counts from the first task and grows with each, and behind a backlo
 | Reading a variable-length integer as one word, with no branch on its length | 356 to 447 ns against 344 to 372. The larger method was no longer inlined, and allocation rose by 28 bytes. |
 | `-XX:InlineSmallCode=8000 -XX:FreqInlineSize=500` | 6 to 16% better in the harness, but 14 to 27% worse in one run on a cluster. |
 | Deeper prefetching for allocation; ordinary object headers | Nothing outside the noise. |
-| Spinning for 0.6 ms before a thread sleeps | A lone hop took 0.35 to 0.38 ms with the loops spinning and 0.32 with the pools too, against 0.42 in the best runs without. It costs two to five times the processor time, in every lightly loaded cluster. |
+| Spinning for 0.6 ms before a thread sleeps | A lone hop took 0.35 to 0.38 ms with the loops spinning and 0.32 with the pools too, against 0.42 in the best runs without. It costs two to four times the processor time, in every lightly loaded cluster. |
 | Direct I/O for the log | Three processes syncing at once: 176 to 224 µs, against 190 to 235 buffered. |
 
 ## Where it stops
