@@ -135,7 +135,7 @@ final class Calls implements Audience {
 
   @Override
   public boolean isListening() {
-    return !watches.isEmpty() || !peeks.isEmpty();
+    return !watches.isEmpty() || !peeks.isEmpty() || !searching.isEmpty();
   }
 
   @Override
