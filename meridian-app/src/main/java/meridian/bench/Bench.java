@@ -26,6 +26,11 @@ import meridian.service.ServiceClient;
 /** Offers the main job's load to running services, open-loop, and then checks what they said. */
 public final class Bench {
   private static final int LOOKUPS_PER_THREAD = 12_500;
+
+  /** The rates, a second, for each connection that is opened before the load begins. */
+  private static final int LOOKUPS_PER_CONNECTION = 100;
+
+  private static final int UPDATES_PER_CONNECTION = 4000;
   private static final int TICK_MICROS = 1000;
   private static final int PROBE_MILLIS = 5;
   private static final int DRAIN_SECONDS = 90;
@@ -101,7 +106,7 @@ public final class Bench {
     updates.nextAtHub();
     var shared = new Shared(plan, services.size(), graph.vertexCount());
     EventLoop trafficLoop = threads.next();
-    var traffic = new TrafficLane(shared, trafficLoop, pools(trafficLoop), updates);
+    var traffic = new TrafficLane(shared, trafficLoop, pools(trafficLoop, plan.updatesPerSecond() / UPDATES_PER_CONNECTION), updates);
     try {
       tick(trafficLoop, traffic::sendDue);
       probe(trafficLoop, shared);
@@ -110,7 +115,7 @@ public final class Bench {
         var lane =
             new LookupLane(
                 shared,
-                pools(loop),
+                pools(loop, plan.lookupsPerSecond() / laneCount / LOOKUPS_PER_CONNECTION),
                 workload.lookups(origins, seed + i),
                 plan.lookupsPerSecond() / laneCount);
         lookupLanes.add(lane);
@@ -126,8 +131,9 @@ public final class Bench {
     return new Offered(shared, traffic);
   }
 
-  private List<HttpPool> pools(EventLoop loop) {
-    return services.stream().map(service -> new HttpPool(loop, service)).toList();
+  private List<HttpPool> pools(EventLoop loop, double firstConnections) {
+    int connections = (int) (firstConnections / services.size());
+    return services.stream().map(service -> new HttpPool(loop, service, connections)).toList();
   }
 
   private void tick(EventLoop loop, Runnable task) {
@@ -136,7 +142,7 @@ public final class Bench {
 
   /** Keeps a trivial lookup going, so that freshness is seen at any rate and after the end. */
   private void probe(EventLoop loop, Shared shared) {
-    List<HttpPool> pools = pools(loop);
+    List<HttpPool> pools = pools(loop, 0);
     for (int i = 0; i < pools.size(); i++) {
       HttpPool pool = pools.get(i);
       Sightings sightings = shared.sightings.get(i);

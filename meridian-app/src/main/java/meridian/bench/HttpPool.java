@@ -1,5 +1,6 @@
 package meridian.bench;
 
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import blackboard.net.Credentials;
@@ -58,7 +59,7 @@ final class HttpPool {
   private final ServiceClient service;
   private int connecting;
 
-  HttpPool(EventLoop loop, ServiceClient service) {
+  HttpPool(EventLoop loop, ServiceClient service, int firstConnections) {
     this.service = service;
     URI url = service.url();
     commonHeaders =
@@ -73,6 +74,7 @@ final class HttpPool {
             .remoteAddress(url.getHost(), port)
             .handler(new Setup());
     var _ = loop.scheduleAtFixedRate(this::expire, 1, 1, TimeUnit.SECONDS);
+    loop.execute(() -> IntStream.range(0, firstConnections).forEach(_ -> connect()));
   }
 
   void get(String target, Listener listener) {

@@ -79,15 +79,16 @@ public final class JvmFlags {
         "-XX:MaxGCPauseMillis=20",
         "-Xms" + megabytes(Math.min(heapBytes / 4, 1L << 30)),
         "-Xmx" + megabytes(heapBytes),
-        // Rewritten rows outlive a collection, so a pause is as long as this generation is large.
-        "-XX:NewSize=" + megabytes(Math.min(heapBytes / 16, 256L << 20)),
+        // Rewritten rows outlive a collection. A larger young generation makes long pauses after a
+        // quiet spell, and a smaller one makes many that are hardly shorter.
+        "-XX:+UnlockExperimentalVMOptions",
+        "-XX:G1NewSizePercent=15",
         "-XX:MaxNewSize=" + megabytes(Math.min(heapBytes / 2, 1L << 30)),
         // Left to itself, G1 lets garbage reach the level at which the node calls its heap full.
         "-XX:-G1UseAdaptiveIHOP",
         "-XX:InitiatingHeapOccupancyPercent=60",
         // Garbage must not grow the heap: a pause that copies into untouched pages is ten times as
-        // long, which G1 would answer by growing it further. It keeps the pages that it has
-        // touched.
+        // long, which G1 would answer by growing it further. Touched pages are kept.
         "-XX:GCTimeRatio=4",
         "-XX:MinHeapFreeRatio=35",
         "-XX:MaxHeapFreeRatio=100");

@@ -71,6 +71,9 @@ public final class RunningNode implements AutoCloseable {
 
   private static final long LARGE_DISK_BYTES = 8L << 30;
 
+  /** Each pause of the collector copies the old versions made since the last. */
+  private static final long MOST_OLD_VERSION_BYTES = 256L << 20;
+
   private final Settings settings;
   private final BiFunction<byte[], Layout, Schema> loader;
   private final Consumer<String> log;
@@ -227,7 +230,7 @@ public final class RunningNode implements AutoCloseable {
         settings.cores(),
         HeapBudget.allowedBytes(heapBytes),
         Math.clamp(heapBytes / 256, 256 << 10, 32 << 20),
-        heapBytes / 8,
+        Math.min(heapBytes / 8, MOST_OLD_VERSION_BYTES),
         Limits.forHeap(heapBytes),
         settings.tuning());
   }
