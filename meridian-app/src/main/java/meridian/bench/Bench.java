@@ -106,7 +106,12 @@ public final class Bench {
     updates.nextAtHub();
     var shared = new Shared(plan, services.size(), graph.vertexCount());
     EventLoop trafficLoop = threads.next();
-    var traffic = new TrafficLane(shared, trafficLoop, pools(trafficLoop, plan.updatesPerSecond() / UPDATES_PER_CONNECTION), updates);
+    var traffic =
+        new TrafficLane(
+            shared,
+            trafficLoop,
+            pools(trafficLoop, plan.updatesPerSecond() / UPDATES_PER_CONNECTION),
+            updates);
     try {
       tick(trafficLoop, traffic::sendDue);
       probe(trafficLoop, shared);

@@ -1,6 +1,5 @@
 package meridian.bench;
 
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import blackboard.net.Credentials;
@@ -25,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import javax.net.ssl.SSLEngine;
 import meridian.service.ServiceClient;
 import org.jspecify.annotations.Nullable;

@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 
 /** Keeps the concurrent collector from filling all the heap it may have with garbage. */
 final class Heap {
-  private static final long LEAST_ROOM_BYTES = 256L << 20;
+  private static final long LEAST_ROOM_BYTES = 128L << 20;
   private static final long MOST_ROOM_BYTES = 4L << 30;
   private static final int BLOCK_BYTES = 64 << 10;
 
@@ -19,21 +19,24 @@ final class Heap {
   }
 
   /**
-   * Also uses that heap once. In a virtual machine the first touch of a gigabyte can take seconds,
-   * which requests would otherwise wait for.
+   * Also uses that heap once, and as much more as the collector overshoots by. In a virtual machine
+   * the first touch of a gigabyte can take seconds, which requests would otherwise wait for.
    */
   static void prepare(long liveBytes) {
     suit(liveBytes);
     System.gc();
     Runtime runtime = Runtime.getRuntime();
-    long wanted = Math.min(bytesFor(liveBytes), runtime.maxMemory() / 4 * 3);
+    long wanted = Math.min(bytesFor(liveBytes) + room(liveBytes), runtime.maxMemory() / 4 * 3);
     long unused = wanted - (runtime.totalMemory() - runtime.freeMemory());
     byte[][] blocks = new byte[(int) (Math.max(0, unused) / BLOCK_BYTES)][];
     IntStream.range(0, blocks.length).parallel().forEach(i -> blocks[i] = new byte[BLOCK_BYTES]);
   }
 
   private static long bytesFor(long liveBytes) {
-    long room = Math.clamp(32 * liveBytes, LEAST_ROOM_BYTES, MOST_ROOM_BYTES);
-    return Math.min(Runtime.getRuntime().maxMemory(), liveBytes / 4 * 5 + room);
+    return Math.min(Runtime.getRuntime().maxMemory(), liveBytes / 4 * 5 + room(liveBytes));
+  }
+
+  private static long room(long liveBytes) {
+    return Math.clamp(32 * liveBytes, LEAST_ROOM_BYTES, MOST_ROOM_BYTES);
   }
 }

@@ -35,7 +35,7 @@ public final class Loader {
   /** A smaller graph is someone trying things out, who would rather not wait. */
   private static final int LEAST_EDGES_TO_TRY = 200_000;
 
-  private static final int TRIAL_RUNS = 100;
+  private static final int TRIAL_RUNS = 300;
 
   private enum State {
     ABSENT,

@@ -11,11 +11,14 @@ import meridian.graph.TrafficRow;
 
 /**
  * Speeds up some roads and resets them, before the catalog lets anyone see the graph. The nodes
- * compile the rules meanwhile; uncompiled, the first runs of real traffic would take seconds.
+ * compile the rules meanwhile, and their heaps grow to what traffic needs. Either would make the
+ * first runs of real traffic take seconds.
  */
 final class TrialRuns {
-  private static final Duration LONGEST = Duration.ofSeconds(6);
-  private static final int ROWS_PER_RUN = 2000;
+  private static final int LEAST_SECONDS = 5;
+  private static final int MOST_SECONDS = 20;
+  private static final int EDGES_PER_SECOND = 1_500_000;
+  private static final int ROWS_PER_RUN = 3000;
 
   private final Graph graph;
   private final Function<List<TrafficRow>, TrafficBatch> batches;
@@ -30,7 +33,8 @@ final class TrialRuns {
 
   /** Returns when every weight is the loaded one again, in a finished run. */
   void run(int mostRuns) {
-    long endNanos = System.nanoTime() + LONGEST.toNanos();
+    int seconds = Math.clamp(graph.edgeCount() / EDGES_PER_SECOND, LEAST_SECONDS, MOST_SECONDS);
+    long endNanos = System.nanoTime() + Duration.ofSeconds(seconds).toNanos();
     for (int run = 0; run < mostRuns && System.nanoTime() - endNanos < 0; run += 2) {
       List<TrafficRow> rows = fasterRoads();
       apply(rows);

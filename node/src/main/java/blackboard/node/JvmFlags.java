@@ -82,8 +82,8 @@ public final class JvmFlags {
         // Rewritten rows outlive a collection. A larger young generation makes long pauses after a
         // quiet spell, and a smaller one makes many that are hardly shorter.
         "-XX:+UnlockExperimentalVMOptions",
-        "-XX:G1NewSizePercent=15",
-        "-XX:MaxNewSize=" + megabytes(Math.min(heapBytes / 2, 1L << 30)),
+        "-XX:G1NewSizePercent=20",
+        "-XX:MaxNewSize=" + megabytes(Math.min(heapBytes / 2, 2L << 30)),
         // Left to itself, G1 lets garbage reach the level at which the node calls its heap full.
         "-XX:-G1UseAdaptiveIHOP",
         "-XX:InitiatingHeapOccupancyPercent=60",
