@@ -109,6 +109,17 @@ The command and the simulator now share `Removal`. Working through the cases sho
 the lost leader's last entry is only on a learner, which a half-promoted voter needs and cannot get. A learner may
 now stand once a voter has been declared gone.
 
+**And the chosen option lost data.** *Saved data lost, with no flag asked for.* "Costs nothing when it has a sure
+majority" was wrong, and some 300,000 seeds passed before one showed it. A group had just grown from two voters to three.
+One survivor lagged, and its log still said two. Told that the other was gone, it was "every voter" by itself, and led
+without asking the third, which held the newer entries. The command had judged the risk by the best log, but each
+replica elects by its own. The hole was older; telling groups that are only electing made it reachable without a reboot.
+
+Asking learners would mend this seed and not a survivor that is two changes behind. So the removal now carries the end
+of the best log, and a replica whose remaining voters are no majority stands only if it holds that. The mark is not
+saved: without it the replica does not stand, and the command tells it again. In that case the command also waits for
+every node that the map or the log names, since the best log may be on one that is down.
+
 **A node "could not announce itself".** *One seed.* The guess was the new wait for room. It was a slow disk: the
 simulator multiplied a stall of a second by 100, and that one sync outlasted the healing. Healing now ends it. But the
 story showed three real faults of a hung disk. Its replica held every call to the control group for an election that

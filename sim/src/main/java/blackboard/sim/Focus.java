@@ -48,7 +48,7 @@ enum Focus {
               dice,
               dice.nextInt(1, 5),
               true,
-              List.of(JOIN, DRAIN, POWER_CUT, POWER_CUT_ALL, FULL_DISK, CRASH_MID_STEP));
+              List.of(JOIN, DRAIN, LOSE_NODE, POWER_CUT, POWER_CUT_ALL, FULL_DISK, CRASH_MID_STEP));
       case DISKS ->
           lean(
               drawn,

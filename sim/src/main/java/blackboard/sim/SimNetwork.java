@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class SimNetwork {
   private static final long CONNECT_TIMEOUT_NANOS = 3 * SECONDS;
 
-  private record Listener(SimProcess process, Receiver receiver) {}
+  private static final int READ_BYTES = 512;
+
+private record Listener(SimProcess process, Receiver receiver) {}
 
   private record Direction(String from, String to) {}
 
@@ -253,8 +255,10 @@ final class SimNetwork {
     }
 
     void read() {
-      while (reading && !closed && !incoming.isEmpty()) {
+      // As from a socket, frames that were read together are delivered whatever the first one does.
+      for (int bufferedBytes = 0; (reading || bufferedBytes > 0) && !closed && !incoming.isEmpty(); ) {
         byte[] frame = incoming.remove();
+        bufferedBytes = (bufferedBytes > 0 ? bufferedBytes : READ_BYTES) - frame.length;
         incomingBytes = incoming.isEmpty() ? 0 : incomingBytes - frame.length;
         timeline.observe(Arrays.hashCode(frame));
         receiver.frame(this, ByteBuffer.wrap(frame));

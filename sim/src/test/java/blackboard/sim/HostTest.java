@@ -178,6 +178,13 @@ class HostTest {
         .contains(new Handshake.Refusal("the node at node1:1 belongs to another cluster"));
   }
 
+  @Test
+  void whatFollowsARefusedHelloIsNotTakenForAClientsCall() {
+    byte[] call = Codec.of(Envelope.class).encode(new Envelope.ToLeader(1, new Group(9, 9), new byte[1]));
+    assertThat(knock(cluster.node(1), new Handshake.Hello(7, 2, 3, 5, "node2:1").frame(), call))
+        .containsExactly(new Handshake.Refusal("the node at node1:1 is node 1"));
+  }
+
   private GroupStatus status(int node) {
     return cluster.node(node).status(group).orElseThrow();
   }

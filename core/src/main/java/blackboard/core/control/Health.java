@@ -1,5 +1,6 @@
 package blackboard.core.control;
 
+import blackboard.wire.control.NodeRequest;
 import blackboard.core.host.GroupStatus;
 import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;
@@ -34,8 +35,7 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
       Group group,
       Placement placement,
       int leader,
-      List<Integer> voters,
-      List<Integer> consulted,
+      NodeRequest.BestLog bestLog, List<Integer> voters, List<Integer> learners, List<Integer> consulted,
       List<Integer> answering,
       List<Integer> sure,
       List<Integer> current,
@@ -151,8 +151,7 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
         replicas.values().stream()
             .filter(replica -> !replica.voters().isEmpty())
             .max(
-                Comparator.<NodeStatus.Replica, Boolean>comparing(r -> !r.current().isEmpty())
-                    .thenComparingLong(NodeStatus.Replica::lastTerm)
+                Comparator.comparingLong(NodeStatus.Replica::lastTerm).thenComparing(r -> !r.current().isEmpty())
                     .thenComparingLong(NodeStatus.Replica::lastIndex))
             .orElse(null);
     List<Integer> voters = best == null ? placement.replicas() : best.voters();
@@ -167,8 +166,8 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
         best == null ? List.of() : best.current().stream().filter(sure::contains).toList();
     List<Integer> missing = voters.stream().filter(n -> !answering.contains(n)).sorted().toList();
     List<Integer> behind = voters.stream().filter(n -> !current.contains(n)).sorted().toList();
-    List<Integer> consulted =
-        best == null || voters.size() > 2 || sure.containsAll(voters) ? List.of() : best.learners();
+    List<Integer> learners = best == null ? List.of() : best.learners();
+    List<Integer> consulted = voters.size() > 2 || sure.containsAll(voters) ? List.of() : learners;
     String problem = "";
     if (leader == 0 || 2 * missing.size() >= voters.size()) {
       leader = 0;
@@ -189,7 +188,7 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
       problem = "loading the program";
     }
     return new GroupHealth(
-        group, placement, leader, voters, consulted, answering, sure, current, problem);
+        group, placement, leader, new NodeRequest.BestLog(group, best == null ? 0 : best.lastTerm(), best == null ? 0 : best.lastIndex()), voters, learners, consulted, answering, sure, current, problem);
   }
 
   private static String whyLeaderless(

@@ -1,5 +1,6 @@
 package blackboard.core.control;
 
+import blackboard.wire.control.NodeRequest.BestLog;
 import blackboard.core.control.Health.GroupHealth;
 import blackboard.wire.Group;
 import java.util.ArrayList;
@@ -16,11 +17,10 @@ import java.util.TreeSet;
  * @param risky those of the groups that may have saved data only on the nodes
  * @param obstacles why some other group cannot be freed, in words for a user
  */
-public record Removal(
-    List<Group> waiting, List<Integer> survivors, List<Group> risky, List<String> obstacles) {
+public record Removal(List<BestLog> waiting, List<Integer> survivors, List<Group> risky, List<String> obstacles) {
 
   public static Removal plan(Health health, Collection<Integer> gone) {
-    List<Group> waiting = new ArrayList<>();
+    List<BestLog> waiting = new ArrayList<>();
     TreeSet<Integer> survivors = new TreeSet<>();
     List<Group> risky = new ArrayList<>();
     List<String> obstacles = new ArrayList<>();
@@ -30,7 +30,14 @@ public record Removal(
       }
       String name = health.map().describe(group.group());
       List<Integer> rest = group.voters().stream().filter(node -> !gone.contains(node)).toList();
-      List<Integer> silent = rest.stream().filter(n -> !health.nodes().containsKey(n)).toList();
+      // If those are no majority, the gone may have taken in a newcomer or put them out, unseen.
+      boolean outnumbered = 2 * rest.size() <= group.voters().size();
+      TreeSet<Integer> silent = new TreeSet<>(rest);
+      if (outnumbered) {
+        silent.addAll(group.learners());
+        silent.addAll(group.placement().holders());
+      }
+      silent.removeIf(node -> gone.contains(node) || health.nodes().containsKey(node));
       if (rest.isEmpty()) {
         obstacles.add(
             "%s has no other replica. Start one of %s, or drop the space and restore it from a backup"
@@ -41,13 +48,17 @@ public record Removal(
                 .formatted(name, Health.name(silent)));
       } else if (group.answering().containsAll(rest)) {
         // A voter that has yet to open its replica would not hear. The next plan has its group.
-        waiting.add(group.group());
+        waiting.add(group.bestLog());
         survivors.addAll(group.answering());
-        if (group.couldLoseDataWithout(gone)) {
+        if (group.couldLoseDataWithout(gone) || (outnumbered && !group.placement().replicas().containsAll(rest))) {
           risky.add(group.group());
         }
       }
     }
     return new Removal(waiting, List.copyOf(survivors), risky, obstacles);
+  }
+
+  public List<Group> waitingGroups() {
+    return waiting.stream().map(BestLog::group).toList();
   }
 }

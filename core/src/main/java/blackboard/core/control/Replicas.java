@@ -292,12 +292,10 @@ final class Replicas {
     return current;
   }
 
-  void abandon(List<Integer> nodes, List<Group> groups) {
-    for (Group group : groups) {
+  void abandon(List<Integer> nodes, List<NodeRequest.BestLog> groups) {
+    for (NodeRequest.BestLog best : groups) {
       for (int node : nodes) {
-        if (node != self && open.containsKey(group)) {
-          host.forceRemove(group, node);
-        }
+        host.forceRemove(best.group(), node, best.lastTerm(), best.lastIndex());
       }
     }
   }

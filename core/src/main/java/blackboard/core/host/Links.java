@@ -1,5 +1,6 @@
 package blackboard.core.host;
 
+import java.util.HashSet;
 import blackboard.core.host.Handshake.Beat;
 import blackboard.core.host.Handshake.Hello;
 import blackboard.core.host.Handshake.Refusal;
@@ -36,7 +37,8 @@ final class Links {
 
   private final Map<Integer, Link> byNode = new LinkedHashMap<>();
   private final Map<Connection, Link> byInbound = new HashMap<>();
-  private final List<Link> unflushed = new ArrayList<>();
+  private final Set<Connection> refused = new HashSet<>();
+private final List<Link> unflushed = new ArrayList<>();
   private final Set<Link> lingering = new LinkedHashSet<>();
   private long lingerEndNanos;
   private long lastTickNanos;
@@ -116,10 +118,9 @@ final class Links {
     if (link != null) {
       receive(link, from, frame);
     } else if (Handshake.isHandshake(frame)) {
-      greet(from, frame);
-    } else {
-      return false;
-    }
+      greet(from, frame); } else {
+      // What was read along with a refused hello must not be taken for a client's calls.
+      return refused.contains(from); }
     return true;
   }
 
@@ -288,6 +289,7 @@ final class Links {
   private void refuse(Connection connection, String reason) {
     connection.send(new Refusal(reason).frame());
     connection.setReading(false);
-    schedule(REFUSAL_LINGER_MILLIS, connection::close);
+    refused.add(connection);
+schedule(REFUSAL_LINGER_MILLIS, () -> { refused.remove(connection); connection.close(); });
   }
 }

@@ -32,6 +32,11 @@ final class Elections {
   private long timer;
   private boolean mayLeadAlone = true;
 
+  /** Not saved: after a restart, the operator's command tells it again. */
+  private long bestTerm = Long.MAX_VALUE;
+
+  private long bestIndex;
+
   Elections(Raft raft, Environment environment) {
     this.raft = raft;
     this.environment = environment;
@@ -59,6 +64,23 @@ final class Elections {
       standAfter(0);
     }
     mayLeadAlone = allowed;
+  }
+
+  void learnOfBestLog(long term, long index) {
+    bestTerm = term;
+    bestIndex = index;
+  }
+
+  /**
+   * Whether the voters that are left are no majority, and a survivor may have a later log. The gone
+   * could then have changed the members behind their backs, and none of them would know to object.
+   */
+  boolean mayMissMembers() {
+    List<Integer> voters = raft.members().voters();
+    long lastIndex = raft.log.lastIndex();
+    long lastTerm = raft.log.term(lastIndex);
+    return 2 * voters.stream().filter(raft.gone()::contains).count() >= voters.size()
+        && (lastTerm < bestTerm || (lastTerm == bestTerm && lastIndex < bestIndex));
   }
 
   void leaderLost(int leader) {
@@ -256,7 +278,7 @@ final class Elections {
     boolean eligible =
         voters.contains(raft.self)
             || (raft.members().contains(raft.self) && !raft.gone().isEmpty());
-    return eligible && !raft.lacksCommitted() && !heldBack;
+    return eligible && !raft.lacksCommitted() && !heldBack && !mayMissMembers();
   }
 
   private int rank(int node, int skipped) {

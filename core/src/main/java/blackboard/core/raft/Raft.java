@@ -200,14 +200,20 @@ public final class Raft {
     return leader != null && isEstablished() && leader.handOver(node);
   }
 
-  /** Stops listening to a voter and waiting for it, on an operator's word that it is gone. */
-  public void declareGone(int node) {
+  /**
+   * Stops listening to a voter and waiting for it, on an operator's word that it is gone. The term
+   * and index are those at the end of the latest log among the survivors.
+   */
+  public void declareGone(int node, long bestTerm, long bestIndex) {
+    elections.learnOfBestLog(bestTerm, bestIndex);
     boolean mayBeMember = members().contains(node) || members().all().isEmpty();
     if (node == self || gone().contains(node) || !mayBeMember) {
       return;
     }
     memory.declareGone(node);
-    if (leader != null) {
+    if (leader != null && elections.mayMissMembers()) {
+      resign();
+    } else if (leader != null) {
       leader.adopt(members());
     } else if (leader() == node) {
       loseLeader();

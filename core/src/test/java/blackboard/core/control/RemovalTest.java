@@ -1,5 +1,6 @@
 package blackboard.core.control;
 
+import blackboard.wire.control.NodeRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.wire.Group;
@@ -22,7 +23,7 @@ class RemovalTest {
             status(3, replica(false, 35, List.of(4, 1, 2, 3))),
             status(4, replica(true, 35, List.of(4, 1, 2, 3))));
     assertThat(removal)
-        .isEqualTo(new Removal(List.of(Group.CONTROL), List.of(1, 3, 4), List.of(), List.of()));
+        .isEqualTo(new Removal(List.of(new NodeRequest.BestLog(Group.CONTROL, 4, 35)), List.of(1, 3, 4), List.of(), List.of()));
   }
 
   @Test
@@ -44,6 +45,19 @@ class RemovalTest {
         plan(
             status(1, replica(true, 5, List.of(1, 2, 3))),
             status(3, replica(false, 5, List.of(1, 2, 3))));
+    assertThat(removal.risky()).containsExactly(Group.CONTROL);
+  }
+
+  @Test
+  void theLastOfTwoVotersIsNotFreedWhileANewcomerThatMayKnowMoreIsSilent() {
+    Removal removal = plan(status(1, replica(true, 5, List.of(1, 2))));
+    assertThat(removal.waiting()).isEmpty();
+    assertThat(removal.obstacles()).singleElement().asString().contains("also waits for node 3");
+  }
+
+  @Test
+  void theLastOfTwoVotersIsARiskIfItWasToBePutOut() {
+    Removal removal = plan(status(4, replica(true, 5, List.of(4, 2))), status(1), status(3));
     assertThat(removal.risky()).containsExactly(Group.CONTROL);
   }
 

@@ -125,7 +125,7 @@ class RestartRuleTest {
     stage.pass(2, 3);
     assertThat(stage.node(3).raft.leader()).isZero();
 
-    List.of(2, 3).forEach(id -> stage.node(id).raft.declareGone(1));
+    List.of(2, 3).forEach(id -> stage.node(id).raft.declareGone(1, 0, 0));
     stage.pass(2, 3);
     assertThat(stage.node(3).raft.members().voters()).containsExactly(2, 3);
     assertThat(stage.node(3).raft.gone()).isEmpty();
@@ -167,7 +167,7 @@ class RestartRuleTest {
   void anOperatorsRemovalDoesNotReviveOneThatMissedTheMove() {
     Stage stage = ledByFirst(3);
     moveAwayBehindTheBackOf(stage, 3, 1, 2);
-    List.of(2, 3).forEach(id -> stage.node(id).raft.declareGone(1));
+    List.of(2, 3).forEach(id -> stage.node(id).raft.declareGone(1, 0, 0));
     stage.campaign(3, 2);
     stage.pass(2, 3);
     assertThat(stage.node(3).raft.leader()).isZero();
@@ -231,7 +231,7 @@ class RestartRuleTest {
     assertThat(stage.node(4).raft.leader()).isEqualTo(1);
     stage.loseAll();
 
-    List.of(2, 3, 4).forEach(id -> stage.node(id).raft.declareGone(1));
+    List.of(2, 3, 4).forEach(id -> stage.node(id).raft.declareGone(1, 0, 0));
     stage.pass(2, 3, 4);
     stage.pass(2, 3, 4);
     assertThat(stage.node(4).raft.isEstablished()).isTrue();
@@ -245,6 +245,33 @@ class RestartRuleTest {
     stage.campaign(2, 3);
     stage.pass(2);
     assertThat(stage.node(2).raft.isElectionStuck()).isTrue();
+  }
+
+  @Test
+  void aRemovalLetsNoSurvivorLeadAloneThatMissedAPromotion() {
+    Stage stage = ledByFirst(2);
+    stage.join(3);
+    Raft first = stage.node(1).raft;
+    first.place(1, List.of(1, 2, 3));
+    for (int i = 0; i < 4; i++) {
+      stage.exchange(letter -> letter.to() != 2 || first.members().voters().size() == 2);
+      stage.node(1).fireTimers();
+    }
+    long last = stage.node(1).write("a");
+    stage.pass(1, 3);
+    assertThat(stage.node(1).committed()).containsExactly("a");
+    stage.loseAll();
+
+    List.of(2, 3).forEach(id -> stage.node(id).raft.declareGone(1, first.term(), last));
+    stage.pass(2);
+    assertThat(stage.node(2).raft.leader()).isZero();
+    stage.node(2).reboot();
+    stage.pass(2);
+    assertThat(stage.node(2).raft.term()).isEqualTo(first.term());
+
+    stage.pass(2, 3);
+    stage.pass(2, 3);
+    assertThat(stage.node(2).committed()).containsExactly("a");
   }
 
   private static void moveAwayBehindTheBackOf(Stage stage, int stale, int leader, int other) {

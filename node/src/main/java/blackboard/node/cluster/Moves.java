@@ -150,7 +150,7 @@ final class Moves {
       }
     }
     if (!removal.waiting().isEmpty()) {
-      progress.accept("no longer waiting: " + health.describe(removal.waiting()));
+      progress.accept("no longer waiting: " + health.describe(removal.waitingGroups()));
     }
   }
 }

@@ -46,5 +46,8 @@ public sealed interface NodeRequest {
    * The operator's word that some nodes are gone for good: this node's replicas of these groups
    * stop waiting for them. Gets {@link NodeReply.Status}.
    */
-  record Abandon(List<Integer> nodes, List<Group> groups) implements NodeRequest {}
+  record Abandon(List<Integer> nodes, List<BestLog> groups) implements NodeRequest {}
+
+  /** Where the latest log among a group's survivors ends. */
+  record BestLog(Group group, long lastTerm, long lastIndex) {}
 }
