@@ -120,7 +120,8 @@ final class Operator {
     planned.ifPresent(removal -> {
       world.coverage().add("control: a group gave up a lost node", removal.waiting().size());
       for (int node : removal.survivors()) {
-        world.note("node " + node + " is told that " + lost + " is gone from " + removal.waitingGroups());
+        world.note(
+            "node " + node + " is told that " + lost + " is gone from " + removal.waitingGroups());
         var abandon = new NodeRequest.Abandon(gone, removal.waiting());
         var _ = clients.operator().node(cluster.node(node).address(), abandon);
       }

@@ -26,7 +26,7 @@ final class SimNetwork {
 
   private static final int READ_BYTES = 512;
 
-private record Listener(SimProcess process, Receiver receiver) {}
+  private record Listener(SimProcess process, Receiver receiver) {}
 
   private record Direction(String from, String to) {}
 
@@ -256,7 +256,8 @@ private record Listener(SimProcess process, Receiver receiver) {}
 
     void read() {
       // As from a socket, frames that were read together are delivered whatever the first one does.
-      for (int bufferedBytes = 0; (reading || bufferedBytes > 0) && !closed && !incoming.isEmpty(); ) {
+      for (int bufferedBytes = 0;
+          (reading || bufferedBytes > 0) && !closed && !incoming.isEmpty(); ) {
         byte[] frame = incoming.remove();
         bufferedBytes = (bufferedBytes > 0 ? bufferedBytes : READ_BYTES) - frame.length;
         incomingBytes = incoming.isEmpty() ? 0 : incomingBytes - frame.length;

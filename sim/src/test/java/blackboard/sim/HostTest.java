@@ -180,7 +180,8 @@ class HostTest {
 
   @Test
   void whatFollowsARefusedHelloIsNotTakenForAClientsCall() {
-    byte[] call = Codec.of(Envelope.class).encode(new Envelope.ToLeader(1, new Group(9, 9), new byte[1]));
+    byte[] call =
+        Codec.of(Envelope.class).encode(new Envelope.ToLeader(1, new Group(9, 9), new byte[1]));
     assertThat(knock(cluster.node(1), new Handshake.Hello(7, 2, 3, 5, "node2:1").frame(), call))
         .containsExactly(new Handshake.Refusal("the node at node1:1 is node 1"));
   }

@@ -1,9 +1,9 @@
 package blackboard.core.control;
 
-import blackboard.wire.control.NodeRequest;
 import blackboard.core.host.GroupStatus;
 import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.NodeStatus;
 import blackboard.wire.control.Placement;
 import java.util.ArrayList;
@@ -35,7 +35,10 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
       Group group,
       Placement placement,
       int leader,
-      NodeRequest.BestLog bestLog, List<Integer> voters, List<Integer> learners, List<Integer> consulted,
+      NodeRequest.BestLog bestLog,
+      List<Integer> voters,
+      List<Integer> learners,
+      List<Integer> consulted,
       List<Integer> answering,
       List<Integer> sure,
       List<Integer> current,
@@ -151,7 +154,8 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
         replicas.values().stream()
             .filter(replica -> !replica.voters().isEmpty())
             .max(
-                Comparator.comparingLong(NodeStatus.Replica::lastTerm).thenComparing(r -> !r.current().isEmpty())
+                Comparator.comparingLong(NodeStatus.Replica::lastTerm)
+                    .thenComparing(r -> !r.current().isEmpty())
                     .thenComparingLong(NodeStatus.Replica::lastIndex))
             .orElse(null);
     List<Integer> voters = best == null ? placement.replicas() : best.voters();
@@ -188,7 +192,18 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
       problem = "loading the program";
     }
     return new GroupHealth(
-        group, placement, leader, new NodeRequest.BestLog(group, best == null ? 0 : best.lastTerm(), best == null ? 0 : best.lastIndex()), voters, learners, consulted, answering, sure, current, problem);
+        group,
+        placement,
+        leader,
+        new NodeRequest.BestLog(
+            group, best == null ? 0 : best.lastTerm(), best == null ? 0 : best.lastIndex()),
+        voters,
+        learners,
+        consulted,
+        answering,
+        sure,
+        current,
+        problem);
   }
 
   private static String whyLeaderless(

@@ -1,8 +1,8 @@
 package blackboard.core.control;
 
-import blackboard.wire.control.NodeRequest.BestLog;
 import blackboard.core.control.Health.GroupHealth;
 import blackboard.wire.Group;
+import blackboard.wire.control.NodeRequest.BestLog;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -17,7 +17,8 @@ import java.util.TreeSet;
  * @param risky those of the groups that may have saved data only on the nodes
  * @param obstacles why some other group cannot be freed, in words for a user
  */
-public record Removal(List<BestLog> waiting, List<Integer> survivors, List<Group> risky, List<String> obstacles) {
+public record Removal(
+    List<BestLog> waiting, List<Integer> survivors, List<Group> risky, List<String> obstacles) {
 
   public static Removal plan(Health health, Collection<Integer> gone) {
     List<BestLog> waiting = new ArrayList<>();
@@ -50,7 +51,8 @@ public record Removal(List<BestLog> waiting, List<Integer> survivors, List<Group
         // A voter that has yet to open its replica would not hear. The next plan has its group.
         waiting.add(group.bestLog());
         survivors.addAll(group.answering());
-        if (group.couldLoseDataWithout(gone) || (outnumbered && !group.placement().replicas().containsAll(rest))) {
+        if (group.couldLoseDataWithout(gone)
+            || (outnumbered && !group.placement().replicas().containsAll(rest))) {
           risky.add(group.group());
         }
       }

@@ -179,9 +179,11 @@ public final class Host implements Network.Receiver {
 
   /**
    * Goes on without a voter that an operator has declared gone for good. Every survivor must be
-   * told, and of where the latest log among them ends. See {@link GroupStatus#removalCouldLoseData}.
+   * told, and of where the latest log among them ends. See {@link
+   * GroupStatus#removalCouldLoseData}.
    */
-  public void forceRemove(Group group, int goneNode, long bestTerm, long bestIndex) { withReplica(group, replica -> replica.raft.declareGone(goneNode, bestTerm, bestIndex));
+  public void forceRemove(Group group, int goneNode, long bestTerm, long bestIndex) {
+    withReplica(group, replica -> replica.raft.declareGone(goneNode, bestTerm, bestIndex));
   }
 
   public Optional<GroupStatus> status(Group group) {

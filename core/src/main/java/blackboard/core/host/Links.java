@@ -1,6 +1,5 @@
 package blackboard.core.host;
 
-import java.util.HashSet;
 import blackboard.core.host.Handshake.Beat;
 import blackboard.core.host.Handshake.Hello;
 import blackboard.core.host.Handshake.Refusal;
@@ -9,6 +8,7 @@ import blackboard.wire.codec.MalformedException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,7 +38,7 @@ final class Links {
   private final Map<Integer, Link> byNode = new LinkedHashMap<>();
   private final Map<Connection, Link> byInbound = new HashMap<>();
   private final Set<Connection> refused = new HashSet<>();
-private final List<Link> unflushed = new ArrayList<>();
+  private final List<Link> unflushed = new ArrayList<>();
   private final Set<Link> lingering = new LinkedHashSet<>();
   private long lingerEndNanos;
   private long lastTickNanos;
@@ -118,9 +118,11 @@ private final List<Link> unflushed = new ArrayList<>();
     if (link != null) {
       receive(link, from, frame);
     } else if (Handshake.isHandshake(frame)) {
-      greet(from, frame); } else {
+      greet(from, frame);
+    } else {
       // What was read along with a refused hello must not be taken for a client's calls.
-      return refused.contains(from); }
+      return refused.contains(from);
+    }
     return true;
   }
 
@@ -290,6 +292,11 @@ private final List<Link> unflushed = new ArrayList<>();
     connection.send(new Refusal(reason).frame());
     connection.setReading(false);
     refused.add(connection);
-schedule(REFUSAL_LINGER_MILLIS, () -> { refused.remove(connection); connection.close(); });
+    schedule(
+        REFUSAL_LINGER_MILLIS,
+        () -> {
+          refused.remove(connection);
+          connection.close();
+        });
   }
 }

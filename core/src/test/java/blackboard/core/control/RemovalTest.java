@@ -1,10 +1,10 @@
 package blackboard.core.control;
 
-import blackboard.wire.control.NodeRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.NodeStatus;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -23,7 +23,12 @@ class RemovalTest {
             status(3, replica(false, 35, List.of(4, 1, 2, 3))),
             status(4, replica(true, 35, List.of(4, 1, 2, 3))));
     assertThat(removal)
-        .isEqualTo(new Removal(List.of(new NodeRequest.BestLog(Group.CONTROL, 4, 35)), List.of(1, 3, 4), List.of(), List.of()));
+        .isEqualTo(
+            new Removal(
+                List.of(new NodeRequest.BestLog(Group.CONTROL, 4, 35)),
+                List.of(1, 3, 4),
+                List.of(),
+                List.of()));
   }
 
   @Test

@@ -126,7 +126,13 @@ final class Moves {
       throw new CommandException("nothing was changed: " + first.obstacles().getFirst());
     }
     free(health, nodes, acceptLoss, "nothing was changed");
-    drain(nodes, () -> free(probe.requireHealth(), nodes, acceptLoss, "the removal is unfinished"));
+    drain(
+        nodes,
+        () ->
+            probe
+                .health()
+                .filter(now -> !now.nodes().isEmpty())
+                .ifPresent(now -> free(now, nodes, acceptLoss, "the removal is unfinished")));
   }
 
   /** Tells the groups that wait for some nodes that they are gone. */

@@ -28,6 +28,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * An operator's questions to a cluster. Unlike a client it asks each node once and takes silence
@@ -38,6 +39,7 @@ final class Probe implements AutoCloseable {
   private static final long STATUS_MILLIS = 2000;
   private static final long CONTROL_MILLIS = 5000;
   private static final int SEEDS_ASKED = 16;
+  private static final int MAP_TRIES = 6;
 
   /** With TLS, one thread could not greet a thousand nodes in time. */
   private static final int CALLS_PER_THREAD = 50;
@@ -151,7 +153,8 @@ final class Probe implements AutoCloseable {
 
   /** One try at each replica of the control group. Empty if none of them leads. */
   Optional<ControlReply> tryControl(ControlRequest request) {
-    if (!refresh(addresses())) {
+    // On a busy machine, one round of fresh TLS connections can outlast its time.
+    if (IntStream.range(0, MAP_TRIES).noneMatch(_ -> refresh(addresses()))) {
       requireHealth();
     }
     ClusterMap map = known.orElseThrow(this::nobodyAnswers);
