@@ -15,6 +15,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Patching large rows by the amounts added to them](patching-rows.md)
 - [Tasks with keys on several partitions reserve them in rounds](reserving-in-rounds.md)
 - [The end of a run is found with hashed channel counts](finding-the-end.md)
+- [A partition slows its rhythm as its fan-out grows](pacing-by-fan-out.md)
 - [What a tiny task costs, and where relay and hot stop](cost-of-a-tiny-task.md)
 - [Three ways in which a node wrongly stayed full](a-full-heap-that-was-not.md)
 - [Snapshots: the state on leaving a version, plus late chunks](snapshots-without-stopping.md)
@@ -32,6 +33,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 
 - [The control group says where; each group's leader does the moving](moves-belong-to-the-group.md)
 - [What broke on the way to 1,000 nodes](a-thousand-nodes.md)
+- [What broke on thirty machines, and why Meridian gains nothing from 64](thirty-machines.md)
 - [Retrying calls safely, in order, without piling up](retrying-calls-safely.md)
 - [Searching by a field without holding up tasks](searching-by-field.md)
 - [Why a command takes a third of a second](starting-a-command.md)

@@ -1,7 +1,7 @@
 # What broke on the way to 1,000 nodes
 
-All figures are from one 32-core, 128 GB machine that other work was also using, so rates are rough.
-Counts of sockets and bytes are not affected.
+These figures are from one 32-core, 128 GB machine that other work was also using, so rates are rough.
+Counts of sockets and bytes are not affected. [Thirty machines](thirty-machines.md) came later.
 
 ## Links: a full mesh, or a grid
 
@@ -45,6 +45,6 @@ work filling the machine, one empty run of 1,000 partitions took 12 to 52 s, bec
 waits for the slowest node. They now run at priority 10.
 
 The 50-million-edge graph puts 8 MB on the median node and 16 MB on the one with the top cells. With a
-44 MB heap the last write of the load was refused as full; the least default is now 58 MB.
+44 MB heap the last write of the load was refused as full; the least default became 58 MB.
 That was still too little under traffic: in the 10-minute run, 800 of 600,000 updates were refused as
-full. Placement counts replicas and weighs work, but not bytes; that is the next thing to add.
+full. Placement counted replicas and weighed work, but not bytes. [Both have changed since](thirty-machines.md#one-machine).

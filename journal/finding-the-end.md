@@ -41,3 +41,16 @@ The proof assumes that an idle partition wakes only by a message. Four things br
 - **A stage passed without a log entry.** A new leader may think that an earlier stage is open. Every message
   carries its sender's phase, so whatever brings it work also corrects it. Admission is different, because it
   decides which run a write is stamped with, and is always logged.
+
+## Idle partitions skip stages
+
+At first every partition was told of every stage and answered, so Meridian's five stages on 1,000 partitions cost 10,000 messages a
+run, most of them relayed. But "reports may be of any age" already allows more. A report of being quiet with no task below stage *s*
+is as true at every stage below *s*, so a parent keeps it and does not probe that child. A chunk that wakes the child carries the
+phase, and the hashes stay unequal until it reports again. In the simulator, one tuple walking through 30 stages among 100
+partitions takes 850 posts in the tree, where a wave for each stage would take over 6,000.
+
+The tree has a second level only above 33 partitions, which 1% of seeds have. So 6,000 seeds were also run with two children to a
+parent and exaggerated pacing, and passed.
+
+Skipping the entry that opens a run was not tried. Every replica would need another way to learn that its state is that version.
