@@ -31,4 +31,4 @@ name them. The test now waits until each node has dropped its first segment, aft
 ## Dead code
 
 Searching the text for names that occur once found four unused members. Scanning the class files for methods that nothing
-calls, and record fields that nothing reads, found as many again, which had been hidden by common names such as `send`.
+calls, and record fields that nothing reads, found three more, which had been hidden by common names such as `send`.
