@@ -174,10 +174,6 @@ public final class RoadIndex {
     return new Define(new Standing(source(origin), origin, new long[0], new long[0], -1));
   }
 
-  public Optional<Origin> origin(String name) {
-    return findStanding(name).map(RoadIndex::origin);
-  }
-
   /** Every origin, by name, from a fresh run. */
   public static List<Origin> origins(Space space) {
     return space
@@ -257,12 +253,9 @@ public final class RoadIndex {
   }
 
   private Standing standing(String name) {
-    return findStanding(name).orElseThrow(() -> NotFoundException.origin(name));
-  }
-
-  private Optional<Standing> findStanding(String name) {
     return Optional.ofNullable(tables.get(Standing.class, source(name)))
-        .filter(standing -> standing.name().equals(name));
+        .filter(standing -> standing.name().equals(name))
+        .orElseThrow(() -> NotFoundException.origin(name));
   }
 
   private long[] vertices(long[] ids) {

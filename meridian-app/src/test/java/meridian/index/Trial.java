@@ -1,6 +1,7 @@
 package meridian.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -152,7 +153,10 @@ final class Trial {
       }
     }
     for (String name : ORIGIN_NAMES) {
-      assertThat(index.origin(name).isPresent()).isEqualTo(origins.containsKey(name));
+      if (!origins.containsKey(name)) {
+        assertThatThrownBy(() -> index.route(name, to[0], false))
+            .hasMessageContaining("unknown origin");
+      }
     }
     origins.values().forEach(origin -> checkOrigin(index, origin, to));
   }

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -196,6 +197,28 @@ class SnapshotsTest extends OnCluster {
         assertThat(mirror.atLeast(version, LONG).join().get(Workshop.Stock.class, 1))
             .isEqualTo(new Workshop.Stock(1, count));
       }
+    }
+  }
+
+  @Test
+  void aViewGivesAllTheRowsAtAKeyOfAnyType() {
+    Space space = deploy(new Workshop());
+    var nut = new Workshop.Line(7, 2, "nut");
+    var bolt = new Workshop.Line(7, 1, "bolt");
+    var shape = new Workshop.Square(2);
+    space.write(
+        nut,
+        bolt,
+        new Workshop.Part(
+            "washer", Workshop.Colour.RED, shape, new long[0], List.of(), OptionalLong.empty()));
+    try (Mirror mirror = space.mirror(1 << 20, List.of(Workshop.Line.class, Workshop.Part.class))) {
+      MirrorView view = mirror.fresh(LONG).join();
+      assertThat(view.at(Workshop.Line.class, 7)).containsExactly(bolt, nut);
+      assertThat(view.at(Workshop.Line.class, 7).range(2, 3)).containsExactly(nut);
+      assertThat(view.at(Workshop.Part.class, "washer"))
+          .map(Workshop.Part::shape)
+          .containsExactly(shape);
+      assertThat(view.at(Workshop.Part.class, "screw")).isEmpty();
     }
   }
 
