@@ -32,6 +32,8 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 ## Clusters and clients
 
 - [The control group says where; each group's leader does the moving](moves-belong-to-the-group.md)
+- [Placing by size, without fighting the other balances](placing-by-size.md)
+- [Why a joining node slowed everything, and it was not the disk](a-node-that-joins.md)
 - [What broke on the way to 1,000 nodes](a-thousand-nodes.md)
 - [What broke on thirty machines, and why Meridian gains nothing from 64](thirty-machines.md)
 - [Retrying calls safely, in order, without piling up](retrying-calls-safely.md)

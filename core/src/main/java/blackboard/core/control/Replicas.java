@@ -106,9 +106,7 @@ final class Replicas {
       if (replica != null) {
         replica.placement = placement;
         host.fence(group, placement.settledEpoch());
-        // A leader that must leave hands over to the first of these. Its successor in the map may
-        // be a newcomer, and will ask for the lead when it is ready.
-        host.place(group, placement.epoch(), placement.replicas().reversed());
+        host.place(group, placement.epoch(), placement.replicas());
       }
     });
     spaces.forEach((id, space) -> map.space(id).ifPresent(each -> space.want(each.spec())));

@@ -76,9 +76,10 @@ final class Room {
   private boolean shedOne(
       Share from, List<Group> groups, List<Share> nodes, double limit, Planner.Movable movable) {
     for (Group group : groups) {
+      long sizeBytes = tally.sizeBytes(group);
       Optional<Share> best =
           nodes.stream()
-              .filter(to -> fillWith(group, to) < limit && movable.test(group, from, to))
+              .filter(to -> to.fill(sizeBytes) < limit && movable.test(group, from, to))
               .min(Comparator.comparingDouble(to -> fillWith(group, to)));
       if (best.isPresent()) {
         tally.replace(group, from.id(), best.get().id());

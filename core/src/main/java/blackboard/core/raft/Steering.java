@@ -97,9 +97,10 @@ final class Steering {
     return Seat.quorumValue(rest, other -> leader.isCurrent(other) ? 1 : 0) == 1;
   }
 
+  /** To the voter of longest standing: a newcomer may still be loading its copy. */
   private void handOver() {
-    for (int node : target) {
-      if (leader.handOver(node)) {
+    for (int node : current.voters()) {
+      if (target.contains(node) && leader.handOver(node)) {
         return;
       }
     }

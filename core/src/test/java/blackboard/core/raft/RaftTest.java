@@ -149,6 +149,15 @@ class RaftTest {
   }
 
   @Test
+  void aLeaderThatLeavesHandsOverToAnOldVoterBeforeTheNewcomer() {
+    stage.join(4);
+    first.raft.place(1, List.of(4, 2, 3));
+    stage.pass(1, 2, 3, 4);
+    assertThat(stage.node(2).raft.isEstablished()).isTrue();
+    assertThat(stage.node(2).raft.members().voters()).containsExactly(2, 3, 4);
+  }
+
+  @Test
   void aLeaderWithAnOldMapDoesNotUndoAMove() {
     stage.join(4);
     stage.node(2).raft.place(1, List.of(1, 2, 3));
