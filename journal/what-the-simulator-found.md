@@ -141,6 +141,11 @@ enough. It now asks eight at once. Two other
 seeds in 30,000 drained both nodes that a newcomer had been told to join before it reached either, which is the operator's
 mistake, and the simulated operator now gives it other addresses.
 
+Letting some removed nodes come back, which the manual forbids, broke no promise. Two seeds in some 80,000 stalled: one
+survivor had been told and ignored the node, another had lost the word in a crash and needed its vote. Taking a node back
+would be one more rule in elections, for a forbidden case. The command says to stop it and run again, and the simulated
+operator does so after 20 s.
+
 One plain seed reported a timer as enabled at the finish. A handover had set the partition's clock back during the
 checker's wait, as the manual says it may. The checker now repeats a wait in which a leader changed.
 

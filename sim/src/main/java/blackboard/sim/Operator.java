@@ -21,6 +21,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Does what an operator does to a cluster, through a real client, as the commands would. */
 final class Operator {
+  private static final int STUCK_SECONDS = 20;
+
   private final World world;
   private final SimCluster cluster;
   private final SimClients clients;
@@ -93,18 +95,29 @@ final class Operator {
   void remove(SimNode lost) {
     cluster.markDrained(lost.id());
     requests.add(askToDrain(lost));
-    world.timeline().after(world.dice().spread(SECONDS / 4, 2 * SECONDS), () -> abandon(lost));
+    world.timeline().after(world.dice().spread(SECONDS / 4, 2 * SECONDS), () -> abandon(lost, 0));
   }
 
-  private void abandon(SimNode lost) {
-    if (lost.isRunning()) {
-      // The command refuses a node that answers. Its drain goes on.
-      return;
+  private void abandon(SimNode lost, int stuckSeconds) {
+    // The command refuses a node that answers, and says to stop it if some group still waits.
+    boolean stuck =
+        lost.isRunning() && plan(lost).filter(it -> !it.waiting().isEmpty()).isPresent();
+    if (stuck && stuckSeconds >= STUCK_SECONDS) {
+      world.coverage().count("control: a half-removed node was stopped again");
+      lost.destroy();
     }
-    tellWaitingGroups(lost);
+    if (!lost.isRunning()) {
+      tellWaitingGroups(lost);
+    }
     if (cluster.map().orElseThrow().member(lost.id()).isPresent()) {
-      world.timeline().after(SECONDS, () -> abandon(lost));
+      world.timeline().after(SECONDS, () -> abandon(lost, stuck ? stuckSeconds + 1 : 0));
     }
+  }
+
+  private Optional<Removal> plan(SimNode lost) {
+    List<NodeStatus> statuses =
+        cluster.nodes().stream().flatMap(node -> node.status().stream()).toList();
+    return cluster.liveMap().map(map -> Removal.plan(Health.of(map, statuses), List.of(lost.id())));
   }
 
   /**
@@ -112,20 +125,21 @@ final class Operator {
    * fact be lost.
    */
   private void tellWaitingGroups(SimNode lost) {
-    List<Integer> gone = List.of(lost.id());
-    List<NodeStatus> statuses =
-        cluster.nodes().stream().flatMap(node -> node.status().stream()).toList();
-    Optional<Removal> planned =
-        cluster.liveMap().map(map -> Removal.plan(Health.of(map, statuses), gone));
-    planned.ifPresent(removal -> {
-      world.coverage().add("control: a group gave up a lost node", removal.waiting().size());
-      for (int node : removal.survivors()) {
-        world.note(
-            "node " + node + " is told that " + lost + " is gone from " + removal.waitingGroups());
-        var abandon = new NodeRequest.Abandon(gone, removal.waiting());
-        var _ = clients.operator().node(cluster.node(node).address(), abandon);
-      }
-    });
+    plan(lost)
+        .ifPresent(removal -> {
+          world.coverage().add("control: a group gave up a lost node", removal.waiting().size());
+          for (int node : removal.survivors()) {
+            world.note(
+                "node "
+                    + node
+                    + " is told that "
+                    + lost
+                    + " is gone from "
+                    + removal.waitingGroups());
+            var abandon = new NodeRequest.Abandon(List.of(lost.id()), removal.waiting());
+            var _ = clients.operator().node(cluster.node(node).address(), abandon);
+          }
+        });
   }
 
   /** Creates another space, and soon drops it. */

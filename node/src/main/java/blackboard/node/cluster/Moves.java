@@ -118,7 +118,10 @@ final class Moves {
         throw new CommandException("node " + node + " is not a member of the cluster");
       }
       if (health.nodes().containsKey(node)) {
-        throw new CommandException("node " + node + " is running; use 'cluster drain' instead");
+        throw new CommandException(
+            "node "
+                + node
+                + " is running; use 'cluster drain' instead, or stop it to finish an earlier removal");
       }
     }
     Removal first = Removal.plan(health, nodes);
@@ -138,7 +141,8 @@ final class Moves {
   /** Tells the groups that wait for some nodes that they are gone. */
   private void free(Health health, List<Integer> nodes, boolean acceptLoss, String ifRefused) {
     if (nodes.stream().anyMatch(health.nodes()::containsKey)) {
-      throw new CommandException(ifRefused + ": a node has come back; use 'cluster drain' instead");
+      throw new CommandException(
+          ifRefused + ": a node has come back; stop it and run this command again");
     }
     Removal removal = Removal.plan(health, nodes);
     if (!removal.risky().isEmpty() && !acceptLoss) {
