@@ -151,8 +151,12 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
       Group group, Placement placement, TreeMap<Integer, NodeStatus.Replica> replicas, int wanted) {
     // The leader of the latest term knows best; without one, the log that would win an election.
     NodeStatus.Replica best =
-        replicas.values().stream()
-            .filter(replica -> !replica.voters().isEmpty())
+        replicas.entrySet().stream()
+            // A newcomer that is still short of the entry that adds it can never stand.
+            .filter(e ->
+                e.getValue().voters().contains(e.getKey())
+                    || e.getValue().learners().contains(e.getKey()))
+            .map(Map.Entry::getValue)
             .max(
                 Comparator.comparingLong(NodeStatus.Replica::lastTerm)
                     .thenComparing(r -> !r.current().isEmpty())

@@ -67,8 +67,12 @@ final class Elections {
   }
 
   void learnOfBestLog(long term, long index) {
+    boolean wasHeldBack = mayMissMembers();
     bestTerm = term;
     bestIndex = index;
+    if (wasHeldBack && raft.leader() == 0) {
+      standAfter(0);
+    }
   }
 
   /**

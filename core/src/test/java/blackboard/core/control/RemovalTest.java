@@ -66,6 +66,14 @@ class RemovalTest {
     assertThat(removal.risky()).containsExactly(Group.CONTROL);
   }
 
+  @Test
+  void aNewcomerWhoseLogDoesNotYetNameItSetsNoMarkForTheOthers() {
+    List<Integer> voters = List.of(1, 2);
+    Removal removal =
+        plan(status(1, replica(true, 5, voters)), status(3, replica(false, 9, voters)));
+    assertThat(removal.waiting()).containsExactly(new NodeRequest.BestLog(Group.CONTROL, 4, 5));
+  }
+
   private Removal plan(NodeStatus... statuses) {
     return Removal.plan(Health.of(map, List.of(statuses)), GONE);
   }

@@ -274,6 +274,21 @@ class RestartRuleTest {
     assertThat(stage.node(2).committed()).containsExactly("a");
   }
 
+  @Test
+  void aSurvivorThatRestartsInTheMiddleOfARemovalStandsOnceItIsToldAgain() {
+    Stage stage = ledByFirst(2);
+    Stage.Node second = stage.node(2);
+    long term = second.raft.term();
+    second.raft.declareGone(1, term, second.lastIndex());
+    second.reboot();
+    stage.pass(2);
+    assertThat(second.raft.leader()).isZero();
+
+    second.raft.declareGone(1, term, second.lastIndex());
+    stage.pass(2);
+    assertThat(second.raft.isEstablished()).isTrue();
+  }
+
   private static void moveAwayBehindTheBackOf(Stage stage, int stale, int leader, int other) {
     List.of(4, 5, 6).forEach(stage::join);
     stage.node(leader).raft.place(1, List.of(4, 5, 6));
