@@ -66,7 +66,10 @@ record RandomProgram(long seed, int revision, int keyCount, boolean inRuns, bool
   /** A table with many rows at a key. */
   record Many(long key, int fuel, long value, long row) implements Cell {}
 
-  static final List<Class<? extends Record>> TYPES =
+  /** A table with one row of primitives at a key, which the engine may keep decoded. */
+record Flat(long key, int fuel, long value) implements Cell {}
+
+static final List<Class<? extends Record>> TYPES =
       List.of(
           Red.class,
           Green.class,
@@ -75,11 +78,11 @@ record RandomProgram(long seed, int revision, int keyCount, boolean inRuns, bool
           Summed.class,
           Folded.class,
           Single.class,
-          Many.class);
+          Many.class, Flat.class);
   static final int PLAIN_BAGS = 4;
   static final int BAGS = 6;
   private static final int SINGLE = 6;
-  private static final int MANY = 7;
+  private static final int MANY = 7; private static final int FLAT = 8;
 
   /** A tuple of the type with this index in {@link #TYPES}. */
   static Record make(int type, long key, int fuel, long value) {
@@ -92,7 +95,7 @@ record RandomProgram(long seed, int revision, int keyCount, boolean inRuns, bool
       case 4 -> new Summed(key, fuel, value);
       case 5 -> new Folded(key, fuel, value, row);
       case SINGLE -> new Single(key, fuel, value, new long[value % 2 == 0 ? 2 : 80]);
-      default -> new Many(key, fuel, value, row);
+      case FLAT -> new Flat(key, fuel, value); default -> new Many(key, fuel, value, row);
     };
   }
 
@@ -127,7 +130,10 @@ record RandomProgram(long seed, int revision, int keyCount, boolean inRuns, bool
     private final Rules rules;
     private final List<Object> types = new ArrayList<>();
 
-    /** The one bag that this revision may test with {@code all}. */
+    /** The table that this revision names as slots. */
+private final int slotted = mix(seed, revision) % 2 == 0 ? SINGLE : FLAT;
+
+/** The one bag that this revision may test with {@code all}. */
     private final int guarded = dice.nextInt(PLAIN_BAGS + 1) - 1;
 
     Draft(Rules rules, Keys<Long> keys) {
@@ -146,7 +152,7 @@ record RandomProgram(long seed, int revision, int keyCount, boolean inRuns, bool
               .merge(
                   Folded::row, (a, b) -> new Folded(a.key, b.fuel, mix(a.value, b.value), a.row)));
       types.add(rules.table(Single.class, keys, Single::key));
-      types.add(rules.table(Many.class, keys, Many::key, Many::row));
+      types.add(rules.table(Many.class, keys, Many::key, Many::row)); types.add(rules.table(Flat.class, keys, Flat::key));
     }
 
     void declareRules() {
@@ -208,7 +214,7 @@ record RandomProgram(long seed, int revision, int keyCount, boolean inRuns, bool
             case TAKE, TAKE_ANY, READ -> dice.nextInt(PLAIN_BAGS);
             case GATHER -> dice.nextInt(BAGS);
             case ALL -> guarded;
-            case EXISTING, SLOT -> SINGLE;
+            case EXISTING, SLOT -> slotted;
             case ROWS -> MANY;
           };
       long salt = kind == Kind.GATHER || dice.chance(0.3) ? 0 : dice.nextLong(1, 1000);
@@ -233,8 +239,8 @@ record RandomProgram(long seed, int revision, int keyCount, boolean inRuns, bool
             case READ -> bag(input.type).read(key);
             case GATHER -> bag(input.type).gather();
             case ALL -> bag(input.type).all(key);
-            case EXISTING -> table(SINGLE).existing(key);
-            case SLOT -> implied ? table(SINGLE).slot() : table(SINGLE).slot(key);
+            case EXISTING -> table(slotted).existing(key);
+            case SLOT -> implied ? table(slotted).slot() : table(slotted).slot(key);
             case ROWS -> implied ? table(MANY).rows() : table(MANY).rows(key);
           };
       return (Template<Cell, Object>) template;
@@ -302,8 +308,9 @@ record RandomProgram(long seed, int revision, int keyCount, boolean inRuns, bool
             yield sum;
           }
           case EXISTING, SLOT -> {
-            Slot<Single> slot = (Slot<Single>) argument;
-            yield slot.exists() ? mix(slot.get().value, Arrays.hashCode(slot.get().cells)) : 0;
+            Slot<Cell> slot = (Slot<Cell>) argument;
+if (!slot.exists()) { yield 0; }
+yield slot.get() instanceof Single single ? mix(single.value, Arrays.hashCode(single.cells)) : slot.get().value();
           }
         };
       }
@@ -336,11 +343,11 @@ record RandomProgram(long seed, int revision, int keyCount, boolean inRuns, bool
             }
           }
           case EXISTING, SLOT -> {
-            Slot<Single> slot = (Slot<Single>) argument;
-            if (digest % 7 == 0) {
+            Slot<Cell> slot = (Slot<Cell>) argument; if (digest % 7 == 0) {
               slot.remove();
-            } else if (digest % 7 > 1) {
-              long[] cells = slot.orElse((Single) make(SINGLE, key, 0, digest)).cells;
+            } else if (digest % 7 > 1 && slotted == FLAT) {
+slot.set(new Flat(key, 0, mix(digest, digest(Kind.SLOT, slot))));
+} else if (digest % 7 > 1) { long[] cells = ((Single) slot.orElse((Cell) make(SINGLE, key, 0, digest))).cells;
               cells[(int) (digest % cells.length)] = digest;
               slot.set(new Single(key, 0, digest, cells));
             }

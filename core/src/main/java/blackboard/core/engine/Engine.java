@@ -57,8 +57,8 @@ public final class Engine {
     rounds = new Rounds(context, locks, post, this::decide);
     tally = new Tally(schema);
     matcher = new Matcher(context, plan, agenda, blocked, locks, reservations, audience);
-    intake = new Intake(matcher);
-    runner = new Runner(context, plan, agenda, blocked, locks, matcher, post, tally);
+    intake = new Intake(plan, matcher);
+    runner = new Runner(context, plan, agenda, blocked, locks, matcher, intake, post, tally);
   }
 
   public Schema schema() {
@@ -77,7 +77,7 @@ public final class Engine {
     this.mayStartTasks = mayStartTasks;
     matcher.mayStartTasks = mayStartTasks;
     runner.nodeIsFull = nodeIsFull;
-    tally.beginBatch();
+    intake.defers = !plan.ordersTasks && mayStartTasks && stage >= 0; tally.beginBatch();
     agenda.open(stage, timerMillis);
     agenda.releaseHeld(to -> to == Agenda.THIS_NODE ? !nodeIsFull : !post.isFull(to));
   }
@@ -90,9 +90,7 @@ public final class Engine {
   /** Adds a chunk's parcels in their order, by the end of the batch at the latest. */
   public void addAll(Input parcels) {
     intake.open(parcels);
-    if (plan.ordersTasks || !mayStartTasks || agenda.openStage() < 0) {
-      intake.addRest();
-    }
+    
   }
 
   /** Sends a tuple to its bag, wherever that is. */
@@ -133,8 +131,7 @@ public final class Engine {
             });
   }
 
-  public void receive(int from, Letter letter) {
-    intake.addRest();
+  public void receive(int from, Letter letter) { intake.addOpen(); runner.storeDecodedRows();
     switch (letter) {
       case Letter.Reserve reserve -> reservations.reserve(from, reserve);
       case Letter.Grant grant -> rounds.granted(from, grant);
@@ -153,7 +150,7 @@ public final class Engine {
   public boolean wantsArrivals() {
     return plan.ordersTasks
         || !mayStartTasks
-        || (intake.isEmpty() && agenda.readyCount() < ENOUGH_READY);
+        || (!intake.hasOpenChunk() && agenda.readyCount() + intake.emittedCount() < ENOUGH_READY);
   }
 
   /** Whether the next task's trigger would have to be stored if the batch ended now. */
@@ -163,9 +160,7 @@ public final class Engine {
 
   /** Does the next small thing; false if there is none. */
   public boolean work() {
-    if (locks.runGranted()) {
-      return true;
-    }
+    if (locks.hasGranted()) { runner.storeDecodedRows(); return locks.runGranted(); }
     if (!mayStartTasks) {
       return false;
     }
@@ -201,14 +196,13 @@ public final class Engine {
         || (mayStartTasks && (matcher.isRebuilding() || agenda.readyCount() > 0));
   }
 
-  public void endBatch() {
-    intake.addRest();
+  public void endBatch() { intake.addOpen(); runner.storeDecodedRows();
     startRounds();
     while (locks.runGranted()) {
       // Rounds that begin with keys of this partition send their next request in this batch.
     }
     startRounds();
-    matcher.storeFresh();
+    intake.addAll(); matcher.storeFresh();
     runner.endBatch();
   }
 

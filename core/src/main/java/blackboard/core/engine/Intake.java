@@ -1,65 +1,112 @@
 package blackboard.core.engine;
 
 import blackboard.wire.codec.Input;
+import blackboard.wire.codec.Output;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The parcels of an accepted chunk that have not been added yet. Taken one at a time, most are
- * consumed by their task where they lie, and never become an object or a row.
+ * The parcels of a batch that have not been added yet: the rest of an accepted chunk, and triggers
+ * that tasks have emitted to their own partition. Taken one at a time, most are consumed by their
+ * task where they lie, and never become an object or a row.
  */
 final class Intake {
-  /** Tasks that keep making tasks would else hold up the chunk for a whole batch. */
+  /** Tasks that keep making tasks would else hold up the parcels for a whole batch. */
   private static final int MAX_PASSED_OVER = 128;
 
+  private final Plan plan;
   private final Matcher matcher;
   private @Nullable Open open;
+  private @Nullable Output emitted;
+  private int emittedCount;
+  private int passedOver;
 
-  private static final class Open {
-    final Input parcels;
-    final ParcelView view = new ParcelView();
-    int passedOver;
+  /** Whether parcels may wait here. If tasks are ranked or cannot start, each is added at once. */
+  boolean defers;
 
-    Open(Input parcels) {
-      this.parcels = parcels;
-    }
-  }
+  private record Open(Input parcels, ParcelView view) {}
 
-  Intake(Matcher matcher) {
+  Intake(Plan plan, Matcher matcher) {
+    this.plan = plan;
     this.matcher = matcher;
   }
 
   void open(Input parcels) {
-    addRest();
-    open = new Open(parcels);
+    addOpen();
+    open = new Open(parcels, new ParcelView());
+    if (!defers) {
+      addOpen();
+    }
+  }
+
+  /** Takes a task's output to its own partition. */
+  void emit(ParcelView parcel) {
+    Plan.Role role = plan.role(parcel.type);
+    if (!defers || role == null || !role.runsOnArrival()) {
+      matcher.add(parcel);
+      return;
+    }
+    if (emitted == null) {
+      emitted = new Output();
+    }
+    parcel.write(emitted);
+    emittedCount++;
+  }
+
+  boolean hasOpenChunk() {
+    return open != null && open.parcels.hasRemaining();
+  }
+
+  int emittedCount() {
+    return emittedCount;
   }
 
   boolean isEmpty() {
-    return open == null || !open.parcels.hasRemaining();
+    return !hasOpenChunk() && emittedCount == 0;
   }
 
   /** Adds one parcel, as {@link Matcher#addToRunNow} does. */
   @Nullable Task addNext() {
+    passedOver = 0;
+    if (!hasOpenChunk()) {
+      openEmitted();
+    }
     if (open == null) {
       return null;
     }
-    open.passedOver = 0;
     open.view.read(open.parcels);
     return matcher.addToRunNow(open.view);
   }
 
   /** Notes that another task went first. */
   void passOver() {
-    if (open != null && ++open.passedOver > MAX_PASSED_OVER) {
-      addRest();
+    if (++passedOver > MAX_PASSED_OVER) {
+      addAll();
     }
   }
 
-  void addRest() {
+  void addAll() {
+    passedOver = 0;
+    addOpen();
+    openEmitted();
+    addOpen();
+  }
+
+  /** Adds the rest of the open chunk. */
+  void addOpen() {
     Open rest = open;
     open = null;
     while (rest != null && rest.parcels.hasRemaining()) {
       rest.view.read(rest.parcels);
       matcher.add(rest.view);
     }
+  }
+
+  private void openEmitted() {
+    open =
+        emitted == null
+            ? null
+            : new Open(new Input(emitted.array(), 0, emitted.size()), new ParcelView());
+    emitted = null;
+    emittedCount = 0;
   }
 }

@@ -265,7 +265,10 @@ final class Matcher {
     }
   }
 
-  private void changed(int type, long high, long low) {
+  boolean hasAudience() { return audience.isListening(); }
+
+/** Wakes whoever waits on a key. */
+void changed(int type, long high, long low) {
     if (!blocked.isEmpty() || !locks.isEmpty() || reservations.hasWakes()) {
       var spot = new Spot(type, high, low);
       wake(spot);

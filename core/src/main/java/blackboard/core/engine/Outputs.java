@@ -16,7 +16,7 @@ final class Outputs {
   private int emittedCount;
   private boolean allowed;
   private int tuples;
-  private long bytes;
+  
 
   Outputs(Output buffer) {
     this.buffer = buffer;
@@ -27,7 +27,7 @@ final class Outputs {
     emittedCount = 0;
     allowed = false;
     tuples = 0;
-    bytes = 0;
+    
   }
 
   /** For when the guard has passed and the body begins. */
@@ -37,7 +37,7 @@ final class Outputs {
 
   /** Encodes a tuple at once, so that later changes to its arrays do not reach it. */
   void pack(TupleType type, Object tuple, ParcelView view) {
-    int start = buffer.size();
+    count(); int start = buffer.size();
     type.codec().write(tuple, buffer);
     int length = buffer.size() - start;
     if (length > Request.MAX_TUPLE_BYTES) {
@@ -45,7 +45,7 @@ final class Outputs {
           "a %s has %d bytes; the limit is %d"
               .formatted(type.name(), length, Request.MAX_TUPLE_BYTES));
     }
-    spend(length);
+    checkLimits();
     view.show(type, tuple, buffer, start);
   }
 
@@ -79,21 +79,22 @@ final class Outputs {
   }
 
   long bytes() {
-    return bytes;
+    return buffer.size();
   }
 
-  void spend(int length) {
+  /** Counts a tuple that is written or removed. */
+void count() {
     if (!allowed) {
       throw new IllegalStateException("when() may only look at its inputs; change them in fire()");
     }
     tuples++;
-    bytes += length;
+    
     checkLimits();
   }
 
   /** Called again after the body, which may have caught the first complaint. */
   void checkLimits() {
-    if (tuples > MAX_TUPLES || bytes > MAX_BYTES) {
+    if (tuples > MAX_TUPLES || buffer.size() > MAX_BYTES) {
       throw new IllegalStateException(
           "a task may write %d tuples and %d bytes at most; go on in another task"
               .formatted(MAX_TUPLES, MAX_BYTES));

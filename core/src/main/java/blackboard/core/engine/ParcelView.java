@@ -41,6 +41,11 @@ public final class ParcelView {
     array = out.array();
     offset = start;
     length = out.size() - start;
+    place(tupleType, tuple);
+  }
+
+  /** Shows only a tuple's key and row. */
+  void place(TupleType tupleType, Object tuple) {
     Object rawKey = tupleType.rawKeyOf(tuple);
     if (tupleType.hasLongKeys() && rawKey instanceof Long number) {
       high = number;

@@ -18,11 +18,9 @@ final class Runner {
   private final Agenda agenda;
   private final Blocked blocked;
   private final Locks locks;
-  private final Matcher matcher;
+  private final Matcher matcher; private final Intake intake;
   private final Post post;
-  private final Tally tally;
-
-  private final TableAccess.Changes changeRow = this::changeRow;
+  private final Tally tally; private final TableAccess.Changes changeRow = this::changeRow;
 
   /** Whether this node has no room for tasks that leave more tuples than they find. */
   boolean nodeIsFull;
@@ -52,8 +50,7 @@ final class Runner {
       Agenda agenda,
       Blocked blocked,
       Locks locks,
-      Matcher matcher,
-      Post post,
+      Matcher matcher, Intake intake, Post post,
       Tally tally) {
     this.context = context;
     this.plan = plan;
@@ -61,20 +58,22 @@ final class Runner {
     this.blocked = blocked;
     this.locks = locks;
     this.matcher = matcher;
-    this.post = post;
+    this.intake = intake; this.post = post;
     this.tally = tally;
   }
 
   /** Tries a task, with the keys of {@code round} if it has one. */
   Outcome run(Task task, @Nullable Round round) {
     if (batchsAttempt == null) {
-      batchsAttempt = new Attempt(context, buffer);
+      batchsAttempt = new Attempt(context, plan, buffer);
     }
     Attempt attempt = batchsAttempt;
     if (!findTrigger(task, attempt.input)) {
       return Outcome.SETTLED;
     }
-    attempt.start(task, round, agenda.openStage());
+    // A loan, a count of growth and a client's template all need rows as bytes.
+    boolean keepsRowsDecoded = round == null && !nodeIsFull && !matcher.hasAudience();
+    attempt.start(task, round, agenda.openStage(), keepsRowsDecoded);
     Step step;
     attempt.budget.begin();
     try {
@@ -100,6 +99,13 @@ final class Runner {
       }
     }
     return Outcome.SETTLED;
+  }
+
+  /** Must come before anything but a task without a round looks at a table. */
+  void storeDecodedRows() {
+    if (batchsAttempt != null) {
+      batchsAttempt.decodedRows.storeAll();
+    }
   }
 
   void endBatch() {
@@ -172,15 +178,20 @@ final class Runner {
       remove(attempt.storeOf(taken.partition()), taken.parcel().spot(), taken.parcel().row());
     }
     for (int i = 0; i < attempt.tableCount(); i++) {
-      attempt.table(i).forEachChange(changeRow);
+      TableAccess table = attempt.table(i);
+      if (table.decoded != null) {
+        attempt.decodedRows.put(table.type, table.high, table.low, table.decoded);
+        matcher.changed(table.type.id(), table.high, table.low);
+      } else {
+        table.forEachChange(changeRow);
+      }
     }
     Outputs outputs = attempt.outputs;
     for (int i = 0; i < outputs.emittedCount(); i++) {
       ParcelView parcel = outputs.emitted(i);
       int partition = outputs.partition(i);
       tally.emitted(task.rule, parcel.type);
-      if (partition == context.partition) {
-        matcher.add(parcel);
+      if (partition == context.partition) { intake.emit(parcel);
       } else if (round != null && isGuarded(parcel)) {
         // It goes home with the release, so no task there can see the key without it.
         addToLoan(attempt.storeOf(partition), parcel, round.newRow());
@@ -214,8 +225,7 @@ final class Runner {
   }
 
   private void changeRow(TableAccess table, long row, @Nullable ParcelView parcel) {
-    if (parcel == null) {
-      remove(table.store, new Spot(table.type.id(), table.high, table.low), row);
+    Objects.requireNonNull(batchsAttempt).decodedRows.store(table.type, table.high); if (parcel == null) { remove(table.store, new Spot(table.type.id(), table.high, table.low), row);
     } else if (table.store == context.store) {
       matcher.add(parcel);
     } else {

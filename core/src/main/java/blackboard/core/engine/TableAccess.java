@@ -26,6 +26,11 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
   /** By row; empty for one that was removed. */
   private @Nullable NavigableMap<Long, Optional<ParcelView>> changes;
 
+  /** The row that the task set, if it is to stay decoded. Then there is no other change. */
+  @Nullable Object decoded;
+
+  private boolean staysDecoded;
+
   /** Row 0 as the slot last read it. */
   private @Nullable Object value;
 
@@ -42,7 +47,7 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
   }
 
   /** Starts afresh for another task. */
-  void moveTo(Store newStore, TupleType newType, long newHigh, long newLow) {
+  void moveTo(Store newStore, TupleType newType, long newHigh, long newLow, boolean mayStayDecoded) { staysDecoded = mayStayDecoded; decoded = null;
     store = newStore;
     type = newType;
     high = newHigh;
@@ -68,6 +73,8 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
         return changed.map(p -> type.codec().decode(p.array, p.offset, p.length)).orElse(null);
       }
     }
+    Object waiting = row == 0 ? attempt.decodedRows.get(type, high, low) : null;
+    if (waiting != null) { return waiting; }
     return store.read(tree(), high, low, row, attempt.input)
         ? type.codec().readAll(attempt.input)
         : null;
@@ -121,8 +128,12 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
 
   @Override
   public void put(Object row) {
-    if (changes == null && !hasOnlyChange) {
-      pack(row, onlyChange);
+    if (staysDecoded && changes == null && type.recordClass().isInstance(row)) {
+      attempt.outputs.count();
+      onlyChange.place(type, row);
+      checkKey(row, onlyChange);
+      decoded = row;
+    } else if (changes == null && !hasOnlyChange) { pack(row, onlyChange);
       hasOnlyChange = true;
     } else {
       var parcel = new ParcelView();
@@ -138,21 +149,21 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
 
   @Override
   public void remove(long row) {
-    attempt.outputs.spend(0);
+    attempt.outputs.count(); decoded = null;
     valueKnown = false;
     changeMap().put(row, Optional.empty());
   }
 
   private void pack(Object row, ParcelView parcel) {
-    attempt.outputs.pack(type, row, parcel);
+    attempt.outputs.pack(type, row, parcel); checkKey(row, parcel); valueKnown = false; }
+
+private void checkKey(Object row, ParcelView parcel) {
     if (parcel.high != high || parcel.low != low) {
       throw new IllegalArgumentException(
           "a %s with key %s was stored at another key".formatted(type.name(), type.rawKeyOf(row)));
-    }
-    valueKnown = false;
-  }
+    } }
 
-  private @Nullable Object value() {
+ private @Nullable Object value() { if (decoded != null) { return decoded; }
     if (!valueKnown) {
       value = tuple(0);
       valueKnown = true;
