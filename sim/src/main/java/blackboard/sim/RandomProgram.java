@@ -67,9 +67,9 @@ record RandomProgram(long seed, int revision, int keyCount, boolean inRuns, bool
   record Many(long key, int fuel, long value, long row) implements Cell {}
 
   /** A table with one row of primitives at a key, which the engine may keep decoded. */
-record Flat(long key, int fuel, long value) implements Cell {}
+  record Flat(long key, int fuel, long value) implements Cell {}
 
-static final List<Class<? extends Record>> TYPES =
+  static final List<Class<? extends Record>> TYPES =
       List.of(
           Red.class,
           Green.class,
@@ -78,11 +78,13 @@ static final List<Class<? extends Record>> TYPES =
           Summed.class,
           Folded.class,
           Single.class,
-          Many.class, Flat.class);
+          Many.class,
+          Flat.class);
   static final int PLAIN_BAGS = 4;
   static final int BAGS = 6;
   private static final int SINGLE = 6;
-  private static final int MANY = 7; private static final int FLAT = 8;
+  private static final int MANY = 7;
+  private static final int FLAT = 8;
 
   /** A tuple of the type with this index in {@link #TYPES}. */
   static Record make(int type, long key, int fuel, long value) {
@@ -95,7 +97,8 @@ static final List<Class<? extends Record>> TYPES =
       case 4 -> new Summed(key, fuel, value);
       case 5 -> new Folded(key, fuel, value, row);
       case SINGLE -> new Single(key, fuel, value, new long[value % 2 == 0 ? 2 : 80]);
-      case FLAT -> new Flat(key, fuel, value); default -> new Many(key, fuel, value, row);
+      case FLAT -> new Flat(key, fuel, value);
+      default -> new Many(key, fuel, value, row);
     };
   }
 
@@ -131,9 +134,9 @@ static final List<Class<? extends Record>> TYPES =
     private final List<Object> types = new ArrayList<>();
 
     /** The table that this revision names as slots. */
-private final int slotted = mix(seed, revision) % 2 == 0 ? SINGLE : FLAT;
+    private final int slotted = mix(seed, revision) % 2 == 0 ? SINGLE : FLAT;
 
-/** The one bag that this revision may test with {@code all}. */
+    /** The one bag that this revision may test with {@code all}. */
     private final int guarded = dice.nextInt(PLAIN_BAGS + 1) - 1;
 
     Draft(Rules rules, Keys<Long> keys) {
@@ -152,7 +155,8 @@ private final int slotted = mix(seed, revision) % 2 == 0 ? SINGLE : FLAT;
               .merge(
                   Folded::row, (a, b) -> new Folded(a.key, b.fuel, mix(a.value, b.value), a.row)));
       types.add(rules.table(Single.class, keys, Single::key));
-      types.add(rules.table(Many.class, keys, Many::key, Many::row)); types.add(rules.table(Flat.class, keys, Flat::key));
+      types.add(rules.table(Many.class, keys, Many::key, Many::row));
+      types.add(rules.table(Flat.class, keys, Flat::key));
     }
 
     void declareRules() {
@@ -309,8 +313,12 @@ private final int slotted = mix(seed, revision) % 2 == 0 ? SINGLE : FLAT;
           }
           case EXISTING, SLOT -> {
             Slot<Cell> slot = (Slot<Cell>) argument;
-if (!slot.exists()) { yield 0; }
-yield slot.get() instanceof Single single ? mix(single.value, Arrays.hashCode(single.cells)) : slot.get().value();
+            if (!slot.exists()) {
+              yield 0;
+            }
+            yield slot.get() instanceof Single single
+                ? mix(single.value, Arrays.hashCode(single.cells))
+                : slot.get().value();
           }
         };
       }
@@ -343,11 +351,13 @@ yield slot.get() instanceof Single single ? mix(single.value, Arrays.hashCode(si
             }
           }
           case EXISTING, SLOT -> {
-            Slot<Cell> slot = (Slot<Cell>) argument; if (digest % 7 == 0) {
+            Slot<Cell> slot = (Slot<Cell>) argument;
+            if (digest % 7 == 0) {
               slot.remove();
             } else if (digest % 7 > 1 && slotted == FLAT) {
-slot.set(new Flat(key, 0, mix(digest, digest(Kind.SLOT, slot))));
-} else if (digest % 7 > 1) { long[] cells = ((Single) slot.orElse((Cell) make(SINGLE, key, 0, digest))).cells;
+              slot.set(new Flat(key, 0, mix(digest, digest(Kind.SLOT, slot))));
+            } else if (digest % 7 > 1) {
+              long[] cells = ((Single) slot.orElse((Cell) make(SINGLE, key, 0, digest))).cells;
               cells[(int) (digest % cells.length)] = digest;
               slot.set(new Single(key, 0, digest, cells));
             }

@@ -27,28 +27,34 @@ final class Attempt implements Out {
   Task task;
   final Needs needs;
   final Outputs outputs;
-  final Binding binding; final DecodedRows decodedRows;
+  final Binding binding;
+  final DecodedRows decodedRows;
   final List<Placed> taken = new ArrayList<>(0);
   final Input input = new Input(new byte[0]);
 
   /** A batch runs on one thread. */
   final Budget budget = Budget.current();
 
-  private final Context context; private final Plan plan;
+  private final Context context;
+  private final Plan plan;
   private final List<TableAccess> tables = new ArrayList<>(0);
   private int tableCount;
   private @Nullable Round round;
-  private int stage; private boolean keepsRowsDecoded;
+  private int stage;
+  private boolean keepsRowsDecoded;
 
   @SuppressWarnings("NullAway.Init") // The task is set by start(), before any other call.
-  Attempt(Context context, Plan plan, Output buffer) { this.plan = plan; decodedRows = new DecodedRows(context.store);
+  Attempt(Context context, Plan plan, Output buffer) {
+    this.plan = plan;
+    decodedRows = new DecodedRows(context.store);
     this.context = context;
     needs = new Needs(context);
     outputs = new Outputs(buffer);
     binding = new Binding(this, context.traced);
   }
 
-  void start(Task newTask, @Nullable Round newRound, int openStage, boolean mayKeepRowsDecoded) { keepsRowsDecoded = mayKeepRowsDecoded;
+  void start(Task newTask, @Nullable Round newRound, int openStage, boolean mayKeepRowsDecoded) {
+    keepsRowsDecoded = mayKeepRowsDecoded;
     task = newTask;
     round = newRound;
     stage = openStage;

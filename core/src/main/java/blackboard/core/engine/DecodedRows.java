@@ -7,9 +7,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows that committed tasks set last, as the records that they set, so that a hot row is encoded
- * once a batch. The store lacks them until {@link #storeAll}, which the engine calls before anything
- * but a task looks at a table.
+ * The rows that committed tasks set last, as the records that they set, so that a hot row is
+ * encoded once a batch. The store lacks them until {@link #storeAll}, which the engine calls before
+ * anything but a task looks at a table.
  */
 final class DecodedRows {
   private static final int SLOT_BITS = 6;
@@ -69,7 +69,10 @@ final class DecodedRows {
   }
 
   private boolean holds(int slot, TupleType type, long high, long low) {
-    return (used & 1L << slot) != 0 && highs[slot] == high && lows[slot] == low && types[slot] == type;
+    return (used & 1L << slot) != 0
+        && highs[slot] == high
+        && lows[slot] == low
+        && types[slot] == type;
   }
 
   private static int slot(TupleType type, long high) {

@@ -77,7 +77,8 @@ public final class Engine {
     this.mayStartTasks = mayStartTasks;
     matcher.mayStartTasks = mayStartTasks;
     runner.nodeIsFull = nodeIsFull;
-    intake.defers = !plan.ordersTasks && mayStartTasks && stage >= 0; tally.beginBatch();
+    intake.defers = !plan.ordersTasks && mayStartTasks && stage >= 0;
+    tally.beginBatch();
     agenda.open(stage, timerMillis);
     agenda.releaseHeld(to -> to == Agenda.THIS_NODE ? !nodeIsFull : !post.isFull(to));
   }
@@ -90,7 +91,6 @@ public final class Engine {
   /** Adds a chunk's parcels in their order, by the end of the batch at the latest. */
   public void addAll(Input parcels) {
     intake.open(parcels);
-    
   }
 
   /** Sends a tuple to its bag, wherever that is. */
@@ -131,7 +131,9 @@ public final class Engine {
             });
   }
 
-  public void receive(int from, Letter letter) { intake.addOpen(); runner.storeDecodedRows();
+  public void receive(int from, Letter letter) {
+    intake.addOpen();
+    runner.storeDecodedRows();
     switch (letter) {
       case Letter.Reserve reserve -> reservations.reserve(from, reserve);
       case Letter.Grant grant -> rounds.granted(from, grant);
@@ -160,7 +162,10 @@ public final class Engine {
 
   /** Does the next small thing; false if there is none. */
   public boolean work() {
-    if (locks.hasGranted()) { runner.storeDecodedRows(); return locks.runGranted(); }
+    if (locks.hasGranted()) {
+      runner.storeDecodedRows();
+      return locks.runGranted();
+    }
     if (!mayStartTasks) {
       return false;
     }
@@ -196,13 +201,16 @@ public final class Engine {
         || (mayStartTasks && (matcher.isRebuilding() || agenda.readyCount() > 0));
   }
 
-  public void endBatch() { intake.addOpen(); runner.storeDecodedRows();
+  public void endBatch() {
+    intake.addOpen();
+    runner.storeDecodedRows();
     startRounds();
     while (locks.runGranted()) {
       // Rounds that begin with keys of this partition send their next request in this batch.
     }
     startRounds();
-    intake.addAll(); matcher.storeFresh();
+    intake.addAll();
+    matcher.storeFresh();
     runner.endBatch();
   }
 

@@ -265,10 +265,12 @@ final class Matcher {
     }
   }
 
-  boolean hasAudience() { return audience.isListening(); }
+  boolean hasAudience() {
+    return audience.isListening();
+  }
 
-/** Wakes whoever waits on a key. */
-void changed(int type, long high, long low) {
+  /** Wakes whoever waits on a key. */
+  void changed(int type, long high, long low) {
     if (!blocked.isEmpty() || !locks.isEmpty() || reservations.hasWakes()) {
       var spot = new Spot(type, high, low);
       wake(spot);

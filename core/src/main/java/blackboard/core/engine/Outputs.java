@@ -16,7 +16,6 @@ final class Outputs {
   private int emittedCount;
   private boolean allowed;
   private int tuples;
-  
 
   Outputs(Output buffer) {
     this.buffer = buffer;
@@ -27,7 +26,6 @@ final class Outputs {
     emittedCount = 0;
     allowed = false;
     tuples = 0;
-    
   }
 
   /** For when the guard has passed and the body begins. */
@@ -37,7 +35,8 @@ final class Outputs {
 
   /** Encodes a tuple at once, so that later changes to its arrays do not reach it. */
   void pack(TupleType type, Object tuple, ParcelView view) {
-    count(); int start = buffer.size();
+    count();
+    int start = buffer.size();
     type.codec().write(tuple, buffer);
     int length = buffer.size() - start;
     if (length > Request.MAX_TUPLE_BYTES) {
@@ -83,12 +82,12 @@ final class Outputs {
   }
 
   /** Counts a tuple that is written or removed. */
-void count() {
+  void count() {
     if (!allowed) {
       throw new IllegalStateException("when() may only look at its inputs; change them in fire()");
     }
     tuples++;
-    
+
     checkLimits();
   }
 

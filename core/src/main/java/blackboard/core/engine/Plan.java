@@ -28,10 +28,16 @@ final class Plan {
    * @param timed whether a rule waits for its age
    * @param fleeting whether only its one task can see it, so that it need be stored only if that
    *     task has not run when the batch ends
-   * @param staysDecoded whether its rows may wait in {@link DecodedRows}: tasks see them only as slots,
-   *     and they hold only primitives, so they cannot change or fail to be encoded
+   * @param staysDecoded whether its rows may wait in {@link DecodedRows}: tasks see them only as
+   *     slots, and they hold only primitives, so they cannot change or fail to be encoded
    */
-  record Role(TupleType type, RuleDef[] rules, boolean shared, boolean timed, boolean fleeting, boolean staysDecoded) {
+  record Role(
+      TupleType type,
+      RuleDef[] rules,
+      boolean shared,
+      boolean timed,
+      boolean fleeting,
+      boolean staysDecoded) {
     /** Whether a tuple's one task can run as it arrives, with nothing to decide first. */
     boolean runsOnArrival() {
       return fleeting && !rules[0].looksAtTrigger();
@@ -48,10 +54,16 @@ final class Plan {
       boolean shared = inputs.stream().anyMatch(input -> input.type() == type);
       boolean timed = triggered.stream().anyMatch(rule -> rule.afterMillis() > 0);
       boolean fleeting = rules.length == 1 && !shared && !timed && type.merge() == null;
-      boolean staysDecoded = !type.isBag() && !type.hasRows()
- && type.fields().stream().allMatch(field -> field.getType().isPrimitive())
- && inputs.stream().allMatch(input -> input.type() != type || input.kind() == InputDef.Kind.SLOT || input.kind() == InputDef.Kind.EXISTING);
- roles[type.id()] = new Role(type, rules, shared, timed, fleeting, staysDecoded);
+      boolean staysDecoded =
+          !type.isBag()
+              && !type.hasRows()
+              && type.fields().stream().allMatch(field -> field.getType().isPrimitive())
+              && inputs.stream()
+                  .allMatch(input ->
+                      input.type() != type
+                          || input.kind() == InputDef.Kind.SLOT
+                          || input.kind() == InputDef.Kind.EXISTING);
+      roles[type.id()] = new Role(type, rules, shared, timed, fleeting, staysDecoded);
     }
     pausedTriggers =
         schema.rules().stream()

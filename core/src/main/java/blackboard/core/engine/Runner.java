@@ -18,9 +18,11 @@ final class Runner {
   private final Agenda agenda;
   private final Blocked blocked;
   private final Locks locks;
-  private final Matcher matcher; private final Intake intake;
+  private final Matcher matcher;
+  private final Intake intake;
   private final Post post;
-  private final Tally tally; private final TableAccess.Changes changeRow = this::changeRow;
+  private final Tally tally;
+  private final TableAccess.Changes changeRow = this::changeRow;
 
   /** Whether this node has no room for tasks that leave more tuples than they find. */
   boolean nodeIsFull;
@@ -50,7 +52,9 @@ final class Runner {
       Agenda agenda,
       Blocked blocked,
       Locks locks,
-      Matcher matcher, Intake intake, Post post,
+      Matcher matcher,
+      Intake intake,
+      Post post,
       Tally tally) {
     this.context = context;
     this.plan = plan;
@@ -58,7 +62,8 @@ final class Runner {
     this.blocked = blocked;
     this.locks = locks;
     this.matcher = matcher;
-    this.intake = intake; this.post = post;
+    this.intake = intake;
+    this.post = post;
     this.tally = tally;
   }
 
@@ -191,7 +196,8 @@ final class Runner {
       ParcelView parcel = outputs.emitted(i);
       int partition = outputs.partition(i);
       tally.emitted(task.rule, parcel.type);
-      if (partition == context.partition) { intake.emit(parcel);
+      if (partition == context.partition) {
+        intake.emit(parcel);
       } else if (round != null && isGuarded(parcel)) {
         // It goes home with the release, so no task there can see the key without it.
         addToLoan(attempt.storeOf(partition), parcel, round.newRow());
@@ -225,7 +231,9 @@ final class Runner {
   }
 
   private void changeRow(TableAccess table, long row, @Nullable ParcelView parcel) {
-    Objects.requireNonNull(batchsAttempt).decodedRows.store(table.type, table.high); if (parcel == null) { remove(table.store, new Spot(table.type.id(), table.high, table.low), row);
+    Objects.requireNonNull(batchsAttempt).decodedRows.store(table.type, table.high);
+    if (parcel == null) {
+      remove(table.store, new Spot(table.type.id(), table.high, table.low), row);
     } else if (table.store == context.store) {
       matcher.add(parcel);
     } else {

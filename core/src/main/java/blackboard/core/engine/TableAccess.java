@@ -47,7 +47,10 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
   }
 
   /** Starts afresh for another task. */
-  void moveTo(Store newStore, TupleType newType, long newHigh, long newLow, boolean mayStayDecoded) { staysDecoded = mayStayDecoded; decoded = null;
+  void moveTo(
+      Store newStore, TupleType newType, long newHigh, long newLow, boolean mayStayDecoded) {
+    staysDecoded = mayStayDecoded;
+    decoded = null;
     store = newStore;
     type = newType;
     high = newHigh;
@@ -74,7 +77,9 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
       }
     }
     Object waiting = row == 0 ? attempt.decodedRows.get(type, high, low) : null;
-    if (waiting != null) { return waiting; }
+    if (waiting != null) {
+      return waiting;
+    }
     return store.read(tree(), high, low, row, attempt.input)
         ? type.codec().readAll(attempt.input)
         : null;
@@ -133,7 +138,8 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
       onlyChange.place(type, row);
       checkKey(row, onlyChange);
       decoded = row;
-    } else if (changes == null && !hasOnlyChange) { pack(row, onlyChange);
+    } else if (changes == null && !hasOnlyChange) {
+      pack(row, onlyChange);
       hasOnlyChange = true;
     } else {
       var parcel = new ParcelView();
@@ -149,21 +155,29 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
 
   @Override
   public void remove(long row) {
-    attempt.outputs.count(); decoded = null;
+    attempt.outputs.count();
+    decoded = null;
     valueKnown = false;
     changeMap().put(row, Optional.empty());
   }
 
   private void pack(Object row, ParcelView parcel) {
-    attempt.outputs.pack(type, row, parcel); checkKey(row, parcel); valueKnown = false; }
+    attempt.outputs.pack(type, row, parcel);
+    checkKey(row, parcel);
+    valueKnown = false;
+  }
 
-private void checkKey(Object row, ParcelView parcel) {
+  private void checkKey(Object row, ParcelView parcel) {
     if (parcel.high != high || parcel.low != low) {
       throw new IllegalArgumentException(
           "a %s with key %s was stored at another key".formatted(type.name(), type.rawKeyOf(row)));
-    } }
+    }
+  }
 
- private @Nullable Object value() { if (decoded != null) { return decoded; }
+  private @Nullable Object value() {
+    if (decoded != null) {
+      return decoded;
+    }
     if (!valueKnown) {
       value = tuple(0);
       valueKnown = true;
