@@ -155,7 +155,7 @@ class ClientTest extends OnCluster {
     Space space = deploy(new Workshop());
     try (Blackboard other = connect()) {
       Space again = other.space(space.spec().name());
-      List<Note> many = notes(0, 60_000);
+      List<Note> many = notes(0, 200_000);
       assertThat(space.once("w").write(many).versions())
           .isEqualTo(again.once("w").write(many).versions());
       assertThatThrownBy(() -> again.once("w").write(notes(0, 1)))
