@@ -23,9 +23,17 @@ answered no call, and a take that waited did it again every five seconds.
 | The leader forks its store and hands the search to the reader pool | Not built. It needs a way back into the partition's mailbox, and a second search when the match has gone. |
 | **The leader searches a stretch in each batch, and remembers the position** | Chosen. No message changed, and "none" still comes from a snapshot, as before. |
 
-A first look covers about 1,000 rows, so a common match is answered in the batch that it arrived in. After that one
-search in each batch covers about 19,000 rows, in turn. Past 32 at a partition, more are refused as busy. The stretch shrinks with the queue limit, so the simulator's tiny limits
+A first look covers about 1,000 rows, so a common match is answered in the batch that it arrived in. After that the
+oldest search goes on in stretches of about 19,000 rows, for a quarter of a busy leader's time. Past 32 at a partition, more are refused as busy. The stretch shrinks with the queue limit, so the simulator's tiny limits
 make it an everyday event; its random workload now takes by a field as well.
+
+The first version gave one stretch to each batch, with the searches taking turns. That was wrong twice: a busy partition's
+batches are long, and with turns every search ends last. On one partition of a million rows beside endless tiny tasks, in ms:
+
+| | One search | First and last of 16 at once |
+|---|--:|--:|
+| One stretch a batch, in turns | 1,361 | 19,465 and 19,481, which is past the time at which a client sends its call again |
+| **A share of the time, oldest first** | 223 | 133 and 1,848 |
 
 One race needed care. A match can arrive behind a search that is under way, and a read that then settled down to wait
 would never hear of it. So a search in progress tests arrivals too, and one that was overtaken answers empty, which makes

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Clients' calls that read or change a leader's tuples, from their arrival to their answer. */
@@ -39,16 +40,19 @@ final class Calls implements Audience {
   /** All of it could come in one entry, beside the largest task. */
   private static final int MAX_WATCH_BYTES = 48 << 20;
 
-  /** What one batch may search through: a few hundred microseconds' worth. */
+  /** What a search goes through at a time: a few hundred microseconds' worth. */
   private static final int MAX_STRETCH_BYTES = 2 << 20;
 
   /** Many calls may arrive in one batch, so a first look is this many times shorter. */
   private static final int FIRST_LOOKS = 16;
 
-  /** Searches take turns, so with more of them all could outlast their clients' patience. */
+  /** With more, the last in the queue could outlast its client's patience. */
   private static final int MAX_SEARCHES = 32;
 
-  private static final int MAX_ENDED_PER_BATCH = 8;
+  private static final long MAX_SHARE_NANOS = 100_000_000;
+
+  /** In one batch. A simulated clock stands still within it, so they are counted too. */
+  private static final int MAX_STRETCHES = 128;
 
   private final Context context;
   private final Outgoing outgoing;
@@ -62,10 +66,15 @@ final class Calls implements Audience {
   private final Set<Call> queuingForKeys = new LinkedHashSet<>();
   private final ArrayDeque<Call> waitingForRun = new ArrayDeque<>();
 
-  /** Calls that have found no match so far. They go on a little in each batch, beside the tasks. */
+  /** Reads that may wait. A trigger that arrived just before one is stored only as the batch ends. */
+  private final ArrayDeque<Call> waitingForBatchEnd = new ArrayDeque<>();
+
+  /** Calls that have found no match so far. The oldest goes on in each batch, beside the tasks. */
   private final ArrayDeque<Call> searching = new ArrayDeque<>();
 
   private final long stretchBytes;
+  private final LongSupplier clock;
+  private long searchedNanos;
   private long heldBytes;
   private long servedMuchMillis;
 
@@ -105,6 +114,7 @@ final class Calls implements Audience {
     this.context = context;
     this.outgoing = outgoing;
     queueBytes = surroundings.queueBytes();
+    clock = surroundings::nanos;
     stretchBytes = Math.min(queueBytes, MAX_STRETCH_BYTES);
     sessions = new Sessions(context);
     leases = new Leases(context);
@@ -169,6 +179,7 @@ final class Calls implements Audience {
       changes.expireLeases(engine);
     }
     long mostReplyBytes = replyBytes + Math.max(mostBytes, Search.MAX_BYTES);
+    boolean wasSearching = !searching.isEmpty();
     boolean holdsBack =
         !inRuns
             && !engine.wantsArrivals()
@@ -184,22 +195,35 @@ final class Calls implements Audience {
       Call call = arrived.remove();
       if (inRuns && call.request instanceof Request.Change c && Changes.needsFinishedRun(c)) {
         waitingForRun.add(call);
+      } else if (call.request instanceof Request.Peek peek && peek.waitMillis() > 0) {
+        waitingForBatchEnd.add(call);
       } else {
         attempt(call, firstLook(engine));
       }
     }
-    // A search that ends has probably used little of its stretch.
-    for (int ended = 0; ended < MAX_ENDED_PER_BATCH && !searching.isEmpty(); ended++) {
-      int before = searching.size();
-      goOn(searching.remove(), engine, Set.of());
-      if (searching.size() == before) {
-        break;
-      }
+    if (!searching.isEmpty()) {
+      search(engine, wasSearching);
     }
+  }
+
+  /** Searches get a quarter of a busy leader's time, however long its batches are. */
+  private void search(Engine engine, boolean wasSearching) {
+    long startNanos = clock.getAsLong();
+    long shareNanos = wasSearching ? Math.min((startNanos - searchedNanos) / 3, MAX_SHARE_NANOS) : 0;
+    int stretches = 0;
+    do {
+      goOn(searching.remove(), engine, Set.of());
+      searchedNanos = clock.getAsLong();
+    } while (!searching.isEmpty()
+        && ++stretches < MAX_STRETCHES
+        && searchedNanos - startNanos < shareNanos);
   }
 
   /** Answers the calls that waited for this batch, and returns when another must be looked at. */
   long endBatch(Engine engine) {
+    while (!waitingForBatchEnd.isEmpty()) {
+      attempt(waitingForBatchEnd.remove(), firstLook(engine));
+    }
     for (Call call : peeks.takeStirred(context.clockMillis)) {
       heldBytes += call.sizeBytes;
       attempt(call, firstLook(engine));
@@ -247,9 +271,13 @@ final class Calls implements Audience {
       return;
     } catch (Turn.MustGoOn must) {
       if (searching.size() < MAX_SEARCHES) {
+        if (call.searched.isPresent()) {
+          searching.addFirst(call);
+        } else {
+          searching.addLast(call);
+        }
         call.searched = Optional.of(must.after);
         call.search = context.clockMillis < call.deadlineMillis ? must.search : null;
-        searching.add(call);
         return;
       }
       String why =

@@ -1,0 +1,124 @@
+package blackboard.core.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.api.Program;
+import blackboard.wire.Group;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.program.TupleType;
+import blackboard.wire.space.Filter;
+import blackboard.wire.space.Key;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.RequestId;
+import blackboard.wire.space.Tuple;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Reads at one leader, batch by batch, on a clock that stands still. */
+class PeeksTest {
+  record Lamp(long id, boolean lit) {}
+
+  record Order(long id) {}
+
+  private static final Program PROGRAM =
+      rules -> {
+        var ids = rules.hashed(Long.class);
+        var lamps = rules.table(Lamp.class, ids, Lamp::id);
+        rules
+            .rule("fill", rules.bag(Order.class, ids, Order::id))
+            .with(lamps.existing(Order::id))
+            .fire((_, _, _) -> {});
+      };
+
+  private final Alone alone = new Alone(PROGRAM);
+  private final Partition partition = new Partition(new Group(1, 0), Alone.SPEC, alone);
+  private final List<Reply> answers = new ArrayList<>();
+  private int writes;
+  private int committed;
+
+  @BeforeEach
+  void lead() {
+    partition.lead(alone);
+    settle();
+  }
+
+  @Test
+  void aWaitingReadSeesATriggerWrittenInTheSameBatch() {
+    write(List.of(new Order(5)));
+    peek(new Filter(alone.schema.type(Order.class).id(), Optional.empty(), List.of()), 5000);
+    settle();
+    assertThat(foundCounts()).containsExactly(1);
+  }
+
+  @Test
+  void longSearchesTakeSeveralBatchesAndEndOneAfterAnother() {
+    writeDarkLamps();
+    peek(litLamps(), 0);
+    peek(litLamps(), 0);
+    int batches = 0;
+    for (; answers.isEmpty(); batches++) step();
+    assertThat(batches).isGreaterThan(2);
+    step();
+    assertThat(answers).hasSize(1);
+    settle();
+    assertThat(foundCounts()).containsExactly(0, 0);
+  }
+
+  @Test
+  void aReadThatAMatchHasOvertakenIsAnsweredRatherThanLeftToWait() {
+    writeDarkLamps();
+    peek(litLamps(), 5000);
+    step();
+    write(List.of(new Lamp(0, true)));
+    settle();
+    peek(litLamps(), 5000);
+    settle();
+    assertThat(foundCounts()).containsExactly(0, 1);
+  }
+
+  private List<Integer> foundCounts() {
+    return answers.stream().map(answer -> ((Reply.Page) answer).found().size()).toList();
+  }
+
+  private Filter litLamps() {
+    TupleType lamps = alone.schema.type(Lamp.class);
+    return new Filter(lamps.id(), Optional.empty(), List.of(lamps.equal(1, true)));
+  }
+
+  private void writeDarkLamps() {
+    write(LongStream.range(0, 90_000).mapToObj(id -> new Lamp(id, false)).toList());
+    settle();
+  }
+
+  private void write(List<? extends Record> records) {
+    TupleType type = alone.schema.type(records.getFirst().getClass());
+    List<Tuple> tuples =
+        records.stream().map(each -> new Tuple(type.id(), type.codec().encode(each))).toList();
+    var write = new Request.Write(new RequestId(new Key(1, 1), writes++, 0, 0), tuples);
+    partition.call(_ -> {}, Codec.of(Request.class).encode(write));
+  }
+
+  private void peek(Filter filter, long waitMillis) {
+    partition.call(
+        answer -> answers.add(Outgoing.REPLIES.decode(answer)),
+        Codec.of(Request.class).encode(new Request.Peek(filter, 1, false, waitMillis)));
+  }
+
+  private long step() {
+    long dueMillis = partition.step();
+    for (; committed < alone.entries.size(); committed++) partition.committed();
+    return dueMillis;
+  }
+
+  private void settle() {
+    long dueMillis;
+    do {
+      dueMillis = step();
+    } while (dueMillis == 0);
+  }
+}
