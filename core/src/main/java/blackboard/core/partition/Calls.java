@@ -66,7 +66,9 @@ final class Calls implements Audience {
   private final Set<Call> queuingForKeys = new LinkedHashSet<>();
   private final ArrayDeque<Call> waitingForRun = new ArrayDeque<>();
 
-  /** Reads that may wait. A trigger that arrived just before one is stored only as the batch ends. */
+  /**
+   * Reads that may wait. A trigger that arrived just before one is stored only as the batch ends.
+   */
   private final ArrayDeque<Call> waitingForBatchEnd = new ArrayDeque<>();
 
   /** Calls that have found no match so far. The oldest goes on in each batch, beside the tasks. */
@@ -209,7 +211,8 @@ final class Calls implements Audience {
   /** Searches get a quarter of a busy leader's time, however long its batches are. */
   private void search(Engine engine, boolean wasSearching) {
     long startNanos = clock.getAsLong();
-    long shareNanos = wasSearching ? Math.min((startNanos - searchedNanos) / 3, MAX_SHARE_NANOS) : 0;
+    long shareNanos =
+        wasSearching ? Math.min((startNanos - searchedNanos) / 3, MAX_SHARE_NANOS) : 0;
     int stretches = 0;
     do {
       goOn(searching.remove(), engine, Set.of());
