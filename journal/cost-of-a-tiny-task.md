@@ -52,6 +52,15 @@ batch's time in being parsed, so their triggers were stored; the next batch ran 
 Now overtime counts from the first task and grows with each, and behind a backlog a large write waits up to 50 ms
 (4200033, 362adb0). With only 10 hops a token, hot then ran as fast as with 50: 4.5 million against 4.4 and 4.8.
 
+**8. The hot row, and a partition's own outputs.** A quarter of the hot partition's tasks are triggered by its own
+outputs, which still went the long way, through a copy and the agenda; they now wait packed, like a chunk. And the last
+rows that tasks set stay as records until the batch ends or anything but a task looks, if they hold only primitives
+(1a1201e). That leans on what `java.lang.Record` already demands, that a record rebuilt from its fields equals itself.
+Side by side in the harness, hot's limit went from 4.7, 4.8, 5.3 and 5.5 million to 5.4, 5.9, 5.8 and 6.1. We had
+expected twice that gain. The simulator's random programs had only a slot with an array in it, so they got a second kind.
+Even then 1,500 seeds passed with both stores before a loan taken out, since a batch takes its letters first; `EngineTest`
+catches that.
+
 ## Tried and dropped
 
 | Idea | Result |
@@ -66,7 +75,7 @@ Now overtime counts from the first task and grows with each, and behind a backlo
 ## Where it stops
 
 Hot puts 58% of all tasks on one thread, which is busy 99% of the time. Ten times Kafka Streams leaves it about 290 ns a
-task. Its profile in the harness:
+task. Its profile in the harness, before step 8:
 
 | Part | Share |
 |---|--:|
@@ -79,9 +88,8 @@ task. Its profile in the harness:
 | The difference for the entry, and the rest of the batch | 3% |
 
 The table is the same one that the peers' programs use. A smaller one would gain about a quarter, and would say nothing
-about the runtime, so it stays. What is left to try is keeping a hot row decoded between tasks and encoding it once a
-batch, worth about 13% since other tasks come between, and a separate loop for rules with one slot, worth about 25%. The
-first puts a cache in front of the store that every other reader must flush, and the second is the engine written twice.
+about the runtime, so it stays. What is left is a separate loop for rules with one slot, which by this profile would
+save up to a quarter. It would be the engine written twice.
 
 ## Not tried
 
