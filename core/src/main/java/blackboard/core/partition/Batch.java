@@ -30,8 +30,10 @@ final class Batch {
   private final Surroundings surroundings;
   private final Store store;
 
+  private final long extraNanos;
+
   /** The limits on time count from here. */
-  private final long startNanos;
+  private long startNanos;
 
   private final long startBytes;
   private long stepsLeft;
@@ -42,7 +44,8 @@ final class Batch {
   Batch(Surroundings surroundings, Store store, long startNanos, int extraMillis) {
     this.surroundings = surroundings;
     this.store = store;
-    this.startNanos = startNanos + extraMillis * 1_000_000L;
+    extraNanos = extraMillis * 1_000_000L;
+    this.startNanos = startNanos + extraNanos;
     nowNanos = startNanos;
     startBytes = store.putBytes();
     mostBytes = Math.min(4 << 20, surroundings.queueBytes() / 4 + 1);
@@ -63,8 +66,10 @@ final class Batch {
   /** Accepts chunks and runs tasks. */
   void run(Engine engine, Receivers receivers) {
     boolean takesIn = receivers.hasDueArrivals();
-    // A large write may have used up the time, and its tasks would then all be stored.
-    long overtimeNanos = Math.max(0, surroundings.nanos() - startNanos) + OVERTIME_NANOS;
+    // Large writes and long searches must not use up the tasks' time.
+    nowNanos = surroundings.nanos();
+    startNanos = nowNanos + extraNanos;
+    long overtimeNanos = OVERTIME_NANOS;
     long intakeBytes = 0;
     long leastBytes = Math.min(MIN_INTAKE_BYTES, mostBytes);
     while (intakeBytes < leastBytes && receivers.hasUrgentArrivals()) {
