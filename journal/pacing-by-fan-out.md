@@ -36,6 +36,9 @@ engine. It looked like a regression until both builds ran side by side. In the s
 
 Long batches also fold more writes to one counter into one row of the entry. So 16 machines do more for each core than 4.
 
+Three nodes on one busy machine showed no difference beyond noise. Five runs each of relay, taken in turn, gave 8.4 to 10.7 million
+tasks a second before (median 10.3) and 9.1 to 12.9 after (10.2).
+
 ## The price
 
 A workload that is wide but has few tuples in flight waits a span at each hop. Among 1,000 busy partitions a hop takes about half
