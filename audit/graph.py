@@ -31,18 +31,18 @@ class Graph:
 
     def times(self, sources, limit=None, target=None):
         """The time to each vertex within the limit, or at least to the target."""
+        limit = float("inf") if limit is None else limit
         settled, best = {}, dict.fromkeys(sources, 0)
         queue = [(0, source) for source in sorted(best)]
         while queue and target not in settled:
             time, vertex = heapq.heappop(queue)
-            if limit is not None and time > limit:
-                break
             if vertex not in settled:
                 settled[vertex] = time
                 for head, weight in self.open[vertex].items():
-                    if head not in best or time + weight < best[head]:
-                        best[head] = time + weight
-                        heapq.heappush(queue, (time + weight, head))
+                    arrival = time + weight
+                    if arrival <= limit and (head not in best or arrival < best[head]):
+                        best[head] = arrival
+                        heapq.heappush(queue, (arrival, head))
         return settled
 
     def length(self, path):

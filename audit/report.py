@@ -1,5 +1,6 @@
 """Holds a record against every promise, and prints the verdicts."""
 
+import gc
 from functools import partial
 
 import record as records
@@ -17,6 +18,8 @@ def checkers(folder):
 
 
 def run(folder, known_outages=()):
+    # A record is millions of objects with no cycles, which the collector would keep searching.
+    gc.disable()
     record = records.read(folder)
     record["outage"] += [{"begin": begin, "end": end} for begin, end in known_outages]
     verdicts = [verdict for check in checkers(folder) for verdict in check(record)]

@@ -182,6 +182,11 @@ def a_time_is_off_by_one(record):
 
 
 @breaks("route-exact")
+def a_time_is_too_short(record):
+    last_route(record, lambda route: route["got"]["time"])["got"]["time"] -= 1
+
+
+@breaks("route-exact")
 def a_path_skips_vertices(record):
     del last_route(record, lambda route: len(route["got"].get("path") or []) > 9)["got"]["path"][
         1:8
@@ -238,6 +243,12 @@ def two_writes_change_places(record):
 @breaks("pipelined")
 def a_refused_write_applies(record):
     record["chain"][-1]["refused"].append([0, 1])
+
+
+@breaks("pipelined")
+def a_doubtful_write_applies_twice(record):
+    record["chain"][-1]["unknown"].append([0, 7])
+    record["chain"][-1]["links"][0][1] += 7
 
 
 @breaks("take-any")

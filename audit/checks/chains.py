@@ -1,18 +1,23 @@
-"""Each key's chain must hold every number that was not refused, once and in rising order."""
+"""Each key's chain must hold every number that was saved, once and in rising order."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 
 from checks.verdict import Verdict
 
 
 def check(record):
     verdict = Verdict("pipelined", "one client's writes at a key apply once each, in its order")
-    left_out = Counter()
+    # Bit n is set if some of the key's doubtful numbers add up to n.
+    unsaved, may_add = Counter(), defaultdict(lambda: 1)
     for played in record["chain"]:
-        for key, number in played["refused"]:
-            left_out[key] += number
-        total = played["last"] * (played["last"] + 1) // 2
-        whole = [(key, total - left_out[key], 0) for key in range(played["keys"])]
-        verdict.same(whole, map(tuple, played["links"]), "chains")
+        for key, number in played["refused"] + played["unknown"]:
+            unsaved[key] += number
+        for key, number in played["unknown"]:
+            may_add[key] |= may_add[key] << number
+        verdict.same(range(played["keys"]), [link[0] for link in played["links"]], "chains")
+        for key, total, falls in played["links"]:
+            extra = total + unsaved[key] - played["last"] * (played["last"] + 1) // 2
+            whole = extra >= 0 and may_add[key] >> extra & 1 and not falls
+            verdict.require(whole, f"key {key} to {played['last']}: off by {extra}, {falls} falls")
     verdict.saw("writes", max((e["keys"] * e["last"] for e in record["chain"]), default=0))
     return [verdict]

@@ -70,7 +70,9 @@ def mistakes_in(folder, rows, origins, answers):
 
 def judge_route(graph, ask, got):
     sources, limit = graph.origins[ask["origin"]] if "origin" in ask else ([ask["from"]], None)
-    time = graph.times(sources, limit, ask["to"]).get(ask["to"])
+    # Searching no further than the answer saves time, and a longer true time then shows as None.
+    bound = min((each for each in (limit, got["time"]) if each is not None), default=None)
+    time = graph.times(sources, bound, ask["to"]).get(ask["to"])
     if (got["reachable"], got["time"]) != (time is not None, time):
         return f"the time is {time}, not {got['time']}"
     if "path" in ask and time is not None:

@@ -1,6 +1,7 @@
 """Replays the rush's updates, and holds its sampled answers and its final state against them."""
 
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 
 from checks import roads
 from checks.verdict import Verdict, answered
@@ -38,10 +39,13 @@ def check(record, folder):
         for write in writes:
             included = sum(mask for run, mask in write["got"]["runs"] if run is not None)
             kept.require(included == 2 ** write["count"] - 1, f"not a run for each row: {write}")
-        roads.exactness(exact, folder / "rush", Rows(feeds, sorted(parts)), [], answers)
+        with ThreadPoolExecutor() as beside:
+            by_run = Rows(feeds, sorted(parts))
+            judged = beside.submit(roads.exactness, exact, folder / "rush", by_run, [], answers)
+            roads.final_state(kept, graph, Rows(feeds, parts), record, "rush")
+            judged.result()
         saved = [(e["end"], run) for e in writes for run, _ in e["got"]["runs"]]
         roads.freshness(fresh, saved, answers)
-        roads.final_state(kept, graph, Rows(feeds, parts), record, "rush")
         rates(exact, plan, writes, record["rush.lookups"])
     return [exact, kept, fresh]
 

@@ -1,4 +1,5 @@
 import blackboard.client.Blackboard;
+import blackboard.client.BlackboardException;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
@@ -38,8 +39,8 @@ public class JavaUser {
   }
 
   /**
-   * Writes the numbers at each key without waiting between them. Gives the writes that were refused
-   * for lack of room, and the chains.
+   * Writes the numbers at each key without waiting between them. Gives the writes that a lack of
+   * room ended as refused, those that it ended as unknown, and the chains.
    */
   static List<List<List<Long>>> chain(Space space, long keys, long first, long last)
       throws InterruptedException {
@@ -51,20 +52,22 @@ public class JavaUser {
       Thread.sleep(10);
     }
     var refused = new ArrayList<List<Long>>();
+    var unknown = new ArrayList<List<Long>>();
     writes.forEach((write, result) -> {
       try {
         result.join();
       } catch (CompletionException failure) {
-        if (!isRefusal(failure.getCause(), "FULL")) throw failure;
-        refused.add(write);
+        if (!hasReason(failure.getCause(), "FULL")) throw failure;
+        (failure.getCause() instanceof Refused ? refused : unknown).add(write);
       }
     });
     var links = space.readAll(Match.of(Link.class)).stream();
-    return List.of(refused, links.map(link -> List.of(link.id(), link.sum(), link.falls())).toList());
+    return List.of(
+        refused, unknown, links.map(link -> List.of(link.id(), link.sum(), link.falls())).toList());
   }
 
-  static boolean isRefusal(Throwable failure, String reason) {
-    return failure instanceof Refused refused && refused.reason().name().equals(reason);
+  static boolean hasReason(Throwable failure, String reason) {
+    return failure instanceof BlackboardException known && known.reason().name().equals(reason);
   }
 
   /** Gives no accounts if the view has expired, which the manual allows. */
@@ -76,7 +79,7 @@ public class JavaUser {
           .map(account -> List.of(account.id(), account.balance(), account.step()))
           .toList();
     } catch (Refused refused) {
-      if (!isRefusal(refused, "EXPIRED")) throw refused;
+      if (!hasReason(refused, "EXPIRED")) throw refused;
       return List.of();
     }
   }

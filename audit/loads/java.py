@@ -34,8 +34,9 @@ class Java(SpaceLoad):
 
     def turn(self):
         last = next(self.ids) * LINKS
-        refused, links = self.ask("chain", KEYS, last - LINKS + 1, last)
-        self.recorder.add("chain", keys=KEYS, last=last, refused=refused, links=links)
+        refused, unknown, links = self.ask("chain", KEYS, last - LINKS + 1, last)
+        unsaved = {"refused": refused, "unknown": unknown}
+        self.recorder.add("chain", keys=KEYS, last=last, links=links, **unsaved)
         begin, view = now(), random.choice(["fresh", "latest"])
         rows = [dict(zip(("id", "balance", "step"), row)) for row in self.ask(view, ACCOUNTS)]
         if rows:
