@@ -45,9 +45,10 @@ Beside a client that took by a field without pause, another's single writes:
 |---|--:|--:|--:|--:|
 | Whole search in one batch | 14 | 0.8, 0.7 | 7.2, 4.1 | 336, 134 |
 | In stretches | 66 | 1.0, 0.8 | 10.5, 5.1 | 136, 15 |
+| With the share of time, on a quieter machine | 107 | 0.8, 0.7 | 9.6, 3.8 | 96, 10 |
 
-Each pair is two runs of five seconds, the first with the search's code still cold. The p99 did not improve, at nearly
-five times the searches. Twelve partitions searching at once fill the cores, which is the likely cause; it was not profiled.
+Each pair is two runs of five seconds, the first with the search's code still cold. The p99 did not improve, at five
+times the searches or more. Twelve partitions searching at once fill the cores, which is the likely cause; it was not profiled.
 
 ## The cost of a row
 
