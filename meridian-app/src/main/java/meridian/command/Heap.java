@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 
 /** Keeps the concurrent collector from filling all the heap it may have with garbage. */
 final class Heap {
-  private static final long LEAST_ROOM_BYTES = 128L << 20;
+  private static final long ROOM_BYTES_PER_CORE = 128L << 20;
   private static final long MOST_ROOM_BYTES = 4L << 30;
   private static final int BLOCK_BYTES = 64 << 10;
 
@@ -37,6 +37,8 @@ final class Heap {
   }
 
   private static long room(long liveBytes) {
-    return Math.clamp(32 * liveBytes, LEAST_ROOM_BYTES, MOST_ROOM_BYTES);
+    long forCores = Runtime.getRuntime().availableProcessors() * ROOM_BYTES_PER_CORE;
+    long wanted = Math.min(32 * liveBytes, Math.max(liveBytes, forCores));
+    return Math.clamp(wanted, ROOM_BYTES_PER_CORE, MOST_ROOM_BYTES);
   }
 }
