@@ -17,7 +17,7 @@ import meridian.graph.TrafficRow;
 final class TrialRuns {
   private static final int LEAST_SECONDS = 5;
   private static final int MOST_SECONDS = 20;
-  private static final int EDGES_PER_SECOND = 1_500_000;
+  private static final int EDGES_PER_SECOND = 600_000;
   private static final int ROWS_PER_RUN = 3000;
 
   private final Graph graph;
