@@ -48,6 +48,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Cutting 17 million vertices in under a minute](finding-cuts.md)
 - [A generated country that does not flatter the index](generated-roads.md)
 - [What limited the main job, one thing after another](main-job-bottlenecks.md)
+- [Full load from the first second](the-first-minute.md)
 
 ## Checking and measuring
 

@@ -30,6 +30,7 @@ ZGC also warns at start when its heap needs more mappings than Linux allows by d
 
 A node finds out whether its heap is full by asking for a collection when the old generation passes 75%.
 Under G1 that is a long pause, so G1's marking threshold is fixed below it, and ordinary garbage never gets there.
+[the-first-minute.md](the-first-minute.md) explains the flags for the heap's growth and the young generation.
 
 ## Small nodes: no AOT cache
 

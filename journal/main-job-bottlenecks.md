@@ -46,10 +46,66 @@ load just after starting the processes, then 30 s measured; no wrong answer. Tim
 3. **The nodes' pauses** under G1 are about 27 ms, once a second, and up to 60; they are most of an acknowledgement's p99.
    Tenuring sooner did not shorten them. ZGC gave the best run of all and one of the worst, with allocation stalls of
    up to 97 ms, and it costs tiny tasks 40% ([jvm-flags.md](jvm-flags.md)), so nodes stay on G1.
-4. **The first minute.** In two runs the whole service stalled once for about 300 ms, while the driver kept time. In the
-   first run after a load, nodes paused for up to 369 ms. Neither showed in a run of ten minutes on processes that had been up for
-   some minutes. Compilation and the first touch of heap pages are suspected; neither was shown to be the cause.
+4. **The first minute** missed the limits in every run that had no warm-up. It has an entry of its own:
+   [the-first-minute.md](the-first-minute.md).
 
 Doubling the traffic adds only a quarter to the nodes' time, because the upper cells run once in every run however
 little has changed. For the same reason the nodes are never idle under light traffic: runs just get shorter. Next would
 be a cheaper lookup, or a second service on another machine.
+
+## The ceiling under default settings
+
+60,000 updates a second passed for 15 s, and 70,000 and 80,000 missed on lookups, with a p99 of 29 and 21 ms. At 100,000
+(10 million edges) the service's threads were saturated. Freshness and acknowledgements still held at 80,000. The service's
+profile at 40,000, on 5 million edges:
+
+| Share | What |
+|--:|---|
+| 34% | the search's own arithmetic |
+| 18% | finding rows in the mirror, which is nearly all cache misses |
+| 21% | the kernel, for one read and one write a request |
+| 6% | the collector |
+| 5% | following the runs |
+
+| Tried | Result |
+|---|---|
+| 24 threads for 16 | No better: at 100,000, lookups' p99 settled at about 55 ms with either. |
+| Shenandoah, for the huge pages that ZGC cannot get | The HTTP threads took about 15% less, and the collector 3 cores. |
+| Generational Shenandoah | 10.2 cores against ZGC's 7.0 at 40,000, and saturated at 80,000. |
+
+Not built: one flat array for each cell's `Shape` and `Weights`, which would remove most of some fifteen dependent
+misses a cell. The nodes' cost is mostly copying: a run rewrites whole rows, 400 MB a second on every replica, to change 5%
+of their bytes. Storing large rows in pieces would shorten the pauses that set the acknowledgements' p99.
+
+## Grids, and many new edges
+
+Where cuts are wide the top cells stay open, and a lookup searches their children's cliques with a queue. It offered each
+entry to the queue's labels one by one, at about 5 ns an entry. Now each clique keeps its own times, lined up as its rows
+are, adds a row in as a vector, and queues only its least. Backwards it must read columns, which miss the cache, so the two
+ends take turns by work and not by queue length. Mean µs on a busy machine:
+
+| | in a town | in a region | across the country |
+|---|--:|--:|--:|
+| grid of 4 million edges, before | 630 | 6,500 | 19,700 |
+| after, three runs | 270 to 420 | 2,000 to 2,800 | 5,300 to 9,000 |
+| 10,000 new edges across the map, before | 2,400 | 8,600 | 19,000 |
+| after | 340 | 2,200 | 3,000 |
+
+The grid now passes at 1,000 updates a second. At 5,000 its acknowledgements miss: a run of 1,000 updates rewrites 118 MB and
+has tasks of 50 ms. Closing the top cells too was ruled out by estimate, at half a second of one thread in every run.
+
+## Overload
+
+Requests that a busy service has not read wait in their sockets, where no counter sees them. But an event loop serves all its
+ready sockets in a round, so a round's length is the queue's. After two rounds in a row of over 100 ms and 200 requests, the rest of
+the round gets 429. One long round may be a pause, and the count keeps a slow machine from refusing a few clients. A client
+that bounds its connections, as our driver does, queues on its own side and is never refused. Traffic has a second bound,
+on the rows that are saved and not yet in the answers. With the rule paused, it refused from the twelfth file of 10,000 rows.
+
+## Placing cells
+
+Places were first counted separately for each level, so the first cell of every level, the root included, lay in partition 0.
+That partition also coordinates the runs, and with 1,000 partitions it filled a 58 MB heap. Cells now go to the partition with the
+fewest estimated bytes. The first estimate gave only upper cells a term for the square of their cut. At 50 million edges that
+gave 0.2 to 4.4 MB a partition around a mean of 2.7, but it left a grid's 12 partitions with 3 to 116 MB; all cells above the
+leaves have that term now.
