@@ -74,8 +74,12 @@ catches that.
 
 ## Where it stops
 
-Hot puts 58% of all tasks on one thread, which is busy 99% of the time. Ten times Kafka Streams leaves it about 290 ns a
-task. Its profile in the harness, before step 8:
+At 39402e0, with the peers' own sizes, relay ran 11.7 to 13.1 times as fast as Kafka Streams in the same runs, and hot 6.3
+to 7.3 times. A lone hop took 0.53 to 0.63 of PostgreSQL's time. It is a sync of about 0.2 ms and seven wake-ups; the
+spinning above would about reach a half, and we chose the idle cores instead.
+
+Hot puts 58% of all tasks on one thread, which is busy 99% of the time. Ten times Kafka Streams leaves it about 280 ns a
+task, and it takes about 370. Its profile in the harness, before step 8:
 
 | Part | Share |
 |---|--:|
@@ -89,7 +93,7 @@ task. Its profile in the harness, before step 8:
 
 The table is the same one that the peers' programs use. A smaller one would gain about a quarter, and would say nothing
 about the runtime, so it stays. What is left is a separate loop for rules with one slot, which by this profile would
-save up to a quarter. It would be the engine written twice.
+save up to a quarter. It would be the engine written twice, and would reach the goal only together with a smaller table.
 
 ## Not tried
 
