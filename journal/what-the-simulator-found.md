@@ -120,6 +120,10 @@ of the best log, and a replica whose remaining voters are no majority stands onl
 saved: without it the replica does not stand, and the command tells it again. In that case the command also waits for
 every node that the map or the log names, since the best log may be on one that is down.
 
+That fix had two stalls of its own, which a reading found and 90,000 seeds had not. A survivor that restarted had no
+timer left when it was told again. And the best log could be a newcomer's that did not yet name it, so that nobody could
+stand. The simulator never loses two nodes at once, nor one of two, so only scripted tests reach these.
+
 **A node "could not announce itself".** *One seed.* The guess was the new wait for room. It was a slow disk: the
 simulator multiplied a stall of a second by 100, and that one sync outlasted the healing. Healing now ends it. But the
 story showed three real faults of a hung disk. Its replica held every call to the control group for an election that
@@ -198,6 +202,10 @@ came every 10 s, and a sixth or seventh of them killed every node.
 
 Meridian kept up 3,633 updates a second through this. Its worst freshness was 49 s, across two kills of
 every node 20 s apart. After one such kill it often needed 10 to 15 s; the cause was not looked into.
+
+The same three runs on 39402e0, with the faults above mended, also held: 120, 120 and 119 faults, and 3,000 answers with
+none wrong. Meridian kept up 4,225 updates a second, and its worst freshness was 19 s at a load average of about 100. Seeds 1
+to 100,000 passed on that commit at the first try.
 
 ## Why a restart of every node was slow
 
