@@ -62,7 +62,7 @@ profile at 40,000, on 5 million edges:
 | Share | What |
 |--:|---|
 | 34% | the search's own arithmetic |
-| 18% | finding rows in the mirror, which is nearly all cache misses |
+| 18% | finding rows in the mirror, probably in cache misses |
 | 21% | the kernel, for one read and one write a request |
 | 6% | the collector |
 | 5% | following the runs |

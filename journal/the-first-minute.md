@@ -46,8 +46,8 @@ and as a record; it now keeps the bytes only of rows that have changed, which ha
 | Fill the cache from eight batches at once, and decode it | 19 s became 5 on 16 cores. |
 | Rehearse lookups and traffic on a private port, saving nothing | With the above, lookups' p99 was 156 ms in the first second and 7 in the second. |
 | Rehearse on the real threads, one request at a time | The first version pipelined on threads of its own, and real requests then threw away dozens of compiled methods. |
-| Keep `MirrorView.get` from being inlined | No rehearsal can change a row, so the first real change discarded every compiled search. |
-| Accept on a thread of its own | A busy worker takes 16 connections a round. With 1,200 new ones, some requests waited 800 ms. |
+| Keep `MirrorView.get` from being inlined | No rehearsal can change a row, so the first real change discarded the compiled methods that had inlined it. |
+| Accept on a thread of its own | A busy worker takes 16 connections a round. That is the likely reason why a few requests waited 800 ms while the driver opened up to 1,200. |
 | `PerMethodTrapLimit=0`, so that nothing is ever discarded | **Rejected:** 25% more processor time, and the first second was no better. |
 
 The middle three were measured only together with a driver that opens its connections beforehand: 47 to 116 ms in the first second.
@@ -55,3 +55,11 @@ The driver itself is 30 to 60 ms late at worst, though it first practises on a s
 
 The price is that `serve` listens after 7 to 15 s on a large graph, and a load takes up to 20 s longer. A service that answered at
 once would be sent full load at once, by anything that polls its port.
+
+## What still misses
+
+On 10 million edges with far-reaching hubs, 6 s of trial traffic left ten seconds of acknowledgements at 120 to 200 ms. With 16 s,
+on another seed, there were none and no pause over 70 ms. But that run's first second alone put lookups' p99 over 30 s at 41 ms.
+
+A killed node that came back under full load put freshness at up to 2.1 s, from 4 s after its start until 10 s. The cause was not
+looked into; it would fit the node leading partitions again with cold code.
