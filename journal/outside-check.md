@@ -42,13 +42,13 @@ and for an origin that was added since the service started and has not been aske
 The second pass added the Java client, the examples, five more faults, and runs on six TLS nodes whose faults did not
 wait for the cluster to heal. Those runs and a newcomer's mistakes found the rest.
 
-| Finding | Seen as |
-|---|---|
-| With no locale, as under cron, `blackboard write` saved `café` with two replacement characters and exited with 0. | A `read` of the same text found nothing. |
-| JSON with half a surrogate pair was saved as `?`, and so collided with that key. | It now gets 400. |
-| A node that came back on a nine-minute-old disk answered a read with 404, "no space has program". Its client asked for the program of its old map, 25 upgrades behind. | One call in 119,761; `errors` caught it. |
-| Just after a TLS node restarted, its peers logged a client's frame that made no sense. | Five lines in nine minutes. |
-| At a load average of 100, `cluster drain` over TLS said that no node answered, while all served. | Six of eight, and three of seven. |
+| Finding | Seen as | Fix |
+|---|---|---|
+| With no locale, as under cron, `blackboard write` saved `café` with two replacement characters and exited with 0. | A `read` of that text found nothing. | The launchers choose UTF-8 when there is no locale. |
+| JSON with half a surrogate pair was saved as `?`. | It read back changed. | It gets 400. A Java string still becomes `?`, as the manual now says. |
+| A node that came back on an old disk answered a read with 404, "no space has program". Its client asked for the program of its old map, some 25 upgrades behind. | One call in 119,761; `errors` caught it. | A space opens even if the node asked is many revisions behind. |
+| Just after a TLS node restarted, its peers logged a client's frame that made no sense. | Five lines in nine minutes. The first guess, a greeting lost in a pause, was wrong. | Frames that were read along with a refused greeting had been taken for a client's. The last run logged none. |
+| At a load average of 100, `cluster drain` over TLS said that no node answered, while most served. | Six of eight, and three of seven. | The key is decrypted once, not for each handshake, and a drain outlasts a slow round of connections. It was not tried again at that load. |
 
 ## What was wrong with the check
 
@@ -62,6 +62,8 @@ kernel hands out ports from 16,384; the check now reads that range.
 
 Two new workloads first reported the product for doing what the manual says. One repeated a call after it had dropped
 its space. The other died when a full disk refused a write; it now demands that the refused write never applies.
+It died again on separate machines, when a write that a power cut had left in doubt met a full disk and rightly ended as
+unknown. Such a write may now apply once or not at all, which is a subset sum over the doubtful numbers.
 
 `cluster status` once took 7.9 s against its promised 5, at a load average of about 500. It kept the limit in every
 other run.
@@ -85,7 +87,28 @@ a lossy link; paused; and one was wiped. Beside the check ran `meridian bench` a
 storms at the hub (2,847 answers checked, none wrong), and `bench relay` over and over: 32 runs of two million tasks
 were exact, and one could not start because every node was off.
 
-Not done: twenty minutes on separate machines, and faults beside the main job's 40,000 updates a second.
-
-The last two full runs kept 26 of 26: at 0f0de6f, and at 5dd82d3, after the runtime's last fix. In the second, the check's own
+Two later full runs kept 26 of 26: at 0f0de6f, and at 5dd82d3. In the second, the check's own
 pool of processes hung while ending, so its verdicts come from `audit/run check` on the same record.
+No run has hung since.
+
+### The second pass
+
+| Commit | Where | Load | Faults | Result |
+|---|---|---|---|---|
+| 434b818 | One machine, `--power` | 12 minutes at 2,000 updates a second | 26 | 34 of 35; `progress` failed on the check's own Java client. |
+| 8b990bf | Six TLS nodes on one machine | 10 minutes at 2,000 | overlapping, by a script | `errors` broken by the 404 above. There was no outage to judge. |
+| 4200033 | The same | the same | the same | None broken; again no outage. |
+| f0d2955 | Separate machines | 10 minutes at 40,000 | about 60 | 30 of 31; the check's own Java client again. |
+| 39402e0 | One machine, `--power`, 16 cores | 7 minutes at 40,000 | 26 | 35 of 35. |
+| 39402e0 | Separate machines | 20 minutes at 40,000 | 134 | 31 of 31. |
+
+[testing.md](../docs/testing.md#its-last-runs) has the counts of the last two. On the separate machines a fault began about every 9 s,
+whether or not the cluster had healed. Only a wipe, an old disk, damage or a drain first waited for health, since the
+promises allow one bad disk at a time. After about half of the power losses a node kept its witness. A real reboot loses it,
+but keeping it is the harder test of syncing: the node then trusts its disk at once.
+
+Bursts of power losses cost the most. In the worst stretches fewer than 1,000 updates a second were saved for 20 s, while `stale=ok`
+lookups went on. `bench relay` ran beside it 104 times: 103 were exact, and one stopped with a clear message at a full disk.
+
+Not covered: a graph above a million edges under faults, a clock that jumps, a full heap, and `cluster remove` of two
+nodes. The limits of 2 s and 10 s on recovery from one death are not judged here.
