@@ -25,6 +25,8 @@ class PeeksTest {
 
   record Order(long id) {}
 
+  record Switch(long id) {}
+
   private static final Program PROGRAM =
       rules -> {
         var ids = rules.hashed(Long.class);
@@ -33,6 +35,10 @@ class PeeksTest {
             .rule("fill", rules.bag(Order.class, ids, Order::id))
             .with(lamps.existing(Order::id))
             .fire((_, _, _) -> {});
+        rules
+            .rule("light", rules.bag(Switch.class, ids, Switch::id))
+            .with(lamps.slot())
+            .fire((pressed, lamp, _) -> lamp.set(new Lamp(pressed.id(), true)));
       };
 
   private final Alone alone = new Alone(PROGRAM);
@@ -79,6 +85,18 @@ class PeeksTest {
     peek(litLamps(), 5000);
     settle();
     assertThat(foundCounts()).containsExactly(0, 1);
+  }
+
+  @Test
+  void aReadDoesNotWaitForARowThatATaskChangedBehindIt() {
+    writeDarkLamps();
+    peek(litLamps(), 60_000);
+    assertThat(step()).as("the search goes on").isZero();
+    assertThat(answers).isEmpty();
+
+    write(List.of(new Switch(0)));
+    settle();
+    assertThat(answers).hasSize(1);
   }
 
   private List<Integer> foundCounts() {

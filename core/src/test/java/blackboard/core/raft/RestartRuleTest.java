@@ -186,14 +186,7 @@ class RestartRuleTest {
 
   @Test
   void twoVotersDoNotElectBehindTheBackOfALearnerThatMayHaveBeenPromoted() {
-    Stage stage = ledByFirst(2);
-    stage.join(3);
-    Raft first = stage.node(1).raft;
-    first.place(1, List.of(1, 2, 3));
-    for (int i = 0; i < 4; i++) {
-      stage.exchange(letter -> letter.to() != 2 || first.members().voters().size() == 2);
-      stage.node(1).fireTimers();
-    }
+    Stage stage = thirdPromotedUnheardBySecond();
     stage.node(1).write("a");
     stage.pass(1, 3);
     assertThat(stage.node(1).committed()).containsExactly("a");
@@ -249,25 +242,19 @@ class RestartRuleTest {
 
   @Test
   void aRemovalLetsNoSurvivorLeadAloneThatMissedAPromotion() {
-    Stage stage = ledByFirst(2);
-    stage.join(3);
-    Raft first = stage.node(1).raft;
-    first.place(1, List.of(1, 2, 3));
-    for (int i = 0; i < 4; i++) {
-      stage.exchange(letter -> letter.to() != 2 || first.members().voters().size() == 2);
-      stage.node(1).fireTimers();
-    }
+    Stage stage = thirdPromotedUnheardBySecond();
     long last = stage.node(1).write("a");
     stage.pass(1, 3);
     assertThat(stage.node(1).committed()).containsExactly("a");
     stage.loseAll();
 
-    List.of(2, 3).forEach(id -> stage.node(id).raft.declareGone(1, first.term(), last));
+    List.of(2, 3)
+        .forEach(id -> stage.node(id).raft.declareGone(1, stage.node(1).raft.term(), last));
     stage.pass(2);
     assertThat(stage.node(2).raft.leader()).isZero();
     stage.node(2).reboot();
     stage.pass(2);
-    assertThat(stage.node(2).raft.term()).isEqualTo(first.term());
+    assertThat(stage.node(2).raft.term()).isEqualTo(stage.node(1).raft.term());
 
     stage.pass(2, 3);
     stage.pass(2, 3);
@@ -307,5 +294,17 @@ class RestartRuleTest {
   private static boolean carriesData(Letter letter) {
     return letter.message() instanceof Append append
         && append.entries().stream().anyMatch(entry -> entry.kind() == Raft.DATA);
+  }
+
+  private static Stage thirdPromotedUnheardBySecond() {
+    Stage stage = ledByFirst(2);
+    stage.join(3);
+    Raft first = stage.node(1).raft;
+    first.place(1, List.of(1, 2, 3));
+    for (int i = 0; i < 4; i++) {
+      stage.exchange(letter -> letter.to() != 2 || first.members().voters().size() == 2);
+      stage.node(1).fireTimers();
+    }
+    return stage;
   }
 }
