@@ -81,7 +81,8 @@ build() (
   fresh=$(mktemp -d "$builds/build-XXXXXX")
   chmod 755 "$fresh"
   touch "$fresh/started"
-  rm -rf "$home"/*/target/launcher/lib
+  # Jars of an earlier version have other names, and would stay on the class path.
+  rm -rf "$home"/*/target/launcher/{lib,*.jar}
   if ! maven -q -T4 -Plaunchers -Dblackboard.build=target/launcher -Dmaven.test.skip \
     -pl node,meridian-app -am package </dev/null >"$builds/log" 2>&1; then
     cat "$builds/log" >&2

@@ -8,7 +8,7 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <blackboard.version>0.1.0</blackboard.version>
+    <blackboard.version>0.2.0</blackboard.version>
   </properties>
 
   <repositories>
