@@ -1,13 +1,13 @@
 #!/usr/bin/env bash
-# Rewrites the data folder that FixtureTest opens. Once a format is released its fixture must stay
-# as it is: a new format gets a new one beside it.
+# Writes this build's fixtures to a new folder. Once a format is released its fixtures must stay as
+# they are: a new format gets new ones beside them, among the tests' resources.
 set -euo pipefail
 home=$(dirname "$(dirname "$(readlink -f "$0")")")
 # shellcheck source=scripts/launch.sh
 source "$home/scripts/launch.sh"
 find_jdk
-folder=$home/node/src/test/resources
-mkdir -p "$folder"
-maven -q -pl node -am test -Dtest='FixtureTest#write' -Dsurefire.failIfNoSpecifiedTests=false \
-  -Dfixture.folder="$folder"
-ls -l "$folder"
+find_jars
+folder=$(mktemp -d)
+maven -q -pl meridian-app -am test -Dtest='*FixtureTest#write,ReleasedSpaceTest#write' \
+  -Dsurefire.failIfNoSpecifiedTests=false -Dfixture.folder="$folder"
+ls -l "$folder"/*

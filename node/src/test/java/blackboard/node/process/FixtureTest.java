@@ -9,14 +9,10 @@ import blackboard.client.Match;
 import blackboard.client.Space;
 import blackboard.node.Embedded;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
-import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -60,11 +56,7 @@ class FixtureTest {
 
   @Test
   void opensWhatFormatOneWrote() throws IOException {
-    try (var zip = new ZipInputStream(FixtureTest.class.getResourceAsStream("/" + FIXTURE))) {
-      for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
-        Files.copy(zip, folder.resolve(entry.getName()));
-      }
-    }
+    Fixtures.unpack(FIXTURE, folder);
     try (Embedded embedded = Embedded.start(folder)) {
       Space shop = embedded.client().space("shop", new Shop());
       assertThat(shop.readAll(Match.of(Stock.class)))
@@ -94,13 +86,7 @@ class FixtureTest {
       shop.write(orders(2));
       assertThat(shop.await(PATIENCE).finished()).isTrue();
     }
-    Path target = Path.of(System.getProperty("fixture.folder"), FIXTURE);
-    try (var zip = new ZipOutputStream(Files.newOutputStream(target))) {
-      for (Path file : DamageTest.files(folder, "")) {
-        zip.putNextEntry(new ZipEntry(file.getFileName().toString()));
-        Files.copy(file, zip);
-      }
-    }
+    Fixtures.pack(folder, FIXTURE);
   }
 
   private static List<Stock> stocks(long count) {

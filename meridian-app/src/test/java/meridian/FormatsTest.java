@@ -1,0 +1,95 @@
+package meridian;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.wire.codec.Codec;
+import com.tngtech.archunit.core.domain.JavaMethodCall;
+import com.tngtech.archunit.core.domain.ReferencedClassObject;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Records are encoded by the order of their fields and cases, so an innocent edit can change what
+ * is stored or sent. This lists every type that the product encodes, and compares the list with the
+ * one that is kept for the present versions of the formats.
+ */
+class FormatsTest {
+  private final Map<String, String> shapes = new TreeMap<>();
+
+  @Test
+  void noEncodedTypeChangesWithoutANewVersion() throws IOException, ReflectiveOperationException {
+    for (JavaMethodCall call :
+        ArchitectureTest.PRODUCT.get(Codec.class).getMethod("of", Class.class).getCallsOfSelf()) {
+      for (ReferencedClassObject literal : call.getOrigin().getReferencedClassObjects()) {
+        if (literal.getSourceCodeLocation().getLineNumber() == call.getLineNumber()) {
+          describe(literal.getValue().reflect());
+        }
+      }
+    }
+    String name =
+        "files%d-partitions%d-backups%d-connections%d-peers%d.txt"
+            .formatted(
+                constant("core.log.Frames", "VERSION"),
+                constant("core.partition.EntryHeader", "FORMAT"),
+                constant("client.BackupFile", "FORMAT"),
+                constant("net.FrameDecoder", "VERSION"),
+                constant("core.host.Handshake", "VERSION"));
+    Path found =
+        Files.write(Files.createDirectories(Path.of("target")).resolve(name), shapes.values());
+
+    assertThat(found)
+        .as(
+            "Only for a new name may the kept list be edited. Any other change needs a new version"
+                + " (docs/formats.md), and then %s kept beside the old list",
+            found.toAbsolutePath())
+        .hasSameTextualContentAs(Path.of("src/test/resources/formats", name));
+  }
+
+  /** Gives a type's name, and notes its shape and those of its parts. */
+  private String describe(Type type) {
+    if (type instanceof ParameterizedType generic) {
+      return "%s<%s>"
+          .formatted(describe(generic.getRawType()), describe(generic.getActualTypeArguments()[0]));
+    }
+    var plain = (Class<?>) type;
+    if (plain.isArray()) {
+      return describe(plain.getComponentType()) + "[]";
+    } else if (plain.getPackageName().startsWith("java.")) {
+      return plain.getSimpleName();
+    }
+    String name = plain.getCanonicalName().replaceFirst("^blackboard\\.", "");
+    if (shapes.putIfAbsent(name, "") == null) {
+      shapes.put(name, name + parts(plain));
+    }
+    return name;
+  }
+
+  private String parts(Class<?> type) {
+    if (type.isRecord()) {
+      return Arrays.stream(type.getRecordComponents())
+          .map(field -> describe(field.getGenericType()) + " " + field.getName())
+          .collect(joining(", ", "(", ")"));
+    }
+    Stream<String> cases =
+        type.isEnum()
+            ? Arrays.stream(type.getEnumConstants()).map(Object::toString)
+            : Arrays.stream(type.getPermittedSubclasses()).map(this::describe);
+    return cases.collect(joining(" | ", " = ", ""));
+  }
+
+  private static int constant(String owner, String name) throws ReflectiveOperationException {
+    Field field = Class.forName("blackboard." + owner).getDeclaredField(name);
+    field.setAccessible(true);
+    return field.getInt(null);
+  }
+}

@@ -1,0 +1,168 @@
+package meridian.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.client.Backup;
+import blackboard.client.Restore;
+import blackboard.node.Embedded;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * A space that 0.1.0 loaded, with its rules and some traffic, must be served by every later build.
+ * The fixture is its backup, and the requests that followed with 0.1.0's answers.
+ */
+@Timeout(120)
+class ReleasedSpaceTest {
+  private static final String FIXTURE = "loaded-space-1.zip";
+  private static final String SPACE = "meridian";
+  private static final int SIDE = 45;
+  private static final int VERTICES = SIDE * SIDE;
+
+  private final HttpClient http = HttpClient.newHttpClient();
+  private final Random random = new Random(1);
+  @TempDir Path folder;
+
+  @Test
+  void answersAsTheReleaseDid() throws Exception {
+    Path zip = Path.of(getClass().getResource("/" + FIXTURE).toURI());
+    try (FileSystem fixture = FileSystems.newFileSystem(zip);
+        Embedded node = Embedded.start()) {
+      Restore.from(fixture.getPath("backup"), node.client(), Optional.empty(), OptionalInt.empty());
+      List<String> lines = Files.readAllLines(fixture.getPath("exchanges"));
+      assertThat(lines).hasSizeGreaterThan(200);
+      try (Service service = serve(node)) {
+        for (int i = 0; i < lines.size(); i += 2) {
+          assertThat(answer(service, lines.get(i))).as(lines.get(i)).isEqualTo(lines.get(i + 1));
+        }
+      }
+    }
+  }
+
+  private static Service serve(Embedded node) throws IOException, InterruptedException {
+    return new Service(node.client(), SPACE, Service.Options.privately(false), _ -> {});
+  }
+
+  /** A request is a method, a target and any rows of its body. Runs' numbers are left out. */
+  private String answer(Service service, String request) throws IOException, InterruptedException {
+    String[] parts = (request + " ").split(" ", 3);
+    var body = HttpRequest.BodyPublishers.ofString(parts[2].replace(' ', '\n'));
+    var response =
+        http.send(
+            HttpRequest.newBuilder(service.url().resolve(parts[1])).method(parts[0], body).build(),
+            HttpResponse.BodyHandlers.ofString());
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+    return response.body().replaceAll("\"run\":\\d+,?|\"runs\":\\[[^]]*],", "").strip();
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "fixture.folder", matches = ".+")
+  void write() throws Exception {
+    Path zip = Path.of(System.getProperty("fixture.folder"), FIXTURE);
+    try (FileSystem fixture = FileSystems.newFileSystem(zip, Map.of("create", "true"));
+        Embedded node = Embedded.start()) {
+      load(node);
+      try (Service service = serve(node)) {
+        answer(service, traffic());
+        Backup.save(node.client(), SPACE, folder.resolve("backup"));
+        List<String> requests = lookups();
+        requests.add(traffic());
+        requests.add("POST /v1/speeds 100,101,7 700,745,0");
+        requests.add("POST /v1/origins late,900,3000000");
+        requests.add("GET /v1/route?origin=late&to=905&path=true");
+        requests.add("DELETE /v1/origins/late");
+        requests.addAll(lookups());
+        List<String> lines = new ArrayList<>();
+        for (String request : requests) {
+          lines.addAll(List.of(request, answer(service, request)));
+        }
+        Files.write(fixture.getPath("exchanges"), lines);
+        Files.copy(folder.resolve("backup"), fixture.getPath("backup"));
+      }
+    }
+  }
+
+  /** A grid with one-way streets and a hub. Weights are from a wide range, so no routes tie. */
+  private void load(Embedded node) throws IOException, InterruptedException {
+    List<String> graph = new ArrayList<>();
+    List<String> places = new ArrayList<>();
+    for (int v = 1; v <= VERTICES; v++) {
+      places.add("v %d %d %d".formatted(v, (v - 1) % SIDE * 1000, (v - 1) / SIDE * 1000));
+      for (int to : new int[] {v + 1, v + SIDE, v - 1, v - SIDE}) {
+        if (to >= 1 && to <= VERTICES && (to > v || random.nextInt(10) > 0)) {
+          graph.add("a %d %d %d".formatted(v, to, weight()));
+        }
+      }
+      if (v % 4 == 0) {
+        graph.add("a %d 1001 %d".formatted(v, 4_000_000 + weight()));
+        graph.add("a 1001 %d %d".formatted(v, 4_000_000 + weight()));
+      }
+    }
+    graph.addFirst("p sp %d %d".formatted(VERTICES, graph.size()));
+    Files.write(folder.resolve("g.gr"), graph);
+    Files.write(folder.resolve("g.co"), places);
+    Files.writeString(folder.resolve("o.csv"), "near,500,2500000\nset,3,\nset,2000,\nfree,77,\n");
+    String launcher = Path.of(System.getProperty("blackboard.home"), "meridian").toString();
+    var load =
+        new ProcessBuilder(
+            launcher,
+            "load",
+            "--cluster=" + node.address(),
+            "g.gr",
+            "--coords=g.co",
+            "--origins=o.csv",
+            "--partitions=3");
+    assertThat(load.directory(folder.toFile()).start().waitFor()).isZero();
+  }
+
+  /** Changes, closes and resets edges, and adds one between far-off vertices. */
+  private String traffic() {
+    var rows = new StringBuilder("POST /v1/traffic %d,%d,9".formatted(vertex(), vertex()));
+    for (int i = 0; i < 200; i++) {
+      int from = 1 + random.nextInt(VERTICES / 5) * 5;
+      Object weight = i % 10 == 0 ? "closed" : i % 10 == 1 ? "reset" : weight();
+      rows.append(" %d,%d,%s".formatted(from, from + 1, weight));
+    }
+    return rows.toString();
+  }
+
+  private List<String> lookups() {
+    List<String> requests = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      requests.add("GET /v1/route?from=%d&to=%d&path=true".formatted(vertex(), vertex()));
+      requests.add("GET /v1/route?origin=set&to=%d&path=true".formatted(vertex()));
+      requests.add("GET /v1/route?origin=free&to=%d".formatted(vertex()));
+      requests.add("GET /v1/route?origin=near&to=%d&path=true".formatted(490 + i));
+    }
+    requests.add("GET /v1/route?from=0.0011,0.0022&to=0.0301,0.0402&geometry=true");
+    requests.add("GET /v1/table?from=1,1001,2025&to=45,1001,1500");
+    requests.add("GET /v1/reach?origin=near");
+    requests.add("GET /v1/traffic");
+    requests.add("GET /v1/origins");
+    return requests;
+  }
+
+  private int vertex() {
+    return 1 + random.nextInt(VERTICES);
+  }
+
+  private int weight() {
+    return 1 + random.nextInt(1_000_000);
+  }
+}

@@ -1,0 +1,263 @@
+package blackboard.node.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.client.Backup;
+import blackboard.client.Blackboard;
+import blackboard.client.Deployment;
+import blackboard.client.Match;
+import blackboard.client.Restore;
+import blackboard.client.Space;
+import blackboard.node.Embedded;
+import blackboard.node.process.Everything.Account;
+import blackboard.node.process.Everything.Alarm;
+import blackboard.node.process.Everything.Compounds;
+import blackboard.node.process.Everything.Doomed;
+import blackboard.node.process.Everything.Gate;
+import blackboard.node.process.Everything.Grid;
+import blackboard.node.process.Everything.Hop;
+import blackboard.node.process.Everything.Hopped;
+import blackboard.node.process.Everything.Job;
+import blackboard.node.process.Everything.Latch;
+import blackboard.node.process.Everything.Note;
+import blackboard.node.process.Everything.Scalars;
+import blackboard.node.process.Everything.Visitor;
+import blackboard.wire.space.SpaceSpec;
+import blackboard.wire.space.TraceEvent;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Every build must go on from a node that 0.1.0 stopped in mid-stride, with rows in every tree of a
+ * partition, and restore the backups that it took meanwhile.
+ */
+@Timeout(120)
+class BusyFixtureTest {
+  private static final String FIXTURE = "busy-node-1.zip";
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final int CHAINS = 8;
+  private static final int HOPS = 100;
+  private static final int NOTES = 2000;
+  private static final int SLEPT_MILLIS = 30_000;
+  private static final Match<Job> TAKEN = Match.of(Job.class).at(2L);
+
+  @TempDir Path folder;
+  private final Properties tokens = new Properties();
+
+  @Test
+  void goesOnFromWhereItWasStopped() throws IOException {
+    unpack();
+    try (Embedded embedded = Embedded.start(folder.resolve("data"))) {
+      Blackboard cluster = embedded.client();
+      assertThat(cluster.spaces()).extracting(SpaceSpec::name).containsExactly("all", "runs");
+      Space all = cluster.space("all");
+      assertFinishesWhole(all);
+
+      assertThat(all.trace().stream().flatMap(List::stream))
+          .filteredOn(event -> event instanceof TraceEvent.Fired task && task.rule().equals("hop"))
+          .hasSize(CHAINS * HOPS);
+      String timer = all.explain(Match.of(Alarm.class), 1).getFirst().reasons().getFirst();
+      assertThat(Long.parseLong(timer.replaceAll("\\D", "")))
+          .isBetween(Everything.ALARM.toMillis() / 2, Everything.ALARM.toMillis() - SLEPT_MILLIS);
+      assertThat(all.discard(tokens.getProperty("parked"))).isTrue();
+
+      assertThat(all.poll(tokens.getProperty("watch"), Job.class, Duration.ZERO).tuples())
+          .containsExactlyInAnyOrder(new Job(1, "leased"), new Job(2, "taken"));
+      all.once("write").write(new Job(1, "leased"), new Job(2, "taken"));
+      assertThat(all.once("take").take(TAKEN)).contains(new Job(2, "taken"));
+      assertThat(all.take(Match.of(Job.class))).isEmpty();
+      all.complete(tokens.getProperty("lease"), List.of(new Job(3, "done")));
+      assertThat(all.readAll(Match.of(Job.class))).containsExactly(new Job(3, "done"));
+
+      assertThat(cluster.find("runs").orElseThrow().pausedRules()).containsExactly("unlatch");
+      cluster.pauseRule("runs", "unlatch", false);
+      assertThat(cluster.space("runs").readAll(Match.of(Note.class))).containsExactly(new Note(2));
+      assertThat(cluster.rollback("runs", OptionalInt.empty()).program())
+          .isEqualTo(cluster.history("runs").getFirst().program());
+    }
+  }
+
+  @Test
+  void restoresItsBackups() throws IOException {
+    unpack();
+    try (Embedded embedded = Embedded.start()) {
+      Blackboard cluster = embedded.client();
+      assertFinishesWhole(restore(cluster, "all"));
+      assertThat(noteKeys(restore(cluster, "notes"))).isEqualTo(tokens.getProperty("notes"));
+    }
+  }
+
+  private void unpack() throws IOException {
+    Fixtures.unpack(FIXTURE, folder);
+    try (var in = Files.newBufferedReader(folder.resolve("tokens"))) {
+      tokens.load(in);
+    }
+  }
+
+  private Space restore(Blackboard cluster, String name) throws IOException {
+    Restore.from(folder.resolve(name + ".backup"), cluster, Optional.empty(), OptionalInt.empty());
+    return cluster.space(name);
+  }
+
+  private static void assertFinishesWhole(Space all) {
+    all.write(new Gate(63, 0));
+    assertThat(all.await(PATIENCE).finished()).isTrue();
+    long[] balances = new long[Everything.ACCOUNTS];
+    for (Hop hop : chains()) {
+      balances[(int) hop.from()]--;
+      balances[(int) ((hop.from() + 17 * HOPS) % Everything.ACCOUNTS)]++;
+    }
+    assertThat(all.readAll(Match.of(Account.class)))
+        .containsExactlyElementsOf(
+            IntStream.range(0, balances.length)
+                .mapToObj(i -> new Account(i, balances[i]))
+                .toList());
+    assertThat(all.scan(Match.of(Hopped.class)).mapToLong(Hopped::count).sum())
+        .isEqualTo(CHAINS * HOPS);
+    assertThat(all.readAll(Match.of(Gate.class))).containsExactly(new Gate(63, 1));
+    assertThat(all.count(Match.of(Alarm.class))).isEqualTo(1);
+    assertThat(all.parked(10).tasks())
+        .singleElement()
+        .satisfies(task -> assertThat(task.error()).contains("as planned"));
+    assertThat(all.read(Match.of(Grid.class).at(1L)).orElseThrow().cells())
+        .isEqualTo(grid(5).cells());
+    assertThat(all.read(Match.of(Scalars.class).at("größe"))).contains(scalars());
+    assertThat(all.readAll(Match.of(Compounds.class).at(compounds(0).key())))
+        .usingRecursiveFieldByFieldElementComparator()
+        .containsExactly(compounds(-1), compounds(7));
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "fixture.folder", matches = ".+")
+  void write() throws IOException, InterruptedException {
+    Path data = folder.resolve("data");
+    try (Embedded embedded = Embedded.start(data)) {
+      Blackboard cluster = embedded.client();
+      Space all = embedded.deploy("all", new Everything(), new Deployment(OptionalInt.of(4), true));
+      writeQuietThings(all);
+      Thread.sleep(SLEPT_MILLIS + 2000);
+      backUpWaitingWrites(embedded);
+      writeWaitingRun(embedded);
+      // A traced space would keep every byte of what fills the log.
+      Space filler = embedded.deploy("filler", new Everything(), Deployment.withPartitions(1));
+      while (DamageTest.files(data, "checkpoint-").size() < 8) {
+        filler.write(new Grid(0, new int[50_000]));
+        filler.remove(Match.of(Grid.class).at(0L));
+      }
+      cluster.drop("filler");
+      IntStream.rangeClosed(1, 5).forEach(step -> all.write(grid(step)));
+      all.write(chains());
+      Backup.save(cluster, "all", folder.resolve("all.backup"));
+      while (all.count(Match.of(Hopped.class)) < Everything.ACCOUNTS) {
+        // Each count opens a version, so some chunks come late.
+      }
+      var _ = all.async().freshVersion();
+      Thread.sleep(2);
+    }
+    try (var out = Files.newBufferedWriter(folder.resolve("tokens"))) {
+      tokens.store(out, null);
+    }
+    Fixtures.pack(folder, FIXTURE);
+  }
+
+  private void writeQuietThings(Space all) {
+    all.write(LongStream.range(0, Everything.ACCOUNTS).mapToObj(id -> new Account(id, 0)).toList());
+    all.write(new Visitor(0, 63), new Alarm(1), new Doomed(1));
+    all.write(grid(0), scalars(), compounds(7), compounds(-1));
+    tokens.put("watch", all.watch(Match.of(Job.class)));
+    all.once("write").write(new Job(1, "leased"), new Job(2, "taken"));
+    assertThat(all.once("take").take(TAKEN)).isPresent();
+    tokens.put(
+        "lease",
+        all.lease(Match.of(Job.class), Duration.ofDays(1), Duration.ZERO).orElseThrow().lease());
+    assertThat(all.await(PATIENCE).finished()).isTrue();
+    tokens.put("parked", all.parked(1).tasks().getFirst().id());
+  }
+
+  /** Which writes wait at a snapshot is up to chance, so the writer notes what it restores. */
+  private void backUpWaitingWrites(Embedded embedded) throws IOException {
+    Blackboard cluster = embedded.client();
+    Space notes = embedded.deploy("notes", new Everything.InRuns(), Deployment.withPartitions(2));
+    notes.write(LongStream.range(0, NOTES).mapToObj(Note::new).toList());
+    var churn =
+        CompletableFuture.allOf(
+            LongStream.range(0, NOTES)
+                .mapToObj(key ->
+                    key % 2 == 0
+                        ? notes.async().write(new Note(NOTES + key))
+                        : notes.async().remove(Match.of(Note.class).at(key), 0))
+                .toArray(CompletableFuture<?>[]::new));
+    while (Backup.save(cluster, "notes", folder.resolve("notes.backup")).waiting() < 2) {
+      assertThat(churn).as("no backup caught waiting writes; try again").isNotDone();
+    }
+    churn.join();
+    cluster.drop("notes");
+    tokens.put("notes", noteKeys(restore(cluster, "notes")));
+    cluster.drop("notes");
+  }
+
+  private static void writeWaitingRun(Embedded embedded) {
+    embedded.deploy("runs", new Everything.InRuns(), Deployment.withPartitions(2));
+    Space runs = embedded.deploy("runs", new Everything.InRunsAgain(), Deployment.DEFAULT);
+    runs.write(new Note(1));
+    embedded.client().pauseRule("runs", "unlatch", true);
+    runs.write(new Latch(1));
+    assertThat(runs.await(Duration.ofSeconds(1)).finished()).isFalse();
+    runs.write(new Note(2));
+    runs.remove(Match.of(Note.class).at(1L));
+  }
+
+  private static String noteKeys(Space notes) {
+    return notes.scan(Match.of(Note.class)).map(Note::key).sorted().toList().toString();
+  }
+
+  private static List<Hop> chains() {
+    return IntStream.range(0, CHAINS).mapToObj(i -> new Hop(7L * i, HOPS)).toList();
+  }
+
+  /** Each step changes words near and far from each other, by small, large and repeated amounts. */
+  private static Grid grid(int step) {
+    int[] cells = new int[1000];
+    for (int i = 0; i < cells.length; i += 1 + i % 23) {
+      cells[i] = step * (i % 3 == 0 ? 5 : i % 3 == 1 ? -i : 100_000 * i);
+    }
+    return new Grid(1, cells);
+  }
+
+  private static Scalars scalars() {
+    return new Scalars("größe", true, (byte) -2, (short) -300, 'é', -70_000, 1L << 50, 1.5f, -0.1);
+  }
+
+  private static Compounds compounds(long row) {
+    return new Compounds(
+        new Everything.Place("CH", 41),
+        row,
+        Everything.Colour.GREEN,
+        List.of(new Everything.Box(3), new Everything.Dot()),
+        Optional.of("some"),
+        OptionalInt.of(-4),
+        OptionalLong.empty(),
+        new String[] {"a", ""},
+        new boolean[] {true, false},
+        new byte[] {-1},
+        new short[] {-2},
+        new char[] {'é'},
+        new long[] {Long.MIN_VALUE},
+        new float[] {0.5f},
+        new double[] {1e300});
+  }
+}
