@@ -45,10 +45,10 @@ final class Log {
   }
 
   void propose(Store live, Phase phase, boolean hasWorkLeft) {
-    Store state = live.fork();
     buffer.reset();
     new EntryHeader(phase).write(buffer);
-    new Delta(buffer).addDifferences(newest, state);
+    new Delta(buffer).addDifferences(newest, live);
+    Store state = live.fork();
     byte[] entry = buffer.toArray();
     if (entry.length > KEPT_BUFFER_BYTES) {
       buffer = new Output();

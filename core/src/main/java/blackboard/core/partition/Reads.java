@@ -5,10 +5,8 @@ import blackboard.core.engine.Tuples;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.wire.codec.Codec;
-import blackboard.wire.codec.Output;
 import blackboard.wire.space.Found;
 import blackboard.wire.space.Key;
-import blackboard.wire.space.Patch;
 import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
@@ -114,10 +112,10 @@ final class Reads {
   private Reply changes(Store state, Request.Changes changes) {
     int tree = Trees.tuples(Search.type(program.schema(), changes.type()).id());
     var keys = new ArrayList<Key>();
-    state.differences(
+    state.differingKeys(
         tree,
         snapshots.get(changes.since()).state(program),
-        (high, low, _, _, _) -> {
+        (high, low) -> {
           var key = new Key(high, low);
           if (keys.isEmpty() || !keys.getLast().equals(key)) {
             keys.add(key);
@@ -131,32 +129,23 @@ final class Reads {
     Snapshot since = fetch.since() < 0 ? null : snapshots.find(fetch.since());
     Store older = since == null ? new Store() : since.state(program);
     var keys = new ArrayList<List<Reply.Row>>();
-    var patch = new Output();
     for (Key key : fetch.keys()) {
       if (replyBytes >= Search.MAX_BYTES) {
         break;
       }
       var rows = new ArrayList<Reply.Row>(1);
-      state.scanAt(
+      state.scanPatchesAt(
           tree,
           key.high(),
           key.low(),
-          Long.MIN_VALUE,
-          row -> rows.add(sendable(row, older.get(tree, row.high(), row.low(), row.row()), patch)));
+          older,
+          (row, isPatch, bytes) -> {
+            rows.add(new Reply.Row(row, isPatch, bytes));
+            replyBytes += bytes.length;
+          });
       keys.add(rows);
     }
     return new Reply.Fetched(keys);
-  }
-
-  private Reply.Row sendable(Row row, byte @Nullable [] before, Output patch) {
-    var sent = new Reply.Row(row.row(), false, row.bytes());
-    if (before != null && Patch.suits(before, row.bytes())) {
-      patch.reset();
-      Patch.write(before, row.bytes(), patch);
-      sent = new Reply.Row(row.row(), true, patch.toArray());
-    }
-    replyBytes += sent.bytes().length;
-    return sent;
   }
 
   /** Reads a numbered tree from a row on, and returns where the next page starts. */

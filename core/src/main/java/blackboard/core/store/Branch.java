@@ -61,7 +61,7 @@ final class Branch extends Page {
   }
 
   @Override
-  boolean scan(long high, long low, long row, Store.Visitor visitor) {
+  boolean scan(long high, long low, long row, Visitor visitor) {
     for (int i = childIndex(high, low, row); i < count; i++) {
       if (!children[i].scan(high, low, row, visitor)) {
         return false;
@@ -70,7 +70,7 @@ final class Branch extends Page {
     return true;
   }
 
-  private Page ownChild(int index, Change change) {
+  Page ownChild(int index, Change change) {
     Page child = children[index];
     if (child.owner != owner) {
       child = child.ownedBy(owner);

@@ -41,45 +41,65 @@ public final class Delta {
     void read(int tree, long high, long low, long row, byte @Nullable [] bytes);
   }
 
-  /** Adds all that turns {@code older} into {@code newer}. */
+  /**
+   * Adds all that turns {@code older} into {@code newer}. Unless {@code newer} has been forked
+   * since it changed, each of its rows that becomes a patch then shares its memory with the older
+   * row.
+   */
   public void addDifferences(Store older, Store newer) {
     for (int i = 0; i < Math.max(older.treeCount(), newer.treeCount()); i++) {
-      int current = i;
-      newer.differences(
-          current,
-          older,
-          (high, low, row, before, after) -> add(current, high, low, row, before, after));
+      newer.differences(i, older, new TreeSteps(i, newer));
     }
   }
 
   public void add(int tree, Row row) {
-    add(tree, row.high(), row.low(), row.row(), null, row.bytes());
+    step(PUT, tree, row.high(), row.low(), row.row());
+    out.bytes(row.bytes());
   }
 
-  private void add(
-      int inTree,
-      long high,
-      long low,
-      long row,
-      byte @Nullable [] before,
-      byte @Nullable [] after) {
+  private final class TreeSteps implements Difference.Visitor {
+    private final int inTree;
+    private final Store newer;
+
+    TreeSteps(int inTree, Store newer) {
+      this.inTree = inTree;
+      this.newer = newer;
+    }
+
+    @Override
+    public void added(Leaf after, int index) {
+      stepAt(PUT, after, index);
+      out.bytes(after.bytes(index));
+    }
+
+    @Override
+    public void removed(Leaf before, int index) {
+      stepAt(REMOVE, before, index);
+    }
+
+    @Override
+    public void changed(Leaf before, int beforeIndex, Leaf after, int afterIndex) {
+      byte[] patch = before.patchTo(beforeIndex, after, afterIndex);
+      if (patch == null) {
+        added(after, afterIndex);
+      } else {
+        stepAt(PATCH, after, afterIndex);
+        out.raw(patch);
+        newer.share(after, afterIndex, before, beforeIndex, patch);
+      }
+    }
+
+    private void stepAt(int tag, Leaf leaf, int index) {
+      step(tag, inTree, leaf.high(index), leaf.low(index), leaf.row(index));
+    }
+  }
+
+  private void step(int tag, int inTree, long high, long low, long row) {
     if (inTree != tree) {
       tree = inTree;
       out.fixedByte(TREE);
       out.unsigned(inTree);
     }
-    if (after == null) {
-      step(REMOVE, high, low, row);
-    } else if (before != null && Patch.suits(before, after)) {
-      step(PATCH, high, low, row);
-      Patch.write(before, after, out);
-    } else {
-      step(PUT, high, low, row);
-      out.bytes(after);
-    }
-  }
-
-  private void step(int tag, long high, long low, long row) {
     boolean wide = low != lastLow || row != lastRow;
     out.fixedByte(wide ? tag | WIDE : tag);
     out.varLong(high - lastHigh);
@@ -94,9 +114,9 @@ public final class Delta {
 
   /** Applies the delta that fills the rest of the input. */
   public static void apply(Input in, Store store) {
-    read(
+    walk(
         in,
-        store,
+        (tree, high, low, row) -> store.patch(tree, high, low, row, in),
         (tree, high, low, row, bytes) -> {
           if (bytes == null) {
             store.remove(tree, high, low, row);
@@ -110,6 +130,23 @@ public final class Delta {
    * Reads the delta that fills the rest of the input; {@code base} has the rows that it patches.
    */
   public static void read(Input in, Store base, Reader reader) {
+    Patcher patcher =
+        (tree, high, low, row) -> {
+          byte[] before = base.get(tree, high, low, row);
+          if (before != null) {
+            reader.read(tree, high, low, row, Patch.apply(before, Patch.read(in, before.length)));
+          }
+          return before != null;
+        };
+    walk(in, patcher, reader);
+  }
+
+  /** Takes the patch that comes next in the input, and returns whether its row exists. */
+  private interface Patcher {
+    boolean patch(int tree, long high, long low, long row);
+  }
+
+  private static void walk(Input in, Patcher patcher, Reader reader) {
     int tree = 0;
     long high = 0;
     long low = 0;
@@ -129,20 +166,16 @@ public final class Delta {
         low += in.varLong();
         row += in.varLong();
       }
-      byte[] bytes =
-          switch (tag & ~WIDE) {
-            case PUT -> in.bytes();
-            case REMOVE -> null;
-            case PATCH -> {
-              byte[] before = base.get(tree, high, low, row);
-              if (before == null) {
-                throw new MalformedException("a delta patches a missing row of tree " + tree);
-              }
-              yield Patch.apply(before, in);
-            }
-            default -> throw new MalformedException("a delta has the unknown tag " + tag);
-          };
-      reader.read(tree, high, low, row, bytes);
+      switch (tag & ~WIDE) {
+        case PUT -> reader.read(tree, high, low, row, in.bytes());
+        case REMOVE -> reader.read(tree, high, low, row, null);
+        case PATCH -> {
+          if (!patcher.patch(tree, high, low, row)) {
+            throw new MalformedException("a delta patches a missing row of tree " + tree);
+          }
+        }
+        default -> throw new MalformedException("a delta has the unknown tag " + tag);
+      }
     }
   }
 }

@@ -7,12 +7,16 @@ import org.jspecify.annotations.Nullable;
  * Finds the rows in which two trees differ. It passes over the pages that they share, so its cost
  * follows the size of the change and not of the trees.
  */
-public final class Difference {
+final class Difference {
   private Difference() {}
 
-  /** Sees one row that was added (no {@code before}), removed (no {@code after}) or changed. */
-  public interface Visitor {
-    void visit(long high, long low, long row, byte @Nullable [] before, byte @Nullable [] after);
+  /** Sees the rows that differ, in order, where they lie. */
+  interface Visitor {
+    void added(Leaf after, int index);
+
+    void removed(Leaf before, int index);
+
+    void changed(Leaf before, int beforeIndex, Leaf after, int afterIndex);
   }
 
   static void between(@Nullable Page olderRoot, @Nullable Page newerRoot, Visitor visitor) {
@@ -51,9 +55,9 @@ public final class Difference {
       if (before != null && after != null) {
         compareLeaves(before, older, after, newer, visitor);
       } else if (before != null) {
-        removed(before, older.index++, visitor);
+        visitor.removed(before, older.index++);
       } else if (after != null) {
-        added(after, newer.index++, visitor);
+        visitor.added(after, newer.index++);
       }
       older.leaveSpentLeaf();
       newer.leaveSpentLeaf();
@@ -90,9 +94,9 @@ public final class Difference {
     while (i < before.count && j < after.count) {
       int order = before.compare(i, after.high(j), after.low(j), after.row(j));
       if (order < 0) {
-        removed(before, i++, visitor);
+        visitor.removed(before, i++);
       } else if (order > 0) {
-        added(after, j++, visitor);
+        visitor.added(after, j++);
       } else {
         compareRows(before, i++, after, j++, visitor);
       }
@@ -103,16 +107,8 @@ public final class Difference {
 
   private static void compareRows(Leaf before, int i, Leaf after, int j, Visitor visitor) {
     if (!before.hasBytesOf(i, after, j)) {
-      visitor.visit(after.high(j), after.low(j), after.row(j), before.bytes(i), after.bytes(j));
+      visitor.changed(before, i, after, j);
     }
-  }
-
-  private static void removed(Leaf leaf, int index, Visitor visitor) {
-    visitor.visit(leaf.high(index), leaf.low(index), leaf.row(index), leaf.bytes(index), null);
-  }
-
-  private static void added(Leaf leaf, int index, Visitor visitor) {
-    visitor.visit(leaf.high(index), leaf.low(index), leaf.row(index), null, leaf.bytes(index));
   }
 
   /** What is left of one tree: the rest of a leaf, then whole pages from left to right. */

@@ -1,12 +1,16 @@
 package blackboard.core.store;
 
 import blackboard.wire.codec.Input;
+import blackboard.wire.space.Patch;
 import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Rows packed one after another. A large row is an array of its own, which copies of the page
- * share, so it is never copied because a neighbour changed.
+ * share, so it is never copied because a neighbour changed. Once patched, it is a {@link
+ * RowVersion}.
  */
 final class Leaf extends Page {
   private static final int MAX_PACKED_BYTES = 128;
@@ -16,7 +20,9 @@ final class Leaf extends Page {
   private int[] ends;
 
   private byte[] data;
-  private byte @Nullable [] @Nullable [] large;
+
+  /** For each large row, its array or its {@link RowVersion}. */
+  private @Nullable Object @Nullable [] large;
 
   /** A copy that only overwrites rows with others as long shares its ends, as it does its keys. */
   private boolean sharesEnds;
@@ -43,13 +49,28 @@ final class Leaf extends Page {
   }
 
   byte[] bytes(int index) {
-    byte[] own = large(index);
-    return own != null ? own : Arrays.copyOfRange(data, start(index), ends[index]);
+    Object own = large(index);
+    if (own == null) {
+      return Arrays.copyOfRange(data, start(index), ends[index]);
+    }
+    return own instanceof RowVersion version ? version.bytes() : (byte[]) own;
+  }
+
+  Row toRow(int index) {
+    return new Row(high(index), low(index), row(index), bytes(index));
+  }
+
+  int length(int index) {
+    Object own = large(index);
+    if (own == null) {
+      return ends[index] - start(index);
+    }
+    return own instanceof RowVersion version ? version.length() : ((byte[]) own).length;
   }
 
   void show(int index, Input input) {
-    byte[] own = large(index);
-    if (own != null) {
+    if (large(index) != null) {
+      byte[] own = bytes(index);
       input.moveTo(own, 0, own.length);
     } else {
       input.moveTo(data, start(index), ends[index] - start(index));
@@ -92,10 +113,10 @@ final class Leaf extends Page {
   }
 
   boolean hasBytesOf(int index, Leaf other, int otherIndex) {
-    byte[] own = large(index);
-    byte[] others = other.large(otherIndex);
+    Object own = large(index);
+    Object others = other.large(otherIndex);
     if (own != null || others != null) {
-      return Arrays.equals(own, others);
+      return own == others || hasLargeBytesOf(index, other, otherIndex);
     }
     return Arrays.equals(
         data,
@@ -104,6 +125,56 @@ final class Leaf extends Page {
         other.data,
         other.start(otherIndex),
         other.ends[otherIndex]);
+  }
+
+  private boolean hasLargeBytesOf(int index, Leaf other, int otherIndex) {
+    if (length(index) != other.length(otherIndex)) {
+      return false;
+    }
+    byte[] patch = knownPatchTo(index, other, otherIndex);
+    return patch != null
+        ? Patch.isEmpty(patch)
+        : compareWith(index, other.bytes(otherIndex), Arrays::equals);
+  }
+
+  /** What turns a row into one of a newer leaf, if a patch suits them. */
+  byte @Nullable [] patchTo(int index, Leaf newer, int newerIndex) {
+    if (large(index) == null || !Patch.suits(length(index), newer.length(newerIndex))) {
+      return null;
+    }
+    if (large(index) == newer.large(newerIndex)) {
+      return Patch.empty();
+    }
+    byte[] known = knownPatchTo(index, newer, newerIndex);
+    return known != null ? known : compareWith(index, newer.bytes(newerIndex), Patch::between);
+  }
+
+  private byte @Nullable [] knownPatchTo(int index, Leaf newer, int newerIndex) {
+    return large(index) instanceof RowVersion before
+            && newer.large(newerIndex) instanceof RowVersion after
+        ? before.patchTo(after)
+        : null;
+  }
+
+  private <T> T compareWith(int index, byte[] other, BiFunction<byte[], byte[], T> comparison) {
+    return large(index) instanceof RowVersion version
+        ? version.look(bytes -> comparison.apply(bytes, other))
+        : comparison.apply(bytes(index), other);
+  }
+
+  /**
+   * Replaces a large row of this owned page with what a checked patch makes of a row as long, and
+   * returns the bytes that the two then share.
+   */
+  int setPatched(int index, Leaf base, int baseIndex, byte[] patch) {
+    @Nullable Object[] rows = Objects.requireNonNull(large);
+    if (base.large(baseIndex) instanceof RowVersion before) {
+      RowVersion after = before.patched(patch);
+      rows[index] = after;
+      return after.bytesSharedWith(before);
+    }
+    rows[index] = RowVersion.of(base.bytes(baseIndex), patch);
+    return 0;
   }
 
   @Override
@@ -150,17 +221,17 @@ final class Leaf extends Page {
   }
 
   @Override
-  boolean scan(long high, long low, long row, Store.Visitor visitor) {
+  boolean scan(long high, long low, long row, Visitor visitor) {
     int found = find(0, high, low, row);
     for (int i = found >= 0 ? found : ~found; i < count; i++) {
-      if (!visitor.visit(new Row(high(i), low(i), row(i), bytes(i)))) {
+      if (!visitor.visit(this, i)) {
         return false;
       }
     }
     return true;
   }
 
-  private byte @Nullable [] large(int index) {
+  private @Nullable Object large(int index) {
     return large == null ? null : large[index];
   }
 
@@ -168,16 +239,11 @@ final class Leaf extends Page {
     return index == 0 ? 0 : ends[index - 1];
   }
 
-  private int length(int index) {
-    byte[] own = large(index);
-    return own != null ? own.length : ends[index] - start(index);
-  }
-
   private void set(int index, byte[] array, int offset, int length) {
     if (!packs(length)) {
       resize(index, 0);
       if (large == null) {
-        large = new byte[MAX_ENTRIES + 1][];
+        large = new Object[MAX_ENTRIES + 1];
       }
       large[index] = array;
     } else {

@@ -26,6 +26,12 @@ abstract sealed class Page extends PageKeys permits Leaf, Branch {
     this.height = other.height;
   }
 
+  /** Sees rows where they lie, in order. */
+  interface Visitor {
+    /** Returns whether to go on. */
+    boolean visit(Leaf leaf, int index);
+  }
+
   /** This page if {@code store} owns it, or else a copy that it does. */
   abstract Page ownedBy(Object store);
 
@@ -37,7 +43,7 @@ abstract sealed class Page extends PageKeys permits Leaf, Branch {
   abstract void remove(long high, long low, long row, Change change);
 
   /** Visits the rows from a key on; false if the visitor ended the scan. */
-  abstract boolean scan(long high, long low, long row, Store.Visitor visitor);
+  abstract boolean scan(long high, long low, long row, Visitor visitor);
 
   /** Where an overfull page splits. Rows that arrive in order leave full pages behind them. */
   final int splitIndex(int inserted) {

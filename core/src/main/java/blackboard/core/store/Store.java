@@ -1,7 +1,9 @@
 package blackboard.core.store;
 
 import blackboard.wire.codec.Input;
+import blackboard.wire.space.Patch;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,9 @@ public final class Store {
   private long[] byteCounts;
   private long putBytes;
 
+  /** The part of {@link #putBytes} that took no room, since a row was patched in place. */
+  private long sharedBytes;
+
   /** Made by the first change, so a frozen store, which many threads may read, has none. */
   private @Nullable Shortcuts shortcuts;
 
@@ -44,12 +49,23 @@ public final class Store {
     boolean visit(Row row);
   }
 
+  /** Sees a key, which may come again for each of its rows. */
+  public interface KeyVisitor {
+    void visit(long high, long low);
+  }
+
+  /** Sees a row, or a patch that makes it. The bytes must not be changed. */
+  public interface PatchVisitor {
+    void visit(long row, boolean isPatch, byte[] bytes);
+  }
+
   /** A copy. From now on neither store sees the other's changes. */
   public Store fork() {
     owner = new Object();
     forgetShortcuts();
     var fork = new Store(roots.clone(), rowCounts.clone(), byteCounts.clone());
     fork.putBytes = putBytes;
+    fork.sharedBytes = sharedBytes;
     fork.change.copiedPages = change.copiedPages;
     return fork;
   }
@@ -129,6 +145,26 @@ public final class Store {
     changed(tree, sibling == null ? root : Branch.over(root, sibling));
   }
 
+  /** Changes a large row by the next patch of an input, and returns whether there is one. */
+  boolean patch(int tree, long high, long low, long row, Input in) {
+    Leaf leaf = leaf(tree, high, low, row);
+    int index = leaf == null ? -1 : leaf.find(0, high, low, row);
+    if (leaf == null || index < 0 || Leaf.packs(leaf.length(index))) {
+      return false;
+    }
+    byte[] patch = Patch.read(in, leaf.length(index));
+    putBytes += leaf.length(index);
+    sharedBytes += ownLeaf(tree, high, low, row).setPatched(index, leaf, index, patch);
+    return true;
+  }
+
+  /** Lets a row that was put whole share its memory with the older one that a patch starts from. */
+  void share(Leaf leaf, int index, Leaf older, int olderIndex, byte[] patch) {
+    if (leaf.owner == owner) {
+      sharedBytes += leaf.setPatched(index, older, olderIndex, patch);
+    }
+  }
+
   /** Returns whether the row was there. */
   public boolean remove(int tree, long high, long low, long row) {
     Page old = root(tree);
@@ -156,7 +192,7 @@ public final class Store {
   /** Visits the rows from a key on, and returns whether it reached the end. */
   public boolean scan(int tree, long high, long low, long row, Visitor visitor) {
     Page root = root(tree);
-    return root == null || root.scan(high, low, row, visitor);
+    return root == null || root.scan(high, low, row, (leaf, i) -> visitor.visit(leaf.toRow(i)));
   }
 
   public boolean scan(int tree, Visitor visitor) {
@@ -165,7 +201,35 @@ public final class Store {
 
   /** Visits the rows that share the first two parts of a key, from {@code row} on. */
   public void scanAt(int tree, long high, long low, long row, Visitor visitor) {
-    scan(tree, high, low, row, r -> r.high() == high && r.low() == low && visitor.visit(r));
+    scanInPlaceAt(tree, high, low, row, (leaf, i) -> visitor.visit(leaf.toRow(i)));
+  }
+
+  /** Visits the rows at a key, each as a patch to an older store's row if one suits. */
+  public void scanPatchesAt(int tree, long high, long low, Store older, PatchVisitor visitor) {
+    scanInPlaceAt(
+        tree,
+        high,
+        low,
+        Long.MIN_VALUE,
+        (leaf, i) -> {
+          long row = leaf.row(i);
+          Leaf before = older.leaf(tree, high, low, row);
+          int index = before == null ? -1 : before.find(0, high, low, row);
+          byte[] patch = before == null || index < 0 ? null : before.patchTo(index, leaf, i);
+          visitor.visit(row, patch != null, patch != null ? patch : leaf.bytes(i));
+          return true;
+        });
+  }
+
+  private void scanInPlaceAt(int tree, long high, long low, long row, Page.Visitor visitor) {
+    Page root = root(tree);
+    if (root != null) {
+      root.scan(
+          high,
+          low,
+          row,
+          (leaf, i) -> leaf.high(i) == high && leaf.low(i) == low && visitor.visit(leaf, i));
+    }
   }
 
   /** The first row from {@code row} on that shares the first two parts of a key. */
@@ -206,7 +270,8 @@ public final class Store {
 
   /** Roughly the heap that an earlier state of this store holds and this one does not. */
   public long bytesReplacedSince(Store older) {
-    long rowBytes = putBytes - older.putBytes - (sizeBytes() - older.sizeBytes());
+    long newBytes = putBytes - older.putBytes - (sharedBytes - older.sharedBytes);
+    long rowBytes = newBytes - (sizeBytes() - older.sizeBytes());
     long pageBytes = (change.copiedPages - older.change.copiedPages) * PAGE_BYTES;
     // What came and went between the two states is counted as well, but neither holds it.
     return Math.clamp(Math.max(rowBytes, 0) + pageBytes, 0, older.sizeBytes()) + PAGE_BYTES;
@@ -232,8 +297,30 @@ public final class Store {
     return true;
   }
 
-  /** Visits, in order, the rows of a tree that differ from an older store's. */
-  public void differences(int tree, Store older, Difference.Visitor visitor) {
+  /** Visits, in order, the keys of a tree's rows that differ from an older store's. */
+  public void differingKeys(int tree, Store older, KeyVisitor visitor) {
+    differences(
+        tree,
+        older,
+        new Difference.Visitor() {
+          @Override
+          public void added(Leaf after, int index) {
+            visitor.visit(after.high(index), after.low(index));
+          }
+
+          @Override
+          public void removed(Leaf before, int index) {
+            added(before, index);
+          }
+
+          @Override
+          public void changed(Leaf before, int beforeIndex, Leaf after, int afterIndex) {
+            added(after, afterIndex);
+          }
+        });
+  }
+
+  void differences(int tree, Store older, Difference.Visitor visitor) {
     Difference.between(older.root(tree), root(tree), visitor);
   }
 
@@ -251,6 +338,16 @@ public final class Store {
     Page page = root(tree);
     while (page instanceof Branch branch) {
       page = branch.children[branch.childIndex(high, low, row)];
+    }
+    return (Leaf) page;
+  }
+
+  /** The leaf of a row that is known to exist, copied first if another store shares it. */
+  private Leaf ownLeaf(int tree, long high, long low, long row) {
+    Page page = Objects.requireNonNull(root(tree)).ownedBy(owner);
+    roots[tree] = page;
+    while (page instanceof Branch branch) {
+      page = branch.ownChild(branch.childIndex(high, low, row), change);
     }
     return (Leaf) page;
   }

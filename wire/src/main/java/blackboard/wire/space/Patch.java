@@ -7,6 +7,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a row differs from an earlier one of the same length. Large rows are arrays of numbers, and
@@ -38,11 +39,12 @@ public final class Patch {
   private Patch() {}
 
   /** Whether a patch can describe this change and is worth making. */
-  public static boolean suits(byte[] before, byte[] after) {
-    return before.length == after.length && after.length >= MIN_BYTES;
+  public static boolean suits(int lengthBefore, int lengthAfter) {
+    return lengthBefore == lengthAfter && lengthAfter >= MIN_BYTES;
   }
 
-  public static void write(byte[] before, byte[] after, Output out) {
+  public static byte[] between(byte[] before, byte[] after) {
+    var out = new Output();
     int[] recent = new int[SLOTS];
     int done = 0;
     int gap;
@@ -66,8 +68,8 @@ public final class Patch {
       }
       done = at + WORD;
     }
-    out.fixedByte(LONG_GAP << AMOUNT_BITS);
-    out.unsigned(0);
+    out.raw(empty());
+    return out.toArray();
   }
 
   /**
@@ -94,6 +96,11 @@ public final class Patch {
     return (int) ((Integer.toUnsignedLong(amount * 0x9e3779b1) * SLOTS) >>> Integer.SIZE);
   }
 
+  /** The patch that changes nothing. */
+  public static byte[] empty() {
+    return new byte[] {(byte) (LONG_GAP << AMOUNT_BITS), 0};
+  }
+
   /** Whether a patch changes nothing: its end mark is all there is. */
   public static boolean isEmpty(byte[] patch) {
     return patch.length == 2;
@@ -101,11 +108,33 @@ public final class Patch {
 
   /** Returns the patched row and leaves {@code before} as it is. */
   public static byte[] apply(byte[] before, byte[] patch) {
-    return apply(before, new Input(patch));
+    byte[] after = before.clone();
+    applyInPlace(after, patch);
+    return after;
   }
 
-  public static byte[] apply(byte[] before, Input patch) {
-    byte[] after = before.clone();
+  /** Takes the next patch from an input, having checked that it fits a row of some length. */
+  public static byte[] read(Input in, int rowLength) {
+    int start = in.position();
+    walk(in, rowLength, null, 0);
+    return Arrays.copyOfRange(in.array(), start, in.position());
+  }
+
+  /** A patch that does not fit would leave the row half changed, so {@link #read} it first. */
+  public static void applyInPlace(byte[] row, byte[] patch) {
+    walk(new Input(patch), row.length, row, 1);
+  }
+
+  /** Turns a row back into the one that its patch was written from. */
+  public static void undoInPlace(byte[] row, byte[] patch) {
+    walk(new Input(patch), row.length, row, -1);
+  }
+
+  /** Reads a patch, and adds or subtracts its amounts if there is a row. */
+  private static void walk(Input patch, int length, byte @Nullable [] row, int sign) {
+    // The last word may overlap the one before it, so it is read before that one changes.
+    int last = length - WORD;
+    int lastWord = row == null || last < 0 ? 0 : word(row, last);
     int[] recent = new int[SLOTS];
     int done = 0;
     while (true) {
@@ -113,10 +142,10 @@ public final class Patch {
       int words = step >>> AMOUNT_BITS;
       long gap = words == LONG_GAP ? patch.unsigned() - 1 : (long) words * WORD;
       if (gap == -1) {
-        return after;
+        return;
       }
-      if (gap < 0 || gap >= after.length - done || after.length < WORD) {
-        throw new MalformedException("a patch runs past its row of " + after.length + " bytes");
+      if (gap < 0 || gap >= length - done || last < 0) {
+        throw new MalformedException("a patch runs past its row of " + length + " bytes");
       }
       int code = step & ((1 << AMOUNT_BITS) - 1);
       int amount;
@@ -129,8 +158,10 @@ public final class Patch {
                 : Byte.toUnsignedInt(patch.fixedByte()) | (patch.fixedByte() << Byte.SIZE);
         recent[slot(amount)] = amount;
       }
-      int at = Math.min(done + (int) gap, after.length - WORD);
-      WORDS.set(after, at, word(before, at) + amount);
+      int at = Math.min(done + (int) gap, last);
+      if (row != null) {
+        WORDS.set(row, at, (at == last ? lastWord : word(row, at)) + sign * amount);
+      }
       done = at + WORD;
     }
   }

@@ -3,8 +3,8 @@ package blackboard.wire.space;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import blackboard.wire.codec.Input;
 import blackboard.wire.codec.MalformedException;
-import blackboard.wire.codec.Output;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -14,12 +14,6 @@ import org.junit.jupiter.api.Test;
 class PatchTest {
   private final Random random = new Random(1);
 
-  private static byte[] patch(byte[] before, byte[] after) {
-    var out = new Output();
-    Patch.write(before, after, out);
-    return out.toArray();
-  }
-
   private byte[] row(int length) {
     byte[] row = new byte[length];
     random.nextBytes(row);
@@ -27,7 +21,7 @@ class PatchTest {
   }
 
   @Test
-  void anyChangeComesBackAndLeavesTheOldRowAlone() {
+  void anyChangeComesBackAndCanBeUndone() {
     for (int i = 0; i < 20_000; i++) {
       byte[] before = row(256 + random.nextInt(64));
       byte[] kept = before.clone();
@@ -39,9 +33,12 @@ class PatchTest {
                 : random.nextInt(after.length);
         after[at] = (byte) (after[at] + (random.nextBoolean() ? 1 : random.nextInt()));
       }
-      assertThat(Patch.apply(before, patch(before, after))).isEqualTo(after);
+      byte[] patch = Patch.between(before, after);
+      assertThat(Patch.apply(before, patch)).isEqualTo(after);
       assertThat(before).isEqualTo(kept);
-      assertThat(Patch.isEmpty(patch(before, after))).isEqualTo(Arrays.equals(before, after));
+      assertThat(Patch.isEmpty(patch)).isEqualTo(Arrays.equals(before, after));
+      Patch.undoInPlace(after, patch);
+      assertThat(after).isEqualTo(before);
     }
   }
 
@@ -53,16 +50,18 @@ class PatchTest {
       for (int at = offset; at < before.length; at += 12) {
         after.putInt(at, after.getInt(at) + 123_457);
       }
-      assertThat(patch(before, after.array()).length).isLessThan(1010);
+      assertThat(Patch.between(before, after.array()).length).isLessThan(1010);
     }
   }
 
   @Test
   void aPatchThatIsCutShortOrMeantForALongerRowIsRefused() {
     byte[] before = row(1000);
-    byte[] patch = patch(before, row(1000));
+    byte[] patch = Patch.between(before, row(1000));
     assertThatThrownBy(() -> Patch.apply(before, Arrays.copyOf(patch, 500)))
         .isInstanceOf(MalformedException.class);
     assertThatThrownBy(() -> Patch.apply(row(300), patch)).isInstanceOf(MalformedException.class);
+    assertThatThrownBy(() -> Patch.read(new Input(patch), 300))
+        .isInstanceOf(MalformedException.class);
   }
 }
