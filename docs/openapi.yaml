@@ -304,6 +304,13 @@ paths:
       responses:
         "200": { description: Done., content: { application/json: { schema: { $ref: "#/components/schemas/Cluster" } } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/cluster/map:
+    get:
+      operationId: clusterMap
+      summary: The nodes, and where each partition should be, as this node last heard. Asks no other node.
+      responses:
+        "200": { description: Done., content: { application/json: { schema: { $ref: "#/components/schemas/ClusterMap" } } } }
+        default: { $ref: "#/components/responses/Error" }
   /health:
     get:
       operationId: health
@@ -484,6 +491,12 @@ components:
         healthy: { type: boolean }
         available: { type: boolean }
         problems: { type: array, items: { type: string } }
+        nodes: { type: array, items: { type: object } }
+        spaces: { type: array, items: { type: object } }
+    ClusterMap:
+      type: object
+      required: [nodes, spaces]
+      properties:
         nodes: { type: array, items: { type: object } }
         spaces: { type: array, items: { type: object } }
     Node:

@@ -1,9 +1,10 @@
 package blackboard.node.data;
 
+import static java.util.stream.Collectors.toMap;
+
 import blackboard.client.AsyncSpace;
 import blackboard.wire.space.Reply;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +50,11 @@ public record SpaceFigures(
   /** A key and its share of its partition's recent tasks. */
   public record HotKey(String type, String key, int partition, double share) {}
 
-  /** One partition. If it did not answer, {@code waitsFor} says why and the figures are zero. */
+  /**
+   * One partition. If it did not answer, {@code waitsFor} says why and the figures are zero.
+   *
+   * @param firedByRule for the rules that have fired in this term
+   */
   public record PartitionFigures(
       int partition,
       boolean answered,
@@ -58,6 +63,7 @@ public record SpaceFigures(
       long sizeBytes,
       long busyNanos,
       long fired,
+      Map<String, Long> firedByRule,
       long backlog,
       String waitsFor) {}
 
@@ -77,12 +83,13 @@ public record SpaceFigures(
     List<PartitionFigures> partitions = new ArrayList<>();
     Map<String, Long> tuples = new LinkedHashMap<>();
     Map<String, RuleFigures> rules = new LinkedHashMap<>();
-    List<HotKey> hotKeys = new ArrayList<>();
+    // By tasks, or the only key of an idle partition would outrank a really hot one.
+    Map<HotKey, Double> tasksByKey = new LinkedHashMap<>();
     for (int i = 0; i < calls.size(); i++) {
       int number = numbers.get(i);
       if (calls.get(i).isCompletedExceptionally()) {
         String why = String.valueOf(calls.get(i).exceptionNow().getMessage());
-        partitions.add(new PartitionFigures(number, false, 0, 0, 0, 0, 0, 0, why));
+        partitions.add(new PartitionFigures(number, false, 0, 0, 0, 0, 0, Map.of(), 0, why));
         continue;
       }
       Reply.Stats stats = calls.get(i).join();
@@ -97,6 +104,9 @@ public record SpaceFigures(
               stats.sizeBytes(),
               stats.busyNanos(),
               fired,
+              stats.rules().stream()
+                  .filter(rule -> rule.fired() > 0)
+                  .collect(toMap(Reply.RuleStats::rule, Reply.RuleStats::fired)),
               stats.backlog(),
               stats.waitsFor()));
       stats.types().forEach(type -> tuples.merge(type.type(), type.tuples(), Long::sum));
@@ -107,9 +117,9 @@ public record SpaceFigures(
                 rule.rule(), rule.fired(), rule.backlog(), rule.blocked(), rule.emits()),
             RuleFigures::plus);
       }
-      stats
-          .hotKeys()
-          .forEach(hot -> hotKeys.add(new HotKey(hot.type(), hot.key(), number, hot.share())));
+      for (Reply.HotKey hot : stats.hotKeys()) {
+        tasksByKey.put(new HotKey(hot.type(), hot.key(), number, hot.share()), hot.share() * fired);
+      }
     }
     return new SpaceFigures(
         answers.stream().mapToLong(Reply.Stats::version).max().orElse(0),
@@ -119,9 +129,10 @@ public record SpaceFigures(
         answers.stream().mapToLong(Reply.Stats::parked).sum(),
         tuples,
         List.copyOf(rules.values()),
-        hotKeys.stream()
-            .sorted(Comparator.comparingDouble(HotKey::share).reversed())
+        tasksByKey.entrySet().stream()
+            .sorted(Map.Entry.<HotKey, Double>comparingByValue().reversed())
             .limit(HOT_KEYS)
+            .map(Map.Entry::getKey)
             .toList(),
         partitions);
   }

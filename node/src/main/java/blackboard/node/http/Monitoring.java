@@ -4,21 +4,17 @@ import static blackboard.node.data.Documents.object;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.client.Client;
-import blackboard.core.control.Health;
 import blackboard.node.data.SpaceFigures;
 import blackboard.web.Call;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
 import blackboard.wire.Group;
-import blackboard.wire.control.ClusterMap;
-import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.NodeStatus;
 import blackboard.wire.space.SpaceSpec;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,23 +22,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
-/** The handlers that say how this node and the cluster are. None of them needs a majority. */
+/** The handlers that say how this node and the spaces are. None of them needs a majority. */
 final class Monitoring {
   /** How long a silent node or partition may hold up a report. */
   private static final Duration PATIENCE = Duration.ofMillis(1500);
 
-  /** A survey calls every node, so those who ask within this long share one. */
-  private static final long SURVEY_NANOS = 500_000_000;
-
   private final Client client;
   private final String nodeAddress;
   private final Executor workers;
-  private @Nullable CompletableFuture<Response> survey;
-  private long surveyNanos;
 
   Monitoring(Client client, String nodeAddress, Executor workers) {
     this.client = client;
@@ -73,12 +63,12 @@ final class Monitoring {
   }
 
   private CompletableFuture<NodeStatus> ownStatus() {
-    return status(nodeAddress)
+    return status(client, nodeAddress)
         .thenApply(
             status -> status.orElseThrow(() -> HttpError.unavailable("the node does not answer")));
   }
 
-  private CompletableFuture<Optional<NodeStatus>> status(String address) {
+  static CompletableFuture<Optional<NodeStatus>> status(Client client, String address) {
     return client
         .node(address, new NodeRequest.GetStatus())
         .orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
@@ -86,82 +76,6 @@ final class Monitoring {
             reply instanceof NodeReply.Status(NodeStatus status)
                 ? Optional.of(status)
                 : Optional.empty());
-  }
-
-  synchronized CompletableFuture<Response> cluster(Call call) {
-    if (survey == null || (survey.isDone() && System.nanoTime() - surveyNanos > SURVEY_NANOS)) {
-      surveyNanos = System.nanoTime();
-      survey =
-          client
-              .map()
-              .thenCompose(map ->
-                  all(map.members().stream().map(member -> status(member.address())).toList())
-                      .thenApplyAsync(
-                          statuses ->
-                              describe(
-                                  Health.of(
-                                      map, statuses.stream().flatMap(Optional::stream).toList())),
-                          workers));
-    }
-    return survey;
-  }
-
-  private static Response describe(Health health) {
-    Map<Integer, List<Object>> partitions = new HashMap<>();
-    for (Health.GroupHealth group : health.groups()) {
-      partitions
-          .computeIfAbsent(group.group().space(), _ -> new ArrayList<>())
-          .add(
-              object(
-                  "leader",
-                  group.leader(),
-                  "replicas",
-                  group.voters(),
-                  "problem",
-                  group.problem()));
-    }
-    ClusterMap map = health.map();
-    return Response.json(
-        object(
-            "healthy", health.healthy(),
-            "available", health.available(),
-            "problems", health.problems(),
-            "nodes",
-                map.members().stream()
-                    .map(member -> describe(member, health.nodes().get(member.id())))
-                    .toList(),
-            "spaces",
-                map.spaces().stream()
-                    .map(space ->
-                        object(
-                            "name",
-                            space.spec().name(),
-                            "partitions",
-                            partitions.getOrDefault(space.spec().id(), List.of())))
-                    .toList()));
-  }
-
-  private static Map<String, Object> describe(Member member, @Nullable NodeStatus status) {
-    Member.Profile profile = member.profile();
-    Map<String, Object> node =
-        object(
-            "id", member.id(),
-            "state", status == null ? "down" : member.draining() ? "draining" : "up",
-            "address", profile.address(),
-            "http", profile.http(),
-            "zone", profile.zone(),
-            "cores", profile.cores());
-    if (status != null) {
-      node.putAll(
-          object(
-              "cpu_seconds", status.cpuNanos() / 1e9,
-              "backlog", status.load().backlog(),
-              "replicas", status.replicas().size(),
-              "leading", led(status).count(),
-              "size_bytes",
-                  status.replicas().stream().mapToLong(NodeStatus.Replica::sizeBytes).sum()));
-    }
-    return node;
   }
 
   static Stream<Group> led(NodeStatus status) {

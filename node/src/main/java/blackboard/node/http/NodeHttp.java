@@ -84,6 +84,7 @@ public final class NodeHttp implements AutoCloseable {
 
   private Routes routes(String node) {
     var monitoring = new Monitoring(cluster.client(), node, workers);
+    var survey = new Survey(cluster.client(), workers);
     var admin = new SpaceAdmin(cluster, mayBlock);
     return new Routes()
         .translating(NodeHttp::translate)
@@ -113,7 +114,8 @@ public final class NodeHttp implements AutoCloseable {
         .post(SPACE + "/rules/{rule}/pause", call -> admin.pause(call, true))
         .post(SPACE + "/rules/{rule}/resume", call -> admin.pause(call, false))
         .get(SPACE + "/stats", inSpace(Monitoring::stats))
-        .get("/v1/cluster", monitoring::cluster)
+        .get("/v1/cluster", survey::cluster)
+        .get("/v1/cluster/map", survey::map)
         .get("/health", monitoring::health)
         .get("/ready", monitoring::readiness)
         .get("/metrics", monitoring::metrics)

@@ -3,9 +3,16 @@ import { drawRules } from "./graph.js";
 import { ask, bytes, count, element, fillTable, show } from "./page.js";
 
 const REFRESH_MS = 1000;
+// A refresh calls every node and every partition, so a large cluster is refreshed less often.
+const MS_PER_CALL = 2.5;
 const NODE_ROWS = 8;
+const HOT_KEY_ROWS = 5;
+const PROBLEM_LINES = 5;
 const MANY_TILES = 120;
+const FAINT_LOAD = 0.1;
 const PAGE_SIZE = 20;
+// A page of tuples takes a snapshot of every partition, which a large space must be asked for.
+const MOST_PARTITIONS_READ_UNASKED = 64;
 const CELL_LENGTH = 160;
 
 const byId = (id) => document.getElementById(id);
@@ -14,7 +21,9 @@ const pathOf = (space) => `/v1/spaces/${encodeURIComponent(space)}`;
 
 let program = null;
 let nextPage = null;
+let latestRead = null;
 let samples = new Map();
+let lastStats = null;
 
 /** How fast a running total rises, per second. A total that falls has started again. */
 function rate(key, total, scale = 1) {
@@ -24,27 +33,58 @@ function rate(key, total, scale = 1) {
   return last && total >= last.total ? ((total - last.total) * 1000) / (now - last.now) / scale : 0;
 }
 
+/**
+ * Each rule's tasks a second, or nothing at the first sight. Counts start again with a partition's
+ * leader, so only partitions that answered twice in one term are compared.
+ */
+function ruleRates(stats) {
+  const last = lastStats;
+  lastStats = { partitions: stats.partitions, now: performance.now() };
+  if (!last) return null;
+  const seconds = (lastStats.now - last.now) / 1000;
+  const rates = new Map();
+  stats.partitions.forEach((each, i) => {
+    const before = last.partitions[i];
+    if (!before?.answered || before.term !== each.term) return;
+    const earlier = new Map(Object.entries(before.fired_by_rule));
+    for (const [rule, fired] of Object.entries(each.fired_by_rule)) {
+      const more = Math.max(0, fired - (earlier.get(rule) ?? 0));
+      rates.set(rule, (rates.get(rule) ?? 0) + more / seconds);
+    }
+  });
+  return rates;
+}
+
 function fillTiles(id, tiles) {
+  const busiest = Math.max(FAINT_LOAD, ...tiles.map((tile) => tile.busy));
   const box = byId(id);
   box.classList.toggle("many", tiles.length > MANY_TILES);
   while (box.children.length > tiles.length) box.lastChild.remove();
   tiles.forEach((tile, i) => {
     const span = box.children[i] ?? box.appendChild(element("span"));
     Object.assign(span, { textContent: tile.label, title: tile.title, className: tile.state });
-    span.style.setProperty("--busy", Math.min(1, tile.busy));
+    span.style.setProperty("--busy", tile.busy / busiest);
   });
 }
 
-function showCluster(cluster) {
+function showPill(state, words) {
+  Object.assign(byId("health"), { className: `pill ${state}`, textContent: words });
+}
+
+function showHealth(cluster) {
   const [state, words] = cluster.healthy
     ? ["good", "healthy"]
     : cluster.available
       ? ["warn", "degraded"]
       : ["bad", "partly unavailable"];
-  Object.assign(byId("health"), { className: `pill ${state}`, textContent: words });
-  byId("problems").replaceChildren(
-    ...cluster.problems.slice(0, 5).map((text) => element("li", text)),
-  );
+  showPill(state, words);
+  const lines = cluster.problems.slice(0, PROBLEM_LINES);
+  if (cluster.problems.length > lines.length)
+    lines.push(`and ${cluster.problems.length - lines.length} more; see cluster status`);
+  byId("problems").replaceChildren(...lines.map((text) => element("li", text)));
+}
+
+function showNodes(cluster) {
   const nodes = cluster.nodes.map((node) => ({
     ...node,
     used: rate(`node ${node.id}`, node.cpu_seconds),
@@ -75,12 +115,14 @@ function showCluster(cluster) {
         node.id,
         node.address,
         node.state,
-        ...(node.state === "down" ? ["", "", ""] : figures(node)),
+        ...("leading" in node ? figures(node) : ["", "", ""]),
       ]),
   );
 }
 
-function showSpaces(cluster, chosen) {
+/** Returns the space that is chosen, if there is any. */
+function showSpaces(cluster) {
+  const chosen = cluster.spaces.find((each) => each.name === chosenSpace()) ?? cluster.spaces[0];
   const links = cluster.spaces.map(({ name }) => {
     const link = element("a", name);
     link.href = `#${new URLSearchParams({ space: name })}`;
@@ -90,6 +132,7 @@ function showSpaces(cluster, chosen) {
   show(byId("spaces"), links);
   byId("no-space").hidden = Boolean(chosen);
   for (const section of document.querySelectorAll(".space")) section.hidden = !chosen;
+  return chosen;
 }
 
 function showFigures(stats, rules) {
@@ -116,14 +159,19 @@ function showFigures(stats, rules) {
     : "Every partition is quiet.";
 }
 
-function showPartitions(stats, placements) {
-  const tiles = stats.partitions.map((each, i) => {
-    const { leader, replicas, problem } = placements[i];
-    const busy = rate(`busy ${i}`, each.busy_nanos, 1e9);
-    const details = `leader ${leader || "none"}, replicas ${replicas.join(", ")}, ${Math.round(busy * 100)}% busy, ${bytes(each.size_bytes)}`;
+function showPartitions(placements, stats) {
+  const tiles = placements.map(({ leader, replicas, problem }, i) => {
+    const each = stats?.partitions[i];
+    const busy = each?.answered ? rate(`busy ${i}`, each.busy_nanos, 1e9) : 0;
+    const notes = [
+      `Partition ${i}: leader ${leader || "none"}, replicas ${replicas.join(", ")}`,
+      each?.answered && `${Math.round(busy * 100)}% busy, ${bytes(each.size_bytes)}`,
+      problem,
+      each?.waits_for,
+    ];
     return {
       label: i,
-      title: [`Partition ${i}: ${details}`, problem, each.waits_for].filter(Boolean).join("; "),
+      title: notes.filter(Boolean).join("; "),
       state: !leader ? "bad" : problem ? "warn" : "",
       busy,
     };
@@ -150,7 +198,15 @@ function showParked(parked) {
     task.error,
     element("nobr", action(task, "retry"), action(task, "discard")),
   ]);
-  fillTable(byId("parked"), ["rule", "trigger", "error", ""], rows, "No task has failed.");
+  const none = parked.total ? "Listed once every partition answers." : "No task has failed.";
+  fillTable(byId("parked"), ["rule", "trigger", "error", ""], rows, none);
+}
+
+function showHotKeys(keys) {
+  const rows = keys
+    .slice(0, HOT_KEY_ROWS)
+    .map((key) => [key.type, key.key, key.partition, `${Math.round(key.share * 100)}%`]);
+  fillTable(byId("hot"), ["type", "key", "partition", "share"], rows, "No key stands out.");
 }
 
 async function showSpace(space) {
@@ -160,12 +216,13 @@ async function showSpace(space) {
   program = latest;
   if (changed) {
     samples = new Map();
+    lastStats = null;
     byId("type").replaceChildren(...program.types.map((type) => element("option", type.name)));
     chooseType();
   }
+  const rates = ruleRates(stats);
   const rules = program.rules.map((rule) => {
     const figures = stats.rules.find((each) => each.name === rule.name) ?? {
-      fired: 0,
       backlog: 0,
       blocked: 0,
       emits: [],
@@ -173,17 +230,14 @@ async function showSpace(space) {
     return {
       ...rule,
       ...figures,
-      rate: rate(`rule ${rule.name}`, figures.fired),
+      rate: rates ? (rates.get(rule.name) ?? 0) : Number.NaN,
       paused: program.paused_rules.includes(rule.name),
     };
   });
   showFigures(stats, rules);
   drawRules(byId("graph"), program.types, stats.tuples, rules);
-  showPartitions(stats, space.partitions);
-  const hot = stats.hot_keys
-    .slice(0, 5)
-    .map((key) => [key.type, key.key, key.partition, `${Math.round(key.share * 100)}%`]);
-  fillTable(byId("hot"), ["type", "key", "partition", "share"], hot, "No key stands out.");
+  showPartitions(space.partitions, stats);
+  showHotKeys(stats.hot_keys);
   const listable = stats.parked > 0 && stats.partitions.every((each) => each.answered);
   showParked(
     listable ? await ask(`${path}/parked?max_tasks=5`) : { total: stats.parked, tasks: [] },
@@ -207,7 +261,14 @@ function chooseType() {
     }),
   );
   byId("filters").replaceChildren(...inputs);
-  browse(templateUrl("", "page_size"));
+  if (program.partitions <= MOST_PARTITIONS_READ_UNASKED) browse(templateUrl("", "page_size"));
+  else clearTuples("Press Read. With the key filled in, it asks only that key's partition.");
+}
+
+function clearTuples(words) {
+  latestRead = null;
+  fillTable(byId("tuples"), [], [], words);
+  byId("next").hidden = true;
 }
 
 function templateUrl(verb, limit) {
@@ -219,7 +280,11 @@ function templateUrl(verb, limit) {
 async function browse(url, explained = false) {
   const names = chosenType().fields.map((field) => field.name);
   const values = (tuple) => names.map((name) => cell(tuple[name]));
-  const page = await ask(url).catch((error) => ({ tuples: [], failure: error.message }));
+  clearTuples("Reading…");
+  const read = ask(url).catch((error) => ({ tuples: [], failure: error.message }));
+  latestRead = read;
+  const page = await read;
+  if (read !== latestRead) return;
   const rows = page.tuples.map((each) =>
     explained ? [...values(each.tuple), each.reasons.join("; ")] : values(each),
   );
@@ -233,18 +298,47 @@ async function browse(url, explained = false) {
   byId("next").hidden = !nextPage;
 }
 
+/** Shows everything once, and returns how many calls that took inside the cluster. */
 async function refresh() {
-  try {
-    const cluster = await ask("/v1/cluster");
-    const space = cluster.spaces.find((each) => each.name === chosenSpace()) ?? cluster.spaces[0];
-    showCluster(cluster);
-    showSpaces(cluster, space);
-    if (space) await showSpace(space);
-  } catch (error) {
-    Object.assign(byId("health"), { className: "pill bad", textContent: "out of date" });
-    byId("problems").replaceChildren(element("li", error.message));
+  const cluster = await ask("/v1/cluster");
+  showHealth(cluster);
+  showNodes(cluster);
+  const space = showSpaces(cluster);
+  if (space) await showSpace(space);
+  return cluster.nodes.length + (space?.partitions.length ?? 0);
+}
+
+function showFailure(error) {
+  showPill("bad", "out of date");
+  byId("problems").replaceChildren(element("li", error.message));
+  return 0;
+}
+
+/** Asking a thousand nodes takes seconds, so the first picture is from this node's own map. */
+async function outline() {
+  const map = await ask("/v1/cluster/map");
+  showPill("", `asking ${map.nodes.length.toLocaleString("en")} nodes`);
+  showNodes(map);
+  showPartitions(showSpaces(map)?.partitions ?? []);
+}
+
+/** Waits for so long, or until the user chooses another space or comes back to the page. */
+function pause(ms) {
+  return new Promise((resolve) => {
+    setTimeout(resolve, ms);
+    window.onhashchange = document.onvisibilitychange = resolve;
+  });
+}
+
+async function start() {
+  await outline().catch(showFailure);
+  for (;;) {
+    const shown = program;
+    const calls = document.hidden ? 0 : await refresh().catch(showFailure);
+    // Rates need a second sight, which comes soon.
+    const first = shown?.name !== program?.name;
+    await pause(Math.max(REFRESH_MS, first ? 0 : calls * MS_PER_CALL));
   }
-  setTimeout(refresh, REFRESH_MS);
 }
 
 byId("type").onchange = chooseType;
@@ -257,4 +351,4 @@ byId("browse").onsubmit = (event) => {
 byId("partition-tiles").onpointerover = (event) => {
   if (event.target.title) byId("partition").textContent = event.target.title;
 };
-refresh();
+start();

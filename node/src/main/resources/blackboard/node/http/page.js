@@ -1,7 +1,7 @@
 // What the dashboard's parts share: requests, numbers and tables.
 const compact = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 
-export const count = (value) => compact.format(Math.round(value));
+export const count = (value) => (Number.isNaN(value) ? "…" : compact.format(Math.round(value)));
 
 export function bytes(value) {
   const power = Math.min(4, Math.floor(Math.log10(Math.max(1, value)) / 3));

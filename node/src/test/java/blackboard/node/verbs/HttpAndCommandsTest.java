@@ -14,6 +14,7 @@ import java.net.http.HttpResponse;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -230,7 +231,21 @@ class HttpAndCommandsTest extends OnCluster {
     assertThat(counted).isEqualTo(100);
     assertThat(get(url(1, space) + "/stats").json().at("/tuples/Note").asLong()).isEqualTo(100);
     assertThat(get(nodes.http(1).orElseThrow() + "/v1/cluster").json().get("nodes")).hasSize(3);
+    assertThat(get(nodes.http(1).orElseThrow() + "/v1/cluster/map").json().findValues("state"))
+        .extracting(state -> state.asString())
+        .containsExactly("up", "up", "up");
     assertThat(get(nodes.http(1).orElseThrow() + "/").ok()).contains("dashboard.js");
+  }
+
+  @Test
+  void theOnlyKeyOfAnIdlePartitionIsNotTheHottest() throws Exception {
+    Space space = deploy(new Workshop());
+    space.write(LongStream.range(0, 64).mapToObj(at -> new Workshop.Hop(at, at, 1)).toList());
+    space.await(LONG);
+    space.write(LongStream.range(0, 5000).mapToObj(id -> new Workshop.Hop(7, id, 1)).toList());
+    space.await(LONG);
+    assertThat(get(url(1, space) + "/stats").json().at("/hot_keys/0/key").asString())
+        .isEqualTo("7");
   }
 
   private static String run(int exit, String... words) {
