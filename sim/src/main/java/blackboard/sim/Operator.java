@@ -9,20 +9,20 @@ import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.core.control.Health;
 import blackboard.core.control.Removal;
+import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.NodeStatus;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Does what an operator does to a cluster, through a real client, as the commands would. */
 final class Operator {
-  private static final int STUCK_SECONDS = 20;
-
   private final World world;
   private final SimCluster cluster;
   private final SimClients clients;
@@ -95,51 +95,41 @@ final class Operator {
   void remove(SimNode lost) {
     cluster.markDrained(lost.id());
     requests.add(askToDrain(lost));
-    world.timeline().after(world.dice().spread(SECONDS / 4, 2 * SECONDS), () -> abandon(lost, 0));
+    world
+        .timeline()
+        .after(world.dice().spread(SECONDS / 4, 2 * SECONDS), () -> abandon(lost, new HashSet<>()));
   }
 
-  private void abandon(SimNode lost, int stuckSeconds) {
-    // The command refuses a node that answers, and says to stop it if some group still waits.
-    boolean stuck =
-        lost.isRunning() && plan(lost).filter(it -> !it.waiting().isEmpty()).isPresent();
-    if (stuck && stuckSeconds >= STUCK_SECONDS) {
-      world.coverage().count("control: a half-removed node was stopped again");
-      lost.destroy();
-    }
-    if (!lost.isRunning()) {
-      tellWaitingGroups(lost);
-    }
-    if (cluster.map().orElseThrow().member(lost.id()).isPresent()) {
-      world.timeline().after(SECONDS, () -> abandon(lost, stuck ? stuckSeconds + 1 : 0));
-    }
-  }
-
-  private Optional<Removal> plan(SimNode lost) {
+  private void abandon(SimNode lost, Set<Group> told) {
     List<NodeStatus> statuses =
         cluster.nodes().stream().flatMap(node -> node.status().stream()).toList();
-    return cluster.liveMap().map(map -> Removal.plan(Health.of(map, statuses), List.of(lost.id())));
+    List<Integer> gone = List.of(lost.id());
+    cluster
+        .liveMap()
+        .map(map -> Health.of(map, statuses))
+        .map(health ->
+            health.nodes().containsKey(lost.id())
+                ? Removal.resume(health, gone, told)
+                : Removal.plan(health, gone))
+        .ifPresent(removal -> tell(lost, removal, told));
+    if (cluster.map().orElseThrow().member(lost.id()).isPresent()) {
+      world.timeline().after(SECONDS, () -> abandon(lost, told));
+    }
   }
 
   /**
    * Always accepts the risk to saved data. The lost disk is the only bad one, so nothing may in
    * fact be lost.
    */
-  private void tellWaitingGroups(SimNode lost) {
-    plan(lost)
-        .ifPresent(removal -> {
-          world.coverage().add("control: a group gave up a lost node", removal.waiting().size());
-          for (int node : removal.survivors()) {
-            world.note(
-                "node "
-                    + node
-                    + " is told that "
-                    + lost
-                    + " is gone from "
-                    + removal.waitingGroups());
-            var abandon = new NodeRequest.Abandon(List.of(lost.id()), removal.waiting());
-            var _ = clients.operator().node(cluster.node(node).address(), abandon);
-          }
-        });
+  private void tell(SimNode lost, Removal removal, Set<Group> told) {
+    world.coverage().add("control: a group gave up a lost node", removal.waiting().size());
+    told.addAll(removal.waitingGroups());
+    for (int node : removal.survivors()) {
+      world.note(
+          "node " + node + " is told that " + lost + " is gone from " + removal.waitingGroups());
+      var abandon = new NodeRequest.Abandon(List.of(lost.id()), removal.waiting());
+      var _ = clients.operator().node(cluster.node(node).address(), abandon);
+    }
   }
 
   /** Creates another space, and soon drops it. */

@@ -60,6 +60,31 @@ public record Removal(
     return new Removal(waiting, List.copyOf(survivors), risky, obstacles);
   }
 
+  /**
+   * What is left of a removal once some of its nodes have come back. A group takes back a node that
+   * has its best log. Any other that was told, and still has no leader, is told again: a survivor
+   * may have lost the word, and the node holds nothing that the survivors lack.
+   */
+  public static Removal resume(Health health, Collection<Integer> gone, Collection<Group> told) {
+    Health without =
+        Health.of(
+            health.map(),
+            health.nodes().values().stream().filter(it -> !gone.contains(it.node())).toList());
+    Removal all = plan(without, gone);
+    List<BestLog> waiting =
+        health.groups().stream()
+            .filter(group -> told.contains(group.group()) && group.mayWaitFor(gone))
+            // Or they could elect one of themselves, beside the survivors' leader.
+            .filter(group ->
+                2 * group.answering().stream().filter(gone::contains).count()
+                    <= group.voters().size())
+            .map(GroupHealth::bestLog)
+            .filter(all.waiting::contains)
+            .toList();
+    return new Removal(
+        waiting, waiting.isEmpty() ? List.of() : all.survivors, List.of(), List.of());
+  }
+
   public List<Group> waitingGroups() {
     return waiting.stream().map(BestLog::group).toList();
   }

@@ -99,7 +99,8 @@ final class Elections {
     silent = List.of();
   }
 
-  void termChanged() {
+  /** Drops the votes so far, and stands later unless a leader is found first. */
+  void countAfresh() {
     poll = null;
     trial = null;
     standAfter(GRACE_MILLIS + environment.random(GRACE_MILLIS));

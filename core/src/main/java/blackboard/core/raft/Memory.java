@@ -88,6 +88,10 @@ final class Memory {
     save(saved.withGone(Stream.concat(gone().stream(), Stream.of(node)).toList()).withFloor(0));
   }
 
+  void takeBack(int node) {
+    save(saved.withGone(gone().stream().filter(other -> other != node).toList()));
+  }
+
   /** Forgets the gone voters that the group has removed. */
   void forgetGoneOutside(Members members) {
     if (!gone().stream().allMatch(members::contains)) {

@@ -202,7 +202,8 @@ public final class Raft {
 
   /**
    * Stops listening to a voter and waiting for it, on an operator's word that it is gone. The term
-   * and index are those at the end of the latest log among the survivors.
+   * and index are those at the end of the latest log among the survivors. The voter is taken back
+   * if it returns before the group has gone on without it.
    */
   public void declareGone(int node, long bestTerm, long bestIndex) {
     elections.learnOfBestLog(bestTerm, bestIndex);
@@ -225,7 +226,12 @@ public final class Raft {
 
   public void receive(int from, Message message) {
     if (gone().contains(from)) {
-      return;
+      if (leader() != 0 || !showsNoLostEntries(message)) {
+        return;
+      }
+      // Others may not have been told, and wait for its vote while it waits for this replica's.
+      memory.takeBack(from);
+      elections.countAfresh();
     }
     environment.flushSoon();
     switch (message) {
@@ -331,7 +337,7 @@ public final class Raft {
     if (leader != null) {
       stepDown();
       sendToMembers(new NotLeading(term()));
-      elections.termChanged();
+      elections.countAfresh();
     }
   }
 
@@ -358,7 +364,7 @@ public final class Raft {
       stepDown();
       follower = null;
       memory.enterTerm(term);
-      elections.termChanged();
+      elections.countAfresh();
     }
     return term == term();
   }
@@ -427,6 +433,20 @@ public final class Raft {
         send(member.node(), message);
       }
     }
+  }
+
+  /**
+   * Whether a gone voter's message shows that the group has not overwritten what that voter may
+   * take to be committed. Doing so needs a later term's entry on every voter that is left, and then
+   * its log would neither be ahead of this one, nor a part of it, nor win it an election.
+   */
+  private boolean showsNoLostEntries(Message message) {
+    long lastTerm = log.term(log.lastIndex());
+    return (message instanceof Append append && append.term() >= term())
+        || (message instanceof AskVote ask
+            && (ask.lastTerm() >= lastTerm
+                || (ask.lastIndex() >= log.firstIndex()
+                    && holds(ask.lastIndex(), ask.lastTerm()))));
   }
 
   /** Takes a node for the leader of a term, unless that term is over. */

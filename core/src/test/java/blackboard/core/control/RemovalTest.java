@@ -74,6 +74,24 @@ class RemovalTest {
     assertThat(removal.waiting()).containsExactly(new NodeRequest.BestLog(Group.CONTROL, 4, 5));
   }
 
+  @Test
+  void afterTheNodesReturnAGroupIsToldAgainOnlyIfItHadBeenAndASurvivorHasTheBestLog() {
+    assertThat(resume(5, List.of(Group.CONTROL)).waitingGroups()).containsExactly(Group.CONTROL);
+    assertThat(resume(5, List.of(Group.CONTROL)).survivors()).containsExactly(1, 3);
+    assertThat(resume(6, List.of(Group.CONTROL)).waiting()).isEmpty();
+    assertThat(resume(5, List.of()).waiting()).isEmpty();
+  }
+
+  private Removal resume(long returnersLastIndex, List<Group> told) {
+    List<Integer> voters = List.of(1, 2, 3);
+    List<NodeStatus> statuses =
+        List.of(
+            status(1, replica(true, 5, voters)),
+            status(2, replica(false, returnersLastIndex, voters)),
+            status(3, replica(false, 4, voters)));
+    return Removal.resume(Health.of(map, statuses), GONE, told);
+  }
+
   private Removal plan(NodeStatus... statuses) {
     return Removal.plan(Health.of(map, List.of(statuses)), GONE);
   }

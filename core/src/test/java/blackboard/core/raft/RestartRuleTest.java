@@ -276,6 +276,50 @@ class RestartRuleTest {
     assertThat(second.raft.isEstablished()).isTrue();
   }
 
+  @Test
+  void aGoneVoterThatReturnsBeforeAllWereToldIsTakenBackWithWhatItSaved() {
+    Stage stage = ledByFirst(3);
+    stage.node(1).write("a");
+    stage.pass(1, 2);
+    stage.node(1).write("b");
+    stage.loseAll();
+    List.of(1, 2, 3).forEach(id -> stage.node(id).reboot());
+    stage.node(3).raft.declareGone(1, 0, 0);
+
+    stage.pass(1, 2, 3);
+    stage.pass(1, 2, 3);
+    assertThat(stage.node(3).committed()).containsExactly("a", "b");
+  }
+
+  @Test
+  void aGoneVoterThatStillLeadsIsFollowedAgain() {
+    Stage stage = ledByFirst(3);
+    stage.node(3).raft.declareGone(1, 0, 0);
+    stage.node(1).write("a");
+    stage.pass(1, 2, 3);
+    assertThat(stage.node(3).committed()).containsExactly("a");
+  }
+
+  @Test
+  void aGoneVoterIsNotTakenBackOnceTheGroupHasGoneOnWithoutWhatItSaved() {
+    Stage stage = ledByFirst(3);
+    stage.node(1).write("lost");
+    stage.pass(1, 2);
+    stage.loseAll();
+    stage.wipe(2);
+    List.of(2, 3).forEach(id -> stage.node(id).raft.declareGone(1, 0, 0));
+    stage.node(3).fireTimers();
+    stage.exchange(letter -> letter.to() != 1 && stage.node(3).raft.commitIndex() < 2);
+    stage.loseAll();
+    List.of(1, 2, 3).forEach(id -> stage.node(id).reboot());
+    assertThat(stage.node(2).raft.members().voters()).contains(1);
+
+    stage.node(1).fireTimers();
+    stage.talk(1, 2, 3);
+    assertThat(List.of(stage.node(2).raft.gone(), stage.node(3).raft.gone()))
+        .containsOnly(List.of(1));
+  }
+
   private static void moveAwayBehindTheBackOf(Stage stage, int stale, int leader, int other) {
     List.of(4, 5, 6).forEach(stage::join);
     stage.node(leader).raft.place(1, List.of(4, 5, 6));

@@ -12,7 +12,9 @@ import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 
@@ -28,6 +30,7 @@ final class Moves {
 
   private final Probe probe;
   private final Consumer<String> progress;
+  private final Set<Group> told = new HashSet<>();
 
   Moves(Probe probe, Consumer<String> progress) {
     this.probe = probe;
@@ -118,10 +121,7 @@ final class Moves {
         throw new CommandException("node " + node + " is not a member of the cluster");
       }
       if (health.nodes().containsKey(node)) {
-        throw new CommandException(
-            "node "
-                + node
-                + " is running; use 'cluster drain' instead, or stop it to finish an earlier removal");
+        throw new CommandException("node " + node + " is running; use 'cluster drain' instead");
       }
     }
     Removal first = Removal.plan(health, nodes);
@@ -138,20 +138,25 @@ final class Moves {
                 .ifPresent(now -> free(now, nodes, acceptLoss, "the removal is unfinished")));
   }
 
-  /** Tells the groups that wait for some nodes that they are gone. */
+  /** Tells the groups that wait for some nodes that they are gone. One that is back is drained. */
   private void free(Health health, List<Integer> nodes, boolean acceptLoss, String ifRefused) {
-    if (nodes.stream().anyMatch(health.nodes()::containsKey)) {
-      throw new CommandException(
-          ifRefused + ": a node has come back; stop it and run this command again");
-    }
-    Removal removal = Removal.plan(health, nodes);
+    List<Integer> silent = nodes.stream().filter(n -> !health.nodes().containsKey(n)).toList();
+    Removal removal = Removal.plan(health, silent);
     if (!removal.risky().isEmpty() && !acceptLoss) {
       throw new CommandException(
           ("%s: removing %s could lose saved data of %s. If the data folder can be had at all, start"
                   + " the node instead; otherwise add --accept-data-loss")
-              .formatted(ifRefused, Health.name(nodes), health.describe(removal.risky())));
+              .formatted(ifRefused, Health.name(silent), health.describe(removal.risky())));
     }
     removal.obstacles().stream().findFirst().ifPresent(progress);
+    tell(health, silent, removal);
+    if (!silent.equals(nodes)) {
+      tell(health, nodes, Removal.resume(health, nodes, told));
+    }
+  }
+
+  private void tell(Health health, List<Integer> nodes, Removal removal) {
+    told.addAll(removal.waitingGroups());
     var abandon = new NodeRequest.Abandon(nodes, removal.waiting());
     for (int node : removal.survivors()) {
       String address = health.map().member(node).orElseThrow().address();
