@@ -27,6 +27,11 @@ final class Partitions {
   private static final Codec<Request> REQUESTS = Codec.of(Request.class);
   private static final Codec<Reply> REPLIES = Codec.of(Reply.class);
 
+  /**
+   * Long enough for a new client to connect to a thousand nodes, or a busy follower to catch up.
+   */
+  private static final long TELL_MILLIS = 10_000;
+
   final Network network;
   final RandomGenerator random;
   final int space;
@@ -87,7 +92,13 @@ final class Partitions {
             .map(Placement::holders)
             .orElse(List.of());
     for (int node : holders) {
-      var _ = send(partition, new Router.ReplicaAt(node), request, 0, Math.min(timeoutMillis, 500));
+      var _ =
+          send(
+              partition,
+              new Router.ReplicaAt(node),
+              request,
+              0,
+              Math.min(timeoutMillis, TELL_MILLIS));
     }
     return read(partition, request, Reply.class, timeoutMillis);
   }

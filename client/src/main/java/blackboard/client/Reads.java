@@ -27,6 +27,10 @@ final class Reads {
   private static final long PIN_MILLIS = 70_000;
 
   private static final long REPIN_MILLIS = 10_000;
+
+  /** A read that lasts longer pins its version, well before the replicas would drop it. */
+  private static final long UNPINNED_MILLIS = 300;
+
   private static final int PAGE_BYTES = 8 << 20;
 
   /** A peek whose reply is smaller than this was not cut short for its size. */
@@ -124,35 +128,22 @@ final class Reads {
             .toList());
   }
 
-  /** Reads a fresh snapshot. Most reads end before it is dropped, so only a second try pins it. */
+  /** Reads a fresh snapshot. Most reads are over so soon that they need not pin it. */
   <T> CompletableFuture<T> onSnapshot(
       int first, int end, long timeoutMillis, LongFunction<CompletableFuture<T>> read) {
-    CompletableFuture<T> result =
-        fresh(timeoutMillis).thenCompose(fresh -> read.apply(fresh.version()));
+    LongFunction<CompletableFuture<T>> afresh =
+        unpinnedMillis ->
+            fresh(timeoutMillis)
+                .thenCompose(fresh ->
+                    new Hold(fresh.version(), first, end, timeoutMillis)
+                        .during(unpinnedMillis, () -> read.apply(fresh.version())));
+    CompletableFuture<T> result = afresh.apply(UNPINNED_MILLIS);
     for (int i = 1; i < SNAPSHOT_TRIES; i++) {
       result =
           result.exceptionallyCompose(failure ->
-              Futures.isRefusal(failure, Reason.EXPIRED)
-                  ? fresh(timeoutMillis)
-                      .thenCompose(
-                          fresh -> pinned(fresh.version(), first, end, timeoutMillis, read))
-                  : failedFuture(failure));
+              Futures.isRefusal(failure, Reason.EXPIRED) ? afresh.apply(0) : failedFuture(failure));
     }
     return result;
-  }
-
-  private <T> CompletableFuture<T> pinned(
-      long version,
-      int first,
-      int end,
-      long timeoutMillis,
-      LongFunction<CompletableFuture<T>> read) {
-    long holder = partitions.random.nextLong();
-    return pin(version, holder, first, end, PIN_MILLIS, timeoutMillis)
-        .thenCompose(_ -> read.apply(version))
-        .whenComplete((_, _) -> {
-          var _ = pin(version, holder, first, end, 0, timeoutMillis);
-        });
   }
 
   CompletableFuture<Long> count(Search search, long timeoutMillis) {
@@ -227,9 +218,13 @@ final class Reads {
       Search search, Tokens.ScanCursor from, int most, long timeoutMillis) {
     CompletableFuture<Slice> early = readAhead.remove(new PageOrder(search.identity(), from, most));
     CompletableFuture<Slice> page =
-        early == null || early.isCompletedExceptionally()
-            ? page(search, from, most, timeoutMillis)
-            : early;
+        new Hold(from.version(), from.partition(), search.end(), timeoutMillis)
+            .during(
+                REPIN_MILLIS,
+                () ->
+                    early == null || early.isCompletedExceptionally()
+                        ? page(search, from, most, timeoutMillis)
+                        : early);
     return page.thenApply(slice -> {
       if (slice.next().isPresent()
           && readAhead.size() < MAX_PAGES_AHEAD
@@ -266,6 +261,49 @@ final class Reads {
 
   private static long bytes(List<Found> found) {
     return found.stream().mapToLong(each -> each.bytes().length).sum();
+  }
+
+  /** Keeps a version at some partitions for as long as a read of it goes on. */
+  private final class Hold {
+    private final long holder = partitions.random.nextLong();
+    private final long version;
+    private final int first;
+    private final int end;
+    private final long timeoutMillis;
+    private boolean pinned;
+    private boolean over;
+
+    Hold(long version, int first, int end, long timeoutMillis) {
+      this.version = version;
+      this.first = first;
+      this.end = end;
+      this.timeoutMillis = timeoutMillis;
+    }
+
+    <T> CompletableFuture<T> during(long unpinnedMillis, Supplier<CompletableFuture<T>> read) {
+      if (unpinnedMillis == 0) {
+        renew();
+      } else {
+        partitions.network.schedule(unpinnedMillis, this::renew);
+      }
+      return read.get()
+          .whenComplete((_, _) -> {
+            over = true;
+            if (pinned) pinFor(0);
+          });
+    }
+
+    private void renew() {
+      if (over) return;
+      pinned = true;
+      pinFor(PIN_MILLIS);
+      partitions.network.schedule(REPIN_MILLIS, this::renew);
+    }
+
+    /** The read itself finds out if a partition that it needs has lost the version. */
+    private void pinFor(long millis) {
+      var _ = pin(version, holder, first, end, millis, timeoutMillis);
+    }
   }
 
   /**
