@@ -308,6 +308,11 @@ final class Auditor {
       public void answerConfirmed(Caller caller, byte[] body) {
         leadership.answerConfirmed(caller, body);
       }
+
+      @Override
+      public void whenConfirmed(Runnable job) {
+        leadership.whenConfirmed(job);
+      }
     }
   }
 }

@@ -2,41 +2,24 @@ package blackboard.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import blackboard.api.Program;
-import blackboard.api.Rules;
+import blackboard.client.Match;
+import blackboard.core.host.Limits;
+import blackboard.core.machine.Caller;
+import blackboard.core.machine.Machine;
+import blackboard.wire.Group;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.control.NodeStatus;
+import blackboard.wire.space.Request;
+import java.time.Duration;
 import java.util.List;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** What a space of many partitions must not pay for each of them. */
 class ManyPartitionsTest {
   private static final int PARTITIONS = 100;
-
-  /** Each walker visits a new key at each step, and in runs each step is a stage. */
-  private record Walk(boolean inRuns, int steps) implements Program {
-    record Walker(long key, int step) {}
-
-    record Arrived(long key) {}
-
-    @Override
-    public void define(Rules rules) {
-      var keys = rules.hashed(Long.class);
-      var walkers = rules.bag(Walker.class, keys, Walker::key);
-      var arrived = rules.bag(Arrived.class, keys, Arrived::key);
-      var rule = rules.rule("step", walkers);
-      if (inRuns) {
-        rules.inRuns();
-        rule = rule.stage(Walker::step);
-      }
-      rule.fire((walker, out) -> {
-        if (walker.step < steps) {
-          out.emit(walkers, new Walker(walker.key * 31 + 7, walker.step + 1));
-        } else {
-          out.emit(arrived, new Arrived(walker.key));
-        }
-      });
-    }
-  }
 
   @Test
   void idlePartitionsAreNotToldOfStages() {
@@ -70,6 +53,89 @@ class ManyPartitionsTest {
 
     assertThat(script.await(script.space.freshVersion()).version()).isGreaterThan(before);
     assertThat(script.world.timeline().nanos() - began).isGreaterThan(2 * Timeline.SECONDS);
+  }
+
+  @Test
+  void anAwaitCostsEachPartitionAFewPostsAndNoEntry() {
+    Script script = new Script(3, PARTITIONS, new Walk(false, 0));
+    script.runFor(Timeline.SECONDS);
+    long entries = entries(script);
+    long posts = script.world.coverage().of(Auditor.TREE_POSTS);
+    script.finish();
+    script.runFor(Timeline.SECONDS);
+    assertThat(entries(script)).isEqualTo(entries);
+    // A question, an answer, and word that nobody waits any more.
+    assertThat(script.world.coverage().of(Auditor.TREE_POSTS) - posts)
+        .isEqualTo(3L * (PARTITIONS - 1));
+  }
+
+  @Test
+  void aQuietLeaderThatMayBeDeposedDoesNotEndAnAwait() {
+    assertThat(finishesWithALeaderInDoubt((_, machine) -> machine)).isFalse();
+    assertThat(finishesWithALeaderInDoubt(ManyPartitionsTest::neverConfirmed)).isTrue();
+  }
+
+  private static Machine neverConfirmed(World world, Machine machine) {
+    return PlantedBugsTest.leading(machine, "whenConfirmed", job -> ((Runnable) job[0]).run());
+  }
+
+  private static boolean finishesWithALeaderInDoubt(BiFunction<World, Machine, Machine> tamper) {
+    Script script = new Script(5, 5, new Walk(false, 0), Limits.forHeap(1L << 30), tamper);
+    script.finish();
+    SimNode root = script.leader(script.partition(0));
+    Group group =
+        IntStream.range(1, 5)
+            .mapToObj(script::partition)
+            .filter(it -> !script.placement(it).holds(root.id()))
+            .findFirst()
+            .orElseThrow();
+    SimNode leader = script.leader(group);
+    List<String> followers =
+        script.placement(group).replicas().stream()
+            .filter(id -> id != leader.id())
+            .map(id -> script.cluster.node(id).address())
+            .toList();
+    // It still hears the question and can answer it, but cannot know that it leads.
+    script.world.network().cut(followers, List.of(leader.address()));
+    return script.await(script.space.await(Duration.ofMillis(300))).finished();
+  }
+
+  @Test
+  void aScanThatTakesMinutesOutlastsManyNewerVersions() {
+    Script script =
+        new Script(
+            3, 20, new Walk(false, 0), Limits.forHeap(1L << 30), ManyPartitionsTest::slowToScan);
+    var tuples = LongStream.range(0, 100).mapToObj(Walk.Arrived::new).toList();
+    script.await(script.space.write(tuples));
+    long began = script.world.timeline().nanos();
+    var scan = script.space.readAll(Match.of(Walk.Arrived.class));
+    while (!scan.isDone()) {
+      script.runFor(2 * Timeline.SECONDS);
+      script.await(script.space.freshVersion());
+    }
+    assertThat(scan.join()).hasSameElementsAs(tuples);
+    assertThat(script.world.timeline().nanos() - began).isGreaterThan(100 * Timeline.SECONDS);
+  }
+
+  private static Machine slowToScan(World world, Machine machine) {
+    return PlantedBugsTest.replace(
+        Machine.class,
+        machine,
+        "read",
+        call -> {
+          byte[] body = (byte[]) call[1];
+          boolean slow = Codec.of(Request.class).decode(body) instanceof Request.Scan;
+          world
+              .timeline()
+              .after(slow ? 30 * Timeline.SECONDS : 0, () -> machine.read((Caller) call[0], body));
+        });
+  }
+
+  private static long entries(Script script) {
+    return script.cluster.nodes().stream()
+        .flatMap(node -> node.status().orElseThrow().replicas().stream())
+        .mapToLong(NodeStatus.Replica::lastIndex)
+        .sum();
   }
 
   private static long postsToWalk(Script script, int count, String kind) {

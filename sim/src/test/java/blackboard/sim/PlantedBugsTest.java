@@ -124,7 +124,7 @@ class PlantedBugsTest {
   }
 
   /** The machine, with one method of its leadership replaced. */
-  private static Machine leading(Machine machine, String method, Consumer<Object[]> instead) {
+  static Machine leading(Machine machine, String method, Consumer<Object[]> instead) {
     return replace(
         Machine.class,
         machine,
@@ -132,7 +132,7 @@ class PlantedBugsTest {
         lead -> machine.lead(replace(Leadership.class, (Leadership) lead[0], method, instead)));
   }
 
-  private static <T> T replace(Class<T> type, T real, String name, Consumer<Object[]> instead) {
+  static <T> T replace(Class<T> type, T real, String name, Consumer<Object[]> instead) {
     return type.cast(
         Proxy.newProxyInstance(
             type.getClassLoader(),

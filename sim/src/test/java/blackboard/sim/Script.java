@@ -8,6 +8,7 @@ import blackboard.client.Match;
 import blackboard.core.control.Tuning;
 import blackboard.core.host.Limits;
 import blackboard.core.log.Storage;
+import blackboard.core.machine.Machine;
 import blackboard.sim.TreeSum.Note;
 import blackboard.wire.Group;
 import blackboard.wire.control.Placement;
@@ -18,7 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.UnaryOperator;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -35,12 +36,21 @@ final class Script {
     this(nodes, partitions, program, Limits.forHeap(1L << 30));
   }
 
-  /** It has a real node's timings, and a log small enough to be trimmed. */
   Script(int nodes, int partitions, Program program, Limits limits) {
+    this(nodes, partitions, program, limits, (_, machine) -> machine);
+  }
+
+  /** It has a real node's timings, and a log small enough to be trimmed. */
+  Script(
+      int nodes,
+      int partitions,
+      Program program,
+      Limits limits,
+      BiFunction<World, Machine, Machine> tamper) {
     var storage = new Storage.Options(64 << 10, 512 << 10, 1 << 20, 64 << 20);
     Sizes sizes = new Sizes(storage, limits, Tuning.DEFAULT, 256 << 10, 128 << 20);
     world.weather().keepClocksTrue();
-    cluster = new SimCluster(world, sizes, nodes, UnaryOperator.identity());
+    cluster = new SimCluster(world, sizes, nodes, machine -> tamper.apply(world, machine));
     clients = new SimClients("clients", world, cluster);
     operator = new Operator(world, cluster, clients);
     rest();

@@ -91,6 +91,11 @@ final class Tenure implements Leadership {
     gathered.add(new Confirmed(() -> answer(caller, body)));
   }
 
+  @Override
+  public void whenConfirmed(Runnable job) {
+    gathered.add(new Confirmed(() -> replica.actor.tell(job)));
+  }
+
   /** Passes the machine's wishes to the loop thread. */
   void handOff() {
     if (gathered.isEmpty()) {

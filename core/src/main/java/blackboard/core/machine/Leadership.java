@@ -36,4 +36,7 @@ public interface Leadership {
    * call, that this replica still leads.
    */
   void answerConfirmed(Caller caller, byte[] body);
+
+  /** Runs a job as one of the machine's events, when {@link #answerConfirmed} would answer. */
+  void whenConfirmed(Runnable job);
 }

@@ -20,8 +20,14 @@ final class Coordinator {
 
   private static final int MAX_WAITERS = 100_000;
 
-  /** {@code version} must be readable, or for the end left, before the request is answered. */
-  private record Waiter(Caller caller, Request request, long version, long deadlineMillis) {}
+  /** The rest of a question's number is the term, so that no two leaders ask the same. */
+  private static final int QUESTION_BITS = 36;
+
+  /**
+   * {@code needs} is the version that must be readable before the request is answered or, for the
+   * end of a free-running space, the question that all must have answered.
+   */
+  private record Waiter(Caller caller, Request request, long needs, long deadlineMillis) {}
 
   private final Context context;
   private final Outgoing outgoing;
@@ -32,6 +38,9 @@ final class Coordinator {
   private long readable;
   private long parked;
   private long wantedVersion = -1;
+  private long lastQuestion;
+  private long wantedQuestion;
+  private boolean asking;
   private long nextDeadlineMillis = Long.MAX_VALUE;
   private boolean waitersChanged;
   private boolean awaited;
@@ -39,7 +48,12 @@ final class Coordinator {
   private long probeMillis;
 
   Coordinator(
-      Context context, Outgoing outgoing, Reporter reporter, Phase phase, long firstVersion) {
+      Context context,
+      Outgoing outgoing,
+      Reporter reporter,
+      Phase phase,
+      long firstVersion,
+      long term) {
     this.context = context;
     this.outgoing = outgoing;
     this.reporter = reporter;
@@ -47,6 +61,7 @@ final class Coordinator {
     // Asking again costs every partition a message, and a large space is slower to answer.
     repeatMillis = Reporter.REPEAT_MILLIS + context.partitions / 4;
     lastPhase = phase;
+    lastQuestion = term << QUESTION_BITS;
     // A version is closed only after all have reported the one before.
     readable = phase.closed() - 1;
     probeMillis = context.clockMillis + repeatMillis;
@@ -59,12 +74,18 @@ final class Coordinator {
   /**
    * For a fresh version or the end. Every write acknowledged so far is in the present version, or
    * in runs at most in the next, and that version ends in an entry that is yet to be proposed. So a
-   * deposed leader cannot answer.
+   * deposed leader cannot answer. Nor can it answer a question that is yet to be asked.
    */
   void waitFor(Caller caller, Request request, long waitMillis, Phase phase, boolean inRuns) {
-    long version = inRuns ? phase.nextRun() : phase.version();
-    wantedVersion = Math.max(wantedVersion, version);
-    add(new Waiter(caller, request, version, deadline(Math.max(waitMillis, MIN_WAIT_MILLIS))));
+    long needs;
+    if (request instanceof Request.Await && !inRuns) {
+      needs = lastQuestion + 1;
+      wantedQuestion = needs;
+    } else {
+      needs = inRuns ? phase.nextRun() : phase.version();
+      wantedVersion = Math.max(wantedVersion, needs);
+    }
+    add(new Waiter(caller, request, needs, deadline(Math.max(waitMillis, MIN_WAIT_MILLIS))));
   }
 
   private void add(Waiter waiter) {
@@ -101,8 +122,7 @@ final class Coordinator {
       probeMillis = context.clockMillis + repeatMillis;
     }
     lastPhase = phase;
-    reporter.probed(
-        new Message.Probe(awaited && !inRuns, again && isUnfinished(phase, report, inRuns)));
+    probe(awaited && !inRuns, report.current(), again && isUnfinished(phase, report, inRuns));
     if (phase.revision() == 0) {
       return newestRevision == 0 ? phase : phase.withProgram(newestRevision, false);
     }
@@ -120,6 +140,18 @@ final class Coordinator {
     Phase next = report.late().isZero() ? phase.closing(phase.version() - 1) : phase;
     boolean opens = next.closed() == phase.version() - 1 && wantedVersion >= phase.version();
     return opens ? next.nextVersion(0) : next;
+  }
+
+  /** One question at a time, or a stream of awaits would keep any from being answered. */
+  private void probe(boolean forEnd, boolean answered, boolean again) {
+    boolean anew = forEnd && wantedQuestion > lastQuestion && (answered || !asking);
+    if (anew) {
+      lastQuestion++;
+      probeMillis = context.clockMillis + repeatMillis;
+    }
+    asking = forEnd;
+    reporter.probed(
+        new Message.Probe(asking ? lastQuestion : Reporter.NO_QUESTION, again && !anew));
   }
 
   /** When to consider again even if nothing is heard. */
@@ -162,8 +194,8 @@ final class Coordinator {
       boolean forEnd = waiter.request instanceof Request.Await;
       boolean met =
           (forEnd && !inRuns)
-              ? finished && phase.version() > waiter.version
-              : version.version() >= Math.max(0, waiter.version);
+              ? finished && lastQuestion >= waiter.needs
+              : version.version() >= Math.max(0, waiter.needs);
       if (met) {
         outgoing.answer(waiter.caller, forEnd ? new Reply.Progress(true, parked, "") : version);
       } else if (context.clockMillis < waiter.deadlineMillis) {

@@ -79,7 +79,7 @@ final class Leader {
     reporter = new Reporter(context, outgoing);
     coordinator =
         group.partition() == 0
-            ? new Coordinator(context, outgoing, reporter, heard, spec.firstVersion())
+            ? new Coordinator(context, outgoing, reporter, heard, spec.firstVersion(), term)
             : null;
   }
 
@@ -93,7 +93,8 @@ final class Leader {
       case Message.Poke poke -> receivers.poked(from, poke);
       case Message.Ack ack -> senders.acknowledged(from, ack);
       case Message.Probe probe -> reporter.probed(probe);
-      case Report report -> reporter.heard(from, mail.phase(), report, heard);
+      case Message.Answer(long question, Report report) ->
+          reporter.heard(from, mail.phase(), question, report, heard);
     }
   }
 

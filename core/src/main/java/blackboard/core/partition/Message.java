@@ -23,15 +23,19 @@ sealed interface Message {
   record Poke(long sent) implements Message {}
 
   /**
-   * Goes down the tree of partitions with a new phase or a new question.
+   * Goes down the tree of partitions with a new phase or question.
    *
-   * @param wantsQuiet whether somebody waits for a free-running space to finish
+   * @param question while somebody waits for a free-running space to finish, a number that the
+   *     space has never used for an earlier question; otherwise {@link Reporter#NO_QUESTION}
    * @param again whether to report even if nothing has changed
    */
-  record Probe(boolean wantsQuiet, boolean again) implements Message {}
+  record Probe(long question, boolean again) implements Message {}
+
+  /** Goes up. If the report is current, it is only of states from after the question was asked. */
+  record Answer(long question, Report report) implements Message {}
 
   /**
-   * Goes up the tree: committed facts about a partition and all below it.
+   * Committed facts about a partition and all below it.
    *
    * @param current whether all of them have reported the sender's phase
    * @param quiet whether none of them had anything to do when it reported
@@ -47,8 +51,7 @@ sealed interface Message {
       int nextStage,
       boolean wantsRun,
       long parked,
-      String waitsFor)
-      implements Message {
+      String waitsFor) {
     /** Comes before every stage: a paused rule has a trigger, so nothing may open or end. */
     static final int RULE_PAUSED = Integer.MIN_VALUE;
   }

@@ -48,11 +48,19 @@ final class Outgoing {
     answers.add(new Answer(caller, REPLIES.encode(reply), true));
   }
 
+  /** Runs a job before some later batch, once a quorum has said that this replica still leads. */
+  void whenConfirmed(Runnable job) {
+    leadership.whenConfirmed(job);
+  }
+
   /** Messages on channels may linger; phases and reports never do. */
   void flush(Phase phase, int lingerMillis) {
     for (Addressed addressed : messages) {
       boolean prompt =
-          addressed.message instanceof Message.Probe || addressed.message instanceof Message.Report;
+          switch (addressed.message) {
+            case Message.Data _, Message.Ack _, Message.Poke _ -> false;
+            case Message.Probe _, Message.Answer _ -> true;
+          };
       leadership.sendAfterCommit(
           new Group(space, addressed.partition),
           MAIL.encode(new Message.Mail(phase, addressed.message)),

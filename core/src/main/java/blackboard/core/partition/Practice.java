@@ -72,7 +72,7 @@ final class Practice {
       Phase phase = Meta.of(fork, spec.firstVersion()).phase();
       log = new Log(this, fork);
       leader = new Leader(group, spec, surroundings, this, log);
-      var opening = new Message.Probe(false, false);
+      var opening = new Message.Probe(Reporter.NO_QUESTION, false);
       leader.receive(0, new Message.Mail(phase.nextVersion(LAST_STAGE), opening));
     }
 
@@ -108,5 +108,8 @@ final class Practice {
 
     @Override
     public void answerConfirmed(Caller caller, byte[] body) {}
+
+    @Override
+    public void whenConfirmed(Runnable job) {}
   }
 }

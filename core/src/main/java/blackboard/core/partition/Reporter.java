@@ -4,6 +4,7 @@ import blackboard.core.engine.Context;
 import blackboard.core.engine.Engine;
 import blackboard.core.partition.Message.Probe;
 import blackboard.core.partition.Message.Report;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,16 +19,25 @@ import org.jspecify.annotations.Nullable;
  * <p>So a report of having no task up to some stage holds for all those stages, and such a subtree
  * is not told that they open. Whatever brings it work carries the phase, and leaves the counts
  * unequal until it has reported again.
+ *
+ * <p>In a free-running space a client's write wakes a partition too. So an await asks a numbered
+ * question, and counts only reports from leaders that a quorum has confirmed since they heard it.
+ * Those hold every write that was acknowledged before, and nothing need be logged.
  */
 final class Reporter {
   static final long REPEAT_MILLIS = 200;
+  static final long NO_QUESTION = 0;
 
   private static final int FAN_OUT = 32;
 
   /** A busy free-running partition goes quiet after every batch; the end needs only the last. */
   private static final long FREE_RUNNING_GAP_MILLIS = 4;
 
-  private record Heard(Phase phase, Report report) {
+  private record Heard(Phase phase, long question, Report report) {
+    boolean answers(long present) {
+      return present == NO_QUESTION || present == question;
+    }
+
     boolean holdsFor(Phase present) {
       return phase.equals(present)
           || (!phase.mustLog(present) && report.quiet() && report.nextStage() > present.stage());
@@ -39,10 +49,10 @@ final class Reporter {
   private final int firstChild;
   private final @Nullable Heard[] children;
   private final @Nullable Phase[] probedPhases;
-  private boolean wantsQuiet;
   private boolean probeAgain = true;
   private boolean reportAgain;
-  private boolean probedWantsQuiet;
+  private long question = NO_QUESTION;
+  private long confirmedQuestion = NO_QUESTION;
   private @Nullable Heard reported;
   private long reportedMillis;
 
@@ -55,44 +65,51 @@ final class Reporter {
   }
 
   void probed(Probe probe) {
-    reportAgain |= probe.again() || probe.wantsQuiet() != wantsQuiet;
+    if (probe.question() != question) {
+      question = probe.question();
+      Arrays.fill(probedPhases, null);
+      if (wantsQuiet()) {
+        outgoing.whenConfirmed(() -> confirmedQuestion = probe.question());
+      }
+    }
+    reportAgain |= probe.again();
     probeAgain |= probe.again();
-    wantsQuiet = probe.wantsQuiet();
   }
 
   boolean wantsQuiet() {
-    return wantsQuiet;
+    return question != NO_QUESTION;
   }
 
-  void heard(int from, Phase theirs, Report report, Phase ours) {
+  void heard(int from, Phase theirs, long answered, Report report, Phase ours) {
     if (from < firstChild || from >= firstChild + children.length) {
       return;
     }
     Heard last = children[from - firstChild];
     if (last == null || !theirs.isBehind(last.phase)) {
-      children[from - firstChild] = new Heard(theirs, report);
+      children[from - firstChild] = new Heard(theirs, answered, report);
     } else {
       // Perhaps a new leader, which does not know the stages that its partition passed unwritten.
-      outgoing.send(from, new Probe(wantsQuiet, ours.equals(last.phase)));
+      outgoing.send(from, new Probe(question, ours.equals(last.phase)));
     }
   }
 
   /** Adds the children's reports to this partition's own. */
   Report gather(Phase phase, Report own) {
-    Report sum = own;
+    boolean unconfirmed = wantsQuiet() && question != confirmedQuestion;
+    Report sum = unconfirmed ? behind(own.wantsRun(), silence(context.partition)) : own;
     for (int i = 0; i < children.length; i++) {
       sum = plus(sum, children[i], phase, firstChild + i);
     }
     return sum;
   }
 
-  private static Report plus(Report sum, @Nullable Heard heard, Phase phase, int child) {
+  private Report plus(Report sum, @Nullable Heard heard, Phase phase, int child) {
     boolean wantsRun = sum.wantsRun() || (heard != null && heard.report.wantsRun());
     if (!sum.current()) {
       return wantsRun == sum.wantsRun() ? sum : behind(wantsRun, sum.waitsFor());
     }
-    if (heard == null || !heard.holdsFor(phase)) {
-      return behind(wantsRun, "partition " + child + " has not answered; it may lack a majority");
+    if (heard == null || !heard.holdsFor(phase) || !heard.answers(question)) {
+      return behind(wantsRun, silence(child));
     }
     Report other = heard.report;
     if (!other.current()) {
@@ -109,6 +126,10 @@ final class Reporter {
         sum.quiet() ? other.waitsFor() : sum.waitsFor());
   }
 
+  private static String silence(int partition) {
+    return "partition " + partition + " has not answered; it may lack a majority";
+  }
+
   private static Report behind(boolean wantsRun, String waitsFor) {
     return new Report(
         false, Balance.ZERO, false, Balance.ZERO, Engine.NO_STAGE, wantsRun, 0, waitsFor);
@@ -116,22 +137,25 @@ final class Reporter {
 
   /** Passes on what the children need and have not been told. */
   void probeChildren(Phase phase) {
-    boolean toAll = probeAgain || wantsQuiet != probedWantsQuiet;
     for (int i = 0; i < children.length; i++) {
       Heard heard = children[i];
       boolean unconcerned = heard != null && !heard.phase.equals(phase) && heard.holdsFor(phase);
-      if (toAll || (!unconcerned && !phase.equals(probedPhases[i]))) {
-        outgoing.send(firstChild + i, new Probe(wantsQuiet, probeAgain));
+      if (probeAgain
+          || probedPhases[i] == null
+          || (!unconcerned && !phase.equals(probedPhases[i]))) {
+        outgoing.send(firstChild + i, new Probe(question, probeAgain));
         probedPhases[i] = phase;
       }
     }
     probeAgain = false;
-    probedWantsQuiet = wantsQuiet;
   }
 
   /** Sends a report to the parent if it needs it, and returns when to think about that again. */
   long reportUp(Phase phase, Report report, boolean inRuns) {
-    Report last = reported != null && reported.phase.equals(phase) ? reported.report : null;
+    Report last =
+        reported != null && reported.phase.equals(phase) && reported.answers(question)
+            ? reported.report
+            : null;
     long dueMillis = Long.MAX_VALUE;
     if (reportAgain
         || (report.current() && (last == null || !last.current()))
@@ -148,8 +172,8 @@ final class Reporter {
     if (dueMillis > context.clockMillis) {
       return dueMillis;
     }
-    outgoing.send((context.partition - 1) / FAN_OUT, report);
-    reported = new Heard(phase, report);
+    outgoing.send((context.partition - 1) / FAN_OUT, new Message.Answer(question, report));
+    reported = new Heard(phase, question, report);
     reportedMillis = context.clockMillis;
     reportAgain = false;
     return report.wantsRun() && !phase.isAdmitted()

@@ -225,6 +225,11 @@ final class PaperCluster implements Leadership {
   }
 
   @Override
+  public void whenConfirmed(Runnable job) {
+    job.run();
+  }
+
+  @Override
   public void answerConfirmed(Caller caller, byte[] body) {
     caller.answer(body);
   }

@@ -72,6 +72,11 @@ final class Alone implements Surroundings, Leadership {
   }
 
   @Override
+  public void whenConfirmed(Runnable job) {
+    job.run();
+  }
+
+  @Override
   public void answerConfirmed(Caller caller, byte[] body) {
     caller.answer(body);
   }
