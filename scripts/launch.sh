@@ -51,11 +51,20 @@ is_built() {
     -path "$home/sim" -prune -o -path "$home/sim/*" -prune -o -newer "$stamp" -print -quit) ]]
 }
 
+# Prints each process's id and command line. A minimal system has no ps.
+processes() {
+  local file
+  ps -eww -o pid= -o args= 2>/dev/null && return
+  for file in /proc/[0-9]*/cmdline; do
+    echo "${file//[^0-9]/} $(tr '\0' ' ' <"$file")"
+  done 2>/dev/null
+}
+
 lock_builds() {
   local lock=$home/target/builds/lock holder
   until ln -s $$ "$lock" 2>/dev/null; do
     holder=$(readlink "$lock") || [[ -w ${lock%/*} ]] || die "cannot write to ${lock%/*}"
-    if [[ -n $holder && -z $(ps -p "$holder" -o pid=) && $(readlink "$lock") == "$holder" ]]; then
+    if [[ -n $holder && -z $(processes | awk "\$1 == $holder") && $(readlink "$lock") == "$holder" ]]; then
       rm -f "$lock"
     fi
     sleep 0.2
@@ -66,7 +75,7 @@ lock_builds() {
 # Keeps the last hour's builds, which a launcher may be about to start, and any that are in use.
 remove_unused_builds() {
   local old running
-  running=$(ps -eww -o args=)
+  running=$(processes)
   while read -r old; do
     [[ $running == *"$old/"* ]] || rm -rf "$old"
   done < <(find "$home/target/builds" -maxdepth 1 -name 'build-*' -mmin +60)

@@ -29,6 +29,7 @@ class ReleaseTest {
     String archive = run(Cluster.HOME.resolve("package").toString()).strip();
     run("tar", "xf", archive, "--strip-components=1");
     assertThat(run(folder + "/bin/meridian", "--help")).contains("demo");
+    assertThat(folder.resolve("scripts/main-job.sh")).isExecutable();
     run(folder + "/bin/blackboard", "new", "my shop");
     assertThat(folder.resolve("my shop/repository/dev/blackboard/blackboard-api"))
         .isDirectoryRecursivelyContaining("glob:**-sources.jar")
