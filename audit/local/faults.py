@@ -211,9 +211,10 @@ class Faults:
             data = bytearray(file.read_bytes())
             place, harm = self.random.randrange(len(data)), self.random.choice("ffcd")
             data[place] ^= 1 << self.random.randrange(8)
-            file.unlink() if harm == "d" else file.write_bytes(
-                data if harm == "f" else data[:place]
-            )
+            if harm == "d":
+                file.unlink()
+            else:
+                file.write_bytes(data if harm == "f" else data[:place])
             self.recorder.add("damage", node=victim, file=file.name, harm=harm, place=place)
         self.start([victim])
 
