@@ -41,6 +41,8 @@ final class Link implements Network.Receiver {
   /** The patience that can be added with a failover still done in two seconds. */
   private static final int SPARE_TICKS = 2;
 
+  private static final int LATE_TICKS = 2;
+
   final int node;
   private final Links links;
   private final Limits limits;
@@ -85,6 +87,11 @@ final class Link implements Network.Receiver {
 
   boolean isGivenUp() {
     return givenUp;
+  }
+
+  /** Whether its beat is late, though perhaps not yet late enough to give it up. */
+  boolean isOverdue() {
+    return silentTicks > (heardRare ? limits.silentBeats() : 0) + LATE_TICKS;
   }
 
   boolean isOpening() {

@@ -63,6 +63,16 @@ final class Links {
   }
 
   /**
+   * Whether a node is worth a post that could go another way. In a large cluster, giving a node up
+   * takes seconds, and a run would wait that long for each dead one that it meets in turn.
+   */
+  boolean isLively(int node) {
+    Link link = byNode.get(node);
+    return link == null
+        || !(link.isGivenUp() || (link.isOverdue() && isLargeCluster() && !isShortOfTime()));
+  }
+
+  /**
    * Whether time is short for this node too. Elections would then only add to the load, whereas a
    * node that is well does better to take over from one that is not.
    */

@@ -59,7 +59,7 @@ final class Router {
 
   private void dispatch(int node, PeerMessage message) {
     for (int relay : host.owner.relays(node)) {
-      if (host.links.reachable(relay)) {
+      if (host.links.isLively(relay)) {
         host.links.send(relay, new Relayed(node, message));
         return;
       }
@@ -69,7 +69,7 @@ final class Router {
 
   /** The origin has no link on which to notice that a node is gone, so its relay finds another. */
   void passOn(Relayed relayed) {
-    if (relayed.message() instanceof Post post && !host.links.reachable(relayed.node())) {
+    if (relayed.message() instanceof Post post && !host.links.isLively(relayed.node())) {
       route(post);
     } else if (relayed.node() != host.node) {
       host.links.send(relayed.node(), relayed.message());
@@ -89,7 +89,8 @@ final class Router {
     Replica local = host.replica(group);
     int leader = local == null ? 0 : local.raft.leader();
     if (leader == 0) {
-      leader = hints.getOrDefault(group, 0);
+      int hinted = hints.getOrDefault(group, 0);
+      leader = host.links.isLively(hinted) ? hinted : 0;
     }
     return leader != host.node && host.links.reachable(leader) ? leader : 0;
   }
@@ -99,12 +100,16 @@ final class Router {
    */
   int otherReplica(Group group, int turn) {
     List<Integer> replicas = host.owner.replicas(group);
+    int overdue = 0;
     for (int i = 0; i < replicas.size(); i++) {
       int node = replicas.get((turn + i) % replicas.size());
       if (node != host.node && host.links.reachable(node)) {
-        return node;
+        if (host.links.isLively(node)) {
+          return node;
+        }
+        overdue = node;
       }
     }
-    return 0;
+    return overdue;
   }
 }

@@ -1,0 +1,67 @@
+package blackboard.sim;
+
+import static blackboard.sim.Timeline.MILLIS;
+import static blackboard.sim.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.core.control.Tuning;
+import blackboard.wire.control.ClusterMap;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Many nodes of a cluster that routes through relays fall silent at once, as on one machine. */
+class LostMachineTest {
+  private static final int NODES = Tuning.DEFAULT.mostMeshedNodes() + 20;
+  private static final int LOST = NODES / 30;
+
+  @Test
+  void noRunWaitsUntilALinkThatBeatsRarelyIsGivenUp() {
+    Script script = new Script(NODES, NODES, new Walk(true, 4));
+    for (int round = 0; round < 2; round++) {
+      slowestRunNanos(script, 4 * SECONDS);
+      List<SimNode> lost = sharingNoGroup(script, round);
+      lost.forEach(SimNode::cutPower);
+      assertThat(slowestRunNanos(script, 6 * SECONDS)).isBetween(SECONDS, 3 * SECONDS);
+      lost.forEach(SimNode::start);
+      script.rest();
+    }
+  }
+
+  /** The first is partition 0's leader in the first round. */
+  private static List<SimNode> sharingNoGroup(Script script, int round) {
+    ClusterMap map = script.cluster.map().orElseThrow();
+    List<SimNode> lost = new ArrayList<>();
+    Set<Integer> spared = new HashSet<>();
+    int first = script.leader(script.partition(round)).id();
+    for (int i = 0; lost.size() < LOST; i++) {
+      int node = (first - 1 + i * 37) % NODES + 1;
+      if (spared.add(node)) {
+        lost.add(script.cluster.node(node));
+        map.forEachGroup((_, at) -> spared.addAll(at.holds(node) ? at.replicas() : List.of()));
+      }
+    }
+    return lost;
+  }
+
+  /** Each run uses channels that were never used before. */
+  private static long slowestRunNanos(Script script, long forNanos) {
+    Timeline timeline = script.world.timeline();
+    long slowest = 0;
+    for (long end = timeline.nanos() + forNanos; timeline.nanos() < end; ) {
+      long began = timeline.nanos();
+      script.await(
+          script.space.write(
+              LongStream.range(began, began + NODES / 2)
+                  .mapToObj(key -> new Walk.Walker(key, 0))
+                  .toList()));
+      script.finish();
+      slowest = Math.max(slowest, timeline.nanos() - began);
+      script.runFor(100 * MILLIS);
+    }
+    return slowest;
+  }
+}
