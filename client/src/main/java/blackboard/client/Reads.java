@@ -61,11 +61,14 @@ final class Reads {
 
   private record PageOrder(String template, Tokens.ScanCursor from, int most) {}
 
+  /** When a scan last pinned its snapshot, and how many partitions its last page took. */
+  private record Paging(long pinnedMillis, int span) {}
+
   private final Partitions partitions;
   private final Map<PageOrder, CompletableFuture<Slice>> readAhead = new HashMap<>();
 
-  /** When each scan's snapshot was last pinned, oldest first. */
-  private final Map<Long, Long> pinnedMillis = new LinkedHashMap<>();
+  /** The scans that have lately pinned their snapshots, by holder, oldest pin first. */
+  private final Map<Long, Paging> pagings = new LinkedHashMap<>();
 
   Reads(Partitions partitions) {
     this.partitions = partitions;
@@ -246,15 +249,23 @@ final class Reads {
         .thenCompose(slice ->
             slice.next().isEmpty()
                 ? completedFuture(slice)
-                : keep(from, search.end(), timeoutMillis).thenApply(_ -> slice));
+                : keep(
+                        from,
+                        slice.next().get().partition() - from.partition() + 1,
+                        search.end(),
+                        timeoutMillis)
+                    .thenApply(_ -> slice));
   }
 
-  private CompletableFuture<?> keep(Tokens.ScanCursor cursor, int end, long timeoutMillis) {
+  private CompletableFuture<?> keep(
+      Tokens.ScanCursor cursor, int span, int end, long timeoutMillis) {
     long now = partitions.millis();
-    for (var times = pinnedMillis.values().iterator(); times.hasNext(); times.remove()) {
-      if (now - times.next() < REPIN_MILLIS) break;
+    for (var all = pagings.values().iterator(); all.hasNext(); all.remove()) {
+      if (now - all.next().pinnedMillis() < REPIN_MILLIS) break;
     }
-    if (pinnedMillis.putIfAbsent(cursor.holder(), now) != null) return completedFuture(true);
+    Paging last = pagings.get(cursor.holder());
+    pagings.put(cursor.holder(), new Paging(last == null ? now : last.pinnedMillis(), span));
+    if (last != null) return completedFuture(true);
     return pin(
         cursor.version(), cursor.holder(), cursor.partition(), end, PIN_MILLIS, timeoutMillis);
   }
@@ -334,7 +345,10 @@ final class Reads {
       this.timeoutMillis = timeoutMillis;
       this.partition = from.partition();
       int first = search.filter().fields().isEmpty() ? 1 : FILTERED_WINDOW;
-      this.window = from.after().isPresent() ? 1 : Math.clamp(4096 / most, first, MAX_WINDOW);
+      Paging last = pagings.get(from.holder());
+      // A page that ran from one partition into the next says nothing for the one after it.
+      int later = last == null || last.span() <= 2 ? 1 : Math.min(last.span(), MAX_WINDOW);
+      this.window = from.after().isPresent() ? later : Math.clamp(4096 / most, first, MAX_WINDOW);
     }
 
     Scan keeping(int count) {
