@@ -9,14 +9,19 @@ import ssl
 import threading
 import time
 import uuid
+from contextlib import suppress
 from pathlib import Path
 from urllib.parse import urlsplit
 
 from record import now
 
-# An Idempotency-Key is promised for ten minutes; both of these stay inside that.
 GIVE_UP_SECONDS = 240
-LATEST_REPEAT_SECONDS = 330
+# An Idempotency-Key is promised for ten minutes, so no repeat begins after that.
+KEY_SECONDS = 595
+
+
+class KeyExpired(Exception):
+    pass
 
 
 class Caller:
@@ -40,7 +45,10 @@ class Caller:
             timeouts = [random.uniform(0.0005, 0.01)]
         else:
             timeouts = [timeout or random.choice([1, 2, 3])]
+        last_try = notes.pop("last_try", float("inf"))
         while True:
+            if now() > last_try:
+                raise KeyExpired()
             server = self.pick(tries[-1]["server"] if tries else None)
             patience = timeouts.pop() if timeouts else timeout or random.choice([2, 3, 10])
             tried, got = self.send(server, method, path, sent, key, patience)
@@ -57,9 +65,9 @@ class Caller:
         """A call under a fresh Idempotency-Key. Some are sent again later, though they worked."""
         event = self.call(op, method, path, sent, key=uuid.uuid4().hex, **notes)
         if random.random() < 0.1:
-            delay = random.choice([0, 3, LATEST_REPEAT_SECONDS]) * random.random()
+            delay = random.choice([0, 3, KEY_SECONDS]) * random.random()
             with self.lock:
-                repeat = event["begin"] + delay, event["key"], method, path, sent
+                repeat = event["begin"] + delay, event["key"], event["begin"], method, path, sent
                 heapq.heappush(self.repeats, repeat)
         return event
 
@@ -67,8 +75,9 @@ class Caller:
         with self.lock:
             if not self.repeats or self.repeats[0][0] > due_by:
                 return False
-            _, key, method, path, sent = heapq.heappop(self.repeats)
-        self.call("repeat", method, path, sent, key=key)
+            _, key, first, method, path, sent = heapq.heappop(self.repeats)
+        with suppress(KeyExpired):
+            self.call("repeat", method, path, sent, key=key, last_try=first + KEY_SECONDS)
         return True
 
     def once(self, op, method, path, sent=None, server=None, answers=(200,), timeout=1, **notes):

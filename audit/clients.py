@@ -1,5 +1,6 @@
 """Runs every workload, each in a process of its own, against any cluster."""
 
+import gc
 import multiprocessing
 import os
 import random
@@ -12,15 +13,19 @@ from loads.bank import Bank
 from loads.dials import Dials
 from loads.java import Java
 from loads.jobs import Jobs
+from loads.monitor import Monitor
 from loads.parcels import Parcels
+from loads.pots import Pots
 from loads.relay import Relay
 from loads.roads import Roads
-from loads.rush import Rush
+from loads.rush import Lookups, Rush
 from loads.shapes import Diners, Rides, Words
 from loads.upgrades import Upgrades
+from loads.waits import Shop, Tellers
 from record import Recorder, now
 
-WORKLOADS = [Bank, Dials, Diners, Java, Jobs, Parcels, Relay, Rides, Roads, Rush, Upgrades, Words]
+WORKLOADS = [Bank, Dials, Diners, Java, Jobs, Lookups, Monitor, Parcels, Pots, Relay, Rides]
+WORKLOADS += [Roads, Rush, Shop, Tellers, Upgrades, Words]
 
 
 def run(options):
@@ -72,6 +77,8 @@ def work(kind, options, ready, stop):
     except Exception:
         ready.abort()
         raise
+    # Searching millions of prepared rows for garbage would stall the load.
+    gc.freeze()
     ready.wait()
 
     def repeat(due_by):

@@ -4,6 +4,8 @@ import csv
 import random
 from collections import Counter
 
+from graph import Graph
+
 STREET_FEEDS, HUB_FEEDS = 32, 4
 # At the main job's 40,000 updates a second, these give requests of 200 rows and a storm of 5,000.
 REQUESTS_A_SECOND, STORM_SHARE = 200, 1 / 8
@@ -12,10 +14,11 @@ REQUESTS_A_SECOND, STORM_SHARE = 200, 1 / 8
 class Feeds:
     """Each edge belongs to one feed, and a feed has one writer, so an edge's order is known."""
 
-    def __init__(self, folder, graph, rate):
+    def __init__(self, folder, rate):
         self.size = max(20, rate // REQUESTS_A_SECOND)
-        ends = Counter(vertex for edge in graph.loaded for vertex in edge)
-        ((hub, _),) = ends.most_common(1)
+        with Graph(folder) as graph:
+            spokes = graph.weights("spokes")
+        ((hub, _),) = Counter(vertex for edge in spokes for vertex in edge).most_common(1)
         self.feeds = [[] for _ in range(STREET_FEEDS + HUB_FEEDS)]
         with open(folder / "traffic.csv") as lines:
             for row in csv.DictReader(lines):
@@ -23,9 +26,9 @@ class Feeds:
                 if hub not in (tail, head):
                     weight = weight if weight == "closed" else int(weight)
                     self.feeds[tail // 16 % STREET_FEEDS].append((tail, head, weight))
-        spokes, dice = [edge for edge in graph.loaded if hub in edge], random.Random(rate)
-        for edge in dice.choices(spokes, k=2 * len(spokes)):
-            weight = int(graph.loaded[edge] * dice.uniform(0.5, 3))
+        dice = random.Random(rate)
+        for edge in dice.choices(list(spokes), k=2 * len(spokes)):
+            weight = int(spokes[edge] * dice.uniform(0.5, 3))
             self.feeds[STREET_FEEDS + sum(edge) % HUB_FEEDS].append((*edge, weight))
         self.rates = [rate / STREET_FEEDS] * STREET_FEEDS
         self.rates += [rate * STORM_SHARE / HUB_FEEDS] * HUB_FEEDS

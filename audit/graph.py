@@ -1,54 +1,50 @@
-"""A graph under traffic as the manual defines it, and plain Dijkstra on it."""
+"""A graph under traffic, held by Dijkstra.java, and its origins."""
 
 import csv
-import heapq
-from collections import defaultdict
+import json
+
+import commands
+
+NO_LIMIT = 2**62
 
 
 class Graph:
     def __init__(self, folder):
-        self.loaded = {}
-        with open(folder / "graph.gr") as lines:
-            for kind, *words in map(str.split, lines):
-                if kind == "p":
-                    self.vertices = int(words[1])
-                elif kind == "a" and words[0] != words[1]:
-                    tail, head, weight = map(int, words)
-                    self.loaded[tail, head] = min(weight, self.loaded.get((tail, head), weight))
-        self.open = defaultdict(dict)
-        for (tail, head), weight in self.loaded.items():
-            self.open[tail][head] = weight
+        self.process = commands.java("audit/Dijkstra.java", folder / "graph.gr")
+        self.vertices = self.ask("vertices")
         with open(folder / "origins.csv") as lines:
             self.origins = parse_origins(lines)
 
-    def apply(self, tail, head, weight):
-        if weight == "reset":
-            weight = self.loaded.get((tail, head), "closed")
-        if weight == "closed":
-            self.open[tail].pop(head, None)
-        else:
-            self.open[tail][head] = weight
+    def __enter__(self):
+        return self
 
-    def times(self, sources, limit=None, target=None):
-        """The time to each vertex within the limit, or at least to the target."""
-        limit = float("inf") if limit is None else limit
-        settled, best = {}, dict.fromkeys(sources, 0)
-        queue = [(0, source) for source in sorted(best)]
-        while queue and target not in settled:
-            time, vertex = heapq.heappop(queue)
-            if vertex not in settled:
-                settled[vertex] = time
-                for head, weight in self.open[vertex].items():
-                    arrival = time + weight
-                    if arrival <= limit and (head not in best or arrival < best[head]):
-                        best[head] = arrival
-                        heapq.heappush(queue, (arrival, head))
-        return settled
+    def __exit__(self, *_):
+        self.process.communicate()
+
+    def ask(self, *words):
+        words = [",".join(map(str, word)) if isinstance(word, list) else word for word in words]
+        print(*words, file=self.process.stdin, flush=True)
+        return json.loads(self.process.stdout.readline())
+
+    def apply(self, rows):
+        self.process.stdin.write(as_csv(rows))
+
+    def times(self, sources, limit=None, targets=()):
+        """The time to each target within the limit; with no targets, to every vertex within it."""
+        return dict(self.ask("times", sources, list(targets), NO_LIMIT if limit is None else limit))
 
     def length(self, path):
         """None if the path uses an edge that is closed or missing."""
-        weights = [self.open[tail].get(head) for tail, head in zip(path, path[1:])]
-        return None if None in weights else sum(weights)
+        known = all(1 <= vertex <= self.vertices for vertex in path)
+        return self.ask("length", path) if known else None
+
+    def weights(self, which):
+        """Of the loaded "edges", the hub's "spokes", or the "changes" since the load."""
+        return {(tail, head): "closed" if w < 0 else w for tail, head, w in self.ask(which)}
+
+
+def as_csv(rows):
+    return "".join([f"{tail},{head},{weight}\n" for tail, head, weight in rows])
 
 
 def parse_origins(lines):

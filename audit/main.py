@@ -8,6 +8,7 @@ import sys
 from pathlib import Path
 
 import clients
+import commands
 import report
 from local import whole
 
@@ -27,6 +28,14 @@ def parse():
     load.add_argument("--seed", type=int, default=random.randrange(10**6), help="default: fresh")
     load.add_argument("--edges", type=int, default=20_000, help="of the graph; default 20,000")
     load.add_argument("--rate", type=int, default=1000, help="the rush's updates a second")
+    load.add_argument("--rush-edges", type=int, help="of its graph; default 250 times the rate")
+    load.add_argument(
+        "--release",
+        type=Path,
+        default=commands.HOME,
+        metavar="DIR",
+        help="an earlier release, which runs the nodes and loads the graphs until it is replaced",
+    )
 
     parser = argparse.ArgumentParser(prog="audit/run", description=__doc__, parents=[load])
     parser.add_argument("--keep", type=Path, metavar="DIR", help="work here, and keep the record")
@@ -47,16 +56,15 @@ def parse():
 
     part = parts.add_parser("check", help="only hold a record against the promises")
     part.add_argument("record", type=Path)
-    part.add_argument(
-        "--outage",
-        type=interval,
-        action="append",
-        default=[],
-        metavar="BEGIN,END",
-        help="Unix times between which no partition had a majority; give one at least",
-    )
-    part.set_defaults(run=lambda options: report.run(options.record, options.outage))
-    return parser.parse_args()
+    windows = {"type": interval, "action": "append", "default": [], "metavar": "BEGIN,END"}
+    outage = "Unix times between which no partition had a majority; give one at least"
+    part.add_argument("--outage", **windows, help=outage)
+    part.add_argument("--fault", **windows, help="from a fault until the cluster was healthy again")
+    part.set_defaults(run=lambda options: report.run(options.record, options.outage, options.fault))
+    options = parser.parse_args()
+    options.rush_edges = options.rush_edges or max(3000, 250 * options.rate)
+    options.release = options.release.resolve()
+    return options
 
 
 if __name__ == "__main__":

@@ -4,29 +4,35 @@ import gc
 from functools import partial
 
 import record as records
-from checks import bank, chains, dials, jobs, operations, outages, parcels, relay, replies
-from checks import roads, rush, shapes
+from checks import bank, chains, dials, jobs, operations, outages, parcels, pots, rates, relay
+from checks import replies, roads, rush, shapes, waits
 
 SHOWN = 5
 
 
 def checkers(folder):
     """Each takes a record and gives some verdicts."""
-    plain = bank, relay, dials, parcels, jobs, shapes, chains, outages, replies
+    plain = bank, relay, dials, parcels, jobs, shapes, waits, pots, chains, outages, replies
     graphs = [partial(module.check, folder=folder) for module in (roads, rush)]
-    return [module.check for module in plain] + graphs + [operations.check]
+    return (
+        [module.check for module in plain]
+        + graphs
+        + [rush.check_cost, rates.check, operations.check]
+    )
 
 
-def run(folder, known_outages=()):
+def run(folder, known_outages=(), known_faults=()):
     # A record is millions of objects with no cycles, which the collector would keep searching.
     gc.disable()
     record = records.read(folder)
-    record["outage"] += [{"begin": begin, "end": end} for begin, end in known_outages]
+    for op, windows in ("outage", known_outages), ("disturbance", known_faults):
+        record[op] += [{"begin": begin, "end": end} for begin, end in windows]
     verdicts = [verdict for check in checkers(folder) for verdict in check(record)]
     for verdict in verdicts:
         word = "kept" if verdict.kept else "BROKEN" if verdict.violations else "UNTESTED"
         print(f"{word:9}{verdict.name}: {verdict.promise}")
-        counts = ", ".join(f"{what} {count:,}" for what, count in verdict.counts.items())
+        figures = verdict.counts | verdict.notes
+        counts = ", ".join(f"{what} {count:,}" for what, count in figures.items())
         print(f"{'':11}{counts or 'nothing seen'}")
         for violation in verdict.violations[:SHOWN]:
             print(f"{'':11}! {violation[:1500]}")

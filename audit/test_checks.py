@@ -1,9 +1,11 @@
 """Each checker accepts a real record, and rejects that record with one thing changed.
 
 sample-record.zip holds the record of `audit/run --minutes 0 --edges 3000 --rate 100
---faults kill_majority,kill_one,lose_two --keep DIR`. Make it again if the record's form changes.
+--rush-edges 3000 --faults kill_majority,kill_one,lose_two,add_and_drain,fill_heap --keep DIR`.
+Make it again if the record's form changes.
 """
 
+import gc
 import pickle
 import tempfile
 import unittest
@@ -284,16 +286,134 @@ def an_edge_ends_with_another_weight(record):
     record["rush.changes"][0]["got"]["rows"][0][2] = 1
 
 
+@breaks("rush-rate")
+def updates_are_slow_between_faults(record):
+    for write in record["rush.traffic"][::2]:
+        write["end"] += 1
+
+
+@breaks("rush-rate")
+def lookups_are_slow_between_faults(record):
+    for some in record["rush.lookups"]:
+        some["in_time"] //= 2
+
+
+@breaks("few-tasks")
+def an_update_touches_every_cell(record):
+    for update in record["rush.alone"]:
+        update["after"][0][1] += 4
+
+
+@breaks("query")
+def a_query_is_stale(record):
+    record["bank.query"][-1]["tuples"] = record["bank.query"][0]["tuples"]
+
+
+@breaks("runs")
+def a_scan_shows_half_a_run(record):
+    record["pot.scan"][-1]["tuples"][0]["sum"] -= 1
+
+
+@breaks("runs")
+def a_scan_shows_an_old_run(record):
+    record["pot.scan"][-1]["tuples"] = record["pot.scan"][0]["tuples"]
+
+
+@breaks("backup-runs")
+def a_backup_lacks_a_saved_write(record):
+    record["pots.restored"][0]["begin"] = record["pot.sights"][0]["end"]
+    record["copy.sights"][0]["tuples"].pop()
+
+
+@breaks("backup-runs")
+def a_backup_lacks_a_tuple_in_flight(record):
+    scanned(record["copy.pots"])[0]["sum"] -= 1
+
+
+@breaks("stages")
+def a_later_stage_opens_early(record):
+    scanned(record["pot.sights"])[-1]["sum"] -= 1
+
+
+@breaks("guard")
+def an_enabled_task_is_left_waiting(record):
+    played = next(r for r in record["shop.round"] if r["read"]["Sale"])
+    read, number = played["read"], played["read"]["Sale"].pop()["order"]
+    orders = [order for r in record["shop.round"] for order in r["written"]["Order"]]
+    read["Order"].append(next(order for order in orders if order["id"] == number))
+    read["Shelf"][0]["count"] += read["Order"][-1]["count"]
+
+
+@breaks("guard")
+def a_task_fires_without_its_input(record):
+    for played in record["shop.round"]:
+        played["written"]["Licence"].clear()
+
+
+@breaks("absence")
+def two_tasks_find_a_name_free(record):
+    read = record["shop.round"][0]["read"]
+    read["Name"].append({"claim": read["Loser"].pop()["id"]})
+
+
+@breaks("late-input")
+def a_waiting_task_is_never_woken(record):
+    case = next(case for case in record["teller"] if case["cure"] == "open")
+    case["after"] = case["before"]
+
+
+@breaks("parked")
+def a_retried_task_fires_twice(record):
+    next(case for case in record["teller"] if case["cure"] == "retry")["after"]["paid"] *= 2
+
+
+@breaks("monitoring")
+def a_lone_node_calls_itself_ready(record):
+    for asked in record["monitor"]:
+        asked["status"] = 200
+
+
+@breaks("unsafe-step")
+def a_needed_node_may_stop(record):
+    record["unsafe"][0]["exit"] = 0
+
+
+@breaks("placement")
+def a_drained_node_keeps_a_replica(record):
+    seen = next(seen for seen in record["placement"] if not seen["holds"])
+    seen["groups"][0][0] = seen["node"]
+
+
+@breaks("full-heap")
+def a_full_heap_drops_a_row(record):
+    record["heap.full"][0]["count"] = record["heap.full"][0]["saved"] - 1
+
+
+class Copy(dict):
+    """A record that unpacks each op's events only when they are wanted."""
+
+    def __init__(self, pickles):
+        self.pickles = pickles
+
+    def __missing__(self, op):
+        return self.setdefault(op, pickle.loads(self.pickles[op]) if op in self.pickles else [])
+
+    def values(self):
+        return [self[op] for op in self.pickles]
+
+
 class CheckersTest(unittest.TestCase):
     @classmethod
     def setUpClass(cls):
+        # Searching each copy of the record for cycles would take most of the time.
+        gc.disable()
         cls.folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
         with zipfile.ZipFile(Path(__file__).with_name("sample-record.zip")) as sample:
             sample.extractall(cls.folder)
-        cls.pickled = pickle.dumps(records.read(cls.folder))
+        cls.pickles = {op: pickle.dumps(events) for op, events in records.read(cls.folder).items()}
         cls.verdicts, cls.checkers = {}, {}
         for check in report.checkers(cls.folder):
-            for verdict in check(pickle.loads(cls.pickled)):
+            for verdict in check(Copy(cls.pickles)):
                 cls.verdicts[verdict.name], cls.checkers[verdict.name] = verdict, check
 
     def test_the_real_record_keeps_every_promise(self):
@@ -307,7 +427,7 @@ class CheckersTest(unittest.TestCase):
     def test_each_doctored_record_is_rejected(self):
         for promise, doctor in DOCTORS:
             with self.subTest(doctor.__name__):
-                record = pickle.loads(self.pickled)
+                record = Copy(self.pickles)
                 doctor(record)
                 (verdict,) = (v for v in self.checkers[promise](record) if v.name == promise)
                 self.assertTrue(verdict.violations)

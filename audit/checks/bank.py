@@ -64,7 +64,7 @@ def check(record):
     once.same(history.transfers.keys(), ids(receipts), "receipts")
     once.same([], ids(scanned(record["bank.left"])), "unconsumed transfers")
     once.saw("transfers", len(history.transfers))
-    checks = snapshots, mirrors, outputs, upgrades, backups
+    checks = snapshots, mirrors, queries, outputs, upgrades, backups
     return [once, serial] + [each(record, history) for each in checks]
 
 
@@ -78,13 +78,18 @@ def mirrors(record, history):
     return whole_states(verdict, record["bank.mirror"], record, history)
 
 
+def queries(record, history):
+    verdict = Verdict("query", "a query reads one fresh state")
+    return whole_states(verdict, record["bank.query"], record, history)
+
+
 def whole_states(verdict, scans, record, history):
     known = defaultdict(list)
     for event in record["bank.output"] + record["bank.watch"]:
         for number in ids(received([event])):
             for account, step in history.places(number) if number in history.receipts else []:
                 known[account].append((event["end"], step + 1))
-    for scan in record["bank.scan"] + record["bank.mirror"]:
+    for scan in record["bank.scan"] + record["bank.mirror"] + record["bank.query"]:
         for account in scan["tuples"]:
             known[account["id"]].append((scan["end"], account["step"]))
     known = {account: Highest(steps) for account, steps in known.items()}
@@ -152,7 +157,7 @@ def backups(record, _):
     for backup in record["backup"]:
         verdict.require(backup["file"] == (backup["exit"] == 0), f"file and exit differ: {backup}")
     receipts = scanned(record["copy.receipts"])
-    for taken in record["copy.taken"]:
+    for taken in record["bank.restored"]:
         copy = History(record, receipts, verdict)
         copy.ends_in(scanned(record["copy.accounts"]), verdict)
         saved = sent(e for e in record["bank.transfer"] if e["end"] < taken["begin"])

@@ -10,7 +10,9 @@ STATUS_SECONDS = 5
 def check(record):
     if not record["fault"]:
         return []
-    return [recovery(record), minority(record), two_lost(record), status(record)]
+    checks = [recovery, minority, two_lost, status, refusals, placements]
+    checks += [full_heap] if any(fault["name"] == "fill_heap" for fault in record["fault"]) else []
+    return [each(record) for each in checks]
 
 
 def recovery(record):
@@ -54,6 +56,33 @@ def two_lost(record):
         inside = within(window, record["parcel.probe"])
         verdict.require(inside or not window["spared"], f"no write succeeded during {window}")
         verdict.saw("writes elsewhere", len(inside))
+    return verdict
+
+
+def refusals(record):
+    verdict = Verdict("unsafe-step", "can-stop and remove refuse a step that would cost a majority")
+    for asked in record["unsafe"]:
+        verdict.require(asked["exit"] > 0, f"not refused: {asked}")
+        verdict.saw(asked["words"][0], 1)
+    return verdict
+
+
+def placements(record):
+    verdict = Verdict("placement", "replicas leave a dead or drained node, and go to a new one")
+    for seen in record["placement"]:
+        holds = any(seen["node"] in group for group in seen["groups"])
+        verdict.require(holds == seen["holds"], f"the replicas did not move: {seen}")
+        verdict.require({len(set(g)) for g in seen["groups"]} == {3}, f"not three each: {seen}")
+        verdict.saw("nodes filled" if seen["holds"] else "nodes emptied", 1)
+    return verdict
+
+
+def full_heap(record):
+    verdict = Verdict("full-heap", "a full heap refuses writes, and loses none that it took")
+    for filled in record["heap.full"]:
+        verdict.require((filled["got"] or {}).get("error") == "full", f"no refusal: {filled}")
+        verdict.require(filled["count"] >= filled["saved"], f"rows were lost: {filled}")
+        verdict.saw("rows saved", filled["saved"])
     return verdict
 
 

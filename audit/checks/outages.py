@@ -3,6 +3,9 @@
 from checks.verdict import Verdict
 
 WRITES = ["parcel.probe", "parcel.send", "dial.set", "bank.transfer", "job.add", "road.traffic"]
+WRITES += ["rush.traffic", "pot.give", "shop.write", "teller.write"]
+# The manual's longest wait for a silent peer is four times 1.2 s.
+NOTICE_SECONDS = 5
 
 
 def check(record):
@@ -36,4 +39,16 @@ def check(record):
         if any(begin < some["begin"] and some["end"] < end for begin, end in outages):
             failed = sum(some["statuses"].values()) - some["statuses"].get("200", 0)
             stale.require(not failed, f"stale=ok lookups failed in an outage: {some}")
-    return [refusal, stale]
+    return [refusal, stale, monitoring(record, outages)]
+
+
+def monitoring(record, outages):
+    verdict = Verdict("monitoring", "without a majority a node answers, and says that it is unwell")
+    for asked in record["monitor"]:
+        if asked["status"] != 0 and any(
+            begin + NOTICE_SECONDS < asked["begin"] and asked["end"] < end for begin, end in outages
+        ):
+            status = 503 if asked["path"] == "/ready" else 200
+            verdict.require(asked["status"] == status and not asked["healthy"], f"{asked}")
+            verdict.saw("answers", 1)
+    return verdict

@@ -3,6 +3,8 @@
 from checks.verdict import Verdict
 from clients import WORKLOADS
 
+REUSES = "repeat", "dial.clash"
+
 
 def check(record):
     calls = [event for events in record.values() for event in events if "tries" in event]
@@ -11,7 +13,7 @@ def check(record):
 
 def repeats(record, calls):
     verdict = Verdict("same-key", "a call repeated under its key, anywhere, gets the first reply")
-    firsts = {call["key"]: call for call in calls if call.get("key") and call["op"] != "repeat"}
+    firsts = {call["key"]: call for call in calls if call.get("key") and call["op"] not in REUSES}
     for repeat in record["repeat"]:
         first = firsts[repeat["key"]]
         difference = (
@@ -19,6 +21,11 @@ def repeats(record, calls):
         )
         verdict.require(repeat["got"] == first["got"], difference)
     verdict.saw("repeats after success", len(record["repeat"]))
+    ages = [repeat["end"] - firsts[repeat["key"]]["begin"] for repeat in record["repeat"]]
+    verdict.saw("seconds until the latest", int(max(ages, default=0)))
+    for clash in record["dial.clash"]:
+        verdict.require(clash["status"] == 400, f"another call under a used key passed: {clash}")
+    verdict.saw("other calls under a used key", len(record["dial.clash"]))
     doubted = [c for c in firsts.values() if any(t["status"] != 0 for t in c["tries"][:-1])]
     verdict.saw("retries after doubt", len(doubted))
     return verdict

@@ -8,11 +8,14 @@ from collections import deque
 from checks.verdict import Highest, Verdict, answered
 from graph import Graph, parse_origins
 
+# One Dijkstra.java is started for so many bytes of graph, and each holds all of it.
+BYTES_A_WORKER, MOST_WORKERS = 4 << 20, 8
+
 
 def check(record, folder):
     answers = answered(record["road.route"] + record["road.table"] + record["road.reach"])
     rows = [
-        (run, row)
+        (run, [row])
         for event in answered(record["road.traffic"])
         for run, row in zip(event["got"]["runs"], event["rows"])
         if run is not None
@@ -24,19 +27,28 @@ def check(record, folder):
     exactness(exact, folder, *by_run, answers)
     exact.saw("unreachable", sum(answer["got"].get("reachable") is False for answer in answers))
     exact.saw("tables and reach sets", sum(answer["op"] != "road.route" for answer in answers))
+    for reach in record["road.reach"]:
+        exact.require(
+            len(set(reach.get("runs", []))) <= 1, f"pages of the runs {reach.get('runs')}"
+        )
+        exact.saw("later pages", len(reach.get("runs", [0])) - 1)
 
     fresh = Verdict("route-fresh", "a lookup covers all acknowledged writes, or its min_run")
     saved = [(e["end"], run) for e in answered(record["road.traffic"]) for run in e["got"]["runs"]]
     saved += [(e["end"], e["got"]["run"]) for e in answered(record["road.origin"])]
     freshness(fresh, saved, answers)
     fresh.saw("with min_run", sum("min_run" in answer["ask"] for answer in answers))
-    return [exact, fresh, traffic(record, Graph(folder), rows)]
+    for asked in record["road.dropped"]:
+        fresh.require(asked["status"] != 200, f"a removed origin was answered: {asked}")
+    fresh.saw("of removed origins", len(record["road.dropped"]))
+    return [exact, fresh, traffic(record, folder, rows)]
 
 
 def exactness(verdict, folder, rows, origins, answers):
-    """The rows and the origins come with their runs, and in that order."""
+    """Lists of rows, and the origins, come with their runs, and in that order."""
     answers = sorted(answers, key=lambda answer: answer["got"]["run"])
-    workers = min(8, os.cpu_count())
+    workers = 1 + (folder / "graph.gr").stat().st_size // BYTES_A_WORKER
+    workers = min(workers, MOST_WORKERS, os.cpu_count())
     shares = [(folder, rows, origins, answers[n::workers]) for n in range(workers)]
     # With the handler that it would inherit, a worker can hang when the pool ends.
     plain_end = signal.signal, (signal.SIGTERM, signal.SIG_DFL)
@@ -53,26 +65,29 @@ def exactness(verdict, folder, rows, origins, answers):
 
 
 def mistakes_in(folder, rows, origins, answers):
-    graph, rows, origins, mistakes = Graph(folder), iter(rows), deque(origins), []
+    with Graph(folder) as graph:
+        return list(judge_all(graph, iter(rows), deque(origins), answers))
+
+
+def judge_all(graph, rows, origins, answers):
     judges = {"route": judge_route, "table": judge_table, "reach": judge_reach}
     coming = next(rows, None)
     for answer in answers:
         got = answer["got"]
         while coming and coming[0] <= got["run"]:
-            graph.apply(*coming[1])
+            graph.apply(coming[1])
             coming = next(rows, None)
         while origins and origins[0][0] <= got["run"]:
             graph.origins |= parse_origins(origins.popleft()[1].splitlines())
         if mistake := judges[answer["op"].partition(".")[2]](graph, answer["ask"], got):
-            mistakes.append(f"{answer['path']} at {answer['end']:.3f}, run {got['run']}: {mistake}")
-    return mistakes
+            yield f"{answer['path']} at {answer['end']:.3f}, run {got['run']}: {mistake}"
 
 
 def judge_route(graph, ask, got):
     sources, limit = graph.origins[ask["origin"]] if "origin" in ask else ([ask["from"]], None)
     # Searching no further than the answer saves time, and a longer true time then shows as None.
     bound = min((each for each in (limit, got["time"]) if each is not None), default=None)
-    time = graph.times(sources, bound, ask["to"]).get(ask["to"])
+    time = graph.times(sources, bound, [ask["to"]]).get(ask["to"])
     if (got["reachable"], got["time"]) != (time is not None, time):
         return f"the time is {time}, not {got['time']}"
     if "path" in ask and time is not None:
@@ -82,7 +97,7 @@ def judge_route(graph, ask, got):
 
 
 def judge_table(graph, _, got):
-    rows = [graph.times([start]) for start in got["from"]]
+    rows = [graph.times([start], targets=got["to"]) for start in got["from"]]
     times = [[row.get(end) for end in got["to"]] for row in rows]
     if not times or times != got["times"]:
         return f"the times are {times}, not {got['times']}"
@@ -104,37 +119,39 @@ def freshness(verdict, saved, answers):
         verdict.saw("stale", "stale" in ask)
 
 
-def traffic(record, graph, rows):
+def traffic(record, folder, rows):
     verdict = Verdict("traffic", "rows apply once and in order; bad ones are named, and do nothing")
+    vertices = final_state(verdict, folder, rows, record, "road")
     for event in answered(record["road.traffic"]):
         got = event["got"]
-        bad = [n for n, row in enumerate(event["rows"], 1) if max(row[:2]) > graph.vertices]
+        bad = [n for n, row in enumerate(event["rows"], 1) if max(row[:2]) > vertices]
         verdict.require(len(got["runs"]) == len(event["rows"]), f"too few or many runs: {event}")
         verdict.same(bad, [n for n, run in enumerate(got["runs"], 1) if run is None], "null runs")
         verdict.same(bad, [rejected["row"] for rejected in got["rejected"]], "rejections")
         verdict.saw("rejected rows", len(bad))
     verdict.require(not answered(record["road.malformed"]), "a malformed body was accepted")
     verdict.saw("malformed bodies", len(record["road.malformed"]))
-    final_state(verdict, graph, rows, record, "road")
     return verdict
 
 
-def final_state(verdict, graph, rows, record, prefix):
-    """Each edge's rows come in the order in which they were sent."""
+def final_state(verdict, folder, batches, record, prefix):
+    """Each edge's rows come in the order in which they were sent. Gives the count of vertices."""
     last, count = {}, 0
-    for count, (run, (tail, head, weight)) in enumerate(rows, 1):
-        if run < last.get((tail, head), 0):
-            verdict.require(False, f"{tail},{head} went back to run {run}")
-        last[tail, head] = run
-        graph.apply(tail, head, weight)
-    weights = {(tail, head): graph.open[tail].get(head, "closed") for tail, head in last}
-    changed = [
-        (*e, weight) for e, weight in weights.items() if weight != graph.loaded.get(e, "closed")
-    ]
-    listed = [tuple(row) for page in record[f"{prefix}.changes"] for row in page["got"]["rows"]]
-    # An added edge that has been closed again may be listed or not.
-    listed = [row for row in listed if row[:2] in graph.loaded or row[2] != "closed"]
+    with Graph(folder) as graph:
+        for run, rows in batches:
+            for tail, head, _ in rows:
+                if run < last.get(edge := tail << 32 | head, 0):
+                    verdict.require(False, f"{tail},{head} went back to run {run}")
+                last[edge] = run
+            graph.apply(rows)
+            count += len(rows)
+        changed = [(*edge, weight) for edge, weight in graph.weights("changes").items()]
+        listed = [tuple(row) for page in record[f"{prefix}.changes"] for row in page["got"]["rows"]]
+        # An added edge that has been closed again may be listed or not.
+        graph.apply([(*row[:2], "reset") for row in listed if row[2] == "closed"])
+        listed = [r for r in listed if r[2] != "closed" or graph.length(list(r[:2])) is not None]
     verdict.same(changed, listed, "changed edges at the end")
     for status in record[f"{prefix}.status"]:
         verdict.require(status["got"]["failed_tasks"] == 0, f"tasks failed: {status['got']}")
     verdict.saw("rows", count)
+    return graph.vertices

@@ -1,25 +1,25 @@
 """Replays the rush's updates, and holds its sampled answers and its final state against them."""
 
-from collections import Counter
+import itertools
 from concurrent.futures import ThreadPoolExecutor
 
 from checks import roads
 from checks.verdict import Verdict, answered
 from feeds import STREET_FEEDS, Feeds
-from graph import Graph
 
 
-class Rows:
-    """Some requests' rows, each with its run. They are worked out as they are needed."""
+class Batches:
+    """Some requests' rows, in lists that each have one run. They are worked out when needed."""
 
     def __init__(self, feeds, parts):
         self.feeds, self.parts = feeds, parts
 
     def __iter__(self):
         for run, feed, number, mask in self.parts:
-            for place, row in enumerate(self.feeds.rows(feed, number)):
-                if mask >> place & 1:
-                    yield run, row
+            rows = self.feeds.rows(feed, number)
+            if mask != 2 ** len(rows) - 1:
+                rows = [row for place, row in enumerate(rows) if mask >> place & 1]
+            yield run, rows
 
 
 def check(record, folder):
@@ -27,8 +27,7 @@ def check(record, folder):
     kept = Verdict("rush-traffic", "at that rate every row applies once and in order")
     fresh = Verdict("rush-fresh", "at that rate a default lookup covers all acknowledged writes")
     for plan in record["rush.plan"]:
-        graph = Graph(folder / "rush")
-        feeds = Feeds(folder / "rush", graph, plan["rate"])
+        feeds = Feeds(folder / "rush", plan["rate"])
         writes, answers = answered(record["rush.traffic"]), answered(record["rush.route"])
         parts = [
             (run, write["feed"], write["number"], mask)
@@ -39,35 +38,36 @@ def check(record, folder):
         for write in writes:
             included = sum(mask for run, mask in write["got"]["runs"] if run is not None)
             kept.require(included == 2 ** write["count"] - 1, f"not a run for each row: {write}")
+            storm = write["feed"] >= STREET_FEEDS
+            exact.saw("updates at the hub" if storm else "other updates", write["count"])
         with ThreadPoolExecutor() as beside:
-            by_run = Rows(feeds, sorted(parts))
+            by_run = Batches(feeds, sorted(parts))
             judged = beside.submit(roads.exactness, exact, folder / "rush", by_run, [], answers)
-            roads.final_state(kept, graph, Rows(feeds, parts), record, "rush")
+            roads.final_state(kept, folder / "rush", Batches(feeds, parts), record, "rush")
             judged.result()
         saved = [(e["end"], run) for e in writes for run, _ in e["got"]["runs"]]
         roads.freshness(fresh, saved, answers)
-        rates(exact, plan, writes, record["rush.lookups"])
+        for some in record["rush.lookups"]:
+            exact.saw("lookups answered", some["statuses"].get("200", 0))
+            odd = some["statuses"].keys() - {"200", "429", "503", "none"}
+            exact.require(not odd, f"a fault may cause only 429 or 503: {some}")
+        exact.saw(
+            "edges", record["rush.status"][-1]["got"]["edges"] if record["rush.status"] else 0
+        )
+        exact.saw("revisions of its program", len(record["rush.revise"]))
     return [exact, kept, fresh]
 
 
-def rates(verdict, plan, writes, lookups):
-    """What was really carried, in whole seconds, so that a pass at a lower rate is not mistaken."""
-    updates, answers = Counter(), Counter()
-    for write in writes:
-        storm = write["feed"] >= STREET_FEEDS
-        verdict.saw("updates at the hub" if storm else "other updates", write["count"])
-        updates[int(write["end"])] += 0 if storm else write["count"]
-    for some in lookups:
-        count, seconds = some["statuses"].get("200", 0), some["end"] - some["begin"]
-        verdict.saw("lookups answered", count)
-        odd = some["statuses"].keys() - {"200", "429", "503", "none"}
-        verdict.require(not odd, f"a fault may cause only 429 or 503: {some}")
-        for second in range(int(some["begin"]), int(some["end"])):
-            answers[second] += count / seconds
-    full = [
-        second
-        for second, count in updates.items()
-        if count >= 0.95 * plan["rate"] and answers[second] >= 0.95 * plan["lookups"]
-    ]
-    verdict.saw("seconds", max(updates, default=0) - min(updates, default=0))
-    verdict.saw(f"of them at {plan['rate']:,} updates and their lookups", len(full))
+def check_cost(record):
+    verdict = Verdict("few-tasks", "an update costs at most one task for each level of cells")
+    for status in record["rush.status"]:
+        levels = 1 + next(n for n in itertools.count() if 256 * 8**n >= status["got"]["vertices"])
+        for update in record["rush.alone"]:
+            pairs = list(zip(update["before"], update["after"]))
+            # A partition counts afresh under a new leader.
+            if all(before[0] == after[0] for before, after in pairs):
+                tasks = sum(after[1] - before[1] for before, after in pairs)
+                verdict.require(tasks <= levels, f"{tasks} tasks for {levels} levels")
+                verdict.saw("lone updates", 1)
+                verdict.saw("their tasks", tasks)
+    return [verdict]

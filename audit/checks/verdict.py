@@ -8,12 +8,16 @@ from itertools import accumulate
 class Verdict:
     def __init__(self, name, promise):
         self.name, self.promise = name, promise
-        self.counts = {}
+        self.counts, self.notes = {}, {}
         self.violations = []
 
     def saw(self, what, count):
         """Evidence that the check had something to bite on. With a count of 0 it fails."""
         self.counts[what] = self.counts.get(what, 0) + count
+
+    def note(self, what, count):
+        """A figure for the reader, which may be 0."""
+        self.notes[what] = count
 
     def require(self, holds, violation):
         if not holds:

@@ -2,7 +2,7 @@
 
 import random
 
-import commands
+from loads.backups import Backups
 from loads.space import SpaceLoad
 from record import now
 
@@ -19,13 +19,14 @@ class Bank(SpaceLoad):
         accounts = [{"id": n, "balance": OPENING_BALANCE, "step": 0} for n in range(ACCOUNTS)]
         self.write("bank.open", "Account", accounts)
         self.receipts = self.watch("bank.watch", "Receipt")
-        self.backups = []
+        self.backups = Backups(self)
 
     def steps(self):
         return [(self.transfer, 0.1)] * 5 + [
             (lambda: self.scan("bank.scan", "Account", random.choice([7, 100])), 0.1),
+            (self.query, 0.3),
             (self.receipts.poll, 0.05),
-            (self.back_up, 20),
+            (self.backups.take, 20),
         ]
 
     def transfer(self):
@@ -36,6 +37,12 @@ class Bank(SpaceLoad):
         if not waiting["got"]["tuples"]:
             self.get("bank.output", f"Receipt?id={last['id']}", transfer=last["id"])
 
+    def query(self):
+        asked = self.caller.call(
+            "query", "POST", f"{self.space}/queries/First", {"count": ACCOUNTS}
+        )
+        self.recorder.add("bank.query", begin=asked["begin"], end=now(), **asked["got"]["answer"])
+
     def draw(self):
         pair = random.sample(range(ACCOUNTS), 2)
         if 0 not in pair and random.random() < 0.4:
@@ -43,28 +50,9 @@ class Bank(SpaceLoad):
         amount = random.randint(1, 600)
         return {"id": next(self.ids), "from": pair[0], "to": pair[1], "amount": amount}
 
-    def back_up(self):
-        begin, file = now(), self.options.record / f"bank-{len(self.backups)}.backup"
-        where = "--cluster", self.options.cluster, "--space", "audit-bank"
-        done = commands.attempt("blackboard", "backup", *where, file)
-        self.recorder.add("backup", exit=done.returncode, file=file.exists(), said=done.stderr)
-        if done.returncode == 0:
-            self.backups.append((begin, file))
-
     def finish(self):
         self.settle("bank.await")
         self.scan("bank.accounts", "Account")
         self.scan("bank.left", "Transfer")
         self.receipts.drain(len(self.scan("bank.receipts", "Receipt")["tuples"]))
-        if self.backups:
-            self.restore(*self.backups[-1])
-
-    def restore(self, begin, file):
-        copy = "/v1/spaces/audit-copy"
-        self.drop(copy)
-        where = "--cluster", self.options.cluster, "--space", "audit-copy"
-        commands.output("blackboard", "restore", *where, "--partitions", 3, file)
-        self.settle("copy.await", copy)
-        self.scan("copy.accounts", "Account", space=copy)
-        self.scan("copy.receipts", "Receipt", space=copy)
-        self.recorder.add("copy.taken", begin=begin)
+        self.backups.restore_last({"copy.accounts": "Account", "copy.receipts": "Receipt"})

@@ -22,7 +22,7 @@ class Dials(SpaceLoad):
         return turns + [(partial(self.read, server), 0.03) for server in self.options.http]
 
     def turn(self, dial):
-        self.write("dial.set", "Dial", [{"id": dial, "value": next(self.ids)}])
+        return self.write("dial.set", "Dial", [{"id": dial, "value": next(self.ids)}])
 
     def read(self, server):
         dial = random.randrange(DIALS)
@@ -30,5 +30,7 @@ class Dials(SpaceLoad):
         self.caller.once("dial.read", "GET", path, server=server, dial=dial)
 
     def finish(self):
+        used, other = self.turn(0), [{"id": 0, "value": -1}]
+        self.caller.call("dial.clash", "POST", used["path"], other, used["key"], answers=(200, 400))
         for dial in range(DIALS):
             self.get("dial.read", f"Dial?id={dial}", dial=dial)

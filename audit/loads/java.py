@@ -2,18 +2,13 @@
 
 import json
 import random
-import subprocess
 
-from commands import HOME
+import commands
 from loads.bank import ACCOUNTS
 from loads.space import SpaceLoad
 from record import now
 
 KEYS, LINKS = 5, 50
-RUN_JAVA = """home=$1; source "$home/scripts/launch.sh"; find_jdk; find_jars
-exec "$JAVA_HOME/bin/java" -Xmx256m -XX:+UseSerialGC --enable-native-access=ALL-UNNAMED \\
-  --sun-misc-unsafe-memory-access=allow -cp "$lib/blackboard/*" "${@:2}"
-"""
 
 
 class Java(SpaceLoad):
@@ -22,9 +17,9 @@ class Java(SpaceLoad):
 
     def steps(self):
         """It starts only now, since the bank is another workload's to deploy."""
-        words = HOME, HOME / "audit/loads/JavaUser.java", self.options.cluster
-        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
-        self.user = subprocess.Popen(["bash", "-c", RUN_JAVA, "java", *words], **pipes)
+        self.user = commands.java(
+            "audit/loads/JavaUser.java", self.options.cluster, with_client=True
+        )
         self.user.stdout.readline()
         return [(self.turn, 0)]
 

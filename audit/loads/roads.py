@@ -1,16 +1,18 @@
 """Meridian: traffic and origins change while routes, tables and reach sets are asked for."""
 
 import random
+import uuid
 from functools import partial
 from urllib.parse import urlencode
 
 import commands
 from calls import Caller, local_part
-from graph import Graph
+from graph import Graph, as_csv
 from loads.space import PARTITIONS, until
 
 WRITERS = 3
 MOVING = "moving"
+HEADER = "origin,vertex,limit\n"
 
 
 class Roads:
@@ -21,10 +23,13 @@ class Roads:
     def prepare(self):
         folder = self.options.record
         size = "--edges", self.options.edges, "--updates", 1, "--lookups", 1
-        load_graph(self.options, self.caller, "audit-roads", folder, size)
-        self.graph = Graph(folder)
+        load_graph(
+            self.options, self.caller, "audit-roads", folder, size, "--partitions", PARTITIONS
+        )
+        with Graph(folder) as self.graph:
+            self.loaded = self.graph.weights("edges")
         # Each edge has one writer, so the order of its rows is known.
-        edges = list(self.graph.loaded) + [tuple(self.vertices(2)) for _ in range(30)]
+        edges = list(self.loaded) + [tuple(self.vertices(2)) for _ in range(30)]
         edges = list(dict.fromkeys(edges))
         self.edges = [edges[writer::WRITERS] for writer in range(WRITERS)]
         self.move_origin()
@@ -33,7 +38,8 @@ class Roads:
         steps = [(partial(self.traffic, edges), 0.25) for edges in self.edges]
         for server in self.options.meridian:
             steps += [(partial(self.look, server, stale), 0.15) for stale in (True, False)]
-        return steps + [(self.move_origin, 2), (self.wide_look, 1), (self.malformed, 3)]
+        steps += [(self.move_origin, 2), (self.drop_origin, 3), (self.malformed, 3)]
+        return steps + [(self.wide_look, 1), (self.paged_look, 1)]
 
     def vertices(self, count):
         return random.sample(range(1, self.graph.vertices + 1), count)
@@ -45,18 +51,15 @@ class Roads:
         rows = [[*edge, self.weight(edge)] for edge in chosen]
         if random.random() < 0.1:
             rows.insert(random.randrange(len(rows)), [1, self.graph.vertices + 7, 5])
-        body = "".join(f"{tail},{head},{weight}\n" for tail, head, weight in rows)
-        runs = self.caller.keyed("road.traffic", "POST", "/v1/traffic", body, rows=rows)["got"][
-            "runs"
-        ]
-        run = max(filter(None, runs))
+        saved = self.caller.keyed("road.traffic", "POST", "/v1/traffic", as_csv(rows), rows=rows)
+        run = max(filter(None, saved["got"]["runs"]))
         # The ends of an edge that has just changed are where a late answer differs most.
         ask = {"from": rows[-1][0], "to": rows[-1][1], "path": "true"}
         ask |= random.choice([{}, {}, {"min_run": run}, {"min_run": run, "stale": "ok"}])
         self.caller.call("road.route", "GET", f"/v1/route?{urlencode(ask)}", ask=ask)
 
     def weight(self, edge):
-        usual = self.graph.loaded.get(edge, 200_000)
+        usual = self.loaded.get(edge, 200_000)
         odd = random.choice(["closed", "closed", "reset", "reset", "reset", 0, 2**31 - 1])
         return odd if random.random() < 0.15 else int(usual * random.uniform(0.3, 3.5))
 
@@ -68,9 +71,14 @@ class Roads:
     def move_origin(self):
         limit = random.choice(["", 300_000, 900_000])
         rows = [f"{MOVING},{vertex},{limit}\n" for vertex in self.vertices(random.choice([1, 5]))]
-        self.caller.keyed(
-            "road.origin", "POST", "/v1/origins", "origin,vertex,limit\n" + "".join(rows)
-        )
+        self.caller.keyed("road.origin", "POST", "/v1/origins", HEADER + "".join(rows))
+
+    def drop_origin(self):
+        name, (vertex,) = f"brief-{uuid.uuid4().hex}", self.vertices(1)
+        self.caller.keyed("road.origin", "POST", "/v1/origins", f"{HEADER}{name},{vertex},\n")
+        self.caller.keyed("road.drop", "DELETE", f"/v1/origins/{name}")
+        path = f"/v1/route?origin={name}&to={vertex}"
+        self.caller.call("road.dropped", "GET", path, answers=(200, 404))
 
     def origin(self):
         return random.choice([MOVING, "depots", "capital", random.choice(list(self.graph.origins))])
@@ -92,18 +100,33 @@ class Roads:
         path = f"/v1/reach?page_size=100000&{urlencode(ask)}"
         self.caller.call("road.reach", "GET", path, ask=ask)
 
+    def paged_look(self):
+        """Records a reach set's pages, which all come from one service, as one answer."""
+        server, ask, pages = random.choice(self.options.meridian), {"origin": "capital"}, []
+        path = first = f"/v1/reach?page_size={self.graph.vertices // 3}&origin=capital"
+        while path:
+            tried, got = self.caller.send(server, "GET", path, None, None, timeout=3)
+            if tried["status"] != 200:
+                return
+            pages.append((tried, got))
+            path = got.get("next") and local_part(got["next"])
+        whole = {key: [n for _, got in pages for n in got[key]] for key in ("vertices", "times")}
+        runs, tries = [got["run"] for _, got in pages], [tried for tried, _ in pages]
+        whole["run"] = runs[0]
+        self.caller.note("road.reach", first, None, whole, tries, (200,), ask=ask, runs=runs)
+
     def finish(self):
         self.wide_look()
         list_changes(self.caller, "road")
 
 
-def load_graph(options, caller, space, folder, size):
+def load_graph(options, caller, space, folder, size, *flags):
     """Generates a graph, loads it, and waits for the caller's services."""
     commands.output("meridian", "generate", "--out", folder, "--seed", options.seed, *size)
     files = folder / "graph.gr", "--coords", folder / "graph.co"
     files += "--origins", folder / "origins.csv"
-    where = "--cluster", options.cluster, "--space", space, "--partitions", PARTITIONS
-    commands.output("meridian", "load", *where, "--replace", *files)
+    where = "--cluster", options.cluster, "--space", space, *flags
+    commands.output(options.release / "meridian", "load", *where, "--replace", *files)
     for server in caller.servers:
         ready = partial(caller.once, "ready", "GET", "/ready", server=server)
         until(lambda: ready()["status"] == 200, f"a warm cache at {server}")

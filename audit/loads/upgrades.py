@@ -10,7 +10,7 @@ from commands import HOME
 from loads.bank import Bank
 from loads.relay import Relay
 
-PAUSED_SPACES = ["audit-jobs", "audit-roads", "audit-relay"]
+PAUSED_SPACES = ["audit-jobs", "audit-roads", "audit-relay", "audit-pots", "audit-shop"]
 
 
 class Upgrades:
@@ -22,7 +22,7 @@ class Upgrades:
         pass
 
     def steps(self):
-        return [(self.upgrade, 8), (self.pause, 10)]
+        return [(self.upgrade, 8), (self.pause, 10), (self.revise_rush, 8)]
 
     def upgrade(self):
         edition = next(self.editions)
@@ -45,6 +45,12 @@ class Upgrades:
         self.caller.call("pause", "POST", f"{space}/rules/{quote(rule)}/pause", timeout=20)
         time.sleep(1)
         self.finish()
+
+    def revise_rush(self):
+        """Its rule for origins has no triggers, so this switches the program and holds nothing."""
+        for verb in "pause", "resume":
+            path = f"/v1/spaces/audit-rush/rules/define%20origin/{verb}"
+            self.caller.call("rush.revise", "POST", path, timeout=20)
 
     def finish(self):
         """Resumes every paused rule: a pause that got no reply may have arrived late."""

@@ -18,14 +18,16 @@ SLOTS = NODES + 1
 SERVICES = {f"{graph}-{n}": f"audit-{graph}" for n in (1, 2) for graph in ("roads", "rush")}
 PORTS = 3 * SLOTS + len(SERVICES)
 JAVA_OPTIONS = "-Xms128m -Xmx{}m -XX:ActiveProcessorCount=4"
+LEAST_HEAP_MB, EDGES_A_MB = 700, 4000
 
 
 class Cluster:
     """A slot is a machine: a node's name, ports and folder. One is spare, for a node to join on."""
 
-    def __init__(self, folder, ports, recorder, heap_mb):
+    def __init__(self, folder, ports, recorder, options):
         self.folder, self.recorder = folder, recorder
-        self.environment = os.environ | {"BLACKBOARD_JAVA_OPTS": JAVA_OPTIONS.format(heap_mb)}
+        self.release = options.release
+        self.heap_mb = heap_mb(options)
         self.running, self.witnesses, self.disks = {}, {}, {}
         self.network = Network(self.cuttable)
         ports = iter(ports)
@@ -58,11 +60,12 @@ class Cluster:
         others = ",".join(self.advertised[other] for other in self.members if other != slot)
         where = "--listen", self.listen[slot], "--advertise", self.advertised[slot]
         where += "--http", self.http[slot], "--data", self.data(slot), "--host", slot
-        self.launch(slot, "blackboard", "node", *where, how or f"--join={others}")
+        self.launch(slot, self.release / "blackboard", "node", *where, how or f"--join={others}")
 
     def serve(self, name):
         where = "--cluster", self.addresses, "--space", SERVICES[name]
-        self.launch(name, "meridian", "serve", *where, "--port", self.service_ports[name])
+        where += "--port", self.service_ports[name]
+        self.launch(name, self.release / "meridian", "serve", *where)
 
     def service_url(self, name):
         return f"http://{LOOPBACK}:{self.service_ports[name]}"
@@ -72,10 +75,12 @@ class Cluster:
         caller.call("ready", "GET", "/ready")
 
     def launch(self, name, *words):
+        heap = LEAST_HEAP_MB if name.startswith("roads") else self.heap_mb
+        environment = os.environ | {"BLACKBOARD_JAVA_OPTS": JAVA_OPTIONS.format(heap)}
         with open(self.folder / f"{name}.log", "a") as log:
             print(f"--- started at {now():.3f}", file=log, flush=True)
             self.running[name] = subprocess.Popen(
-                commands.line(*words), stdout=log, stderr=log, env=self.environment
+                commands.line(*words), stdout=log, stderr=log, env=environment
             )
 
     def kill(self, *names):
@@ -137,6 +142,14 @@ class Cluster:
         ids = {node["address"]: node["id"] for node in self.await_healthy()["nodes"]}
         return {slot: ids[self.advertised[slot]] for slot in self.members}
 
+    def caller(self):
+        return Caller([f"http://{self.http[slot]}" for slot in self.members], self.recorder)
+
+    def groups(self):
+        """The replicas of each space's partitions."""
+        spaces = self.caller().call("map", "GET", "/v1/cluster")["got"]["spaces"]
+        return {space["name"]: [p["replicas"] for p in space["partitions"]] for space in spaces}
+
     def operate(self, verb, *words):
         return commands.attempt("blackboard", "cluster", verb, "--cluster", self.addresses, *words)
 
@@ -158,6 +171,10 @@ class Cluster:
             self.forget_memory(slot)
         for disk in self.disks.values():
             disk.close()
+
+
+def heap_mb(options):
+    return LEAST_HEAP_MB + max(options.rush_edges // EDGES_A_MB, options.rate // 30)
 
 
 def port_of(address):

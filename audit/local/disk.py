@@ -21,7 +21,12 @@ class Disk:
         self.mount()
 
     def mount(self):
-        run("mount", "-o", "loop,noinit_itable", self.image, self.folder)
+        # A sandbox that copied the mount table may keep the last device alive, and shut down.
+        device = run("losetup", "--find", "--show", self.image)
+        try:
+            run("mount", "-o", "noinit_itable,discard", device, self.folder)
+        finally:
+            run("losetup", "--detach", device)
 
     def mounted(self):
         """The folder, if it is the image. Stopping the machine's own disk would be a disaster."""
@@ -72,3 +77,4 @@ def run(*words):
     done = subprocess.run(words, capture_output=True, text=True)
     if done.returncode != 0:
         raise RuntimeError(f"{words[0]} failed: {done.stderr}")
+    return done.stdout.strip()

@@ -5,7 +5,7 @@ import shutil
 import time
 from contextlib import ExitStack, contextmanager
 
-from calls import Caller
+from commands import HOME
 from local.cluster import SERVICES
 from record import now
 
@@ -13,6 +13,8 @@ from record import now
 SHORT_SECONDS = 6
 LONG_SECONDS = 9
 REBUILD_SECONDS = 40
+MOVE_SECONDS = 120
+LOAD_BYTES = 500_000
 
 NAMES = [
     "kill_one",
@@ -37,6 +39,8 @@ NAMES = [
     "rolling_restart",
 ]
 DISK_NAMES = ["power_one", "power_majority", "power_all", "stall_disk", "stall_majority", "fill"]
+# Filling large heaps would take minutes, and more than the disks hold.
+SMALL_HEAP_NAMES, SMALL_HEAP_MB = ["fill_heap"], 1024
 
 
 class Faults:
@@ -67,9 +71,28 @@ class Faults:
 
     def kill_one(self):
         victim = self.shuffled()[0]
+        dead = self.cluster.numbers()[victim]
+        group = next(g for groups in self.cluster.groups().values() for g in groups if dead in g)
         self.cluster.kill(victim)
         self.hold("one.lost", SHORT_SECONDS)
+        self.must_refuse("can-stop", next(number for number in group if number != dead))
         self.start([victim])
+
+    def must_refuse(self, *words):
+        done = self.cluster.operate(*words)
+        self.recorder.add(
+            "unsafe", words=words, exit=done.returncode, said=done.stdout + done.stderr
+        )
+
+    def await_placement(self, number, holds):
+        """Waits until a node holds some replicas, or none, and records where they all are."""
+        end = now() + MOVE_SECONDS
+        while True:
+            groups = [group for groups in self.cluster.groups().values() for group in groups]
+            settled = all(len(group) == 3 for group in groups)
+            if settled and any(number in group for group in groups) == holds or now() > end:
+                return self.recorder.add("placement", node=number, holds=holds, groups=groups)
+            time.sleep(0.5)
 
     def kill_majority(self):
         victims = self.shuffled()[1:]
@@ -163,6 +186,8 @@ class Faults:
             del cluster.running[name]
         cluster.members.remove(leaver)
         cluster.wipe(leaver)
+        self.await_placement(number, holds=False)
+        self.await_placement(cluster.numbers()[joiner], holds=True)
         self.copy_disk(joiner)
 
     def enlist(self):
@@ -188,9 +213,7 @@ class Faults:
     def lose_two(self):
         """Two nodes that share a partition die, and a write goes to every partition."""
         cluster, numbers = self.cluster, self.cluster.numbers()
-        caller = Caller([f"http://{cluster.http[slot]}" for slot in numbers], self.recorder)
-        spaces = caller.call("map", "GET", "/v1/cluster")["got"]["spaces"]
-        groups = {space["name"]: [p["replicas"] for p in space["partitions"]] for space in spaces}
+        caller, groups = cluster.caller(), cluster.groups()
         dead = set(self.random.sample(self.random.choice(groups["audit-dials"]), 2))
         victims = [slot for slot in numbers if numbers[slot] in dead]
         cluster.kill(*victims)
@@ -200,6 +223,7 @@ class Faults:
             dials = [{"id": number, "value": 0} for number in range(1000, 1100)]
             path = "/v1/spaces/audit-dials/tuples/Dial"
             caller.once("two.write", "POST", path, dials, server, timeout=30, nodes=sorted(dead))
+        self.must_refuse("remove", *dead)
         self.start(victims)
 
     def damage(self):
@@ -238,8 +262,21 @@ class Faults:
             self.cluster.stop(slot)
             self.start([slot])
 
+    def new_release(self):
+        """Nodes of two releases may refuse each other, so all stop. The services follow later."""
+        for slot in self.cluster.members:
+            self.cluster.stop(slot)
+        self.cluster.release = HOME
+        self.start(self.shuffled())
+        self.cluster.await_healthy()
+        time.sleep(SHORT_SECONDS)
+        for name in SERVICES:
+            self.restart_service(name)
+
     def kill_service(self):
-        name = self.random.choice(list(SERVICES))
+        self.restart_service(self.random.choice(list(SERVICES)))
+
+    def restart_service(self, name):
         self.cluster.kill(name)
         self.cluster.serve(name)
         self.cluster.await_ready(name)
@@ -247,8 +284,10 @@ class Faults:
     def lose_for_long(self):
         """The node returns to find that its replicas have been rebuilt elsewhere."""
         victim = self.shuffled()[0]
+        number = self.cluster.numbers()[victim]
         self.cluster.kill(victim)
         self.hold("one.lost", REBUILD_SECONDS)
+        self.await_placement(number, holds=False)
         self.start([victim])
 
     def cut_power(self, count, seconds):
@@ -280,6 +319,24 @@ class Faults:
     def fill(self):
         with self.cluster.disks[self.shuffled()[0]].filled():
             time.sleep(LONG_SECONDS)
+
+    def fill_heap(self):
+        """A new space takes rows until one is refused for lack of room, and is then dropped."""
+        caller, space = self.cluster.caller(), "/v1/spaces/audit-loads"
+        source = (HOME / "audit/programs/Loads.java").read_text()
+        caller.call("deploy", "PUT", f"{space}?source=Loads.java", source, timeout=60)
+        end, saved, got = now() + MOVE_SECONDS, 0, None
+        while now() < end and (got or {}).get("error") != "full":
+            loads = [{"id": saved + n, "text": "x" * LOAD_BYTES} for n in range(8)]
+            tried, got = caller.send(
+                caller.pick(None), "POST", f"{space}/tuples/Load", loads, None, 30
+            )
+            saved += len(loads) * (tried["status"] == 200)
+        count = caller.call("count", "GET", f"{space}/tuples/Load/count", timeout=30)["got"][
+            "count"
+        ]
+        self.recorder.add("heap.full", saved=saved, count=count, got=got)
+        caller.call("drop", "DELETE", space, answers=(200, 404), timeout=60)
 
     def copy_disk(self, slot):
         copy = self.cluster.folder / f"{slot}.old"

@@ -15,14 +15,17 @@ from pathlib import Path
 import commands
 import report
 from local import faults
-from local.cluster import PORTS, SERVICES, Cluster
+from local.cluster import PORTS, SERVICES, Cluster, heap_mb
 from local.disk import Disk
 from local.proxy import LOOPBACK
 from record import Recorder, now
 
+CALM_SECONDS = 30
+
 
 def run(options):
     known = faults.NAMES + (faults.DISK_NAMES if options.power else [])
+    known += faults.SMALL_HEAP_NAMES if heap_mb(options) <= faults.SMALL_HEAP_MB else []
     options.faults = options.faults or known
     if unknown := set(options.faults) - set(known):
         sys.exit(f"no fault is called {', '.join(unknown)}; choose from {', '.join(known)}")
@@ -49,7 +52,7 @@ def run(options):
 def exercise(options, folder, cleanup):
     recorder = Recorder(folder, "faults")
     ports = range(options.port, options.port + PORTS) if options.port else free_ports()
-    cluster = Cluster(folder, ports, recorder, heap_mb=700 + options.rate // 30)
+    cluster = Cluster(folder, ports, recorder, options)
     cleanup.callback(remove_disks, folder)
     cleanup.callback(cluster.close)
     for slot in cluster.slots if options.power else []:
@@ -72,6 +75,7 @@ def start_clients(options, cluster, cleanup):
         names = [name for name in SERVICES if SERVICES[name] == space]
         words += flag, ",".join(map(cluster.service_url, names))
     words += "--seed", options.seed, "--edges", options.edges, "--rate", options.rate
+    words += "--rush-edges", options.rush_edges, "--release", options.release
     clients = subprocess.Popen(commands.line(*words), stdout=sys.stderr, start_new_session=True)
     cleanup.callback(kill_group, clients)
     while not (record / "started").exists():
@@ -84,10 +88,14 @@ def start_clients(options, cluster, cleanup):
 def inject(options, cluster, recorder):
     """Deals every fault once, however long that takes, and goes on while there is time."""
     end, dealer = now() + options.minutes * 60, random.Random(options.seed)
-    time.sleep(3)
-    injector = faults.Faults(cluster, recorder, options.seed)
+    begin, injector = now(), faults.Faults(cluster, recorder, options.seed)
+    # Copying the disks for later has paused each node in turn.
+    recorder.add("disturbance", begin=begin, end=now())
+    calm = min(CALM_SECONDS, 5 + options.minutes * 5)
+    time.sleep(calm)
     names = options.faults
     deck = dealer.sample(names, len(names))
+    deck += ["new_release"] if options.release != commands.HOME else []
     while deck or now() < end:
         name, begin, trouble = deck.pop() if deck else dealer.choice(names), now(), None
         try:
@@ -101,7 +109,9 @@ def inject(options, cluster, recorder):
         if trouble:
             say(f"{name}: {trouble}")
             return
-        time.sleep(dealer.uniform(1, 3))
+        # The next fault should meet the whole rate, not the end of this one's backlog.
+        time.sleep(dealer.uniform(2, 5))
+    time.sleep(calm)
 
 
 def free_ports():

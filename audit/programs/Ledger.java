@@ -1,5 +1,7 @@
 import blackboard.api.Program;
 import blackboard.api.Rules;
+import java.util.List;
+import java.util.stream.LongStream;
 
 /** A bank whose receipts give each transfer's place in the history of both its accounts. */
 public class Ledger implements Program {
@@ -11,12 +13,24 @@ public class Ledger implements Program {
 
   record Receipt(long id, boolean paid, long fromStep, long toStep, long edition) {}
 
+  record First(long count) {}
+
+  record Accounts(List<Account> tuples) {}
+
   @Override
   public void define(Rules rules) {
     var ids = rules.hashed(Long.class);
     var accounts = rules.table(Account.class, ids, Account::id);
     var transfers = rules.bag(Transfer.class, ids, Transfer::from);
     var receipts = rules.bag(Receipt.class, ids, Receipt::id);
+
+    rules.query(
+        First.class,
+        (first, snapshot) ->
+            new Accounts(
+                LongStream.range(0, first.count())
+                    .mapToObj(id -> snapshot.at(accounts, id).get(0, new Account(-1, 0, 0)))
+                    .toList()));
 
     rules
         .rule("transfer", transfers)

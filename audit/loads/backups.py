@@ -1,0 +1,31 @@
+"""Backs up a workload's space while it runs, and restores the last backup at the end."""
+
+import commands
+from record import now
+
+
+class Backups:
+    def __init__(self, load):
+        self.load, self.taken = load, []
+        self.cluster = "--cluster", load.options.cluster
+
+    def take(self):
+        load = self.load
+        begin, file = now(), load.options.record / f"{load.name}-{len(self.taken)}.backup"
+        space = "--space", f"audit-{load.name}"
+        done = commands.attempt("blackboard", "backup", *self.cluster, *space, file)
+        load.recorder.add("backup", exit=done.returncode, file=file.exists(), said=done.stderr)
+        if done.returncode == 0:
+            self.taken.append((begin, file))
+
+    def restore_last(self, scans):
+        """Restores onto another count of partitions, and scans each type under its op."""
+        load, name = self.load, f"audit-{self.load.name}-copy"
+        for begin, file in self.taken[-1:]:
+            load.drop(copy := f"/v1/spaces/{name}")
+            where = *self.cluster, "--space", name, "--partitions", 3
+            commands.output("blackboard", "restore", *where, file)
+            load.settle("copy.await", copy)
+            for op, kind in scans.items():
+                load.scan(op, kind, space=copy)
+            load.recorder.add(f"{load.name}.restored", begin=begin)
