@@ -35,6 +35,7 @@ final class NioConnection implements Network.Connection {
   private boolean reading = true;
   private long receivedBytes;
   private boolean writeUnfinished;
+  private boolean established;
   private boolean readDue;
   private boolean flushDue;
   private boolean stallCheckDue;
@@ -156,7 +157,7 @@ final class NioConnection implements Network.Connection {
       fail(e);
       return;
     }
-    if (writeUnfinished && (selected.isWritable() || !transport.wantsRoom())) {
+    if (selected.isWritable()) {
       flushSoon();
     }
     if (selected.isReadable()) {
@@ -166,11 +167,17 @@ final class NioConnection implements Network.Connection {
 
   void flush() {
     flushDue = false;
+    long queuedBefore = queue.sizeBytes();
     try {
       write();
       updateInterest();
     } catch (IOException e) {
       fail(e);
+    }
+    // A write that ends a handshake may have read past it, and the selector would not say so.
+    if (!established && transport != null && queue.sizeBytes() < queuedBefore) {
+      established = true;
+      readSoon();
     }
   }
 
@@ -255,6 +262,13 @@ final class NioConnection implements Network.Connection {
           fail(ended("the other end closed the connection"));
           return;
         }
+        if (transport.wantsRoom()) {
+          writeUnfinished = true;
+          updateInterest();
+        } else if (writeUnfinished) {
+          // It was waiting for the handshake.
+          flushSoon();
+        }
         receivedBytes += input.position();
         boolean more = !input.hasRemaining();
         deliver(input.flip());
@@ -320,9 +334,9 @@ final class NioConnection implements Network.Connection {
 
   private void updateInterest() {
     if (key != null && transport != null) {
-      boolean wantsRoom = writeUnfinished && transport.wantsRoom();
       key.interestOps(
-          (reading ? SelectionKey.OP_READ : 0) | (wantsRoom ? SelectionKey.OP_WRITE : 0));
+          (reading ? SelectionKey.OP_READ : 0)
+              | (transport.wantsRoom() ? SelectionKey.OP_WRITE : 0));
     }
   }
 

@@ -8,7 +8,6 @@ import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import tlschannel.ClientTlsChannel;
 import tlschannel.NeedsReadException;
-import tlschannel.NeedsWriteException;
 import tlschannel.ServerTlsChannel;
 import tlschannel.TlsChannel;
 
@@ -18,16 +17,22 @@ import tlschannel.TlsChannel;
  */
 final class TlsTransport implements Transport {
   private final TlsChannel channel;
-  private boolean wantsRoom;
+
+  /**
+   * When TLS changes its keys, the library reads no further until it has written its answer. Two
+   * ends with full sockets would wait for each other, so it is never told that a socket is full.
+   */
+  private final Overflow overflow;
 
   TlsTransport(SocketChannel socket, Credentials credentials, boolean accepted) {
     SSLContext context = credentials.sslContext();
+    this.overflow = new Overflow(socket);
     this.channel =
         accepted
-            ? ServerTlsChannel.newBuilder(socket, context)
+            ? ServerTlsChannel.newBuilder(overflow, context)
                 .withEngineFactory(_ -> engine(context, true))
                 .build()
-            : ClientTlsChannel.newBuilder(socket, engine(context, false)).build();
+            : ClientTlsChannel.newBuilder(overflow, engine(context, false)).build();
   }
 
   private static SSLEngine engine(SSLContext context, boolean accepted) {
@@ -53,8 +58,8 @@ final class TlsTransport implements Transport {
           return into.position() > start ? into.position() - start : -1;
         }
       }
-    } catch (NeedsReadException | NeedsWriteException _) {
-      // Only a handshake writes here, and then the greeting's write is unfinished and goes on too.
+    } catch (NeedsReadException _) {
+      // That is all for now.
     } catch (RuntimeException e) {
       throw broken(e);
     }
@@ -63,22 +68,22 @@ final class TlsTransport implements Transport {
 
   @Override
   public boolean write(ByteBuffer from) throws IOException {
+    if (!overflow.drain()) {
+      return false;
+    }
     try {
       channel.write(from);
-      return true;
+      return overflow.isEmpty();
     } catch (NeedsReadException _) {
-      wantsRoom = false;
-    } catch (NeedsWriteException _) {
-      wantsRoom = true;
+      return false;
     } catch (RuntimeException e) {
       throw broken(e);
     }
-    return false;
   }
 
   @Override
   public boolean wantsRoom() {
-    return wantsRoom;
+    return !overflow.isEmpty();
   }
 
   /** Whatever a stranger's bytes make the library throw, it must cost only that connection. */

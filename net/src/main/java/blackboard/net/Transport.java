@@ -12,11 +12,18 @@ interface Transport {
   /** Writes what the socket will take, and says whether nothing is left over, here or inside. */
   boolean write(ByteBuffer from) throws IOException;
 
-  /** Whether an unfinished write waits for room in the socket, and not for the peer to speak. */
+  /** Whether bytes wait for room in the socket. Under TLS a read can cause that too. */
   boolean wantsRoom();
 
   /** No encryption, for loopback. */
-  record Plain(SocketChannel socket) implements Transport {
+  final class Plain implements Transport {
+    private final SocketChannel socket;
+    private boolean wantsRoom;
+
+    Plain(SocketChannel socket) {
+      this.socket = socket;
+    }
+
     @Override
     public int read(ByteBuffer into) throws IOException {
       return socket.read(into);
@@ -25,12 +32,13 @@ interface Transport {
     @Override
     public boolean write(ByteBuffer from) throws IOException {
       socket.write(from);
-      return !from.hasRemaining();
+      wantsRoom = from.hasRemaining();
+      return !wantsRoom;
     }
 
     @Override
     public boolean wantsRoom() {
-      return true;
+      return wantsRoom;
     }
   }
 }

@@ -1,6 +1,7 @@
 package blackboard.net;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,13 +13,16 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.Security;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
@@ -33,6 +37,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(30)
 class NioNetworkTest {
   private static final Optional<Credentials> NONE = Optional.empty();
+
+  static {
+    // TLS changes its keys after 128 GiB each way, which a busy pair of nodes reaches within hours.
+    Security.setProperty(
+        "jdk.tls.keyLimits", "AES/GCM/NoPadding KeyUpdate 2^15, ChaCha20-Poly1305 KeyUpdate 2^15");
+  }
 
   @TempDir static Path folder;
   private static Optional<Credentials> ours;
@@ -93,6 +103,62 @@ class NioNetworkTest {
     for (int i = 0; i < 100; i++) {
       assertThat(client.heard.take()).isEqualTo(ByteBuffer.wrap(megabyte));
     }
+  }
+
+  @Test
+  @Timeout(180)
+  void keysChangeWhileBothEndsHaveMoreToSendThanTheSocketsHold() throws Exception {
+    Address address = listen(ours);
+    NioNetwork network = start(ours);
+    Network.Connection out = on(network, () -> network.connect(address.toString(), client));
+    network.execute(() -> out.send(new byte[1]));
+    client.heard.take();
+    NioNetwork serving = networks.getFirst();
+    byte[] large = new byte[16 << 20];
+    new SplittableRandom(2).nextBytes(large);
+    for (int round = 0; round < 20; round++) {
+      on(serving, () -> server.setReading(false));
+      on(network, () -> client.setReading(false));
+      serving.execute(() -> server.last.send(large));
+      network.execute(() -> out.send(large));
+      assertThat(client.heard.poll(100, MILLISECONDS)).isNull();
+      serving.execute(() -> server.setReading(true));
+      network.execute(() -> client.setReading(true));
+      // The server's own frame, and its echo of the client's.
+      for (int i = 0; i < 2; i++) {
+        assertThat(ByteBuffer.wrap(large).equals(client.heard.poll(30, SECONDS))).isTrue();
+      }
+      server.heard.clear();
+    }
+  }
+
+  @Test
+  void aFrameThatComesWithTheEndOfAHandshakeIsNotLeftWaiting() throws Exception {
+    Address address = listen(ours);
+    NioNetwork serving = networks.getFirst();
+    slowDown(serving);
+    try (var socket =
+        ours.orElseThrow()
+            .sslContext()
+            .getSocketFactory()
+            .createSocket(address.host(), address.port())) {
+      socket.setTcpNoDelay(true);
+      // The server is to hear the handshake begin only after its first attempt to write.
+      for (int turn = 0; turn < 3; turn++) {
+        on(serving, serving::nanos);
+      }
+      socket.getOutputStream().write(Arrays.copyOf(FrameDecoder.greeting(), 12));
+      assertThat(server.heard.poll(20, SECONDS)).isEqualTo(ByteBuffer.allocate(0));
+    }
+  }
+
+  /** Makes each turn long enough for a peer to answer between the turn's reads and its writes. */
+  private static void slowDown(NioNetwork network) {
+    network.execute(() ->
+        network.atEndOfTurn(() -> {
+          LockSupport.parkNanos(200_000_000);
+          slowDown(network);
+        }));
   }
 
   @Test
