@@ -1,23 +1,24 @@
 package blackboard.web;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
-import io.netty.util.AsciiString;
 import io.netty.util.ReferenceCountUtil;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
@@ -32,8 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class Conversation extends ChannelInboundHandlerAdapter {
   private static final int MAX_PIPELINED = 256;
   private static final byte[] EMPTY = {};
-  private static final AsciiString TYPE_OPTIONS = AsciiString.cached("x-content-type-options");
-  private static final AsciiString NO_SNIFF = AsciiString.cached("nosniff");
+  private static final int LINGER_SECONDS = 30;
 
   private record Exchange(
       HttpRequest request,
@@ -86,10 +86,12 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   }
 
   private void begin(ChannelHandlerContext context, HttpRequest head) {
-    if (head.decoderResult().isFailure()) {
-      refuse(context, head, malformed(head.decoderResult().cause()), false);
+    HttpError fault = Protocol.fault(head);
+    if (fault != null) {
+      refuse(context, head, fault, false);
       return;
     }
+    Protocol.splitWholeUrl(head);
     HttpError refusal = guard.refusal(head.headers());
     if (refusal == null && HttpUtil.getContentLength(head, 0L) > maxBodyBytes) refusal = tooLarge();
     boolean asksFirst = HttpUtil.is100ContinueExpected(head);
@@ -114,7 +116,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
 
   private void gather(ChannelHandlerContext context, HttpRequest head, HttpContent content) {
     if (content.decoderResult().isFailure()) {
-      refuse(context, head, malformed(content.decoderResult().cause()), false);
+      refuse(context, head, Protocol.malformed(content.decoderResult().cause()), false);
       return;
     }
     ByteBuf bytes = content.content();
@@ -171,15 +173,10 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     return whole;
   }
 
-  private static HttpError malformed(Throwable cause) {
-    return HttpError.badRequest("the request is not well-formed HTTP: " + cause.getMessage());
-  }
-
   private HttpError tooLarge() {
     return HttpError.tooLarge("a body has at most " + maxBodyBytes + " bytes; send it in parts");
   }
 
-  /** Closing on a client that is still sending would lose the reply, so its body is skipped. */
   private void refuse(
       ChannelHandlerContext context, HttpRequest head, HttpError error, boolean canSkipBody) {
     room.addAndGet(takeBody().length);
@@ -214,28 +211,36 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   }
 
   private static void write(ChannelHandlerContext context, Exchange exchange) {
-    Response reply = exchange.reply().join();
-    boolean headOnly = exchange.request().method().equals(HttpMethod.HEAD);
     var response =
-        new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1,
-            HttpResponseStatus.valueOf(reply.status()),
-            headOnly ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(reply.body()));
-    response
-        .headers()
-        .add(HttpHeaderNames.CONTENT_TYPE, reply.contentType())
-        .addInt(HttpHeaderNames.CONTENT_LENGTH, reply.body().length)
-        .add(TYPE_OPTIONS, NO_SNIFF);
-    reply.headers().forEach(response.headers()::add);
-    if (!exchange.keepAlive()) {
-      response.headers().add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
-      var _ = context.write(response).addListener(ChannelFutureListener.CLOSE);
+        Protocol.reply(exchange.request(), exchange.reply().join(), exchange.keepAlive());
+    var _ =
+        exchange.keepAlive()
+            ? context.write(response, context.voidPromise())
+            : context.write(response).addListener(_ -> closeInStages(context));
+  }
+
+  /**
+   * Closing on a client that is still sending would reset its connection, and with it the reply. So
+   * only the sending side is closed, and the client closes the rest (RFC 9112, section 9.6).
+   */
+  private static void closeInStages(ChannelHandlerContext context) {
+    if (!(context.channel() instanceof DuplexChannel channel)) {
+      var _ = context.close();
       return;
     }
-    if (!exchange.request().protocolVersion().isKeepAliveDefault()) {
-      response.headers().add(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
-    }
-    var _ = context.write(response, context.voidPromise());
+    SslHandler tls = context.pipeline().get(SslHandler.class);
+    ChannelFutureListener shutOutput =
+        _ -> {
+          var _ = channel.shutdownOutput();
+        };
+    var _ =
+        (tls == null ? channel.newSucceededFuture() : tls.closeOutbound()).addListener(shutOutput);
+    Runnable close =
+        () -> {
+          var _ = context.close();
+        };
+    var limit = context.executor().schedule(close, LINGER_SECONDS, SECONDS);
+    var _ = channel.closeFuture().addListener(_ -> limit.cancel(false));
   }
 
   private void pushBack(ChannelHandlerContext context) {
@@ -257,8 +262,13 @@ final class Conversation extends ChannelInboundHandlerAdapter {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof IdleStateEvent && exchanges.isEmpty()) {
+    if (!(event instanceof IdleStateEvent idle) || !exchanges.isEmpty()) return;
+    if (idle.state() == IdleState.ALL_IDLE) {
       var _ = context.close();
+    } else if (request != null && body.size() > 0) {
+      // A few clients that died in mid-body would hold the room of all others.
+      refuse(context, request, new HttpError(408, "timeout", "the body stopped arriving"), false);
+      context.flush();
     }
   }
 

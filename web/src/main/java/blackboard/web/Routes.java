@@ -33,7 +33,6 @@ public final class Routes {
   private static final QueryStringDecoder.Builder TARGETS =
       QueryStringDecoder.builder().semicolonIsNormalChar(true).maxParams(Integer.MAX_VALUE);
 
-  private static final Pattern ORIGIN = Pattern.compile("(?i)^https?://[^/?]*/?");
   private static final Pattern UNESCAPED = Pattern.compile("[\\x80-\\xff]");
 
   private final List<Route> routes = new ArrayList<>();
@@ -80,7 +79,7 @@ public final class Routes {
 
   private CompletableFuture<Response> dispatch(
       HttpRequest request, byte[] body, Call.Caller caller) {
-    QueryStringDecoder target = TARGETS.build(escapeBytes(withoutOrigin(request.uri())));
+    QueryStringDecoder target = TARGETS.build(escapeBytes(request.uri()));
     String path = target.rawPath();
     HttpMethod method =
         request.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : request.method();
@@ -95,7 +94,7 @@ public final class Routes {
       if (route.method().equals(method)) {
         return route.handler().handle(new Call(request, target, values, body, caller));
       }
-      allowed.add(route.method().name());
+      allowed.add(route.method().equals(HttpMethod.GET) ? "GET, HEAD" : route.method().name());
     }
     if (allowed.isEmpty()) throw HttpError.notFound("nothing is served at " + path);
     String methods = String.join(", ", allowed);
@@ -117,11 +116,6 @@ public final class Routes {
       }
     }
     return values;
-  }
-
-  /** A client that expects a proxy sends the whole URL, and HTTP has every server accept that. */
-  private static String withoutOrigin(String target) {
-    return target.startsWith("/") ? target : ORIGIN.matcher(target).replaceFirst("/");
   }
 
   /** curl sends a query's UTF-8 bytes as they are, and Netty makes a character of each. */

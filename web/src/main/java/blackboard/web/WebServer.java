@@ -29,7 +29,7 @@ import javax.net.ssl.SSLEngine;
 /** A running HTTP/1.1 server. */
 public final class WebServer implements AutoCloseable {
   private static final int IDLE_SECONDS = 600;
-  private static final int MAX_URL_BYTES = 64 << 10;
+  private static final int STALL_SECONDS = 30;
 
   /** How many bodies of the largest size may be held at once; past that a request gets 429. */
   private static final int BODIES_HELD = 8;
@@ -130,7 +130,10 @@ public final class WebServer implements AutoCloseable {
   private static ChannelInitializer<SocketChannel> pipeline(Options options, Routes routes) {
     var room = new AtomicLong((long) BODIES_HELD * options.maxBodyBytes());
     var decoding =
-        new HttpDecoderConfig().setMaxInitialLineLength(MAX_URL_BYTES).setMaxChunkSize(1 << 20);
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(Protocol.MAX_HEAD_BYTES)
+            .setMaxHeaderSize(Protocol.MAX_HEAD_BYTES)
+            .setMaxChunkSize(1 << 20);
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(SocketChannel channel) {
@@ -142,7 +145,7 @@ public final class WebServer implements AutoCloseable {
         channel
             .pipeline()
             .addLast(
-                new IdleStateHandler(0, 0, IDLE_SECONDS),
+                new IdleStateHandler(STALL_SECONDS, 0, IDLE_SECONDS),
                 new HttpRequestDecoder(decoding),
                 new HttpResponseEncoder(),
                 new Conversation(routes, options, room));
@@ -156,7 +159,8 @@ public final class WebServer implements AutoCloseable {
 
   /** Such as {@code http://127.0.0.1:7101}. */
   public String url() {
-    String host = options.host().contains(":") ? "[" + options.host() + "]" : options.host();
+    boolean bare = options.host().contains(":") && !options.host().startsWith("[");
+    String host = bare ? "[" + options.host() + "]" : options.host();
     return (options.security().isPresent() ? "https://" : "http://") + host + ":" + port();
   }
 

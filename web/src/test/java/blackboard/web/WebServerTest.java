@@ -6,6 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.net.Authority;
 import blackboard.net.Credentials;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.timeout.IdleStateEvent;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -19,10 +24,12 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -185,6 +192,100 @@ class WebServerTest {
   }
 
   @Test
+  void aWholeUrlsHostCountsAndNotTheHeader() throws IOException {
+    assertThat(exchange(request("POST http://example.test/write", ""))).startsWith("HTTP/1.1 403");
+    assertThat(exchange(request("POST http://localhost/write", "", "Host: example.test")))
+        .startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void aRequestThatCouldBeMisreadIsRefusedWithItsOwnStatus() throws IOException {
+    String post = "POST /write HTTP/1.1\r\nHost: localhost\r\n";
+    String tooLong = "x".repeat(Protocol.MAX_HEAD_BYTES);
+    var statuses =
+        Map.of(
+            "POST /write HTTP/1.1\r\n\r\n",
+            400,
+            post + "Host: example.test\r\n\r\n",
+            400,
+            post + "Transfer-Encoding: chunked\r\nContent-Length: 5\r\n\r\n0\r\n\r\n",
+            400,
+            post + "Transfer-Encoding: gzip, chunked\r\n\r\n0\r\n\r\n",
+            501,
+            request("POST /write", "x", "Content-Encoding: gzip"),
+            415,
+            request("POST /write?" + tooLong, ""),
+            414,
+            request("POST /write", "", "Cookie: " + tooLong),
+            431);
+    for (var each : statuses.entrySet()) {
+      assertThat(exchange(each.getKey(), request("POST /write", "")))
+          .startsWith("HTTP/1.1 " + each.getValue())
+          .containsOnlyOnce("content-length");
+    }
+    assertThat(writes).hasValue(0);
+    assertThat(exchange("POST /write HTTP/1.0\r\nCookie: " + "x".repeat(20_000) + "\r\n\r\n"))
+        .startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void aReplyIsDatedAndNeverCachedAndAWrongMethodHearsTheRightOnes() throws IOException {
+    assertThat(exchange(request("PUT /slow", "")))
+        .containsPattern("date: \\w{3}, \\d\\d \\w{3} \\d{4} \\d\\d:\\d\\d:\\d\\d GMT\r\n")
+        .contains("cache-control: no-store", "allow: GET, HEAD, POST");
+  }
+
+  /** Python's urllib, for one, asks to close, and reads only once it has sent the whole body. */
+  @Test
+  void aRefusalReachesAClientThatIsStillSending() throws IOException {
+    assertThat(exchange(request("POST /write", "x".repeat(30 << 20), "Connection: close")))
+        .startsWith("HTTP/1.1 413");
+  }
+
+  @Test
+  void aBodyThatStopsArrivingGivesItsRoomBack() throws IOException {
+    var room = new AtomicLong(MAX_BODY);
+    var options = new WebServer.Options("127.0.0.1", 0, 1, MAX_BODY, Optional.empty());
+    var channel =
+        new EmbeddedChannel(new HttpRequestDecoder(), new Conversation(routes, options, room));
+    String cut = request("POST /write", "xxx?").replace("?", "");
+    channel.writeInbound(Unpooled.copiedBuffer(cut, UTF_8));
+    assertThat(room).hasValue(MAX_BODY - 3);
+    channel.pipeline().fireUserEventTriggered(IdleStateEvent.READER_IDLE_STATE_EVENT);
+    assertThat(channel.<FullHttpResponse>readOutbound().status().code()).isEqualTo(408);
+    assertThat(room).hasValue(MAX_BODY);
+    assertThat(writes).hasValue(0);
+  }
+
+  @Test
+  void damagedRequestsCostOnlyTheirOwnConnections() throws IOException {
+    byte[] good =
+        (request("GET http://localhost/query?a=%C3%AB", "", "Origin: http://localhost")
+                + request("POST /size", "body", "Expect: 100-continue")
+                + "POST /size HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n"
+                + "3;x=y\r\nabc\r\n0\r\nLast: 1\r\n\r\n"
+                + request("HEAD /echo/%41", ""))
+            .getBytes(UTF_8);
+    var random = new SplittableRandom(1);
+    for (int i = 0; i < 3000; i++) {
+      byte[] bad = good.clone();
+      for (int left = random.nextInt(1, 5); left > 0; left--) {
+        bad[random.nextInt(bad.length)] =
+            random.nextBoolean() ? (byte) random.nextInt() : good[random.nextInt(good.length)];
+      }
+      try (var socket = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
+        socket.getOutputStream().write(bad);
+        socket.shutdownOutput();
+        assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+            .as(new String(bad, UTF_8))
+            .startsWith("HTTP/1.1 ")
+            .doesNotContain("HTTP/1.1 500");
+      }
+    }
+    assertThat(exchange(request("POST /size", "x".repeat(MAX_BODY)))).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
   void nothingRunsAfterARequestThatClosesTheConnection() throws IOException {
     assertThat(
             exchange(request("GET /echo/a", "", "Connection: close"), request("POST /write", "")))
@@ -260,6 +361,13 @@ class WebServerTest {
                 .build();
         assertThat(client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode())
             .isEqualTo(attempt.getValue());
+      }
+      var sockets = credentials.sslContext().getSocketFactory();
+      try (Socket socket = sockets.createSocket("127.0.0.1", secure.port())) {
+        String large = request("POST /write", "x".repeat(30 << 20), "Connection: close");
+        socket.getOutputStream().write(large.getBytes(UTF_8));
+        assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+            .startsWith("HTTP/1.1 401");
       }
     }
   }
