@@ -11,12 +11,14 @@ import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Clients' calls that read or change a leader's tuples, from their arrival to their answer. */
@@ -67,7 +69,8 @@ final class Calls implements Audience {
   private final ArrayDeque<Call> waitingForRun = new ArrayDeque<>();
 
   /**
-   * Reads that may wait. A trigger that arrived just before one is stored only as the batch ends.
+   * Explains, and reads that may wait. A trigger that arrived just before one is stored only as the
+   * batch ends.
    */
   private final ArrayDeque<Call> waitingForBatchEnd = new ArrayDeque<>();
 
@@ -76,7 +79,12 @@ final class Calls implements Audience {
 
   private final long stretchBytes;
   private final LongSupplier clock;
+  private final Supplier<Inspection> inspection;
   private long searchedNanos;
+
+  /** Whether the tuples are just as a run left them. */
+  private boolean admitting;
+
   private long heldBytes;
   private long servedMuchMillis;
 
@@ -99,6 +107,9 @@ final class Calls implements Audience {
     /** Whether a match may have arrived among the tuples that it had already passed. */
     boolean overtaken;
 
+    /** What an explain has found in its earlier stretches. */
+    List<Reply.Explanation> explained = List.of();
+
     Call(Caller caller, Request request, long sizeBytes, long deadlineMillis) {
       this.caller = caller;
       this.request = request;
@@ -112,7 +123,9 @@ final class Calls implements Audience {
       Ledger ledger,
       Outgoing outgoing,
       Surroundings surroundings,
-      BooleanSupplier isBacklogged) {
+      BooleanSupplier isBacklogged,
+      Supplier<Inspection> inspection) {
+    this.inspection = inspection;
     this.context = context;
     this.outgoing = outgoing;
     queueBytes = surroundings.queueBytes();
@@ -169,9 +182,11 @@ final class Calls implements Audience {
   void admitRun(Engine engine) {
     changes.expireLeases(engine);
     long mostReplyBytes = replyBytes + Math.max(queueBytes, Search.MAX_BYTES);
+    admitting = true;
     while (!waitingForRun.isEmpty() && replyBytes < mostReplyBytes) {
-      attempt(waitingForRun.remove(), new Turn(engine, Set.of(), Search.Stretch.WHOLE));
+      goOn(waitingForRun.remove(), engine, Set.of());
     }
+    admitting = false;
   }
 
   /** Serves calls up to so many bytes of them. */
@@ -181,7 +196,6 @@ final class Calls implements Audience {
       changes.expireLeases(engine);
     }
     long mostReplyBytes = replyBytes + Math.max(mostBytes, Search.MAX_BYTES);
-    boolean wasSearching = !searching.isEmpty();
     boolean holdsBack =
         !inRuns
             && !engine.wantsArrivals()
@@ -195,24 +209,22 @@ final class Calls implements Audience {
         servedMuchMillis = context.clockMillis;
       }
       Call call = arrived.remove();
-      if (inRuns && call.request instanceof Request.Change c && Changes.needsFinishedRun(c)) {
-        waitingForRun.add(call);
-      } else if (call.request instanceof Request.Peek peek && peek.waitMillis() > 0) {
+      if (call.request instanceof Request.Explain
+          || (call.request instanceof Request.Peek peek && peek.waitMillis() > 0)) {
         waitingForBatchEnd.add(call);
       } else {
         attempt(call, firstLook(engine));
       }
     }
     if (!searching.isEmpty()) {
-      search(engine, wasSearching);
+      search(engine);
     }
   }
 
   /** Searches get a quarter of a busy leader's time, however long its batches are. */
-  private void search(Engine engine, boolean wasSearching) {
+  private void search(Engine engine) {
     long startNanos = clock.getAsLong();
-    long shareNanos =
-        wasSearching ? Math.min((startNanos - searchedNanos) / 3, MAX_SHARE_NANOS) : 0;
+    long shareNanos = Math.min((startNanos - searchedNanos) / 3, MAX_SHARE_NANOS);
     int stretches = 0;
     do {
       goOn(searching.remove(), engine, Set.of());
@@ -262,6 +274,12 @@ final class Calls implements Audience {
   private void attempt(Call call, Turn turn) {
     try {
       switch (call.request) {
+        case Request.Change change when mustWaitForRun(change, turn) -> {
+          scout(change, turn);
+          waitingForRun.add(call);
+          return;
+        }
+        case Request.Explain explain -> explain(call, explain, turn);
         case Request.Change change -> outgoing.answer(call.caller, once(change, turn));
         case Request.Peek peek -> peek(call, peek, turn);
         case Request.PollWatch poll -> watches.poll(call.caller, poll, call.deadlineMillis);
@@ -273,6 +291,9 @@ final class Calls implements Audience {
       queue(call, turn.engine(), must.spots);
       return;
     } catch (Turn.MustGoOn must) {
+      if (searching.isEmpty()) {
+        searchedNanos = clock.getAsLong();
+      }
       if (searching.size() < MAX_SEARCHES) {
         if (call.searched.isPresent()) {
           searching.addFirst(call);
@@ -289,6 +310,28 @@ final class Calls implements Audience {
       outgoing.answerIfLeading(call.caller, new Reply.Refused(Reply.Why.BUSY, why));
     }
     heldBytes -= call.sizeBytes;
+  }
+
+  private boolean mustWaitForRun(Request.Change change, Turn turn) {
+    return !admitting && turn.engine().schema().inRuns() && Changes.needsFinishedRun(change);
+  }
+
+  /**
+   * A take finds its stretch while the runs go on, so that it holds up the next for only that one.
+   * If the match has gone by then it searches on; if it ends with none, its client asks a snapshot.
+   */
+  private void scout(Request.Change change, Turn turn) {
+    if (change instanceof Request.Take take && sessions.replyTo(take.id()) == null) {
+      turn.matches(new Search(turn.engine().schema(), take.filter(), true), context.store, 1);
+    }
+  }
+
+  private void explain(Call call, Request.Explain explain, Turn turn) {
+    if (call.searched.isEmpty()) {
+      call.explained = new ArrayList<>();
+    }
+    inspection.get().explain(explain, turn.stretch(), call.explained);
+    outgoing.answer(call.caller, new Reply.Explained(call.explained));
   }
 
   private void queue(Call call, Engine engine, Set<Spot> spots) {

@@ -6,6 +6,7 @@ import blackboard.core.engine.Failure;
 import blackboard.core.engine.Parcel;
 import blackboard.core.engine.Trees;
 import blackboard.core.engine.Tuples;
+import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.wire.program.TupleType;
 import blackboard.wire.space.Found;
@@ -38,22 +39,20 @@ record Inspection(Context context, Engine engine, Phase phase, String waitsFor) 
         engine.hotKeys());
   }
 
-  Reply explain(Request.Explain explain) {
+  /** Adds a stretch's matches to those of the earlier ones. Throws if more are to be looked for. */
+  void explain(Request.Explain explain, Search.Stretch stretch, List<Reply.Explanation> found) {
     var search = new Search(engine.schema(), explain.filter(), false);
     String otherwise = waitsFor.isEmpty() ? "it is about to run" : waitsFor;
-    return new Reply.Explained(
-        search
-            .first(
-                context.store,
-                Search.Stretch.WHOLE,
-                Math.min(explain.most(), MAX_LISTED),
-                _ -> true)
-            .rows()
-            .stream()
-            .map(row ->
-                new Reply.Explanation(
-                    Search.found(row), engine.explain(Parcel.of(search.type.id(), row), otherwise)))
-            .toList());
+    int most = Math.min(explain.most(), MAX_LISTED) - found.size();
+    Search.Finds finds = search.first(context.store, stretch, most, _ -> true);
+    for (Row row : finds.rows()) {
+      List<String> reasons = engine.explain(Parcel.of(search.type.id(), row), otherwise);
+      found.add(new Reply.Explanation(Search.found(row), reasons));
+    }
+    long bytes = found.stream().mapToLong(each -> each.tuple().bytes().length).sum();
+    if (finds.next().isPresent() && bytes < Search.MAX_BYTES) {
+      throw new Turn.MustGoOn(search, finds.next().get());
+    }
   }
 
   Reply parked(int most) {

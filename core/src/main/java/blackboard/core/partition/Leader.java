@@ -75,7 +75,8 @@ final class Leader {
     pace = new Pace(surroundings.queueBytes());
     receivers = new Receivers(context, ledger, outgoing, pace, channelBytes);
     senders = new Senders(context, ledger, outgoing, receivers, channelBytes);
-    calls = new Calls(context, ledger, outgoing, surroundings, this::isBacklogged);
+    calls =
+        new Calls(context, ledger, outgoing, surroundings, this::isBacklogged, this::inspection);
     reporter = new Reporter(context, outgoing);
     coordinator =
         group.partition() == 0
@@ -113,7 +114,8 @@ final class Leader {
       case Request.LatestVersion latest -> coordinator().waitFor(caller, latest);
       case Request.FreshVersion(long waitMillis) -> waitForVersion(caller, request, waitMillis);
       case Request.Await(long waitMillis) -> waitForVersion(caller, request, waitMillis);
-      case Request.Explain explain -> outgoing.answer(caller, inspection().explain(explain));
+      case Request.Explain _ when currentEngine() == null -> throw noProgram();
+      case Request.Explain _ -> calls.add(caller, request, sizeBytes, 0);
       case Request.ListParked(int most) ->
           outgoing.answerIfLeading(caller, inspection().parked(most));
       case Request.GetStats() -> outgoing.answer(caller, inspection().stats(term, busyNanos));

@@ -16,11 +16,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Reads at one leader, batch by batch, on a clock that stands still. */
-class PeeksTest {
+/** Searches at one leader, batch by batch, on a clock that stands still. */
+class SearchesTest {
   record Lamp(long id, boolean lit) {}
 
   record Order(long id) {}
@@ -41,14 +42,21 @@ class PeeksTest {
             .fire((pressed, lamp, _) -> lamp.set(new Lamp(pressed.id(), true)));
       };
 
-  private final Alone alone = new Alone(PROGRAM);
-  private final Partition partition = new Partition(new Group(1, 0), Alone.SPEC, alone);
+  private Alone alone;
+  private Partition partition;
   private final List<Reply> answers = new ArrayList<>();
   private int writes;
   private int committed;
 
   @BeforeEach
   void lead() {
+    lead(PROGRAM);
+  }
+
+  private void lead(Program program) {
+    alone = new Alone(program);
+    partition = new Partition(new Group(1, 0), Alone.SPEC, alone);
+    committed = 0;
     partition.lead(alone);
     settle();
   }
@@ -99,6 +107,70 @@ class PeeksTest {
     assertThat(answers).hasSize(1);
   }
 
+  @Test
+  void anExplainTakesSeveralBatchesAndStillListsEveryMatch() {
+    writeDarkLamps();
+    write(List.of(new Lamp(3, true), new Lamp(40_000, true), new Lamp(89_999, true)));
+    settle();
+    call(new Request.Explain(litLamps(), 10));
+    step();
+    assertThat(answers).isEmpty();
+    call(new Request.Explain(litLamps(), 2));
+    settle();
+    assertThat(answers).map(each -> ((Reply.Explained) each).tuples().size()).containsExactly(3, 2);
+  }
+
+  @Test
+  void runsGoOnWhileATakeSearchesAndItTakesOnlyFromAFinishedOne() {
+    leadInRunsWithLastLampLit();
+    takeALitLamp();
+    step();
+    write(List.of(new Switch(89_990)));
+    call(new Request.FreshVersion(1000));
+    settle();
+    assertThat(answers.getFirst()).isInstanceOf(Reply.Version.class);
+    assertThat(taken()).containsExactly(new Lamp(89_990, true));
+  }
+
+  @Test
+  void aTakeWhoseMatchHasGoneByItsRunSearchesOn() {
+    leadInRunsWithLastLampLit();
+    write(List.of(new Lamp(1, true)));
+    settle();
+    takeALitLamp();
+    takeALitLamp();
+    takeALitLamp();
+    settle();
+    assertThat(answers).hasSize(3);
+    assertThat(taken()).containsExactly(new Lamp(1, true), new Lamp(89_999, true));
+  }
+
+  private void leadInRunsWithLastLampLit() {
+    lead(rules -> {
+      rules.inRuns();
+      PROGRAM.define(rules);
+    });
+    writeDarkLamps();
+    write(List.of(new Lamp(89_999, true)));
+    settle();
+  }
+
+  private void takeALitLamp() {
+    call(new Request.Take(nextId(), litLamps(), 1, 0));
+  }
+
+  private List<Object> taken() {
+    return answers.stream()
+        .flatMap(
+            each -> each instanceof Reply.Taken taken ? taken.tuples().stream() : Stream.empty())
+        .map(alone.schema.type(Lamp.class).codec()::decode)
+        .toList();
+  }
+
+  private RequestId nextId() {
+    return new RequestId(new Key(1, 1), writes++, 0, 0);
+  }
+
   private List<Integer> foundCounts() {
     return answers.stream().map(answer -> ((Reply.Page) answer).found().size()).toList();
   }
@@ -117,14 +189,18 @@ class PeeksTest {
     TupleType type = alone.schema.type(records.getFirst().getClass());
     List<Tuple> tuples =
         records.stream().map(each -> new Tuple(type.id(), type.codec().encode(each))).toList();
-    var write = new Request.Write(new RequestId(new Key(1, 1), writes++, 0, 0), tuples);
+    var write = new Request.Write(nextId(), tuples);
     partition.call(_ -> {}, Codec.of(Request.class).encode(write));
   }
 
   private void peek(Filter filter, long waitMillis) {
+    call(new Request.Peek(filter, 1, false, waitMillis));
+  }
+
+  private void call(Request request) {
     partition.call(
         answer -> answers.add(Outgoing.REPLIES.decode(answer)),
-        Codec.of(Request.class).encode(new Request.Peek(filter, 1, false, waitMillis)));
+        Codec.of(Request.class).encode(request));
   }
 
   private long step() {
