@@ -70,7 +70,7 @@ final class Leaf extends Page {
 
   void show(int index, Input input) {
     if (large(index) != null) {
-      byte[] own = bytes(index);
+      byte[] own = large(index) instanceof RowVersion version ? version.lend() : bytes(index);
       input.moveTo(own, 0, own.length);
     } else {
       input.moveTo(data, start(index), ends[index] - start(index));

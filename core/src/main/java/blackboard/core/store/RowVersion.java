@@ -83,6 +83,11 @@ final class RowVersion {
     return bytes;
   }
 
+  /** The content, good until any version is next patched. It must not be changed. */
+  byte[] lend() {
+    return look(bytes -> bytes);
+  }
+
   /** Shows the content, without a copy if it can. The reader must neither keep nor change it. */
   <T> T look(Function<byte[], T> reader) {
     synchronized (shared) {

@@ -78,7 +78,7 @@ public final class Store {
 
   /**
    * Moves an input to a row where it lies, and returns whether there is one. The input is good
-   * until the store next changes.
+   * until this store or a fork of it next changes, so only the thread that changes them may ask.
    */
   public boolean read(int tree, long high, long low, long row, Input input) {
     int slot = Shortcuts.slot(tree, high, row);
