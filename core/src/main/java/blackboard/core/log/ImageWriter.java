@@ -15,12 +15,15 @@ final class ImageWriter {
 
   private static final long MAX_AT_ONCE_BYTES = 64 << 20;
 
+  /** Past this, the log grows faster than checkpoints at any set rate let it be trimmed. */
+  private static final double UNLIMITED_URGENCY = 1.5;
+
   private final Network loop;
   private final Chores chores;
   private final long bytesPerSecond;
   private long nextWriteNanos;
   private long underWayBytes;
-  private boolean hurrying;
+  private double urgency = 1;
 
   ImageWriter(Network loop, Chores chores, long bytesPerSecond) {
     this.loop = loop;
@@ -38,9 +41,9 @@ final class ImageWriter {
     return Math.max(sizeBytes, MIN_COST_BYTES);
   }
 
-  /** Lifts the limit, while the log grows faster than checkpoints let it be trimmed. */
-  void hurry(boolean hurry) {
-    hurrying = hurry;
+  /** Sets the share of the full rate that is wanted. Well above 1, there is no limit. */
+  void pace(double newUrgency) {
+    urgency = newUrgency;
   }
 
   void write(Image image, CheckpointWriter target, Consumer<Boolean> done) {
@@ -91,7 +94,8 @@ final class ImageWriter {
         return;
       }
       long now = loop.nanos();
-      long costNanos = hurrying ? 0 : pieceBytes * 1_000_000_000L / bytesPerSecond;
+      double rate = bytesPerSecond * Math.min(urgency, 1);
+      long costNanos = urgency > UNLIMITED_URGENCY ? 0 : (long) (pieceBytes * 1e9 / rate);
       // The piece's own time counts towards its share.
       nextWriteNanos = now + Math.max(nextWriteNanos - now + costNanos, 0);
       long waitMillis = (nextWriteNanos - now) / NANOS_PER_MILLI;

@@ -22,7 +22,7 @@ public final class Storage implements AutoCloseable {
   /**
    * Sizes and rates.
    *
-   * @param leastLogBytes the log may grow to this, or to twice the checkpoints if that is more
+   * @param leastLogBytes the log is kept near this, or near half the checkpoints if that is more
    * @param reserveBytes with less free space than this and the largest checkpoint, the disk is full
    */
   public record Options(
@@ -225,10 +225,13 @@ public final class Storage implements AutoCloseable {
       ballast.drop();
     }
     groups.values().forEach(GroupLog::tidy);
-    long budgetBytes = budgetBytes();
-    trim(budgetBytes);
-    images.hurry(log.sizeBytes() > budgetBytes * 3 / 2);
-    return now - nextCheckpointNanos >= 0 ? chooseCheckpoints(budgetBytes) : List.of();
+    long usualBytes = allowedLogBytes(checkpointBytes() / 2);
+    long budgetBytes = allowedLogBytes(2 * checkpointBytes());
+    trim(usualBytes, budgetBytes);
+    // A light load gets a short log from slow checkpoints. A heavy one lengthens the log, which
+    // makes them both faster and rarer.
+    images.pace((double) Math.max(log.sizeBytes(), usualBytes) / budgetBytes);
+    return now - nextCheckpointNanos >= 0 ? chooseCheckpoints(usualBytes, budgetBytes) : List.of();
   }
 
   /**
@@ -334,11 +337,11 @@ public final class Storage implements AutoCloseable {
     return sum;
   }
 
-  /** The size that the log should stay near. A full disk is worth more checkpoints. */
-  private long budgetBytes() {
+  /** A full disk is worth more checkpoints. */
+  private long allowedLogBytes(long wantedBytes) {
     return full().isPresent()
         ? 3L * options.segmentBytes()
-        : Math.max(options.leastLogBytes(), 2 * checkpointBytes());
+        : Math.max(options.leastLogBytes(), wantedBytes);
   }
 
   /** Even this question can wait for a slow disk, which the loop thread must never do. */
@@ -371,25 +374,28 @@ public final class Storage implements AutoCloseable {
     }
   }
 
-  private void trim(long budgetBytes) {
-    long keepBytes = budgetBytes + budgetBytes / 4;
-    while (log.segmentCount() > 2) {
+  /** Never far below the usual size, so that a node that comes back finds what it has missed. */
+  private void trim(long usualBytes, long budgetBytes) {
+    while (log.segmentCount() > 2 && log.sizeBytes() > usualBytes) {
       long end = log.oldestEnd();
       boolean roomToRetain = log.sizeBytes() <= 2 * budgetBytes;
-      for (GroupLog group : groups.values()) {
-        if (group.needsBefore(end) || (roomToRetain && group.retainsBefore(end))) {
-          log.dropSpares(keepBytes, chores);
-          return;
-        }
+      if (groups.values().stream()
+          .anyMatch(each -> each.needsBefore(end) || (roomToRetain && each.retainsBefore(end)))) {
+        break;
       }
       groups.values().forEach(group -> group.dropBefore(end));
-      log.dropOldest(keepBytes, chores);
+      log.dropOldest(keptBytes(usualBytes), chores);
     }
-    log.dropSpares(keepBytes, chores);
+    log.dropSpares(keptBytes(usualBytes), chores);
   }
 
-  private List<GroupLog> chooseCheckpoints(long budgetBytes) {
-    boolean tooLong = log.sizeBytes() > budgetBytes && log.segmentCount() > 2;
+  /** What the log may take together with the files that wait to be used again. */
+  private long keptBytes(long usualBytes) {
+    return Math.max(log.sizeBytes(), usualBytes) + usualBytes / 4;
+  }
+
+  private List<GroupLog> chooseCheckpoints(long usualBytes, long budgetBytes) {
+    boolean tooLong = log.sizeBytes() > usualBytes && log.segmentCount() > 2;
     long oldestEnd = log.oldestEnd();
     long roomBytes = images.roomBytes();
     List<GroupLog> due = new ArrayList<>();
@@ -426,6 +432,7 @@ public final class Storage implements AutoCloseable {
     long cheapBytes = Math.min(group.checkpointBytes() / 2, options.segmentBytes() / 16);
     return group.neededFitIn(cheapBytes, ENTRY_OVERHEAD_BYTES)
         || (group.declinedCheckpoint()
+            && log.sizeBytes() > budgetBytes
             && !log.outOfRoom()
             && group.neededFitIn(budgetBytes / 2, 0));
   }

@@ -159,6 +159,27 @@ class StorageTest {
   }
 
   @Test
+  void theLogStaysNearHalfOfALargeCheckpoint() {
+    GroupLog log = sureGroup(A, 1);
+    int stateBytes = 20 * (int) Rig.OPTIONS.leastLogBytes();
+    Runnable checkpoint =
+        () ->
+            log.writeCheckpoint(log.lastIndex(), 1, META, Rig.image(new byte[stateBytes]), _ -> {});
+    checkpoint.run();
+    for (int round = 0; round < 1000; round++) {
+      append(log, 10);
+      if (rig.storage.dueForCheckpoint().contains(log)) {
+        checkpoint.run();
+      }
+      if (round > 200 && !log.isWritingCheckpoint()) {
+        assertThat(disk.usedBytes()).isBetween(stateBytes * 14L / 10, stateBytes * 17L / 10);
+        long keptEntryBytes = (log.lastIndex() - log.firstIndex()) * body(1).length;
+        assertThat(keptEntryBytes).isGreaterThan(stateBytes / 4);
+      }
+    }
+  }
+
+  @Test
   void entriesAreKeptForALaggingFollowerButNotForever() {
     GroupLog log = sureGroup(A, 0);
     log.retainFrom(1);
