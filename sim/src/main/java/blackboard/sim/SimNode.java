@@ -31,6 +31,7 @@ final class SimNode {
   private boolean left;
   private boolean heapFull;
   private int diskSlowdown = 1;
+  private int workerSlowdown = 1;
   private int stepsToLive;
   private Runnable whenStepsRunOut = () -> {};
 
@@ -142,7 +143,7 @@ final class SimNode {
             new Node.Parts(
                 self,
                 storage,
-                self.pool(weather::workNanos),
+                self.pool(() -> workerSlowdown * weather.workNanos()),
                 self.pool(weather::workNanos),
                 self.pool(weather::workNanos),
                 dice,
@@ -223,6 +224,10 @@ final class SimNode {
 
   void setHeapFull(boolean full) {
     heapFull = full;
+  }
+
+  void slowDownWorkers(int factor) {
+    workerSlowdown = factor;
   }
 
   void slowDownDisk(int factor) {

@@ -33,6 +33,9 @@ final class Replicas {
   /** A node that has just come back must look well for this long before it asks to lead. */
   private static final int BEATS_BEFORE_ASKING = 2;
 
+  /** So that one replica that never catches up does not keep its node from leading the others. */
+  private static final int MOST_BEATS_REPLAYING = 60;
+
   private static final int BEATS_AFTER_ASKING = 6;
   private static final int BEATS_TO_TAKE_ALL = 4;
   private static final int MOST_PRACTISING = 2;
@@ -64,6 +67,7 @@ final class Replicas {
   private final TreeSet<Group> strays;
 
   private boolean reporting;
+  private long beats;
 
   Replicas(
       int self,
@@ -199,7 +203,21 @@ final class Replicas {
   void beat() {
     loneVoters.beat();
     reportSettled();
-    askForLeads();
+    if (++beats > MOST_BEATS_REPLAYING || !isReplaying()) {
+      askForLeads();
+    }
+  }
+
+  /**
+   * A node that has just started fills its workers and its collector with checkpoints and old
+   * entries. If it led any partition meanwhile, the whole space would wait for that one.
+   */
+  private boolean isReplaying() {
+    return host.statuses().stream().anyMatch(status -> status.leader() != 0 && !isApplied(status));
+  }
+
+  private static boolean isApplied(GroupStatus status) {
+    return status.lastIndex() - status.appliedIndex() <= CURRENT_LAG_ENTRIES;
   }
 
   /**
@@ -249,7 +267,7 @@ final class Replicas {
     return host.status(group)
         .filter(status -> status.leader() != self && status.sure() && isReady(group))
         .filter(status -> status.voters().contains(self))
-        .filter(status -> status.lastIndex() - status.appliedIndex() <= CURRENT_LAG_ENTRIES)
+        .filter(Replicas::isApplied)
         .map(GroupStatus::leader)
         .orElse(0);
   }
