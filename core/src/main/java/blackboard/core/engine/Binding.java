@@ -197,7 +197,8 @@ final class Binding {
         attempt.storeOf(need.partition()),
         rule.inputs().get(index).type(),
         need.spot().high(),
-        need.spot().low());
+        need.spot().low(),
+        attempt.input);
   }
 
   private void scan(Need need, Store.Visitor visitor) {

@@ -38,14 +38,17 @@ final class Outputs {
     count();
     int start = buffer.size();
     type.codec().write(tuple, buffer);
-    int length = buffer.size() - start;
+    checkSize(type, buffer.size() - start);
+    checkLimits();
+    view.show(type, tuple, buffer, start);
+  }
+
+  static void checkSize(TupleType type, int length) {
     if (length > Request.MAX_TUPLE_BYTES) {
       throw new IllegalArgumentException(
           "a %s has %d bytes; the limit is %d"
               .formatted(type.name(), length, Request.MAX_TUPLE_BYTES));
     }
-    checkLimits();
-    view.show(type, tuple, buffer, start);
   }
 
   /** The view for the next emitted tuple, which counts once {@link #emit} has been called. */

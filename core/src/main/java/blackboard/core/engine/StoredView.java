@@ -3,6 +3,7 @@ package blackboard.core.engine;
 import blackboard.api.View;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
+import blackboard.wire.codec.Input;
 import blackboard.wire.program.TupleType;
 import java.util.Collections;
 import java.util.Iterator;
@@ -16,8 +17,10 @@ class StoredView implements View<Object> {
   TupleType type;
   long high;
   long low;
+  private final Input input;
 
-  StoredView(Store store, TupleType type, long high, long low) {
+  StoredView(Store store, TupleType type, long high, long low, Input input) {
+    this.input = input;
     this.store = store;
     this.type = type;
     this.high = high;
@@ -29,8 +32,7 @@ class StoredView implements View<Object> {
   }
 
   @Nullable Object tuple(long row) {
-    byte[] bytes = store.get(tree(), high, low, row);
-    return bytes == null ? null : type.codec().decode(bytes);
+    return store.read(tree(), high, low, row, input) ? type.codec().readAll(input) : null;
   }
 
   @Nullable Row firstFrom(long row) {

@@ -42,7 +42,7 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
   }
 
   TableAccess(Attempt attempt, Store store, TupleType type, long high, long low) {
-    super(store, type, high, low);
+    super(store, type, high, low, attempt.input);
     this.attempt = attempt;
   }
 
@@ -77,12 +77,7 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
       }
     }
     Object waiting = row == 0 ? attempt.decodedRows.get(type, high, low) : null;
-    if (waiting != null) {
-      return waiting;
-    }
-    return store.read(tree(), high, low, row, attempt.input)
-        ? type.codec().readAll(attempt.input)
-        : null;
+    return waiting != null ? waiting : super.tuple(row);
   }
 
   @Override

@@ -58,6 +58,7 @@ public final class Tuples {
       Codec<Object> codec = type.codec();
       Object result = merge.apply(codec.decode(waiting), codec.decode(parcel.bytes()));
       Parcel folded = Parcel.of(type, result, codec.encode(result));
+      Outputs.checkSize(type, folded.bytes().length);
       if (folded.spot().equals(parcel.spot()) && folded.row() == parcel.row()) {
         failure = null;
         parcel = folded;

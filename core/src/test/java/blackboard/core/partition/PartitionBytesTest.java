@@ -26,7 +26,10 @@ class PartitionBytesTest {
   record Box(long id, byte[] content) {}
 
   private static final Program BOXES =
-      rules -> rules.bag(Box.class, rules.hashed(Long.class), Box::id);
+      rules ->
+          rules
+              .bag(Box.class, rules.hashed(Long.class), Box::id)
+              .merge((a, b) -> new Box(a.id(), new byte[a.content().length + b.content().length]));
 
   private final Alone alone = new Alone(BOXES);
   private final Partition partition = new Partition(GROUP, Alone.SPEC, alone);
@@ -45,6 +48,19 @@ class PartitionBytesTest {
     settle();
     assertThat(alone.answers).filteredOn(answer -> answer.length > 1 << 20).hasSize(40);
     assertThat(alone.entries).allMatch(entry -> entry.length < 10 << 20);
+  }
+
+  /** No write could bring a larger one back from a backup. */
+  @Test
+  void aMergeCannotGrowATuplePastTheLimit() {
+    partition.lead(alone);
+    write(1, 20 << 20);
+    write(1, 20 << 20);
+    call(new Request.ListParked(1));
+    settle();
+    assertThat(((Reply.ParkedTasks) Outgoing.REPLIES.decode(alone.answers.getLast())).tasks())
+        .singleElement()
+        .satisfies(task -> assertThat(task.error()).contains("the limit is"));
   }
 
   @Test
