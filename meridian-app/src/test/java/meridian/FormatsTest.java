@@ -4,16 +4,23 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.Input;
+import blackboard.wire.codec.MalformedException;
+import com.sun.management.ThreadMXBean;
 import com.tngtech.archunit.core.domain.JavaMethodCall;
 import com.tngtech.archunit.core.domain.ReferencedClassObject;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.lang.reflect.Field;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -28,14 +35,7 @@ class FormatsTest {
 
   @Test
   void noEncodedTypeChangesWithoutANewVersion() throws IOException, ReflectiveOperationException {
-    for (JavaMethodCall call :
-        ArchitectureTest.PRODUCT.get(Codec.class).getMethod("of", Class.class).getCallsOfSelf()) {
-      for (ReferencedClassObject literal : call.getOrigin().getReferencedClassObjects()) {
-        if (literal.getSourceCodeLocation().getLineNumber() == call.getLineNumber()) {
-          describe(literal.getValue().reflect());
-        }
-      }
-    }
+    encodedTypes().forEach(this::describe);
     String name =
         "files%d-partitions%d-backups%d-connections%d-peers%d.txt"
             .formatted(
@@ -53,6 +53,58 @@ class FormatsTest {
                 + " (docs/formats.md), and then %s kept beside the old list",
             found.toAbsolutePath())
         .hasSameTextualContentAs(Path.of("src/test/resources/formats", name));
+  }
+
+  @Test
+  void anyBytesAreReadOrRefusedInLittleMemoryByEveryCodec() {
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    for (Class<?> type : encodedTypes()) {
+      Codec<Object> codec = Codec.ofType(type);
+      var random = new SplittableRandom(1);
+      int read = 0;
+      for (int round = 0; round < 20_000; round++) {
+        byte[] bytes = mostlySmallBytes(random);
+        long before = threads.getCurrentThreadAllocatedBytes();
+        try {
+          byte[] again = codec.encode(codec.read(new Input(bytes)));
+          assertThat(codec.encode(codec.decode(again))).isEqualTo(again);
+          read++;
+        } catch (MalformedException _) {
+          // The one failure that every reader expects.
+        }
+        // This leaves room to compile the codec of a case that is met for the first time.
+        assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(32 << 20);
+      }
+      assertThat(read).as("inputs that made a " + type).isPositive();
+    }
+  }
+
+  /** Small numbers are valid cases and lengths, so these reach the innermost fields. */
+  private static byte[] mostlySmallBytes(SplittableRandom random) {
+    byte[] bytes = new byte[1 + random.nextInt(1 << random.nextInt(10))];
+    for (int i = 0; i < bytes.length; i++) {
+      bytes[i] = (byte) (random.nextInt(20) == 0 ? random.nextInt() : random.nextInt(2));
+    }
+    bytes[0] = (byte) random.nextInt(32);
+    if (random.nextInt(4) == 0) {
+      int at = random.nextInt(bytes.length);
+      Arrays.fill(bytes, at, Math.min(bytes.length, at + random.nextInt(1, 10)), (byte) 0xFE);
+    }
+    return bytes;
+  }
+
+  /** The classes that the product names in a call of {@link Codec#of}. */
+  private static Set<Class<?>> encodedTypes() {
+    Set<Class<?>> types = new LinkedHashSet<>();
+    for (JavaMethodCall call :
+        ArchitectureTest.PRODUCT.get(Codec.class).getMethod("of", Class.class).getCallsOfSelf()) {
+      for (ReferencedClassObject literal : call.getOrigin().getReferencedClassObjects()) {
+        if (literal.getSourceCodeLocation().getLineNumber() == call.getLineNumber()) {
+          types.add(literal.getValue().reflect());
+        }
+      }
+    }
+    return types;
   }
 
   /** Gives a type's name, and notes its shape and those of its parts. */
