@@ -2,7 +2,9 @@ package blackboard.cli;
 
 import blackboard.client.BlackboardException;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
@@ -26,6 +28,8 @@ public final class Conventions {
    */
   public static CommandLine apply(CommandLine parser, Class<? extends Exception> mistake) {
     return parser
+        // Picocli's own writer hides a failed write even from checkError.
+        .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler((unparsed, _) -> misunderstood(unparsed))

@@ -241,6 +241,26 @@ public final class AsyncSpace {
     });
   }
 
+  /**
+   * The first page, once there is a match or the wait is over. A match that ended the wait, and has
+   * gone since, is the page's only tuple. Cancelling the future ends the wait.
+   */
+  public <T extends Record> CompletableFuture<Page<T>> firstPage(
+      Match<T> match, int most, Duration wait) {
+    if (wait.isZero()) return page(match, most, Optional.empty());
+    CompletableFuture<Optional<T>> awaited = read(match, wait);
+    CompletableFuture<Page<T>> result =
+        awaited.thenCompose(seen -> {
+          var alone = new Page<>(-1, seen.stream().toList(), Optional.empty());
+          return seen.isEmpty()
+              ? completedFuture(alone)
+              : page(match, most, Optional.empty())
+                  .thenApply(page -> page.tuples().isEmpty() ? alone : page);
+        });
+    var _ = result.whenComplete((_, _) -> awaited.cancel(false));
+    return result;
+  }
+
   public <T extends Record> CompletableFuture<List<T>> readAll(Match<T> match) {
     var result = new CompletableFuture<List<T>>();
     gather(match, Optional.empty(), new ArrayList<>(), result);

@@ -28,14 +28,14 @@ final class Watches {
 
   record Events(List<byte[]> tuples, Tokens.WatchCursor next) {}
 
-  private record Spot(long watch, int partition, long from) {}
+  private record Bookmark(long watch, int partition, long from) {}
 
   private final Partitions partitions;
 
   /**
    * The long polls that are out. Only those that were answered are sent again for the next call.
    */
-  private final Map<Spot, Set<Poll>> polling = new HashMap<>();
+  private final Map<Bookmark, Set<Poll>> polling = new HashMap<>();
 
   Watches(Partitions partitions) {
     this.partitions = partitions;
@@ -62,18 +62,18 @@ final class Watches {
   CompletableFuture<List<Reply.Saved>> stop(Tokens.WatchCursor cursor, long timeoutMillis) {
     Function<RequestId, Request.Change> stop = id -> new Request.StopWatch(id, cursor.watch());
     return Futures.all(
-        spots(cursor).stream()
-            .map(
-                spot -> partitions.change(spot.partition(), stop, Reply.Saved.class, timeoutMillis))
+        bookmarks(cursor).stream()
+            .map(bookmark ->
+                partitions.change(bookmark.partition(), stop, Reply.Saved.class, timeoutMillis))
             .toList());
   }
 
   CompletableFuture<Events> poll(Tokens.WatchCursor cursor, long waitMillis, long timeoutMillis) {
     var poll = new Poll(cursor);
     if (waitMillis > 0) {
-      for (Spot spot : spots(cursor)) {
-        if (!polling.containsKey(spot)) longPoll(spot, timeoutMillis);
-        Set<Poll> others = polling.computeIfAbsent(spot, _ -> new LinkedHashSet<>());
+      for (Bookmark bookmark : bookmarks(cursor)) {
+        if (!polling.containsKey(bookmark)) longPoll(bookmark, timeoutMillis);
+        Set<Poll> others = polling.computeIfAbsent(bookmark, _ -> new LinkedHashSet<>());
         others.removeIf(other -> other.result.isDone());
         others.add(poll);
       }
@@ -82,32 +82,34 @@ final class Watches {
     return poll.result;
   }
 
-  private static List<Spot> spots(Tokens.WatchCursor cursor) {
+  private static List<Bookmark> bookmarks(Tokens.WatchCursor cursor) {
     return IntStream.range(0, cursor.from().size())
-        .mapToObj(i -> new Spot(cursor.watch(), cursor.first() + i, cursor.from().get(i)))
+        .mapToObj(i -> new Bookmark(cursor.watch(), cursor.first() + i, cursor.from().get(i)))
         .toList();
   }
 
-  private CompletableFuture<Reply.Events> ask(Spot spot, long waitMillis, long timeoutMillis) {
-    var request = new Request.PollWatch(spot.watch(), spot.from(), waitMillis);
-    return partitions.ask(spot.partition(), request, Reply.Events.class, waitMillis, timeoutMillis);
+  private CompletableFuture<Reply.Events> ask(
+      Bookmark bookmark, long waitMillis, long timeoutMillis) {
+    var request = new Request.PollWatch(bookmark.watch(), bookmark.from(), waitMillis);
+    return partitions.ask(
+        bookmark.partition(), request, Reply.Events.class, waitMillis, timeoutMillis);
   }
 
-  private void longPoll(Spot spot, long timeoutMillis) {
+  private void longPoll(Bookmark bookmark, long timeoutMillis) {
     var _ =
-        ask(spot, POLL_MILLIS, timeoutMillis)
+        ask(bookmark, POLL_MILLIS, timeoutMillis)
             .whenCompleteAsync(
                 (events, failure) -> {
-                  Set<Poll> polls = Objects.requireNonNull(polling.remove(spot));
+                  Set<Poll> polls = Objects.requireNonNull(polling.remove(bookmark));
                   polls.removeIf(poll -> poll.result.isDone());
                   if (failure != null) {
                     polls.forEach(
                         poll -> poll.result.completeExceptionally(Futures.cause(failure)));
                   } else if (!events.tuples().isEmpty()) {
-                    polls.forEach(poll -> poll.add(spot, events));
+                    polls.forEach(poll -> poll.add(bookmark, events));
                   } else if (!polls.isEmpty()) {
-                    polling.put(spot, polls);
-                    longPoll(spot, timeoutMillis);
+                    polling.put(bookmark, polls);
+                    longPoll(bookmark, timeoutMillis);
                   }
                 },
                 partitions.network);
@@ -126,18 +128,19 @@ final class Watches {
     void sweep(long timeoutMillis) {
       if (result.isDone()) return;
       List<CompletableFuture<Void>> answers =
-          spots(cursor).stream()
-              .map(spot -> ask(spot, 0, timeoutMillis).thenAccept(events -> add(spot, events)))
+          bookmarks(cursor).stream()
+              .map(bookmark ->
+                  ask(bookmark, 0, timeoutMillis).thenAccept(events -> add(bookmark, events)))
               .toList();
       Futures.then(Futures.all(answers), result, _ -> finish());
     }
 
-    void add(Spot spot, Reply.Events events) {
+    void add(Bookmark bookmark, Reply.Events events) {
       if (events.tuples().isEmpty()) return;
       if (gathered.isEmpty()) {
         partitions.network.schedule(cursor.from().size() == 1 ? 0 : GATHER_MILLIS, this::finish);
       }
-      gathered.putIfAbsent(spot.partition() - cursor.first(), events.tuples());
+      gathered.putIfAbsent(bookmark.partition() - cursor.first(), events.tuples());
     }
 
     private void finish() {

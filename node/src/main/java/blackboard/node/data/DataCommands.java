@@ -114,10 +114,8 @@ public final class DataCommands {
     boolean run(Space space) {
       if (limit < 1) throw new CommandException("--limit must be positive");
       Match<Record> match = where.match(json);
-      Optional<Record> awaited =
-          wait.time.isZero() ? Optional.empty() : space.read(match, wait.time);
       long left = limit;
-      var coming = space.async().page(match, Math.clamp(left, 1, PAGE), Optional.empty());
+      var coming = space.async().firstPage(match, Math.clamp(left, 1, PAGE), wait.time);
       while (coming != null) {
         Page<Record> page = coming.join();
         left -= page.tuples().size();
@@ -125,10 +123,9 @@ public final class DataCommands {
             left > 0 && page.next().isPresent()
                 ? space.async().page(match, Math.clamp(left, 1, PAGE), page.next())
                 : null;
-        if (!print(page.tuples())) break;
+        print(page.tuples());
       }
-      if (left == limit) print(awaited.stream().toList());
-      return left < limit || awaited.isPresent();
+      return left < limit;
     }
   }
 
@@ -170,7 +167,12 @@ public final class DataCommands {
           lease.isPresent()
               ? keyed.lease(match, lease.get(), wait.time)
               : keyed.take(match, wait.time);
-      print(taken.stream().toList());
+      try {
+        print(taken.stream().toList());
+      } catch (CommandException e) {
+        taken.ifPresent(it -> note("This was taken: " + json.lines(List.of(it)).strip()));
+        throw e;
+      }
       return taken.isPresent();
     }
   }
@@ -250,21 +252,29 @@ public final class DataCommands {
     @Override
     boolean run(Space space) {
       String first = space.watch(where.match(json));
-      var stop = new Thread(() -> space.within(Duration.ofSeconds(2)).unwatch(first));
+      Runnable unwatch =
+          () -> {
+            try {
+              space.within(Duration.ofSeconds(2)).unwatch(first);
+            } catch (BlackboardException _) {
+              // The cluster ends a watch that goes unread.
+            }
+          };
+      var stop = new Thread(unwatch);
       Runtime.getRuntime().addShutdownHook(stop);
       note("Watching.");
       try {
         String cursor = first;
         for (long left = limit; left > 0; ) {
           Events<Record> events = space.poll(cursor, Record.class, POLL);
-          if (!print(events.tuples().stream().limit(left).toList())) break;
+          print(events.tuples().stream().limit(left).toList());
           left -= events.tuples().size();
           cursor = events.cursor();
         }
       } finally {
         Runtime.getRuntime().removeShutdownHook(stop);
+        unwatch.run();
       }
-      space.unwatch(first);
       return true;
     }
   }

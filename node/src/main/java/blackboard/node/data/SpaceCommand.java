@@ -125,11 +125,11 @@ abstract class SpaceCommand implements Callable<Integer> {
     return argument.getBytes(UTF_8);
   }
 
-  /** Prints values, and returns whether anybody still reads them. */
-  final boolean print(List<?> values) {
+  /** Prints values, or fails the command. */
+  final void print(List<?> values) {
     PrintWriter out = command.commandLine().getOut();
     out.print(json.lines(values));
-    return !out.checkError();
+    if (out.checkError()) throw new CommandException("standard output is closed or full");
   }
 
   final void say(String line) {

@@ -2,10 +2,10 @@ package blackboard.node.http;
 
 import static blackboard.node.data.Documents.object;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.client.Leased;
 import blackboard.client.Match;
+import blackboard.client.Page;
 import blackboard.node.data.Documents;
 import blackboard.web.Call;
 import blackboard.web.Response;
@@ -38,19 +38,14 @@ final class TupleVerbs {
     int size = to.count("page_size", DEFAULT_PAGE);
     Optional<String> cursor = to.call().query(CURSOR);
     Duration wait = to.waiting(0);
-    CompletableFuture<Optional<Record>> awaited =
-        wait.isZero() || cursor.isPresent()
-            ? completedFuture(Optional.empty())
-            : to.whileConnected(to.space().read(match, wait));
-    return awaited.thenCompose(seen ->
-        to.space()
-            .page(match, size, cursor)
-            .thenCompose(page ->
-                to.tuples(
-                    page.tuples().isEmpty() ? seen.stream().toList() : page.tuples(),
-                    page.next()
-                        .map(next -> Map.of("next", nextUrl(to.call(), next)))
-                        .orElse(Map.of()))));
+    CompletableFuture<Page<Record>> coming =
+        cursor.isPresent()
+            ? to.space().page(match, size, cursor)
+            : to.whileConnected(to.space().firstPage(match, size, wait));
+    return coming.thenCompose(page ->
+        to.tuples(
+            page.tuples(),
+            page.next().map(next -> Map.of("next", nextUrl(to.call(), next))).orElse(Map.of())));
   }
 
   private static String nextUrl(Call call, String cursor) {

@@ -5,15 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.client.Match;
 import blackboard.client.Space;
+import blackboard.node.Main;
 import blackboard.node.Ran;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.MethodOrderer;
@@ -252,6 +256,40 @@ class HttpAndCommandsTest extends OnCluster {
     Ran ran = Ran.on(nodes.path(), Stream.of(words).map(word -> word.replace('\'', '"')));
     assertThat(ran.exit()).as(ran.err()).isEqualTo(exit);
     return (exit == 1 ? ran.err() : ran.out()).strip().replace('"', '\'');
+  }
+
+  @Test
+  void aTakeThatCannotPrintFailsAndShowsWhatItTook() throws Exception {
+    String space = "--space=" + deploy(new Workshop()).spec().name();
+    run(0, "write", space, "Note", "{'id':1,'text':'only copy'}");
+    Process take =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "take",
+                "--cluster=" + nodes.path(),
+                space,
+                "Note")
+            .start();
+    take.getInputStream().close();
+    assertThat(new String(take.getErrorStream().readAllBytes(), StandardCharsets.UTF_8))
+        .contains("only copy", "standard output is closed");
+    assertThat(take.waitFor()).isEqualTo(1);
+  }
+
+  @Test
+  void aReadThatWaitsGivesEveryMatchOrNone() throws Exception {
+    Space space = deploy(new Workshop());
+    String name = "--space=" + space.spec().name();
+    assertThat(run(3, "read", name, "Note", "--wait=0.05")).isEmpty();
+    assertThat(get(url(1, space) + "/tuples/Note?wait_ms=50").ok()).isEqualTo("{'tuples':[]}");
+    var waiting = CompletableFuture.supplyAsync(() -> run(0, "read", name, "Note", "--wait=60"));
+    run(0, "write", name, "Note", "{'id':1,'text':'a'} {'id':1,'text':'b'}");
+    assertThat(waiting.get()).hasLineCount(2);
+    assertThat(get(url(1, space) + "/tuples/Note?wait_ms=60000&page_size=1").ok())
+        .contains("'text':'a'", "'next':");
   }
 
   @Test
