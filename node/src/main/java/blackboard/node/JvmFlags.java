@@ -63,6 +63,8 @@ public final class JvmFlags {
         "-Xms" + megabytes(heapBytes / 3),
         "-Xmx" + megabytes(heapBytes),
         "-Xmn" + megabytes(heapBytes / 6),
+        // Or a full collection leaves a twentieth of the old generation dead, which counts as held.
+        "-XX:MarkSweepDeadRatio=0",
         "-Xss512k",
         // Moved to a random address, the JDK's class archive could not be shared between nodes.
         "-XX:ArchiveRelocationMode=0",

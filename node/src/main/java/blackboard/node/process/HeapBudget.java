@@ -102,7 +102,9 @@ final class HeapBudget {
   }
 
   private static long limitBytes(MemoryUsage usage) {
-    return allowedBytes(usage.getMax() > 0 ? usage.getMax() : Runtime.getRuntime().maxMemory());
+    long allowed = allowedBytes(Runtime.getRuntime().maxMemory());
+    // An old generation of fixed size must keep room for what a young collection promotes.
+    return usage.getMax() > 0 ? Math.min(allowed, usage.getMax() * 7 / 8) : allowed;
   }
 
   static long allowedBytes(long heapBytes) {

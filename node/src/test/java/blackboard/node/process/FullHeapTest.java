@@ -28,7 +28,7 @@ class FullHeapTest {
 
   /** The sizes get different collectors. */
   @ParameterizedTest
-  @ValueSource(longs = {140, 512})
+  @ValueSource(longs = {110, 140, 512})
   void aFullHeapRefusesWritesAndRecoversWhenTuplesAreTaken(long megabytes, @TempDir Path folder)
       throws Exception {
     var options = new LocalCluster.Options(3, 0, megabytes << 20, 1);
