@@ -16,7 +16,9 @@ final class ClusterOptions {
   @Option(
       names = "--cluster",
       paramLabel = "C",
-      description = "A local cluster's folder, or host:port,... of any nodes.")
+      description =
+          "A local cluster's folder, or host:port,... of any nodes. Default, where no --url is"
+              + " given: $BLACKBOARD_CLUSTER.")
   @Nullable String address;
 
   @Option(names = "--space", paramLabel = "NAME", description = "Default: ${DEFAULT-VALUE}.")
@@ -28,10 +30,13 @@ final class ClusterOptions {
     return credentials.load();
   }
 
+  Optional<String> addressOrDefault() {
+    return Optional.ofNullable(address == null ? System.getenv("BLACKBOARD_CLUSTER") : address);
+  }
+
   Blackboard connect() {
-    if (address == null) {
-      throw new BadInputException("give --cluster: a cluster's folder, or host:port of any node");
-    }
-    return Blackboard.connect(address, credentials());
+    String missing = "give --cluster: a cluster's folder, or host:port of any node";
+    return Blackboard.connect(
+        addressOrDefault().orElseThrow(() -> new BadInputException(missing)), credentials());
   }
 }

@@ -23,7 +23,7 @@ final class ServiceOptions {
   @Mixin private ClusterOptions cluster = new ClusterOptions();
 
   int use(ToIntFunction<ServiceClient> action) throws IOException, InterruptedException {
-    if ((url == null) == (cluster.address == null)) {
+    if (url == null ? cluster.addressOrDefault().isEmpty() : cluster.address != null) {
       throw new BadInputException("give either --cluster or --url");
     }
     if (url != null) {

@@ -1,7 +1,6 @@
 // Draws the loaded graph on a canvas, and keeps one route up to date with the runs.
 const MOST_ROADS = 60000;
 const POLL_MS = 200;
-const ROADS_REFRESH_MS = 3000;
 const METRES_PER_DEGREE = 111195;
 const HUB_DEGREE = 100;
 const CLICK_PIXELS = 14;
@@ -13,7 +12,15 @@ const colour = (name) => getComputedStyle(document.documentElement).getPropertyV
 
 // The centre in degrees, and pixels for each degree of latitude.
 const view = { lon: 0, lat: 0, scale: 0 };
-const state = { run: -1, roads: [], roadsRun: -1, roadsAt: 0, ends: [], route: null, before: null };
+const state = {
+  run: -1,
+  roads: [],
+  roadsRun: -1,
+  roadsDue: 0,
+  ends: [],
+  route: null,
+  before: null,
+};
 
 const squeeze = () => Math.cos((view.lat * Math.PI) / 180);
 const toScreen = ([lon, lat]) => [
@@ -123,7 +130,12 @@ async function roadsIn(left, top, right, bottom) {
 }
 
 const loadRoads = coalesced(async () => {
-  const { roads, run } = await roadsIn(0, 0, innerWidth, innerHeight);
+  const began = performance.now();
+  state.roadsDue = Number.POSITIVE_INFINITY;
+  const { roads, run } = await roadsIn(0, 0, innerWidth, innerHeight).finally(() => {
+    // Under steady traffic the page rests for as long as it fetches.
+    state.roadsDue = 2 * performance.now() - began;
+  });
   const speeds = Float64Array.from(roads, (road) => road.speed).sort();
   const brisk = speeds[speeds.length >> 2] * 1.3;
   for (const road of roads) {
@@ -131,7 +143,7 @@ const loadRoads = coalesced(async () => {
     else if (road.loaded >= 0 && road.weight > road.loaded * 2) road.kind = "slow";
     else road.kind = road.speed > brisk ? "main" : "street";
   }
-  Object.assign(state, { roads, roadsRun: run, roadsAt: performance.now() });
+  Object.assign(state, { roads, roadsRun: run });
   draw();
 });
 
@@ -161,6 +173,11 @@ function pickEnd(x, y) {
   Object.assign(state, { ends, route: null, before: null });
   element("answer").textContent = ends.length === 1 ? "Now click where to go." : "…";
   element("change").textContent = "";
+  history.replaceState(
+    null,
+    "",
+    `?${ends.length === 2 ? `from=${ends[0]}&to=${ends[1]}` : ""}${location.hash}`,
+  );
   draw();
   loadRoute();
 }
@@ -200,7 +217,7 @@ async function toggleRoad(x, y) {
   const body = both.map((r) => `${r.from},${r.to},${road.weight < 0 ? "reset" : "closed"}`);
   const reply = await call("/v1/traffic", { method: "POST", body: body.join("\n") });
   state.run = Math.max(state.run, ...reply.runs);
-  await loadRoute();
+  loadRoute();
   loadRoads();
 }
 
@@ -247,12 +264,8 @@ async function poll() {
     if (view.scale === 0) fit(status.bounds);
     state.run = status.run;
     if (status.run !== state.route?.run) loadRoute();
-    const due = state.roadsRun < 0 || performance.now() - state.roadsAt > ROADS_REFRESH_MS;
-    // The first change after a quiet spell is fetched at once; a steady stream, every few seconds.
-    if (status.run !== state.roadsRun && due) {
-      Object.assign(state, { roadsRun: status.run, roadsAt: performance.now() });
-      loadRoads();
-    }
+    const due = !document.hidden && performance.now() > state.roadsDue;
+    if (status.run !== state.roadsRun && due) loadRoads();
   } catch (error) {
     complain(error);
   }
@@ -285,4 +298,8 @@ canvas.addEventListener("wheel", (event) => {
 element("zoom-in").addEventListener("click", () => zoom(2));
 element("zoom-out").addEventListener("click", () => zoom(0.5));
 addEventListener("resize", moved);
+const linked = new URLSearchParams(location.search);
+if (linked.has("from") && linked.has("to")) {
+  state.ends = ["from", "to"].map((end) => linked.get(end).split(",").map(Number));
+}
 poll();
