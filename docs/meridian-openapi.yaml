@@ -295,7 +295,9 @@ components:
           schema:
             type: object
             required: [run]
-            properties: { run: { $ref: "#/components/schemas/Whole" } }
+            properties:
+              run: { $ref: "#/components/schemas/Whole" }
+              warnings: { type: array, items: { type: string } }
     Error:
       description: 400 malformed, 401 no token, 403 another site's page, 404 unknown, 413 too large, 429 busy, 503 unavailable.
       content:

@@ -47,6 +47,7 @@ public final class LoadCommand implements Runnable {
     try (Blackboard connected = cluster.connect()) {
       Graph graph = graphs.read(file, progress);
       List<Origin> origins = originsFile == null ? List.of() : OriginsCsv.read(originsFile, graph);
+      OriginsCsv.warnings(origins).forEach(progress);
       new Loader(connected, cluster.space, deployment, progress).load(graph, origins, replace);
       System.out.printf(
           "Loaded %,d vertices, %,d edges and %,d origins in %.1f s%n",

@@ -111,7 +111,8 @@ final class Csv {
   }
 
   private boolean takeHeader(List<String> fields) {
-    List<String> names = fields.stream().map(name -> name.toLowerCase(Locale.ROOT)).toList();
+    List<String> names =
+        fields.stream().map(name -> name.toLowerCase(Locale.ROOT).replace(' ', '_')).toList();
     long known = columns.stream().filter(names::contains).count();
     if (known < 2) {
       return false;

@@ -1,8 +1,15 @@
 package meridian.graph;
 
+import java.util.regex.Pattern;
+
 /** Numbers as users type them, with one wording for the ones that are wrong. */
 public final class Numbers {
   private static final int MAX_SHOWN_CHARACTERS = 60;
+
+  /** As data frames write a column with gaps. "1.000" may mean a thousand, so it is left out. */
+  private static final Pattern WHOLE_WITH_POINT = Pattern.compile("\\d{1,15}\\.0");
+
+  private static final Pattern DECIMAL_COMMA = Pattern.compile("\\d+,(?!000$)\\d+");
 
   private Numbers() {}
 
@@ -12,7 +19,8 @@ public final class Numbers {
 
   public static long whole(String text, String what, long least, long most) {
     try {
-      long value = Long.parseLong(text);
+      boolean pointed = text.endsWith(".0") && WHOLE_WITH_POINT.matcher(text).matches();
+      long value = Long.parseLong(text, 0, text.length() - (pointed ? 2 : 0), 10);
       if (value >= least && value <= most) {
         return value;
       }
@@ -26,7 +34,8 @@ public final class Numbers {
 
   public static double decimal(String text, String what, int least, int most) {
     try {
-      double value = Double.parseDouble(text);
+      boolean comma = text.contains(",") && DECIMAL_COMMA.matcher(text).matches();
+      double value = Double.parseDouble(comma ? text.replace(',', '.') : text);
       if (value >= least && value <= most) {
         return value;
       }

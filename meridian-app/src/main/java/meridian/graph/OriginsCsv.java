@@ -5,9 +5,14 @@ import de.siegmar.fastcsv.writer.LineDelimiter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.text.Normalizer;
+import java.text.Normalizer.Form;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -17,6 +22,7 @@ import java.util.function.LongPredicate;
 public final class OriginsCsv {
   private static final List<String> COLUMNS = List.of("origin", "vertex", "limit");
   private static final int LONGEST_NAME = 200;
+  private static final int MOST_WARNINGS = 20;
 
   private record Draft(Set<Long> vertices, OptionalLong limit, long line) {}
 
@@ -63,6 +69,22 @@ public final class OriginsCsv {
                 entry.getValue().vertices().stream().mapToLong(v -> v).toArray(),
                 entry.getValue().limit()))
         .toList();
+  }
+
+  /** Names are exact, so rows that were meant as one set may have made two. */
+  public static List<String> warnings(List<Origin> origins) {
+    Map<String, String> firstSpellings = new HashMap<>();
+    List<String> warnings = new ArrayList<>();
+    for (Origin origin : origins) {
+      String plain = Normalizer.normalize(origin.name(), Form.NFKC).toLowerCase(Locale.ROOT);
+      String first = firstSpellings.putIfAbsent(plain, origin.name());
+      if (first != null && warnings.size() < MOST_WARNINGS) {
+        warnings.add(
+            "\"%s\" and \"%s\" are two origins; if one was meant, spell its name the same in each row"
+                .formatted(first, origin.name()));
+      }
+    }
+    return warnings;
   }
 
   private static String name(String text) {

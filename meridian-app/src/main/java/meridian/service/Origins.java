@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import meridian.graph.Origin;
 import meridian.graph.OriginsCsv;
@@ -55,17 +56,24 @@ final class Origins {
   }
 
   CompletableFuture<Response> define(Call call) {
+    var warnings = new AtomicReference<List<String>>(List.of());
     return change(
-        call,
-        index -> {
-          var body = new ByteArrayInputStream(call.body());
-          List<Origin> origins =
-              OriginsCsv.read(body, "the request's body", id -> isVertex(id, index));
-          if (origins.isEmpty()) {
-            throw HttpError.badRequest("the body must have rows of origin,vertex,limit");
-          }
-          return origins.stream().map(index::define).toList();
-        });
+            call,
+            index -> {
+              var body = new ByteArrayInputStream(call.body());
+              List<Origin> origins =
+                  OriginsCsv.read(body, "the request's body", id -> isVertex(id, index));
+              if (origins.isEmpty()) {
+                throw HttpError.badRequest("the body must have rows of origin,vertex,limit");
+              }
+              warnings.set(OriginsCsv.warnings(origins));
+              return origins.stream().map(index::define).toList();
+            })
+        .thenApply(run ->
+            Response.json(
+                warnings.get().isEmpty()
+                    ? Map.of("run", run)
+                    : Map.of("run", run, "warnings", warnings.get())));
   }
 
   private static boolean isVertex(long id, RoadIndex index) {
@@ -79,16 +87,18 @@ final class Origins {
   /** Removing an unknown origin succeeds, so that a repeated request gets the first one's reply. */
   CompletableFuture<Response> remove(Call call) {
     String name = call.path("name");
-    return change(call, index -> List.of(index.remove(name)));
+    return change(call, index -> List.of(index.remove(name)))
+        .thenApply(run -> Response.json(Map.of("run", run)));
   }
 
-  private CompletableFuture<Response> change(Call call, Function<RoadIndex, List<Record>> tuples) {
+  /** Completes with the first run that includes the change. */
+  private CompletableFuture<Long> change(Call call, Function<RoadIndex, List<Record>> tuples) {
     AsyncSpace space = link.writer(call);
     return link.longJob(
             CompletableFuture.completedFuture(link.latest()),
             view -> tuples.apply(RoadIndex.of(view)))
         .thenCompose(space::write)
-        .thenApply(saved -> Response.json(Map.of("run", saved.version())));
+        .thenApply(saved -> saved.version());
   }
 
   CompletableFuture<Response> reach(Call call) {

@@ -35,6 +35,7 @@ class CsvTest {
         "\uFEFFfrom,to,weight\r\n1,2,30\r\n2,1,closed\r\n",
         "From;To;Weight\n1;2;30\n;;\n2;1;CLOSED\n",
         "\n 1 , 2 , \"30\" \n\n\"2\",1, Closed,\n",
+        "1.0,2.0,30.0\n2,1,closed",
         "1\t2\t30\r2\t1\tclosed",
         "note,weight,to,from\nworks,30,2,1\n,closed,1,2"
       })
@@ -56,6 +57,7 @@ class CsvTest {
         "1,2,-1 | line 1: the weight",
         "1,2,2147483648 | line 1: the weight",
         "1.2E+11,2,3 | line 1: the vertex id",
+        "1;2;30.000 | line 1: the weight",
         "1 2 3 | line 1: expected the columns",
         "from,to,speed/1,2,3 | line 1: the header must name"
       })
@@ -63,6 +65,24 @@ class CsvTest {
     assertThatThrownBy(() -> traffic(lines.replace('/', '\n').getBytes(UTF_8)))
         .isInstanceOf(BadInputException.class)
         .hasMessageContainingAll("t.csv", message);
+  }
+
+  @Test
+  void readsSpeedsFromASpreadsheetWithDecimalCommas() {
+    var rows = new ArrayList<TrafficCsv.Speed>();
+    var in = new ByteArrayInputStream("From Node;To Node;km/h\n1;2;12,5".getBytes(UTF_8));
+    TrafficCsv.readSpeeds(in, "s.csv", (row, _) -> rows.add(row));
+    assertThat(rows).containsExactly(new TrafficCsv.Speed(1, 2, 12.5));
+  }
+
+  @Test
+  void pointsOutNamesThatDifferOnlyInCase() {
+    var origins = origins("depots,1,\nport,2,\nDepots,3,".getBytes(UTF_8));
+    assertThat(origins).hasSize(3);
+    assertThat(OriginsCsv.warnings(origins))
+        .singleElement()
+        .asString()
+        .startsWith("\"depots\" and \"Depots\" are two origins");
   }
 
   @Test
