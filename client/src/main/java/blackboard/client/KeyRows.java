@@ -14,8 +14,9 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tuples at one key, over a span of versions. Each is decoded when it is first read. Most keys
- * never change, so the bytes are kept after that, for the next patch, only by a key that has.
+ * The tuples at one key, over a span of versions. Most keys never change: their rows are decoded
+ * when first read, and their bytes then dropped. The rows of a key that has changed are decoded at
+ * once, so readers never need the bytes, and the next version patches those in place.
  */
 final class KeyRows<R> implements View<R> {
   private static final int OVERHEAD_BYTES = 200;
@@ -42,7 +43,7 @@ final class KeyRows<R> implements View<R> {
   private final long[] rows;
   private final boolean keepsBytes;
 
-  /** Each row's bytes, or null once it is decoded and they are not kept. */
+  /** Each row's bytes, or null once they are dropped or handed on. */
   private final AtomicReferenceArray<byte @Nullable []> encoded;
 
   private final AtomicReferenceArray<@Nullable Object> decoded;
@@ -50,7 +51,7 @@ final class KeyRows<R> implements View<R> {
   /**
    * Takes in fetched rows.
    *
-   * @param before the rows that they replace, which any patches among them apply to
+   * @param before the rows that they replace, which give up their bytes to any patches among them
    */
   KeyRows(Codec<Object> codec, long version, List<Reply.Row> fetched, @Nullable KeyRows<R> before) {
     this.codec = codec;
@@ -68,13 +69,14 @@ final class KeyRows<R> implements View<R> {
       weight += (keepsBytes ? 2L : 1L) * bytes.length + ROW_OVERHEAD_BYTES;
     }
     this.weightBytes = weight;
+    if (keepsBytes) Arrays.stream(rows).forEach(this::row);
   }
 
   private byte[] patched(KeyRows<R> before, Reply.Row patch, int index) {
     int old = Arrays.binarySearch(before.rows, patch.row());
-    byte[] bytes = Objects.requireNonNull(before.encoded.get(old));
-    if (!Patch.isEmpty(patch.bytes())) return Patch.apply(bytes, patch.bytes());
-    decoded.set(index, before.decoded.get(old));
+    byte[] bytes = Objects.requireNonNull(before.encoded.getAndSet(old, null));
+    if (Patch.isEmpty(patch.bytes())) decoded.set(index, before.decoded.get(old));
+    else Patch.applyInPlace(bytes, patch.bytes());
     return bytes;
   }
 
