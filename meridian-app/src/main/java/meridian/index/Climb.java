@@ -17,23 +17,34 @@ final class Climb {
   /**
    * The times between the climb's vertex and the vertices of one cell, over lower vertices only.
    *
+   * @param labels may go on past the cell's vertices
    * @param child which of the cell's children {@code below} is
    */
-  record Step(Shape shape, long[] labels, @Nullable Step below, int child) {}
+  record Step(Shape shape, long[] labels, @Nullable Step below, int child) {
+    int size() {
+      return shape.vertices().length;
+    }
+  }
 
   private final Tables tables;
   private final boolean forward;
+  private final Scratch scratch;
   private final int start;
   private Step top;
+
+  /** Read together with the top cell's shape, so that the processor waits for both at once. */
+  private Weights topWeights;
+
   private long least;
-  private long[] lined = {};
 
   /** Starts at a vertex; {@code forward} finds times from it, and otherwise times to it. */
-  Climb(Tables tables, long vertex, boolean forward) {
+  Climb(Tables tables, long vertex, boolean forward, Scratch scratch) {
     this.tables = tables;
     this.forward = forward;
+    this.scratch = scratch;
     Shape home = tables.shape(Names.home(vertex));
-    top = new Step(home, unreached(home), null, -1);
+    topWeights = tables.weights(Names.home(vertex));
+    top = new Step(home, scratch.unreached(home), null, -1);
     start = home.local(vertex);
     top.labels[start] = 0;
   }
@@ -65,8 +76,7 @@ final class Climb {
     return least;
   }
 
-  private Times times(Shape shape) {
-    Weights weights = tables.weights(shape.cell());
+  private Times times(Weights weights) {
     return forward ? weights.up() : weights.down();
   }
 
@@ -81,7 +91,7 @@ final class Climb {
     if (vertex == own) {
       return;
     }
-    Times times = times(top.shape);
+    Times times = times(topWeights);
     Shape.Arcs arcs = top.shape.arcs();
     while (vertex < own) {
       int end = vertex + 1;
@@ -115,9 +125,7 @@ final class Climb {
     int[] heads = arcs.heads();
     int firstHead = arcs.headAt()[first];
     int count = arcs.count(first);
-    if (lined.length < count) {
-      lined = new long[2 * count];
-    }
+    long[] lined = scratch.row(count);
     for (int j = 0; j < count; j++) {
       lined[j] = labels[heads[firstHead + j]];
     }
@@ -147,9 +155,10 @@ final class Climb {
     }
     least = lowest;
     Shape parent = tables.shape(shape.site().parent());
+    topWeights = tables.weights(shape.site().parent());
     Shape.Children children = parent.children();
     int child = children.indexOf(shape.cell());
-    long[] labels = unreached(parent);
+    long[] labels = scratch.unreached(parent);
     for (int i = 0, first = children.start()[child], size = children.size(child); i < size; i++) {
       labels[children.vertices()[first + i]] = top.labels[shape.own() + i];
     }
@@ -197,7 +206,7 @@ final class Climb {
   /** Finding this afterwards spares the nine lookups in ten that want no path from noting it. */
   private int labelledBy(Step step, int vertex) {
     Shape.Arcs arcs = step.shape.arcs();
-    Times times = times(step.shape);
+    Times times = times(tables.weights(step.shape.cell()));
     long label = step.labels[vertex];
     for (int i = arcs.belowStart()[vertex]; i < arcs.belowStart()[vertex + 1]; i++) {
       int group = arcs.below()[i];

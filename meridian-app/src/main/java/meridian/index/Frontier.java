@@ -98,7 +98,7 @@ final class Frontier {
   /** Begins from the labels that a climb brought to an open cell. */
   Frontier seed(Climb.Step step) {
     Frame frame = frame(step.shape().cell());
-    for (int local = 0; local < step.labels().length; local++) {
+    for (int local = 0; local < step.size(); local++) {
       if (step.labels()[local] < meeting.time) {
         offer(new Label(step.labels()[local], frame, local, null));
       }

@@ -10,7 +10,9 @@ final class ManyToMany {
 
   static long[][] times(Tables tables, long[] from, long[] to) {
     List<Climb> targets =
-        Arrays.stream(to).mapToObj(v -> new Climb(tables, v, false).finish(Times.NEVER)).toList();
+        Arrays.stream(to)
+            .mapToObj(v -> new Climb(tables, v, false, new Scratch()).finish(Times.NEVER))
+            .toList();
     long[][] times = new long[from.length][];
     Arrays.setAll(times, i -> row(tables, from[i], targets));
     return times;

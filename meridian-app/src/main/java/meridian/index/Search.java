@@ -24,13 +24,12 @@ final class Search {
   /** Prepares to find a route whose time is less than {@code bound}. */
   Search(Tables tables, long bound) {
     this.tables = tables;
-
     this.best = bound;
   }
 
   Route between(long from, long to, boolean path) {
-    Climb out = new Climb(tables, from, true);
-    Climb back = new Climb(tables, to, false);
+    Climb out = new Climb(tables, from, true, Scratch.FORWARD.get());
+    Climb back = new Climb(tables, to, false, Scratch.BACKWARD.get());
     boolean promising = true;
     while (promising && !(out.isAtOpenCell() && back.isAtOpenCell())) {
       if (out.cell() == back.cell()) {
@@ -54,7 +53,7 @@ final class Search {
 
   /** The route from the nearest member of a set, which is the route from the set's source. */
   Route fromSet(long source, long root, long to, boolean path) {
-    Climb back = new Climb(tables, to, false);
+    Climb back = new Climb(tables, to, false, Scratch.BACKWARD.get());
     while (!back.isAtOpenCell()) {
       Climb.Step step = back.top();
       int local = step.shape().local(source);
@@ -113,7 +112,7 @@ final class Search {
     long[] from = ahead.labels();
     long[] to = behind.labels();
     int meeting = -1;
-    for (int vertex = 0; vertex < from.length; vertex++) {
+    for (int vertex = 0, size = ahead.size(); vertex < size; vertex++) {
       if (from[vertex] + to[vertex] < best) {
         best = from[vertex] + to[vertex];
         meeting = vertex;

@@ -20,7 +20,8 @@ final class Spread {
   }
 
   static Spread from(Tables tables, long vertex, long bound) {
-    return new Spread(tables, new Climb(tables, vertex, true).finish(bound).top(), bound);
+    Climb climb = new Climb(tables, vertex, true, new Scratch());
+    return new Spread(tables, climb.finish(bound).top(), bound);
   }
 
   static Spread fromSet(Tables tables, long source, long root, long bound) {

@@ -1,0 +1,46 @@
+package meridian.index;
+
+import java.util.Arrays;
+import meridian.rules.Names;
+import meridian.rules.Shape;
+import meridian.rules.Times;
+
+/**
+ * The arrays in which one climb works. A thread's lookups use the same ones again: new arrays would
+ * be half of all that a service allocates, and would push the index out of the processor's cache.
+ */
+final class Scratch {
+  static final ThreadLocal<Scratch> FORWARD = ThreadLocal.withInitial(Scratch::new);
+  static final ThreadLocal<Scratch> BACKWARD = ThreadLocal.withInitial(Scratch::new);
+
+  /** As many as a cell's name has room for. */
+  private static final int LEVELS = 16;
+
+  private static final long[] EMPTY = {};
+
+  private final long[][] labelsByLevel = new long[LEVELS][];
+  private long[] row = EMPTY;
+
+  Scratch() {
+    Arrays.fill(labelsByLevel, EMPTY);
+  }
+
+  /** Labels for a cell, none of them reached. The array may be longer than the cell needs. */
+  long[] unreached(Shape shape) {
+    int level = Names.level(shape.cell());
+    int size = shape.vertices().length;
+    if (labelsByLevel[level].length < size) {
+      labelsByLevel[level] = new long[size];
+    }
+    Arrays.fill(labelsByLevel[level], 0, size, Times.NEVER);
+    return labelsByLevel[level];
+  }
+
+  /** Room for at least this many times. */
+  long[] row(int size) {
+    if (row.length < size) {
+      row = new long[2 * size];
+    }
+    return row;
+  }
+}
