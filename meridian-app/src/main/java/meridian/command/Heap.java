@@ -2,18 +2,31 @@ package meridian.command;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /** Keeps the concurrent collector from filling all the heap it may have with garbage. */
 final class Heap {
   private static final long ROOM_BYTES_PER_CORE = 128L << 20;
-  private static final long MOST_ROOM_BYTES = 4L << 30;
+  private static final long MOST_ROOM_BYTES = 2L << 30;
   private static final int BLOCK_BYTES = 64 << 10;
+  private static final int FOLLOW_MILLIS = 200;
 
   private Heap() {}
 
+  /** Keeps the heap suited to an amount of live data from now on. */
+  static void follow(LongSupplier liveBytes) {
+    var _ =
+        Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().daemon().name("suit-heap").factory())
+            .scheduleWithFixedDelay(
+                () -> suit(liveBytes.getAsLong()), 0, FOLLOW_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
   /** Asks for a heap that suits this much live data. It can still grow to its maximum. */
-  static void suit(long liveBytes) {
+  private static void suit(long liveBytes) {
     ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
         .setVMOption("SoftMaxHeapSize", Long.toString(bytesFor(liveBytes)));
   }
@@ -30,6 +43,7 @@ final class Heap {
     long unused = wanted - (runtime.totalMemory() - runtime.freeMemory());
     byte[][] blocks = new byte[(int) (Math.max(0, unused) / BLOCK_BYTES)][];
     IntStream.range(0, blocks.length).parallel().forEach(i -> blocks[i] = new byte[BLOCK_BYTES]);
+    HugePages.request();
   }
 
   private static long bytesFor(long liveBytes) {
@@ -38,7 +52,7 @@ final class Heap {
 
   private static long room(long liveBytes) {
     long forCores = Runtime.getRuntime().availableProcessors() * ROOM_BYTES_PER_CORE;
-    long wanted = Math.min(32 * liveBytes, Math.max(liveBytes, forCores));
+    long wanted = Math.min(16 * liveBytes, Math.max(liveBytes, forCores));
     return Math.clamp(wanted, ROOM_BYTES_PER_CORE, MOST_ROOM_BYTES);
   }
 }

@@ -48,14 +48,12 @@ public final class ServeCommand implements Callable<Integer> {
             true,
             Duration.ofSeconds(Flags.within("--warm-up", warmUp, 0, 3600)),
             cluster.credentials());
+    var memory = new Service.Memory(Heap::follow, Heap::prepare);
     try (Blackboard connected = cluster.connect();
-        var service =
-            new Service(connected, cluster.space, options, new Progress(), Heap::prepare)) {
+        var service = new Service(connected, cluster.space, options, new Progress(), memory)) {
       System.out.println("Serving on " + service.url());
-      while (true) {
-        Heap.suit(service.cachedBytes());
-        Thread.sleep(1000);
-      }
+      Thread.currentThread().join();
+      return 0;
     }
   }
 }

@@ -2,7 +2,9 @@ package meridian.service;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import blackboard.client.Saved;
 import blackboard.net.Credentials;
+import blackboard.web.Call;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -10,10 +12,13 @@ import java.net.Socket;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
@@ -21,6 +26,7 @@ import javax.net.SocketFactory;
 import meridian.graph.TrafficCsv;
 import meridian.graph.TrafficRow;
 import meridian.index.RoadIndex;
+import meridian.index.TrafficBatch;
 
 /**
  * Sends made-up requests to a private copy of the service, which saves nothing, so that the JVM has
@@ -30,7 +36,10 @@ import meridian.index.RoadIndex;
 final class Rehearsal {
   private static final Duration LONGEST = Duration.ofSeconds(5);
   private static final long MOST_LOOKUPS = 300_000;
-  private static final int LOOKUPS_PER_CONNECTION = 100;
+  private static final int LOOKUPS_PER_ROUND = 100;
+  private static final int LOOKUPS_PER_FRESH_ONE = 2000;
+  private static final int ROUNDS_PER_STATUS = 10;
+  private static final int CONNECTIONS_PER_THREAD = 34;
 
   private final Link link;
   private final List<String> origins;
@@ -56,32 +65,74 @@ final class Rehearsal {
     }
   }
 
+  /** Replies later and from another thread, as the cluster would. */
+  static CompletableFuture<Saved> pretendToSave(Call call, TrafficBatch batch) {
+    long[] runs = new long[batch.tuples().size()];
+    Arrays.fill(runs, call.idempotencyKey().orElse("").hashCode() & 0xffff);
+    return CompletableFuture.supplyAsync(
+        () -> new Saved(runs), CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS));
+  }
+
   private void call(BooleanSupplier wanted) {
-    SocketFactory sockets =
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      try {
+        while (lookupsLeft.addAndGet(-LOOKUPS_PER_ROUND) >= 0
+            && System.nanoTime() - endNanos < 0
+            && wanted.getAsBoolean()) {
+          while (sockets.size() < CONNECTIONS_PER_THREAD) {
+            sockets.add(connect());
+          }
+          send(link.latest().compute(view -> requests(RoadIndex.of(view))).join(), sockets);
+          hangUp(sockets.removeFirst());
+        }
+      } finally {
+        for (Socket socket : sockets) {
+          socket.close();
+        }
+      }
+    } catch (IOException | RuntimeException _) {
+      // Real requests will meet the same trouble, and report it.
+    }
+  }
+
+  private Socket connect() throws IOException {
+    Socket socket =
         credentials
             .<SocketFactory>map(known -> known.sslContext().getSocketFactory())
-            .orElseGet(SocketFactory::getDefault);
+            .orElseGet(SocketFactory::getDefault)
+            .createSocket(InetAddress.getLoopbackAddress(), port);
+    socket.setSoTimeout((int) LONGEST.toMillis());
+    socket.setTcpNoDelay(true);
+    return socket;
+  }
+
+  /** One request at a time on each connection, as most clients send them. */
+  private static void send(List<String> requests, List<Socket> sockets) throws IOException {
     byte[] reply = new byte[64 << 10];
-    while (lookupsLeft.addAndGet(-LOOKUPS_PER_CONNECTION) >= 0
-        && System.nanoTime() - endNanos < 0
-        && wanted.getAsBoolean()) {
-      try (Socket socket = sockets.createSocket(InetAddress.getLoopbackAddress(), port)) {
-        socket.setSoTimeout((int) LONGEST.toMillis());
-        socket.setTcpNoDelay(true);
-        for (String request : link.latest().compute(view -> requests(RoadIndex.of(view))).join()) {
-          socket.getOutputStream().write(request.getBytes(UTF_8));
-          // Some of the reply is enough to go on, one request at a time as most clients do.
-          var _ = socket.getInputStream().read(reply);
-        }
-        socket.getInputStream().transferTo(OutputStream.nullOutputStream());
-      } catch (IOException | RuntimeException _) {
-        // Real requests will meet the same trouble, and report it.
-        return;
+    for (int first = 0; first < requests.size(); first += sockets.size()) {
+      int count = Math.min(sockets.size(), requests.size() - first);
+      for (int i = 0; i < count; i++) {
+        sockets.get(i).getOutputStream().write(requests.get(first + i).getBytes(UTF_8));
+      }
+      for (int i = 0; i < count; i++) {
+        // Some of the reply is enough to go on.
+        var _ = sockets.get(i).getInputStream().read(reply);
       }
     }
   }
 
-  /** Lookups of all kinds, and then traffic, whose reply closes the connection. */
+  private static void hangUp(Socket socket) throws IOException {
+    try (socket) {
+      socket.shutdownOutput();
+      socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+    }
+  }
+
+  /**
+   * Lookups of all kinds, a status and traffic. The compiler leaves out what it has not seen, and
+   * throws its work away when that comes, so the rare forms matter as much as the usual ones.
+   */
   private List<String> requests(RoadIndex index) {
     RandomGenerator random = ThreadLocalRandom.current();
     String headers =
@@ -92,22 +143,24 @@ final class Rehearsal {
             + credentials.map(c -> "Authorization: Bearer " + c.token() + "\r\n").orElse("");
     List<String> requests = new ArrayList<>();
     var rows = new StringBuilder();
-    for (int i = 0; i < LOOKUPS_PER_CONNECTION; i++) {
+    for (int i = 0; i < LOOKUPS_PER_ROUND; i++) {
       long[] pair = index.randomPair(random, i == 0 ? Integer.MAX_VALUE : random.nextInt(4));
       String from =
           random.nextInt(4) == 0 && !origins.isEmpty() ? origin(random) : "from=" + pair[0];
+      String run = random.nextInt(LOOKUPS_PER_FRESH_ONE) == 0 ? "&wait_ms=20" : "&stale=ok";
       String path = random.nextInt(8) == 0 ? "&path=true" : "";
-      requests.add(
-          "GET /v1/route?" + from + "&to=" + pair[1] + "&stale=ok" + path + headers + "\r\n");
-      int weight = i == 0 ? TrafficRow.CLOSED : random.nextInt(100_000);
+      requests.add("GET /v1/route?" + from + "&to=" + pair[1] + run + path + headers + "\r\n");
+      int weight = i == 0 ? TrafficRow.CLOSED : i == 1 ? TrafficRow.RESET : random.nextInt(100_000);
       for (int repeat = random.nextInt(3); repeat > 0; repeat--) {
         TrafficCsv.append(rows, new TrafficRow(pair[0], pair[1], weight));
       }
     }
+    if (random.nextInt(ROUNDS_PER_STATUS) == 0) {
+      requests.add("GET /v1/status" + headers + "\r\n");
+    }
     requests.add(
-        "POST /v1/traffic"
-            + headers
-            + "Connection: close\r\nContent-Length: %d\r\n\r\n%s".formatted(rows.length(), rows));
+        "POST /v1/traffic%sIdempotency-Key: %d\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(headers, random.nextLong(), rows.length(), rows));
     return requests;
   }
 

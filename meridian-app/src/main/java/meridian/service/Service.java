@@ -1,11 +1,8 @@
 package meridian.service;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
 import blackboard.client.MirrorView;
-import blackboard.client.Saved;
 import blackboard.net.Credentials;
 import blackboard.web.HttpError;
 import blackboard.web.Metrics;
@@ -24,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import meridian.graph.BadInputException;
 import meridian.index.NotFoundException;
 import meridian.index.NotLoadedException;
@@ -62,8 +60,16 @@ public final class Service implements AutoCloseable {
     }
   }
 
+  /**
+   * What sizes the process's heap.
+   *
+   * @param follow given a measure of the cache's bytes, before anything is fetched
+   * @param prepare told those bytes each time that a graph has been fetched
+   */
+  public record Memory(Consumer<LongSupplier> follow, LongConsumer prepare) {}
+
   private final Options options;
-  private final LongConsumer cacheFilled;
+  private final Memory memory;
   private final WebServer.Threads threads;
   private final Link link;
   private final Lookups lookups;
@@ -72,23 +78,19 @@ public final class Service implements AutoCloseable {
 
   public Service(Blackboard cluster, String space, Options options, Consumer<String> log)
       throws IOException, InterruptedException {
-    this(cluster, space, options, log, _ -> {});
+    this(cluster, space, options, log, new Memory(_ -> {}, _ -> {}));
   }
 
-  /** {@code cacheFilled} is told the cache's bytes each time that a graph has been fetched. */
   public Service(
-      Blackboard cluster,
-      String space,
-      Options options,
-      Consumer<String> log,
-      LongConsumer cacheFilled)
+      Blackboard cluster, String space, Options options, Consumer<String> log, Memory memory)
       throws IOException, InterruptedException {
     this.options = options;
-    this.cacheFilled = cacheFilled;
+    this.memory = memory;
     threads = new WebServer.Threads(options.threads());
     link = new Link(cluster, space, options, log, this::rehearse);
     lookups = new Lookups(link);
     traffic = new Traffic(link);
+    memory.follow().accept(link::cachedBytes);
     try {
       link.start();
       server = listen(options.host(), options.port(), routes());
@@ -109,10 +111,8 @@ public final class Service implements AutoCloseable {
 
   /** Gives way as soon as a real lookup comes. */
   private void rehearse(List<String> origins) {
-    cacheFilled.accept(link.cachedBytes());
-    var unsaved =
-        new Traffic(
-            link, (_, batch) -> completedFuture(new Saved(new long[batch.tuples().size()])));
+    memory.prepare().accept(link.cachedBytes());
+    var unsaved = new Traffic(link, Rehearsal::pretendToSave);
     long realLookups = lookups.count.sum();
     String loopback = InetAddress.getLoopbackAddress().getHostAddress();
     try (WebServer stage = listen(loopback, 0, routes(new Lookups(link), unsaved))) {
@@ -127,14 +127,11 @@ public final class Service implements AutoCloseable {
     return URI.create(server.url());
   }
 
-  public long cachedBytes() {
-    return link.cachedBytes();
-  }
-
-  private static Routes routes(Lookups lookups, Traffic traffic) {
+  private Routes routes(Lookups lookups, Traffic traffic) {
     return new Routes()
         .get("/v1/route", lookups::route)
         .post("/v1/traffic", traffic::postWeights)
+        .get("/v1/status", _ -> link.latest().compute(this::status))
         .translating(Service::translate);
   }
 
@@ -149,7 +146,6 @@ public final class Service implements AutoCloseable {
             .get("/v1/origins", origins::list)
             .post("/v1/origins", origins::define)
             .delete("/v1/origins/{name}", origins::remove)
-            .get("/v1/status", _ -> link.latest().compute(this::status))
             .get("/health", _ -> Response.json(Map.of("healthy", true)).now())
             .get("/ready", _ -> ready())
             .get("/metrics", _ -> metrics().now());
@@ -191,7 +187,7 @@ public final class Service implements AutoCloseable {
     metrics.counter("meridian_traffic_rows", "Traffic rows saved.", traffic.savedRows.sum());
     metrics.gauge(
         "meridian_waiting_requests", "Requests waiting for the cluster.", link.waitingCount());
-    metrics.gauge("meridian_cache_bytes", "The size of the cache.", cachedBytes());
+    metrics.gauge("meridian_cache_bytes", "The size of the cache.", link.cachedBytes());
     metrics.gauge("meridian_ready", "1 once the cache is warm.", link.isWarm() ? 1 : 0);
     metrics.counter("process_cpu_seconds", "Processor time used.", cpuSeconds());
     if (link.isWarm()) {
