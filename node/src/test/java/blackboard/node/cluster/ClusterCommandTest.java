@@ -8,7 +8,9 @@ import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
 import blackboard.client.Match;
 import blackboard.client.Space;
+import blackboard.core.control.Health;
 import blackboard.node.Ran;
+import blackboard.wire.control.NodeRequest;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -16,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -220,6 +223,31 @@ class ClusterCommandTest {
     assertThat(fail("remove", "2,3")).contains("--accept-data-loss", "partitions 0-5 of post");
     succeed("remove", "2,3", "--accept-data-loss");
     succeed("scale", "--nodes", "3");
+    send();
+    assertEachArrivedOnce();
+  }
+
+  @Test
+  void aNodeThatReturnsAfterAnInterruptedRemovalIsTakenBackWithWhatItSaved() {
+    start(3);
+    cluster.awaitHealthy(PATIENCE);
+    cluster.kill(1);
+    send();
+    assertEachArrivedOnce();
+    cluster.kill(List.of(2, 3));
+    cluster.start(1);
+    Health health = cluster.health().orElseThrow();
+    var logs = health.groups().stream().map(Health.GroupHealth::bestLog).toList();
+    // Node 1 lacks the last parcels, and node 3 cannot lead without its vote.
+    try (var probe = new Probe(cluster::addresses, Optional.empty())) {
+      assertThat(
+              probe
+                  .node(cluster.address(1), new NodeRequest.Abandon(List.of(3), logs), 10_000)
+                  .join())
+          .isPresent();
+    }
+
+    cluster.start(3);
     send();
     assertEachArrivedOnce();
   }

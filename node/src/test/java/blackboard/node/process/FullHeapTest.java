@@ -81,13 +81,7 @@ class FullHeapTest {
           cluster.awaitHealthy(Duration.ofMinutes(1));
           int small =
               cluster.health().orElseThrow().groups().getLast().placement().leader() % 3 + 1;
-          cluster.kill(small);
-          Path settings = folder.resolve("cluster.json");
-          Files.writeString(
-              settings,
-              Files.readString(settings).replace("" + options.memoryBytes(), "" + (140 << 20)));
-          cluster.start(small);
-          cluster.awaitHealthy(Duration.ofMinutes(1));
+          shrink(cluster, small, options);
           OptionalLong pid = cluster.pid(small);
 
           assertThat(fillAndEmpty(client.space("shelf", new Shelf())))
@@ -98,6 +92,54 @@ class FullHeapTest {
         cluster.kill(cluster.nodes());
       }
     }
+  }
+
+  @Test
+  void aNodeWithLittleRoomGivesReplicasAwayUntilAllFits(@TempDir Path folder) throws Exception {
+    var options = new LocalCluster.Options(4, 0, 1000L << 20, 1);
+    try (LocalCluster cluster = LocalCluster.create(folder, options, _ -> {})) {
+      try {
+        cluster.up();
+        shrink(cluster, 4, options);
+        OptionalLong pid = cluster.pid(4);
+        try (Blackboard client = Blackboard.connect(folder.toString())) {
+          client.deploy("shelf", Shelf.class, Deployment.withPartitions(12));
+          Space shelf = client.space("shelf", new Shelf());
+          // An equal share of these would be 120 MB, and its heap has 74.
+          int boxes = 8000;
+          for (long id = 0; id < boxes; id++) {
+            while (!fits(shelf, Shelf.Box.of(id))) {
+              Thread.sleep(500);
+            }
+          }
+          assertThat(shelf.count(Match.of(Shelf.Box.class))).isEqualTo(boxes);
+          assertThat(cluster.pid(4)).isEqualTo(pid);
+        }
+      } finally {
+        cluster.kill(cluster.nodes());
+      }
+    }
+  }
+
+  private static boolean fits(Space shelf, Shelf.Box box) {
+    try {
+      shelf.write(box);
+      return true;
+    } catch (BlackboardException.Refused refusal) {
+      assertThat(refusal.reason()).isEqualTo(BlackboardException.Reason.FULL);
+      return false;
+    }
+  }
+
+  /** Starts a node again with 140 MB. */
+  private static void shrink(LocalCluster cluster, int node, LocalCluster.Options options)
+      throws Exception {
+    cluster.kill(node);
+    Path settings = cluster.path().resolve("cluster.json");
+    Files.writeString(
+        settings, Files.readString(settings).replace("" + options.memoryBytes(), "" + (140 << 20)));
+    cluster.start(node);
+    cluster.awaitHealthy(Duration.ofMinutes(1));
   }
 
   /** Returns the words of the refusal. */
