@@ -7,8 +7,8 @@ code was read once more by someone who had not written it, and each decoder was 
 ## What was read
 
 The sources of tls-channel and of the PBF library, and Netty's Javadoc for query strings, were looked up.
-A second pass opened the JDK's Javadoc for `force` and `move`, and Linux's page on `fsync`. Sockets and
-HTTP/1.1 were read against their rules as remembered.
+A second pass opened the JDK's Javadoc for `force` and `move`, and Linux's page on `fsync`. Sockets, TLS and
+HTTP/1.1 were read against their rules as remembered, and [later against the texts](#sockets-tls-and-http).
 
 | Relied on | Found | Done |
 |---|---|---|
@@ -31,11 +31,39 @@ HTTP/1.1 were read against their rules as remembered.
 
 The first three HTTP tests were run against the old code, and failed.
 
+## Sockets, TLS and HTTP
+
+Opened this time: every sentence of RFC 9112 with a MUST or SHOULD for servers, and those of RFC 9110 with a MUST, less
+ranges, conditions, upgrades and proxies; Netty 4.2.21's request decoder; tls-channel 0.10.1's read, write and handshake loops; the
+JDK's `Selector` Javadoc, and its sources for key updates and for closing a registered channel. RFC 8446 was not opened.
+
+| Relied on | Found | Done |
+|---|---|---|
+| "Only a handshake writes during a read" | TLS also changes its keys, after 128 GiB in the JDK, and the library reads no further until it has written its answer. Two ends with full sockets wait for each other. With the limit lowered to between 16 KiB and 4 MiB, 14 of 75 two-way transfers had not ended after 5 s. | The library gets a socket that is never full: `Overflow`. Then 1 of 75 missed that limit on a loaded machine, and 0 of 75 a limit of 20 s. |
+| "The selector reports all that has arrived" | A *write* that ends a handshake reads the socket too. It could swallow the first frame, which then waited for the sender's next bytes or the 10 s limit. It needs a turn long enough for the peer to answer, so a loaded node. | The first finished write is followed by a read. |
+| RFC 9112, 9.6 | We closed on a client that was still sending, which resets the connection. Python's urllib, which asks to close and sends its whole body first, got a broken pipe in place of 401 or 413. | The sending side closes first; the rest after the client, or 30 s. |
+| A bound on held bodies | Eight uploads that stalled held it for ten minutes, and all writes got 429. | 408 after 30 s. |
+| RFC 9112, 3.2 | No `Host`, or two, passed. A whole URL's host was ignored in favour of the header. | 400; the URL's host counts. |
+| RFC 9112, 3 and 6.1 | A long URL got 400. `Transfer-Encoding: gzip, chunked` was taken as plain. Netty's default allowed 8 KiB of headers. | 414, 431, 501 and 415; 64 KiB. |
+| RFC 9110 | No `Date`; `Allow` lacked `HEAD`; nothing forbade caching. | Added. |
+| Netty | It refuses a length beside chunks, conflicting lengths, and chunks in HTTP/1.0. | A test for the first. |
+| `Selector` | A registered channel's descriptor closes only at the next selection, so a port is not free when `Listener.close` returns. | Nothing: its one caller then closes the loop. |
+
+The first guess at the key change was that heavy traffic both ways would show it. It did not, in 15 transfers: each end
+must also have stopped reading for a moment, as a node does when its disk is behind. Both TLS tests fail on the old code.
+
+We still send no `close_notify` between nodes, since a frame cut short is never delivered. A `PUT` that creates a space
+answers 200 and not 201, which clients of 0.1.0 may rely on.
+
+One more library was misread. picocli wraps standard output in a writer whose `checkError` never sees a failed write, so
+our check for a closed pipe was dead code, and `take > /dev/full` lost its tuple with exit code 0.
+
 ## Nonsense
 
 Frames, the codec, patches, deltas and the log had fuzz tests. Peers' batches, hellos, partitions' messages,
 chunks, entries, checkpoint pieces, the control group's entries and images, backups, cursors, leases and PBF files now have them too. None of our
-decoders failed: they all rest on one `Input` that checks every length.
+decoders failed: they all rest on one `Input` that checks every length. A list of decoders goes stale, so `FormatsTest`
+now finds every type that is given to `Codec.of`, and feeds each 20,000 inputs. HTTP requests have a fuzz test as well.
 
 Well-formed calls were the richer source. `BadCallsTest` builds every kind of request by reflection, with
 extreme numbers, and sends over 40,000 to a simulated cluster. It found one fault, on the third of five seeds:

@@ -72,11 +72,36 @@ A scan's stages (search, decode, JSON, the caller's parser) took turns, and a pr
 page on, the client fetches the next while the caller has this one: HTTP went from 4.6 to 3.3 s. Reading several partitions
 at once would gain more, at the price of a page of memory for each.
 
+## Takes in runs, and `explain`
+
+These two were at first left in one piece. A take in a space with runs must see a finished run, so it happens as the next
+is admitted, and that is one batch.
+
+| Option | Outcome |
+|---|---|
+| Hold the admission open over several batches | Not built. Writes would be saved meanwhile, but every run would still wait for the whole search. |
+| **Scout in the live tuples while runs go on, and take from the stretch that was found** | Chosen. An admission looks at one stretch for each take. |
+
+A scouted match may be gone by its run, and then the take searches on. It may also miss one that appears behind it. That
+costs nothing in correctness, because an empty answer from a partition never proved anything: the client's "none" comes
+from a snapshot. `explain` joins the same queue of searches, and keeps its matches from stretch to stretch.
+
+One node on 8 busy cores, one partition of 4 million rows. One client searches without pause, and another writes a row and
+waits for its run. Two runs of three seconds each:
+
+| Beside | Searches | The other's runs | Median, ms | Worst |
+|---|--:|--:|--:|--:|
+| takes, in one piece | 21, 22 | 21, 22 | 143, 124 | 201, 199 |
+| takes, scouted | 18, 19 | 345, 345 | 6.0, 6.2 | 21, 21 |
+| explains, in one piece | 27, 25 | 13, 12 | 232, 231 | 319, 318 |
+| explains, in stretches | 21, 23 | 262, 224 | 8.9, 10.3 | 29, 26 |
+
+The change also showed a fault in the share of time. It was counted from the end of the last search, however long ago, if a
+search began at the end of a batch. So a waiting read could take up to 100 ms of the next batch.
+
 ## What was left
 
 - A read or take at an empty key of a bag takes 3 ms against 0.3 to 0.7 for one that finds its tuple, at either size. It was
   reported as 7 to 31 ms, on an overloaded machine. It needs a version opened and closed, which is several commits in a row.
   Skipping that for bags that no rule emits to would need a proof from the bytecode, and a lease's outputs can go to any bag.
-- In a space with runs a take happens as a run is admitted, so its own partition is still searched in one piece. So is
-  an `explain` by a field.
 - There is no secondary index. A program that needs one keeps a table keyed by that field.

@@ -2,6 +2,7 @@ package blackboard.node.cluster;
 
 import blackboard.cli.CredentialsOption;
 import blackboard.core.control.Health;
+import blackboard.net.Credentials;
 import blackboard.node.CommandException;
 import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;
@@ -42,6 +43,9 @@ public final class ClusterCommand {
     private @Nullable CommandSpec command;
 
     Target open() {
+      if (Target.isFolder(cluster)) {
+        refuseUnheededCredentials();
+      }
       return Target.of(cluster, credentials.load(), this::progress);
     }
 
@@ -51,7 +55,17 @@ public final class ClusterCommand {
             "this command needs a local cluster's folder, not addresses; on other machines use"
                 + " 'blackboard node' and 'cluster drain'");
       }
+      refuseUnheededCredentials();
       return Path.of(cluster);
+    }
+
+    /** A local cluster's nodes inherit the variable, and would run without the option's TLS. */
+    private void refuseUnheededCredentials() {
+      Path inherited = Path.of(System.getenv().getOrDefault(Credentials.VARIABLE, ""));
+      if (credentials.folder().filter(given -> !given.equals(inherited)).isPresent()) {
+        throw new CommandException(
+            "for a local cluster, set " + Credentials.VARIABLE + " instead of --credentials");
+      }
     }
 
     LocalCluster openLocal() {

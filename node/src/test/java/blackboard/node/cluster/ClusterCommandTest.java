@@ -134,6 +134,13 @@ class ClusterCommandTest {
   }
 
   @Test
+  void credentialsThatALocalClusterWouldIgnoreAreRefused() {
+    Ran up = run("up", "--port=0", "--credentials=keys");
+    assertThat(up.err()).contains("set BLACKBOARD_CREDENTIALS");
+    assertThat(LocalCluster.existsIn(folder)).isFalse();
+  }
+
+  @Test
   void growsFromOneNodeAndShrinksAgainWhileNodesDie() {
     start(1);
     succeed("scale", "--nodes", "3");
