@@ -3,6 +3,8 @@ package blackboard.node.verbs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import blackboard.api.Program;
+import blackboard.api.Rules;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
 import blackboard.client.BlackboardException.Reason;
@@ -25,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
@@ -34,6 +37,33 @@ import org.junit.jupiter.api.Test;
 
 class ClientTest extends OnCluster {
   private static final Match<Note> NOTES = Match.of(Note.class);
+
+  public static final class Inbox implements Program {
+    public record Texts(long id) {}
+
+    @Override
+    public void define(Rules rules) {
+      var notes = rules.bag(Note.class, rules.hashed(Long.class), Note::id);
+      rules.query(
+          Texts.class,
+          (asked, snapshot) -> {
+            var texts = new StringJoiner(" ");
+            snapshot.at(notes, asked.id()).forEach(note -> texts.add(note.text()));
+            return texts.toString();
+          });
+    }
+  }
+
+  @Test
+  void aQuerySeesABagsTuplesAtOneKeyOldestFirst() {
+    Space space = deploy(new Inbox());
+    space.write(new Note(1, "c"), new Note(2, "other"), new Note(1, "a"), new Note(1, "a"));
+    assertThat(space.query(new Inbox.Texts(1), String.class)).isEqualTo("c a a");
+
+    space.take(NOTES.where(Note::id, 1L));
+    assertThat(space.query(new Inbox.Texts(1), String.class)).isEqualTo("a a");
+    assertThat(space.query(new Inbox.Texts(3), String.class)).isEmpty();
+  }
 
   @Test
   void readsCountsAndRemovesByKeyAndByField() {
