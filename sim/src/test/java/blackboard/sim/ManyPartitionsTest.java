@@ -70,6 +70,17 @@ class ManyPartitionsTest {
   }
 
   @Test
+  void theReportsThatEndedOneAwaitDoNotEndTheNext() {
+    Script script = new Script(3, PARTITIONS, new Walk(false, 20));
+    for (long key = 1; key <= 10; key++) {
+      script.finish();
+      script.await(script.space.write(List.of(new Walk.Walker(key, 0))));
+      script.finish();
+      assertThat(script.readAll(Walk.Walker.class)).isEmpty();
+    }
+  }
+
+  @Test
   void aQuietLeaderThatMayBeDeposedDoesNotEndAnAwait() {
     assertThat(finishesWithALeaderInDoubt((_, machine) -> machine)).isFalse();
     assertThat(finishesWithALeaderInDoubt(ManyPartitionsTest::neverConfirmed)).isTrue();
