@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # The main job from nothing: generate, start a cluster, load, serve, measure, clean up.
-# Its last line is the verdict. Arguments go to `meridian bench`, such as --rate 40000 --seconds 60.
+# It notes memory and disk as it goes, and its last line is the verdict.
+# Arguments go to `meridian bench`, such as --rate 40000 --seconds 60.
 #
 #   EDGES=50000000  NODES=3  SERVICES=1  PORT=7400   the size of things, and the first port
 #   SEED            a fresh one by default
@@ -15,14 +16,32 @@ nodes=${NODES:-3}
 port=${PORT:-7400}
 work=$(mktemp -d "${TMPDIR:-/var/tmp}/main-job-XXXXXX")
 services=()
+watcher=
 
 finish() {
+  [[ -z $watcher ]] || kill "$watcher" 2>/dev/null || true
   ((${#services[@]} == 0)) || kill "${services[@]}" 2>/dev/null || true
   [[ ! -d $work/cluster ]] || "$home/blackboard" cluster down --cluster "$work/cluster" >&2
   [[ ! -e $work/report ]] || cat "$work/report"
   rm -rf "$work"
 }
 trap finish EXIT
+
+# The most that any of some processes has resident, in MB.
+largest() {
+  ps -o rss= -p "$*" | awk '$1 > most { most = $1 } END { print int(most / 1024) }'
+}
+
+# Both files and processes may vanish while they are counted.
+watch_room() {
+  local second
+  set +e
+  for ((second = 0; ; second++)); do
+    ((second % 30)) || echo "After $second s, in MB: a node $(largest "$(cat "$work"/cluster/*.pid | xargs)")," \
+      "a service $(largest "${services[@]}"), all data $(du -sm "$work/cluster" 2>/dev/null | cut -f1)"
+    sleep 1
+  done >&2
+}
 
 echo "Seed $seed, in $work" >&2
 if [[ -n ${GRAPH:-} ]]; then
@@ -47,5 +66,7 @@ for ((i = 0; i < ${SERVICES:-1}; i++)); do
     sleep 0.2
   done
 done
+watch_room &
+watcher=$!
 "$home/meridian" bench --cluster "$work/cluster" "${graph[@]}" --seed "$seed" "${urls[@]}" "$@" \
   >"$work/report"

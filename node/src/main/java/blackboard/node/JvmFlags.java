@@ -92,7 +92,9 @@ public final class JvmFlags {
         // Garbage must not grow the heap: a pause that copies into untouched pages is ten times as
         // long, which G1 would answer by growing it further. Touched pages are kept.
         "-XX:GCTimeRatio=4",
-        "-XX:MinHeapFreeRatio=35",
+        "-XX:G1ExpandByPercentOfAvailable=3",
+        // Marking counts garbage as live, so at its threshold the heap must not look too small.
+        "-XX:MinHeapFreeRatio=30",
         "-XX:MaxHeapFreeRatio=100");
   }
 
