@@ -1,17 +1,20 @@
 package meridian.service;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import blackboard.net.Credentials;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.ConnectException;
+import java.net.HttpURLConnection;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLHandshakeException;
 import meridian.graph.BadInputException;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -23,11 +26,14 @@ public final class ServiceClient {
   /** Over a minute in all, since a long file can be sent faster than it is applied. */
   private static final int BUSY_ATTEMPTS = 25;
 
-  private static final Duration TIMEOUT = Duration.ofSeconds(90);
+  private static final int TIMEOUT_MILLIS = 90_000;
+
+  private record Change(String key, String body) {}
+
+  private record Reply(int status, byte[] body) {}
 
   private final URI url;
   private final Optional<Credentials> credentials;
-  private final HttpClient http;
 
   /** The credentials are used only with an https URL. */
   public ServiceClient(URI url, Optional<Credentials> credentials) {
@@ -37,9 +43,6 @@ public final class ServiceClient {
     }
     this.url = url;
     this.credentials = credentials.filter(_ -> url.getScheme().equals("https"));
-    HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
-    this.credentials.ifPresent(c -> builder.sslContext(c.sslContext()));
-    http = builder.build();
   }
 
   public URI url() {
@@ -51,44 +54,59 @@ public final class ServiceClient {
   }
 
   public JsonNode get(String target) {
-    return call(request(target).build(), 1);
+    return call(target, null, 1);
   }
 
   /** Sends a change, and repeats it under one key while its outcome is unknown. */
   public JsonNode post(String target, String body) {
-    return call(
-        request(target)
-            .header("Idempotency-Key", UUID.randomUUID().toString())
-            .POST(HttpRequest.BodyPublishers.ofString(body))
-            .build(),
-        WRITE_ATTEMPTS);
+    return call(target, new Change(UUID.randomUUID().toString(), body), WRITE_ATTEMPTS);
   }
 
-  private HttpRequest.Builder request(String target) {
-    HttpRequest.Builder request = HttpRequest.newBuilder(url.resolve(target)).timeout(TIMEOUT);
-    credentials.ifPresent(c -> request.header("Authorization", "Bearer " + c.token()));
-    return request;
+  /** Not with HttpClient, whose start and whose thread at exit add half a second to a command. */
+  private Reply send(String target, @Nullable Change change) throws IOException {
+    var http = (HttpURLConnection) url.resolve(target).toURL().openConnection();
+    http.setConnectTimeout(TIMEOUT_MILLIS);
+    http.setReadTimeout(TIMEOUT_MILLIS);
+    http.setInstanceFollowRedirects(false);
+    if (credentials.isPresent() && http instanceof HttpsURLConnection https) {
+      https.setSSLSocketFactory(credentials.get().sslContext().getSocketFactory());
+      https.setRequestProperty("Authorization", "Bearer " + credentials.get().token());
+    }
+    if (change != null) {
+      http.setRequestProperty("Idempotency-Key", change.key());
+      http.setDoOutput(true);
+      http.getOutputStream().write(change.body().getBytes(UTF_8));
+    }
+    int status = http.getResponseCode();
+    try (InputStream body = status < 400 ? http.getInputStream() : http.getErrorStream()) {
+      return new Reply(status, body == null ? new byte[0] : body.readAllBytes());
+    }
   }
 
-  private JsonNode call(HttpRequest request, int attempts) {
+  private JsonNode call(String target, @Nullable Change change, int attempts) {
     String failure = "";
     try {
       for (int attempt = 0, most = attempts; attempt < most; attempt++) {
         Thread.sleep(attempt * 250L);
         try {
-          HttpResponse<byte[]> reply = http.send(request, HttpResponse.BodyHandlers.ofByteArray());
+          Reply reply = send(target, change);
           JsonNode json = JsonMapper.shared().readTree(reply.body());
-          if (reply.statusCode() == 200) {
+          if (reply.status() == 200) {
             return json;
           }
-          failure = json.path("message").asString("status " + reply.statusCode());
-          if (reply.statusCode() == 429) {
+          failure = json.path("message").asString("status " + reply.status());
+          if (reply.status() == 429) {
             most = BUSY_ATTEMPTS;
-          } else if (reply.statusCode() != 503) {
+          } else if (reply.status() != 503) {
             break;
           }
         } catch (ConnectException _) {
           failure = "nothing answers at " + url + "; start 'meridian serve', or correct the URL";
+        } catch (SSLHandshakeException e) {
+          failure =
+              "cannot trust %s; give its cluster's --credentials (%s)"
+                  .formatted(url, e.getMessage());
+          break;
         } catch (IOException e) {
           failure = "no reply from " + url + ": " + e.getMessage();
         }
