@@ -62,7 +62,7 @@ class PagesTest {
   @Test
   void theMapShowsARouteAndItsDetour() throws IOException {
     write("g.gr", "a 1 2 60000\na 1 3 70000\na 3 2 70000");
-    write("g.co", "v 1 0 0\nv 2 20000 0\nv 3 10000 10000");
+    write("g.co", "v 1 7000000 0\nv 2 7020000 0\nv 3 7010000 10000");
     write("closure.csv", "1,2,closed");
     Command.run(meridian("load", "g.gr", "--coords", "g.co", "--partitions", "2")).ok();
     Process service =
@@ -71,10 +71,11 @@ class PagesTest {
             .start();
     try {
       String url = service.inputReader().readLine().replace("Serving on ", "");
-      String page = url + "/?from=0,0&to=0.02,0";
+      String page = url + "/?from=7,0&to=7.02,0";
       // With --url, the environment's cluster is left alone.
       assertThat(Command.run(meridian("route", "--url", url, "--from", "1", "--to", "2")).ok())
           .startsWith("60000");
+      assertThat(browse(url + "/?from=0,7&to=0,7.02")).contains("give the longitude first");
       assertThat(browse(page)).contains("3 edges", "1 min 0 s, 2.2 km");
 
       Command.run(meridian("traffic", "--url", url, "closure.csv")).ok();

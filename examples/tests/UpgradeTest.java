@@ -134,6 +134,15 @@ class UpgradeTest {
     assertThat(space.readAll(Match.of(Stamped.class))).containsExactly(new Stamped(1, 1));
   }
 
+  @Test
+  void deployingOverAnotherProgramNamesTheTypesThatItHides() {
+    cluster.client.deploy("mistaken", First.class, Deployment.withPartitions(2));
+    String bank = Cluster.HOME.resolve("examples/Bank.java").toString();
+    assertThat(cluster.run("deploy", "--space", "mistaken", bank).err())
+        .contains("leaves out Passed, Stamped, Tally, Fed.");
+    cluster.ok("drop", "--space", "mistaken");
+  }
+
   private Command.Result deploy(String fields, String rule) throws IOException {
     Path file =
         Files.writeString(

@@ -75,6 +75,11 @@ public final class Conventions {
   }
 
   private static void complain(CommandLine command, String message) {
-    command.getErr().println(command.getCommandSpec().root().name() + ": " + message);
+    command.getErr().println(command.getCommandSpec().root().name() + ": " + printable(message));
+  }
+
+  /** Text that may quote a user's data, without the characters that a terminal would obey. */
+  public static String printable(String text) {
+    return text.replaceAll("[\\p{Cc}&&[^\\n\\t]]", "?");
   }
 }

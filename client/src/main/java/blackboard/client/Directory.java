@@ -83,7 +83,8 @@ final class Directory {
         result.completeExceptionally(
             new Refused(
                 Reason.UNAVAILABLE,
-                "no node of the cluster answers (" + failure.orElse("") + "); is it running?"));
+                "no node of the cluster answers (%s); is it running, and is that a node's own port, not its HTTP one?"
+                    .formatted(failure.orElse(""))));
       } else {
         boolean triedAll = source % addresses().size() == 0;
         network.schedule(triedAll ? RETRY_MILLIS : 0, () -> refresh(result, deadlineNanos));

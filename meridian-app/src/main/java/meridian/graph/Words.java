@@ -119,7 +119,15 @@ final class Words {
     while (start > 0 && buffer[start - 1] != '\n') {
       start--;
     }
-    return error("expected " + expected + ", but found \"" + printable(start, lineEnd) + "\"");
+    String found = new String(buffer, start, lineEnd - start, UTF_8);
+    if (found.indexOf(0) >= 0) {
+      return error(
+          "this is not UTF-8 text; unpack it unless it is gzipped, or if it is a map, name it *.pbf");
+    }
+    if (found.startsWith("<?xml")) {
+      return error("this is XML; convert a map first, as with 'osmium cat MAP.osm -o MAP.osm.pbf'");
+    }
+    return error("expected " + expected + ", but found \"" + Numbers.shown(found) + "\"");
   }
 
   long line() {

@@ -24,7 +24,11 @@ public record Box(int west, int south, int east, int north) {
   }
 
   boolean contains(Spot spot) {
-    return meets(of(spot.longitude(), spot.latitude()));
+    return contains(spot.longitude(), spot.latitude());
+  }
+
+  public boolean contains(int longitude, int latitude) {
+    return meets(of(longitude, latitude));
   }
 
   boolean meets(Box other) {

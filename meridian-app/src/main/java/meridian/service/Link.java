@@ -105,7 +105,7 @@ final class Link implements AutoCloseable {
       Open old = open;
       if (spec.isEmpty()) {
         forget();
-        report("no graph is loaded yet; run 'meridian load'");
+        report("no graph is loaded yet in the space " + name + "; run 'meridian load'");
       } else if (old == null || old.space().spec().id() != spec.get().id()) {
         forget();
         Space space = cluster.space(name, new Meridian());

@@ -3,7 +3,9 @@ package meridian.service;
 import blackboard.web.Call;
 import blackboard.web.HttpError;
 import meridian.graph.Numbers;
+import meridian.index.Box;
 import meridian.index.RoadIndex;
+import meridian.index.Spot;
 
 /** One end of a trip as a request names it: a vertex id, or {@code longitude,latitude}. */
 sealed interface Place {
@@ -18,9 +20,27 @@ sealed interface Place {
 
   /** In millionths of a degree. It stands for the nearest vertex. */
   record Position(int longitude, int latitude) implements Place {
+    private static final int ONE_DEGREE = 1_000_000;
+
     @Override
     public long vertex(RoadIndex index) {
-      return index.nearest(longitude, latitude).orElseThrow(Place::noCoordinates).id();
+      Spot nearest = index.nearest(longitude, latitude).orElseThrow(Place::noCoordinates);
+      if (!isNear(nearest) && looksSwapped(index.bounds().orElseThrow())) {
+        throw HttpError.badRequest(
+            "%s,%s is far outside the map, and inside it the other way round; give the longitude first"
+                .formatted(longitude / 1e6, latitude / 1e6));
+      }
+      return nearest.id();
+    }
+
+    private boolean isNear(Spot spot) {
+      return Math.abs(spot.longitude() - longitude) <= ONE_DEGREE
+          && Math.abs(spot.latitude() - latitude) <= ONE_DEGREE;
+    }
+
+    private boolean looksSwapped(Box map) {
+      return !map.contains(longitude, latitude)
+          && map.contains(/* longitude= */ latitude, /* latitude= */ longitude);
     }
   }
 

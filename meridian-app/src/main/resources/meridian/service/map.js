@@ -36,7 +36,7 @@ const metres = (a, b) => Math.hypot((a[0] - b[0]) * squeeze(), a[1] - b[1]) * ME
 async function call(target, options) {
   const response = await fetch(new URL(target, location.origin), options);
   const reply = await response.json();
-  if (!response.ok) throw new Error(reply.message);
+  if (!response.ok) throw new Error(reply.message, { cause: response.status });
   return reply;
 }
 
@@ -157,7 +157,15 @@ function describe(route) {
 const loadRoute = coalesced(async () => {
   const ends = state.ends;
   if (ends.length < 2) return;
-  const route = await call(`/v1/route?from=${ends[0]}&to=${ends[1]}&geometry=true&${knownRun()}`);
+  const route = await call(
+    `/v1/route?from=${ends[0]}&to=${ends[1]}&geometry=true&${knownRun()}`,
+  ).catch((error) => {
+    // Asking again would not mend a mistake in the ends.
+    if (error.cause !== 400) throw error;
+    if (ends !== state.ends) return;
+    state.ends = [];
+    element("answer").textContent = error.message;
+  });
   if (ends !== state.ends) return;
   if (state.route && `${state.route.geometry}` !== `${route.geometry}`) {
     state.before = state.route;

@@ -65,6 +65,8 @@ class DimacsTest {
     "p sp 3 2/a 1 2 1, line 1: the p line counts 2 edges but the file has 1",
     "a 1 2 1/p sp 2 1, line 2: there may be only one p line",
     "v 1 2 3, line 1: expected",
+    "PK\3\4\0\0zipped, line 1: this is not UTF-8 text",
+    "<?xml version?>, line 1: this is XML",
     "c nothing, the graph is empty"
   })
   void namesTheFileLineAndCause(String lines, String message) throws IOException {

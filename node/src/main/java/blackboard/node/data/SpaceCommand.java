@@ -2,6 +2,7 @@ package blackboard.node.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import blackboard.cli.Conventions;
 import blackboard.client.Blackboard;
 import blackboard.client.Match;
 import blackboard.client.Space;
@@ -133,7 +134,7 @@ abstract class SpaceCommand implements Callable<Integer> {
   }
 
   final void say(String line) {
-    command.commandLine().getOut().println(line);
+    command.commandLine().getOut().println(Conventions.printable(line));
   }
 
   final void note(String message) {

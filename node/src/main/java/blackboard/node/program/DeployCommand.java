@@ -4,9 +4,13 @@ import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
 import blackboard.node.ClusterOption;
 import blackboard.node.SpaceOption;
+import blackboard.wire.program.Layout;
 import blackboard.wire.program.ProgramJar;
+import blackboard.wire.program.Programs;
+import blackboard.wire.program.TupleType;
 import blackboard.wire.space.SpaceSpec;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -17,7 +21,7 @@ import picocli.CommandLine.Parameters;
 /** Creates or upgrades a space. */
 @Command(
     name = "deploy",
-    description = "Create or upgrade a space from a jar or a single .java file.")
+    description = "Creates or upgrades a space from a jar or a single .java file.")
 public final class DeployCommand implements Runnable {
   @Mixin private ClusterOption cluster = new ClusterOption();
 
@@ -46,6 +50,23 @@ public final class DeployCommand implements Runnable {
       System.out.printf(
           "%s runs revision %d on %d partitions%n",
           space.name(), spec.revision(), spec.partitions());
+      if (spec.revision() > 1) noteTypesLeftOut(jar, Layout.decode(spec.layout()));
+    }
+  }
+
+  /** Deploying to the wrong space looks like any other upgrade, but hides all its tuples. */
+  private static void noteTypesLeftOut(byte[] jar, Layout layout) {
+    List<String> declared =
+        Programs.load(jar, layout).types().stream().map(TupleType::name).toList();
+    List<String> leftOut =
+        layout.types().stream()
+            .map(Layout.Type::name)
+            .filter(name -> !declared.contains(name))
+            .toList();
+    if (!leftOut.isEmpty()) {
+      System.err.printf(
+          "This program leaves out %s. Any such tuples are kept, and 'blackboard rollback' shows them again.%n",
+          String.join(", ", leftOut));
     }
   }
 }

@@ -7,7 +7,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Deletes a space. */
-@Command(name = "drop", description = "Delete a space and all its tuples, for good.")
+@Command(name = "drop", description = "Deletes a space and all its tuples, for good.")
 public final class DropCommand implements Runnable {
   @Mixin private ClusterOption cluster = new ClusterOption();
 

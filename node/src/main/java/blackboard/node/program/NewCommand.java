@@ -13,7 +13,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
 /** Starts a Maven project. It gets its own copy of Blackboard's jars, so it builds anywhere. */
-@Command(name = "new", description = "Start a Maven project with a rule and its test.")
+@Command(name = "new", description = "Starts a Maven project with a rule and its test.")
 public final class NewCommand implements Callable<Integer> {
   private static final List<String> FILES =
       List.of(

@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
 /** Goes back to an earlier program. */
 @Command(
     name = "rollback",
-    description = "Go back to a space's earlier program. Its tuples stay as they are.")
+    description = "Goes back to a space's earlier program. Its tuples stay as they are.")
 public final class RollbackCommand implements Runnable {
   @Mixin private ClusterOption cluster = new ClusterOption();
 

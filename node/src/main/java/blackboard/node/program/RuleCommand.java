@@ -26,9 +26,9 @@ public abstract sealed class RuleCommand implements Runnable {
     }
   }
 
-  @Command(name = "pause", description = "Stop a rule from firing. Its triggers wait.")
+  @Command(name = "pause", description = "Stops a rule from firing. Its triggers wait.")
   public static final class Pause extends RuleCommand {}
 
-  @Command(name = "resume", description = "Let a paused rule fire again.")
+  @Command(name = "resume", description = "Lets a paused rule fire again.")
   public static final class Resume extends RuleCommand {}
 }

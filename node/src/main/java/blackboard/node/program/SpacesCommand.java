@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Lists a cluster's spaces. */
-@Command(name = "spaces", description = "List the spaces, with their types and revisions.")
+@Command(name = "spaces", description = "Lists the spaces, with their types and revisions.")
 public final class SpacesCommand implements Runnable {
   @Mixin private ClusterOption cluster = new ClusterOption();
 

@@ -259,6 +259,14 @@ class HttpAndCommandsTest extends OnCluster {
   }
 
   @Test
+  void anErrorThatQuotesTextCannotSteerTheTerminal() {
+    String space = "--space=" + deploy(new Workshop()).spec().name();
+    assertThat(run(1, "read", space, "\u001b[2JNote"))
+        .contains("?[2JNote")
+        .doesNotContain("\u001b");
+  }
+
+  @Test
   void aTakeThatCannotPrintFailsAndShowsWhatItTook() throws Exception {
     String space = "--space=" + deploy(new Workshop()).spec().name();
     run(0, "write", space, "Note", "{'id':1,'text':'only copy'}");
