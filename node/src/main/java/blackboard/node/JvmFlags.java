@@ -6,6 +6,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Pattern;
 
 /** How to start a node's JVM, given its share of a machine. */
 public final class JvmFlags {
@@ -20,6 +23,8 @@ public final class JvmFlags {
 
   private static final long MIN_HEAP_BYTES = 44L << 20;
 
+  private static final Pattern MAX_HEAP = Pattern.compile("-Xmx(\\d{1,15})([kKmMgGtT]?)");
+
   private JvmFlags() {}
 
   /** Prints the flags for a node that has this machine to itself, for the launcher. */
@@ -27,12 +32,20 @@ public final class JvmFlags {
     long machineBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     // The rest is for the page cache, through which the log is written and read back.
-    List<String> flags = forNode(machineBytes * 3 / 4, Runtime.getRuntime().availableProcessors());
+    List<String> flags =
+        forNode(
+            machineBytes * 3 / 4,
+            Runtime.getRuntime().availableProcessors(),
+            System.getenv().getOrDefault("BLACKBOARD_JAVA_OPTS", ""));
     System.out.println(String.join(" ", flags));
   }
 
-  /** Flags for a node whose whole process should fit in this memory and use this many cores. */
-  public static List<String> forNode(long memoryBytes, int cores) {
+  /**
+   * Flags for a node whose whole process should fit in this memory and use this many cores. The
+   * user's own options follow them. If those size the heap, its parts are sized to match.
+   */
+  public static List<String> forNode(long memoryBytes, int cores, String usersOptions) {
+    Optional<Long> usersHeapBytes = heapBytesIn(usersOptions);
     List<String> flags = new ArrayList<>();
     flags.add("--enable-native-access=ALL-UNNAMED");
     flags.add("--sun-misc-unsafe-memory-access=allow");
@@ -47,14 +60,28 @@ public final class JvmFlags {
     flags.add("-XX:+PerfDisableSharedMem");
     flags.add("-XX:ActiveProcessorCount=" + Math.max(cores, 1));
     if (memoryBytes < OPTIMIZING_BYTES) {
-      flags.addAll(small(Math.max(memoryBytes - SMALL_OVERHEAD_BYTES, MIN_HEAP_BYTES)));
+      flags.addAll(
+          small(
+              usersHeapBytes.orElse(Math.max(memoryBytes - SMALL_OVERHEAD_BYTES, MIN_HEAP_BYTES))));
     } else {
-      flags.addAll(large((memoryBytes - LARGE_OVERHEAD_BYTES) * 15 / 16));
+      flags.addAll(large(usersHeapBytes.orElse((memoryBytes - LARGE_OVERHEAD_BYTES) * 15 / 16)));
       if (Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage"))) {
         flags.add("-XX:+UseTransparentHugePages");
       }
     }
     return flags;
+  }
+
+  private static Optional<Long> heapBytesIn(String options) {
+    return MAX_HEAP
+        .matcher(options)
+        .results()
+        .reduce((_, last) -> last)
+        .map(found -> Long.parseLong(found.group(1)) << shift(found.group(2)));
+  }
+
+  private static int shift(String unit) {
+    return unit.isEmpty() ? 0 : 10 * (1 + "kmgt".indexOf(unit.toLowerCase(Locale.ROOT)));
   }
 
   private static List<String> small(long heapBytes) {

@@ -129,10 +129,11 @@ final class Processes {
     command.addAll(isCrowded(settings) ? List.of("nice", "-n", LOW_PRIORITY) : List.of());
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(mark(node));
-    command.addAll(JvmFlags.forNode(memoryBytes(settings), cores(settings)));
+    String usersOptions = System.getenv().getOrDefault(JAVA_OPTIONS, "");
+    command.addAll(JvmFlags.forNode(memoryBytes(settings), cores(settings), usersOptions));
     command.addAll(
         Pattern.compile("\\s+")
-            .splitAsStream(System.getenv().getOrDefault(JAVA_OPTIONS, ""))
+            .splitAsStream(usersOptions)
             .filter(option -> !option.isEmpty())
             .toList());
     command.addAll(List.of("-cp", classPath(), Main.class.getName(), "node"));
