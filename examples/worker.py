@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A worker for Jobs.java, using only HTTP.
 
-    worker.py --space jobs http://127.0.0.1:7001 http://127.0.0.1:7005
+    worker.py --space jobs http://127.0.0.1:7101 http://127.0.0.1:7103
 
 A job may be worked on twice, if a worker stalls for longer than its lease. Only one result counts.
 """
