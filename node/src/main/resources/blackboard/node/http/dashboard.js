@@ -14,6 +14,8 @@ const PAGE_SIZE = 20;
 // A page of tuples takes a snapshot of every partition, which a large space must be asked for.
 const MOST_PARTITIONS_READ_UNASKED = 64;
 const CELL_LENGTH = 160;
+const BRIEF_LENGTH = 20;
+const HINT_LENGTH = 1000;
 
 const byId = (id) => document.getElementById(id);
 const chosenSpace = () => new URLSearchParams(location.hash.slice(1)).get("space");
@@ -85,6 +87,9 @@ function showHealth(cluster) {
 }
 
 function showNodes(cluster) {
+  // Many nodes fill their column, and a few leave room in it.
+  const column = byId(cluster.nodes.length > NODE_ROWS ? "left" : "right");
+  if (byId("hot-card").parentNode !== column) column.append(byId("hot-card"));
   const nodes = cluster.nodes.map((node) => ({
     ...node,
     used: rate(`node ${node.id}`, node.cpu_seconds),
@@ -154,9 +159,13 @@ function showFigures(stats, rules) {
     .sort((a, b) => a.answered - b.answered);
   const stage = Math.max(...stats.partitions.map((each) => each.stage));
   const subject = program.in_runs ? `The run is in stage ${stage} and` : "The space";
+  const silent = stats.partitions.filter((each) => !each.answered).length;
+  byId("silent").textContent = silent
+    ? `These figures leave out ${silent} of ${stats.partitions.length} partitions, which did not answer.`
+    : "";
   byId("waiting").textContent = waiting.length
     ? `${subject} waits for ${waiting.length} of ${stats.partitions.length} partitions: ${waiting[0].waits_for}`
-    : "Every partition is quiet.";
+    : "No partition has work waiting.";
 }
 
 function showPartitions(placements, stats) {
@@ -218,6 +227,8 @@ async function showSpace(space) {
     samples = new Map();
     lastStats = null;
     byId("type").replaceChildren(...program.types.map((type) => element("option", type.name)));
+    const filled = program.types.findIndex((type) => stats.tuples[type.name] > 0);
+    byId("type").selectedIndex = Math.max(0, filled);
     chooseType();
   }
   const rates = ruleRates(stats);
@@ -244,9 +255,17 @@ async function showSpace(space) {
   );
 }
 
-function cell(value) {
+function cell(value, most = CELL_LENGTH) {
   const text = typeof value === "string" ? value : JSON.stringify(value);
-  return text.length > CELL_LENGTH ? `${text.slice(0, CELL_LENGTH)}…` : text;
+  return text.length > most ? `${text.slice(0, most)}…` : text;
+}
+
+/** Arrays and records would crowd out the other fields, so the pointer shows more of them. */
+function fieldCell(value) {
+  if (typeof value !== "object" || JSON.isRawJSON?.(value)) return cell(value);
+  const brief = element("nobr", cell(value, BRIEF_LENGTH));
+  brief.title = cell(value, HINT_LENGTH);
+  return brief;
 }
 
 const chosenType = () => program.types.find((type) => type.name === byId("type").value);
@@ -279,7 +298,7 @@ function templateUrl(verb, limit) {
 
 async function browse(url, explained = false) {
   const names = chosenType().fields.map((field) => field.name);
-  const values = (tuple) => names.map((name) => cell(tuple[name]));
+  const values = (tuple) => names.map((name) => fieldCell(tuple[name]));
   clearTuples("Reading…");
   const read = ask(url).catch((error) => ({ tuples: [], failure: error.message }));
   latestRead = read;
