@@ -43,7 +43,7 @@ public final class Listener implements AutoCloseable {
   /** Starts to hand connections' frames to a receiver. Call it on the loop thread. */
   public void accept(Network.Receiver receiver) {
     try {
-      SelectionKey key = socket.register(network.selector(), SelectionKey.OP_ACCEPT);
+      SelectionKey key = network.register(socket, SelectionKey.OP_ACCEPT);
       key.attach((Runnable) () -> acceptWaiting(key, receiver));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -52,7 +52,7 @@ public final class Listener implements AutoCloseable {
 
   @Override
   public void close() {
-    NioNetwork.closeQuietly(socket);
+    network.close(socket);
   }
 
   private void acceptWaiting(SelectionKey key, Network.Receiver receiver) {
@@ -63,14 +63,8 @@ public final class Listener implements AutoCloseable {
       }
     } catch (IOException _) {
       // Most likely there are too many open files, and trying again at once would spin.
-      listenFor(key, 0);
-      network.schedule(PAUSE_MILLIS, () -> listenFor(key, SelectionKey.OP_ACCEPT));
-    }
-  }
-
-  private static void listenFor(SelectionKey key, int interest) {
-    if (key.isValid()) {
-      key.interestOps(interest);
+      network.setInterest(key, 0);
+      network.schedule(PAUSE_MILLIS, () -> network.setInterest(key, SelectionKey.OP_ACCEPT));
     }
   }
 }

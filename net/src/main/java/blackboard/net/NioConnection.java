@@ -211,7 +211,8 @@ final class NioConnection implements Network.Connection {
       socket.configureBlocking(false);
       socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
       socket.setOption(StandardSocketOptions.SO_KEEPALIVE, true);
-      key = socket.register(network.selector(), interest, this);
+      key = network.register(socket, interest);
+      key.attach(this);
     } catch (IOException e) {
       socket.close();
       throw e;
@@ -334,7 +335,8 @@ final class NioConnection implements Network.Connection {
 
   private void updateInterest() {
     if (key != null && transport != null) {
-      key.interestOps(
+      network.setInterest(
+          key,
           (reading ? SelectionKey.OP_READ : 0)
               | (transport.wantsRoom() ? SelectionKey.OP_WRITE : 0));
     }
@@ -346,7 +348,7 @@ final class NioConnection implements Network.Connection {
     queue.clear();
     decoder.giveRoomBack();
     if (key != null) {
-      NioNetwork.closeQuietly(key.channel());
+      network.close(key.channel());
       key = null;
     }
   }

@@ -8,21 +8,28 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
+import java.nio.channels.SelectableChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link Network} on one selector thread. A turn handles the sockets that are ready, the jobs
  * from other threads, the timers that are due and the end-of-turn jobs; then it writes to each
  * connection once. So the busier the loop, the more frames share a system call.
+ *
+ * <p>While that thread sleeps, another may take a turn in its place. Whichever holds the lock is
+ * "the loop thread".
  */
 public final class NioNetwork implements Network, AutoCloseable {
   public static final int MAX_FRAME_BYTES = 128 << 20;
@@ -50,7 +57,15 @@ public final class NioNetwork implements Network, AutoCloseable {
   private final Consumer<Throwable> failed;
   private final Thread thread;
   private final Queue<Runnable> jobs = new ConcurrentLinkedQueue<>();
+
+  /** Set while no thread will look at the jobs. Whoever clears it must see that one does. */
   private final AtomicBoolean asleep = new AtomicBoolean();
+
+  /** Only the selector's own thread uses this. */
+  private final Queue<SelectionKey> readyKeys = new ArrayDeque<>();
+
+  // The lock guards all that follows, and the connections.
+  private final ReentrantLock lock = new ReentrantLock();
   private final Queue<Timer> timers = new PriorityQueue<>();
   private final Queue<Runnable> endOfTurn = new ArrayDeque<>();
   private final Queue<NioConnection> unflushed = new ArrayDeque<>();
@@ -58,6 +73,8 @@ public final class NioNetwork implements Network, AutoCloseable {
   private final ByteBuffer writeBuffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
   private long timerCount;
   private boolean running = true;
+  private boolean keysChanged;
+  private @Nullable Throwable standInsFailure;
 
   private NioNetwork(
       String threadName, Optional<Credentials> credentials, Consumer<Throwable> failed) {
@@ -109,7 +126,16 @@ public final class NioNetwork implements Network, AutoCloseable {
   @Override
   public void execute(Runnable job) {
     jobs.add(job);
-    if (asleep.get() && asleep.compareAndSet(true, false)) {
+    wake();
+  }
+
+  @Override
+  public void executeOrStandIn(Runnable job) {
+    jobs.add(job);
+    if (!asleep.get() || !asleep.compareAndSet(true, false)) {
+      return;
+    }
+    if (onLoopThread() || !lock.tryLock() || !standInAndUnlock()) {
       selector.wakeup();
     }
   }
@@ -132,7 +158,7 @@ public final class NioNetwork implements Network, AutoCloseable {
 
   /** Whether the caller is the loop, which must not block. */
   public boolean onLoopThread() {
-    return Thread.currentThread().equals(thread);
+    return Thread.currentThread().equals(thread) || lock.isHeldByCurrentThread();
   }
 
   /** Runs the jobs already queued, closes every socket and, on another thread, waits for that. */
@@ -148,8 +174,22 @@ public final class NioNetwork implements Network, AutoCloseable {
     }
   }
 
-  Selector selector() {
-    return selector;
+  SelectionKey register(SelectableChannel socket, int interest) throws IOException {
+    keysChanged = true;
+    return socket.register(selector, interest);
+  }
+
+  void setInterest(SelectionKey key, int interest) {
+    if (key.isValid() && key.interestOps() != interest) {
+      keysChanged = true;
+      key.interestOps(interest);
+    }
+  }
+
+  /** A socket with a key stays open until the selector's next round, so that must come. */
+  void close(SelectableChannel socket) {
+    closeQuietly(socket);
+    execute(() -> {});
   }
 
   Transport transport(SocketChannel socket, boolean accepted) {
@@ -170,7 +210,7 @@ public final class NioNetwork implements Network, AutoCloseable {
     unflushed.add(connection);
   }
 
-  static void closeQuietly(Closeable resource) {
+  private static void closeQuietly(Closeable resource) {
     try {
       resource.close();
     } catch (IOException _) {
@@ -205,23 +245,56 @@ public final class NioNetwork implements Network, AutoCloseable {
     }
   }
 
+  private void wake() {
+    if (asleep.get() && asleep.compareAndSet(true, false)) {
+      selector.wakeup();
+    }
+  }
+
   private void run() {
     try {
+      lock.lock();
       try {
-        while (running) {
-          turn();
+        while (select()) {
+          while (!readyKeys.isEmpty()) {
+            ready(readyKeys.remove());
+          }
+          finishTurn();
         }
       } finally {
+        running = false;
         selector.keys().forEach(key -> closeQuietly(key.channel()));
         closeQuietly(selector);
+        lock.unlock();
+      }
+      if (standInsFailure != null) {
+        failed.accept(standInsFailure);
       }
     } catch (Throwable failure) {
       failed.accept(failure);
     }
   }
 
-  private void turn() throws IOException {
-    select();
+  /** Takes a turn without the sockets, and returns whether the selector's thread may sleep on. */
+  private boolean standInAndUnlock() {
+    try {
+      Timer awaited = timers.peek();
+      // The second is for what the first left for after its frames.
+      for (int turns = 0; turns < 2 && running && !jobs.isEmpty(); turns++) {
+        finishTurn();
+      }
+      asleep.set(true);
+      return running && jobs.isEmpty() && !keysChanged && Objects.equals(awaited, timers.peek());
+    } catch (Throwable failure) {
+      standInsFailure = failure;
+      running = false;
+      return false;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void finishTurn() {
     Runnable job;
     for (int count = 0; count < JOBS_PER_TURN && (job = jobs.poll()) != null; count++) {
       job.run();
@@ -239,22 +312,34 @@ public final class NioNetwork implements Network, AutoCloseable {
     }
   }
 
-  private void select() throws IOException {
+  /** Waits until there is something to do, and returns false if the loop has ended. */
+  private boolean select() throws IOException {
+    if (!running) {
+      return false;
+    }
+    keysChanged = false;
     // A job added after this is seen to need a wake-up; one added before it is seen below.
     asleep.set(true);
     Timer next = timers.peek();
     long waitNanos = next == null ? Long.MAX_VALUE : next.dueNanos() - nanos();
     if (waitNanos <= 0 || !jobs.isEmpty()) {
       asleep.set(false);
-      selector.selectNow(this::ready);
-    } else {
-      selector.select(this::ready, Math.ceilDiv(waitNanos, NANOS_PER_MILLI));
-      asleep.set(false);
+      selector.selectNow(readyKeys::add);
+      return true;
     }
+    lock.unlock();
+    try {
+      selector.select(readyKeys::add, Math.ceilDiv(waitNanos, NANOS_PER_MILLI));
+      asleep.set(false);
+    } finally {
+      lock.lock();
+    }
+    // A stand-in may have set it again meanwhile.
+    asleep.setRelease(false);
+    return running;
   }
 
   private void ready(SelectionKey key) {
-    asleep.setRelease(false);
     if (!key.isValid()) {
       return;
     }

@@ -13,6 +13,14 @@ public interface Network extends java.util.concurrent.Executor {
   @Override
   void execute(Runnable job);
 
+  /**
+   * As {@link #execute}, for a thread that holds no lock and has nothing else to do. If the loop is
+   * asleep, the caller may take its turn for it, which is quicker than waking it.
+   */
+  default void executeOrStandIn(Runnable job) {
+    execute(job);
+  }
+
   /** Runs a job on the loop thread after a delay. */
   void schedule(long delayMillis, Runnable job);
 

@@ -190,9 +190,13 @@ final class Actor {
     // A machine that is too far ahead of the commit rests until the next one wakes it.
     long sleepMillis = tenure != null && tenure.isFarAhead() ? NEVER : machine.step();
     if (tenure != null) {
-      tenure.handOff();
+      tenure.handOff(sleepMillis > 0 && !isWoken());
     }
     return sleepMillis;
+  }
+
+  private synchronized boolean isWoken() {
+    return woken;
   }
 
   /** An alarm that is already set for about then, or sooner, will do: an early step is harmless. */

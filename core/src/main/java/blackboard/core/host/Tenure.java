@@ -73,7 +73,6 @@ final class Tenure implements Leadership {
     uncommittedSizes.add(entry.length);
     uncommittedBytes += entry.length;
     gathered.add(new Propose(entry));
-    handOff();
   }
 
   @Override
@@ -96,8 +95,8 @@ final class Tenure implements Leadership {
     gathered.add(new Confirmed(() -> replica.actor.tell(job)));
   }
 
-  /** Passes the machine's wishes to the loop thread. */
-  void handOff() {
+  /** Passes the machine's wishes to the loop thread, or acts for it if the machine is idle. */
+  void handOff(boolean idle) {
     if (gathered.isEmpty()) {
       return;
     }
@@ -107,7 +106,9 @@ final class Tenure implements Leadership {
       handed.addAll(gathered);
     }
     gathered.clear();
-    if (first) {
+    if (first && idle) {
+      host.network.executeOrStandIn(flushReplica);
+    } else if (first) {
       host.network.execute(flushReplica);
     }
   }

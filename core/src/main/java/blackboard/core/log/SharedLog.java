@@ -251,7 +251,11 @@ final class SharedLog {
   private void drain() {
     try {
       long position = syncer.drain();
-      loop.execute(() -> synced(position));
+      if (syncer.isDrainDue()) {
+        loop.execute(() -> synced(position));
+      } else {
+        loop.executeOrStandIn(() -> synced(position));
+      }
     } catch (RuntimeException failure) {
       loop.execute(() -> {
         // The page cache may now show bytes that the disk never took.

@@ -63,6 +63,10 @@ final class Syncer {
     return !drainDue.getAndSet(true);
   }
 
+  boolean isDrainDue() {
+    return drainDue.get();
+  }
+
   /** Whether a batch is waiting for room on the disk. Any thread may call this. */
   boolean outOfRoom() {
     return outOfRoom;
