@@ -10,9 +10,9 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Holds the classes of one revision of one program, and the call site that all its budget checks
- * share. The site normally does nothing, so the JIT compiler removes the checks entirely; changing
- * its target throws that compiled code away, even in the middle of a loop.
+ * Holds the classes of one program, and the call site that all its budget checks share. The site
+ * normally does nothing, so the JIT compiler removes the checks entirely; changing its target
+ * throws that compiled code away, even in the middle of a loop.
  */
 final class ProgramLoader extends ClassLoader {
   private static final AtomicLong COUNT = new AtomicLong();

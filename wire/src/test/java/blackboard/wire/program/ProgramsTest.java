@@ -81,6 +81,23 @@ class ProgramsTest {
         .hasMessage("the key 100 is outside 0 to 99");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          static final int N = 3; enum E { A, B } | E.values();      | true
+          static final Object[] LAST = {null};    | LAST[0] = jobs;  | false
+          enum E { A; Object last; }              | E.A.last = jobs; | false
+          """)
+  void oneJarsClassesAreSharedUnlessTheyCanHoldState(String members, String setup, boolean shared) {
+    byte[] jar = Sources.rule(folder, members, setup, "");
+    Schema first = Programs.load(jar, null);
+    Schema second = Programs.load(jar, first.layout());
+    assertThat(second.program()).isNotSameAs(first.program());
+    assertThat(second.program().getClass().equals(first.program().getClass())).isEqualTo(shared);
+  }
+
   @Test
   void aRetiredProgramsClassesAreCollected() throws InterruptedException {
     Schema schema =
