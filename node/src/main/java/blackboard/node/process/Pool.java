@@ -14,10 +14,18 @@ import org.jspecify.annotations.Nullable;
  * others are busy. A job that hands itself in again must do so as its last act.
  */
 final class Pool implements Executor {
+  /**
+   * A job that hands itself in again stays on its core, whose cache is full of its data, unless
+   * another has waited this long for some other thread to come free.
+   */
+  private static final long PATIENCE_NANOS = 2_000_000;
+
+  private record Waiting(Runnable job, long sinceNanos) {}
+
   private final String name;
   private final int mostThreads;
   private final Consumer<Throwable> failed;
-  private final ArrayDeque<Runnable> jobs = new ArrayDeque<>();
+  private final ArrayDeque<Waiting> jobs = new ArrayDeque<>();
   private final ArrayDeque<Worker> idle = new ArrayDeque<>();
   private final List<Worker> workers = new ArrayList<>();
   private volatile boolean stopped;
@@ -34,13 +42,18 @@ final class Pool implements Executor {
     Worker chosen;
     synchronized (this) {
       if (Thread.currentThread() instanceof Worker self && self.isRunning(this, job)) {
-        // It is only letting others have a turn, and if none waits it should stay on its core.
-        jobs.add(job);
+        long now = System.nanoTime();
+        if (jobs.isEmpty()
+            || (mostThreads > 1 && now - jobs.element().sinceNanos < PATIENCE_NANOS)) {
+          self.handed = job;
+        } else {
+          jobs.add(new Waiting(job, now));
+        }
         return;
       }
       chosen = idle.pollLast();
       if (chosen == null) {
-        jobs.add(job);
+        jobs.add(new Waiting(job, System.nanoTime()));
         startAnother();
         return;
       }
@@ -71,11 +84,11 @@ final class Pool implements Executor {
   }
 
   private synchronized @Nullable Runnable takeOrIdle(Worker worker) {
-    Runnable job = jobs.poll();
-    if (job == null) {
+    if (jobs.isEmpty()) {
       idle.add(worker);
+      return null;
     }
-    return job;
+    return jobs.remove().job;
   }
 
   private final class Worker extends Thread {
@@ -104,7 +117,7 @@ final class Pool implements Executor {
     }
 
     private void runNext() {
-      Runnable job = takeOrIdle(this);
+      Runnable job = handed == null ? takeOrIdle(this) : null;
       if (job == null) {
         while ((job = handed) == null) {
           if (stopped) {

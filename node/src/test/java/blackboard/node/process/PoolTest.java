@@ -48,6 +48,18 @@ class PoolTest {
   }
 
   @Test
+  void jobsThatKeepTheirThreadsDoNotStarveAnother() throws InterruptedException {
+    Pool pool = new Pool("test", 2, failures::add);
+    for (int i = 0; i < 3; i++) {
+      CountDownLatch started = new CountDownLatch(1);
+      pool.execute(repeating(pool, Integer.MAX_VALUE, started::countDown, started));
+      started.await();
+    }
+    pool.stop();
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
   void aJobThatGoesOnAloneStaysOnItsThread() throws InterruptedException {
     Pool pool = new Pool("test", 4, failures::add);
     List<Thread> threads = new ArrayList<>();
