@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import meridian.check.Answer;
@@ -22,10 +23,12 @@ import meridian.generate.Workload;
 import meridian.graph.Graph;
 import meridian.graph.Origin;
 import meridian.service.ServiceClient;
+import org.jspecify.annotations.Nullable;
 
 /** Offers the main job's load to running services, open-loop, and then checks what they said. */
 public final class Bench {
   private static final int LOOKUPS_PER_THREAD = 12_500;
+  private static final int UPDATES_PER_THREAD = 200_000;
 
   /** The rates, a second, for each connection that is opened before the load begins. */
   private static final int LOOKUPS_PER_CONNECTION = 100;
@@ -43,7 +46,13 @@ public final class Bench {
   private final Meter meter;
   private final Consumer<String> progress;
   private final List<LookupLane> lookupLanes = new ArrayList<>();
+  private final List<TrafficLane> trafficLanes = new ArrayList<>();
   private final List<ScheduledFuture<?>> tickers = new ArrayList<>();
+
+  /** What the cluster holds in a run that all services show, if that is known. */
+  private @Nullable Held held;
+
+  private record Held(int[] weights, List<Origin> origins, long run) {}
 
   public Bench(
       Graph graph,
@@ -62,23 +71,37 @@ public final class Bench {
 
   /** The cluster is needed for the plan's kills and joins. */
   public Report run(Optional<LocalCluster> cluster) throws InterruptedException {
-    var start = new StartingState(graph, services, progress);
-    var history = new History(graph, start.weights(plan.reset()));
+    Held start = held == null || plan.reset() ? askServices() : held;
+    var history = new History(graph, start.weights());
     List<Origin> origins = start.origins();
     if (plan.warmUpSeconds() == 0) {
       practise(origins);
     }
-    // A cluster that has had traffic gets other traffic, which would else change nothing.
-    Offered offered = offer(origins, start.run() * 1000, cluster);
-    Shared shared = offered.shared();
-    TrafficLane traffic = offered.traffic();
-    long knownRun = traffic.recordInto(history);
+    // Traffic that repeated an earlier run's, or another driver's, would change nothing.
+    long seed = plan.checks() == 0 ? ThreadLocalRandom.current().nextLong() : start.run() * 1000;
+    Shared shared = offer(origins, seed, cluster);
+    var traffic = new SentTraffic(shared, trafficLanes);
+    long knownRun = plan.checks() == 0 ? Long.MAX_VALUE : traffic.recordInto(history);
+    boolean settled = knownRun == Long.MAX_VALUE && showsAll(shared);
+    held = settled ? new Held(history.lastWeights(), origins, shared.shownRun()) : null;
     List<Answer> answers =
         shared.samples.answers().stream().filter(answer -> answer.run() <= knownRun).toList();
     progress.accept("Checking %,d answers against Dijkstra".formatted(answers.size()));
     var check =
         new Report.Check(answers.size(), history.faults(answers), knownRun == Long.MAX_VALUE);
     return Report.of(graph.edgeCount(), shared, traffic, lookupLanes, meter, check);
+  }
+
+  /** A benchmark to run after this one, which need not ask what traffic this one has left. */
+  public Bench next(Plan nextPlan, Meter nextMeter) {
+    var next = new Bench(graph, workload, services, nextPlan, nextMeter, progress);
+    next.held = held;
+    return next;
+  }
+
+  private Held askServices() {
+    var start = new StartingState(graph, services, progress);
+    return new Held(start.weights(plan), start.origins(), start.run());
   }
 
   /** Has the driver's own code compiled, so that a run with no warm-up measures the services. */
@@ -94,27 +117,32 @@ public final class Bench {
     }
   }
 
-  private record Offered(Shared shared, TrafficLane traffic) {}
-
-  private Offered offer(List<Origin> origins, long seed, Optional<LocalCluster> cluster)
+  private Shared offer(List<Origin> origins, long seed, Optional<LocalCluster> cluster)
       throws InterruptedException {
     int laneCount = (int) Math.ceil(plan.lookupsPerSecond() / LOOKUPS_PER_THREAD);
+    int senders = Math.max(1, (int) Math.ceil(plan.updatesPerSecond() / UPDATES_PER_THREAD));
     EventLoopGroup threads =
         new MultiThreadIoEventLoopGroup(
-            laneCount + 1, new DefaultThreadFactory("bench", true), NioIoHandler.newFactory());
-    var updates = workload.traffic(seed);
-    updates.nextAtHub();
-    var shared = new Shared(plan, services.size(), graph.vertexCount());
-    EventLoop trafficLoop = threads.next();
-    var traffic =
-        new TrafficLane(
-            shared,
-            trafficLoop,
-            pools(trafficLoop, plan.updatesPerSecond() / UPDATES_PER_CONNECTION),
-            updates);
+            laneCount + senders,
+            new DefaultThreadFactory("bench", true),
+            NioIoHandler.newFactory());
+    var shared = new Shared(plan, services.size(), graph);
     try {
-      tick(trafficLoop, traffic::sendDue);
-      probe(trafficLoop, shared);
+      for (int i = 0; i < senders; i++) {
+        EventLoop loop = threads.next();
+        var lane =
+            new TrafficLane(
+                shared,
+                loop,
+                pools(loop, plan.updatesPerSecond() / senders / UPDATES_PER_CONNECTION),
+                workload.traffic(seed - i),
+                senders);
+        trafficLanes.add(lane);
+        tick(loop, lane::sendDue);
+        if (i == 0) {
+          probe(loop, shared);
+        }
+      }
       for (int i = 1; i <= laneCount; i++) {
         EventLoop loop = threads.next();
         var lane =
@@ -128,12 +156,12 @@ public final class Bench {
       }
       var faults = cluster.map(local -> new Faults(local, plan, shared.clock, progress).start());
       watch(shared);
-      drain(shared, traffic);
+      drain(shared);
       faults.ifPresent(CompletableFuture::join);
     } finally {
       var _ = threads.shutdownGracefully(0, 5, TimeUnit.SECONDS).await();
     }
-    return new Offered(shared, traffic);
+    return shared;
   }
 
   private List<HttpPool> pools(EventLoop loop, double firstConnections) {
@@ -198,11 +226,16 @@ public final class Bench {
     }
   }
 
-  private void drain(Shared shared, TrafficLane traffic) throws InterruptedException {
+  private boolean showsAll(Shared shared) {
+    return trafficLanes.stream().noneMatch(TrafficLane::hasMore)
+        && shared.unanswered.sum() == 0
+        && trafficLanes.stream().allMatch(lane -> lane.lastRun() <= shared.shownRun());
+  }
+
+  private void drain(Shared shared) throws InterruptedException {
     do {
       Thread.sleep(100);
-    } while ((shared.unanswered.sum() > 0 || shared.shownRun() < traffic.lastRun())
-        && shared.clock.now() < plan.seconds() + DRAIN_SECONDS);
+    } while (!showsAll(shared) && shared.clock.now() < plan.seconds() + DRAIN_SECONDS);
     for (ScheduledFuture<?> ticker : tickers) {
       if (ticker.isDone()) {
         throw new IllegalStateException("a sender stopped early", ticker.exceptionNow());

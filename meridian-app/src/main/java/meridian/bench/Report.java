@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * A benchmark's result. Delays are milliseconds from when a request was due.
  *
  * @param missed the main job's limits that were not kept, in words
+ * @param savedPerSecond the updates acknowledged in the measured time, which under overload are
+ *     fewer than were due
+ * @param applying from the acknowledgement of each of those until all services showed it
  * @param lookups by "origin" and "pair", and by each kind within those
  * @param driverLateness the part of the lookups' delays that passed before they were sent
  * @param cores of nodes and services together; null if the cluster was not given
@@ -26,9 +29,11 @@ public record Report(
     int edges,
     int seconds,
     double updatesPerSecond,
+    double savedPerSecond,
     double lookupsPerSecond,
     Summary freshness,
     Summary acknowledgements,
+    Summary applying,
     Map<String, Summary> lookups,
     Summary driverLateness,
     Check check,
@@ -68,15 +73,14 @@ public record Report(
   static Report of(
       int edges,
       Shared shared,
-      TrafficLane traffic,
+      SentTraffic traffic,
       List<LookupLane> lanes,
       Meter meter,
       Check check) {
     int seconds = shared.plan.seconds();
-    var acknowledged = new Timeline(seconds);
-    var fresh = new Timeline(seconds);
+    Timeline acknowledged = traffic.acknowledgements;
+    Timeline fresh = traffic.freshness;
     var answered = new Timeline(seconds);
-    traffic.measure(acknowledged, fresh);
     lanes.forEach(lane -> answered.add(lane.timeline));
     var lateness = new Latencies();
     lanes.forEach(lane -> lateness.add(lane.lateness));
@@ -99,6 +103,8 @@ public record Report(
     require(missed, origins.p99Within(LOOKUP_MILLIS), "origin lookup p99 over 20 ms");
     require(missed, pairs.p99Within(LOOKUP_MILLIS), "pair lookup p99 over 20 ms");
     double updates = (double) freshness.count() / seconds;
+    Summary applying = traffic.applying.summary();
+    double saved = (double) applying.count() / seconds;
     Meter.Usage usage = meter.usage();
     return new Report(
         missed.isEmpty(),
@@ -106,15 +112,15 @@ public record Report(
         edges,
         seconds,
         updates,
+        saved,
         (double) (origins.count() + pairs.count()) / seconds,
         freshness,
         acknowledgements,
+        applying,
         lookups,
         lateness.summary(),
         check,
-        meter.seesCluster() && updates > 0
-            ? Double.valueOf(usage.tasksPerSecond() / updates)
-            : null,
+        meter.seesCluster() && saved > 0 ? Double.valueOf(usage.tasksPerSecond() / saved) : null,
         meter.seesCluster() ? Double.valueOf(usage.nodeCores() + usage.serviceCores()) : null,
         usage.serviceCores(),
         usage.driverCores(),

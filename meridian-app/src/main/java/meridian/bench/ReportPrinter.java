@@ -47,6 +47,7 @@ public record ReportPrinter(Report report, PrintStream out) {
         "milliseconds              count    failed       p50       p99     p99.9     worst");
     row("freshness", report.freshness());
     row("acknowledgements", report.acknowledgements());
+    row("saved until shown", report.applying());
     report
         .lookups()
         .forEach((kind, summary) ->
@@ -76,6 +77,7 @@ public record ReportPrinter(Report report, PrintStream out) {
   }
 
   public void verdict() {
+    out.printf("updates saved: %,.0f a second%n", report.savedPerSecond());
     if (report.tasksPerUpdate() != null) {
       out.printf("tasks per update: %.2f%n", report.tasksPerUpdate());
     }

@@ -7,12 +7,14 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
+import meridian.graph.Graph;
 
 /** What the threads of one benchmark have in common. */
 final class Shared {
   final Plan plan;
   final Clock clock;
   final Samples samples;
+  final OpenEdges openEdges;
 
   /** By service. */
   final List<Sightings> sightings;
@@ -26,9 +28,10 @@ final class Shared {
   /** The first reply seen with each status other than 200. */
   final Map<Integer, String> refusals = new ConcurrentSkipListMap<>();
 
-  Shared(Plan plan, int serviceCount, int vertexCount) {
+  Shared(Plan plan, int serviceCount, Graph graph) {
     this.plan = plan;
-    samples = new Samples(plan.checks(), vertexCount);
+    samples = new Samples(plan.checks(), graph.vertexCount());
+    openEdges = new OpenEdges(graph.edgeCount());
     sightings = Stream.generate(Sightings::new).limit(serviceCount).toList();
     // The extra half second is for the threads to start.
     clock = Clock.startingAt(-plan.warmUpSeconds() - 0.5);
@@ -37,6 +40,11 @@ final class Shared {
   void refused(int status, byte[] body) {
     refusals.computeIfAbsent(
         status, _ -> status == HttpPool.NO_REPLY ? "no reply" : new String(body, UTF_8));
+  }
+
+  /** When every service had shown a run; infinite if one never did. */
+  double firstShowing(long run) {
+    return sightings.stream().mapToDouble(each -> each.firstShowing(run)).max().orElseThrow();
   }
 
   /** The last run that every service has shown. */

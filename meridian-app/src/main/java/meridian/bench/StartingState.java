@@ -30,8 +30,12 @@ final class StartingState {
     this.progress = progress;
   }
 
-  /** Each edge's weight, in a run that every service has reached. Added edges are closed first. */
-  int[] weights(boolean reset) {
+  /**
+   * Each edge's weight, in a run that every service has reached. Added edges are closed first. A
+   * plan that checks nothing and resets nothing gets the loaded weights.
+   */
+  int[] weights(Plan plan) {
+    boolean reset = plan.reset();
     long vertices = service.get("/v1/status").path("vertices").asLong();
     if (vertices != graph.vertexCount()) {
       throw new BadInputException(
@@ -42,7 +46,7 @@ final class StartingState {
     int[] weights = graph.weights().clone();
     List<TrafficRow> undo = new ArrayList<>();
     int kept = 0;
-    for (String page = "/v1/traffic"; !page.isEmpty(); ) {
+    for (String page = reset || plan.checks() > 0 ? "/v1/traffic" : ""; !page.isEmpty(); ) {
       JsonNode reply = service.get(page);
       for (JsonNode row : reply.path("rows")) {
         long from = row.path(0).asLong();

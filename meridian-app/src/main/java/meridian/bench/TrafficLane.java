@@ -3,62 +3,61 @@ package meridian.bench;
 import com.carrotsearch.hppc.IntArrayList;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
-import meridian.check.History;
 import meridian.generate.TrafficStream;
 import meridian.graph.TrafficCsv;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Sends the updates on schedule, and repeats each request under its key until it is saved. No two
- * requests in flight name the same edge: their order would be open, and with it the right answers.
+ * Sends one thread's share of the updates on schedule, and repeats each request under its key until
+ * it is saved.
+ *
+ * <p>While too many requests are open the next ones wait, undrawn, and their delay counts all the
+ * same. Otherwise an overload would leave ever fewer free edges to draw, until drawing kept this
+ * thread from reading the replies that free them.
  */
 final class TrafficLane {
   private static final int MAX_ROWS = 200;
   private static final int MIN_REQUESTS_PER_SECOND = 50;
   private static final int RETRY_MILLIS = 100;
+  private static final int MAX_OPEN = 300;
+  private static final int MAX_SENDS_AT_ONCE = 16;
+
+  /** A request that is this late at the end is never sent, and counts as failed. */
+  private static final int GRACE_SECONDS = 10;
 
   /** How many updates may be drawn for each row before a request goes out short. */
   private static final int DRAWS_PER_ROW = 50;
 
-  private static final class Request {
-    final double due;
+  private record Rejection(int row, String reason) {}
 
-    /** A run that had finished before it was sent, and so cannot include it. */
-    final long runBefore;
+  private record Receipt(Long[] runs, List<Rejection> rejected) {}
 
-    final IntArrayList edges = new IntArrayList();
-    final IntArrayList weights = new IntArrayList();
-    long[] runs = {};
-    boolean refused;
-    double saved = Double.POSITIVE_INFINITY;
-
-    Request(double due, long runBefore) {
-      this.due = due;
-      this.runBefore = runBefore;
-    }
-  }
-
+  final List<TrafficRequest> requests = new ArrayList<>();
   private final Shared shared;
   private final EventLoop loop;
   private final List<HttpPool> services;
   private final TrafficStream updates;
+  private final int laneCount;
   private final int rowsPerRequest;
   private final String keyPrefix = UUID.randomUUID() + "-";
-  private final List<Request> requests = new ArrayList<>();
-  private final BitSet inFlight = new BitSet();
-  private double due;
+  private int open;
+  private volatile double due;
   private volatile long lastRun;
 
-  TrafficLane(Shared shared, EventLoop loop, List<HttpPool> services, TrafficStream updates) {
+  TrafficLane(
+      Shared shared,
+      EventLoop loop,
+      List<HttpPool> services,
+      TrafficStream updates,
+      int laneCount) {
     this.shared = shared;
     this.loop = loop;
     this.services = services;
     this.updates = updates;
+    this.laneCount = laneCount;
     rowsPerRequest =
         Math.clamp((long) shared.plan.updatesPerSecond() / MIN_REQUESTS_PER_SECOND, 1, MAX_ROWS);
     due = shared.plan.updatesPerSecond() > 0 ? -shared.plan.warmUpSeconds() : shared.plan.seconds();
@@ -66,35 +65,46 @@ final class TrafficLane {
 
   void sendDue() {
     double now = shared.clock.now();
-    while (due <= now && due < shared.plan.seconds()) {
-      var request = new Request(due, shared.shownRun());
-      String body = fill(request);
+    for (int i = 0; i < MAX_SENDS_AT_ONCE && open < MAX_OPEN && due <= now && hasMore(); i++) {
+      var body = new StringBuilder(rowsPerRequest * 24);
+      TrafficRequest request = draw(body);
       requests.add(request);
+      open++;
       shared.unanswered.increment();
-      send(request, keyPrefix + requests.size(), body, requests.size());
-      due += rowsPerRequest / shared.plan.updatesAt(due);
+      send(request, body.toString(), request.number);
+      due = after(due);
     }
   }
 
-  private String fill(Request request) {
-    var body = new StringBuilder(rowsPerRequest * 24);
+  /** Whether it may still send a new request. */
+  boolean hasMore() {
+    return due < shared.plan.seconds()
+        && shared.clock.now() < shared.plan.seconds() + GRACE_SECONDS;
+  }
+
+  private double after(double second) {
+    return second + rowsPerRequest * laneCount / shared.plan.updatesAt(second);
+  }
+
+  private TrafficRequest draw(StringBuilder body) {
+    long runBefore = shared.shownRun();
+    var edges = new IntArrayList(rowsPerRequest);
+    var weights = new IntArrayList(rowsPerRequest);
     boolean storm = shared.plan.stormAt(due);
     int draws = rowsPerRequest * DRAWS_PER_ROW;
-    while (request.edges.size() < rowsPerRequest && draws-- > 0) {
+    while (edges.size() < rowsPerRequest && draws-- > 0) {
       TrafficStream.Update update = storm ? updates.nextAtHub() : updates.next();
-      if (!inFlight.get(update.edge())) {
-        request.edges.add(update.edge());
-        request.weights.add(update.row().weight());
+      if (shared.openEdges.claim(update.edge())) {
+        edges.add(update.edge());
+        weights.add(update.row().weight());
         TrafficCsv.append(body, update.row());
       }
     }
-    for (int i = 0; i < request.edges.size(); i++) {
-      inFlight.set(request.edges.get(i));
-    }
-    return body.toString();
+    return new TrafficRequest(
+        shared.openEdges.nextNumber(), due, runBefore, edges.toArray(), weights.toArray());
   }
 
-  private void send(Request request, String key, String body, int turn) {
+  private void send(TrafficRequest request, String body, long turn) {
     HttpPool.Listener listener =
         (status, reply) -> {
           if (status == 200) {
@@ -104,26 +114,30 @@ final class TrafficLane {
           request.refused = true;
           shared.refused(status, reply);
           if (!loop.isShuttingDown()) {
-            Runnable again = () -> send(request, key, body, turn + 1);
+            Runnable again = () -> send(request, body, turn + 1);
             var _ = loop.schedule(again, RETRY_MILLIS, TimeUnit.MILLISECONDS);
           }
         };
-    services.get(turn % services.size()).post("/v1/traffic", key, body, listener);
+    services
+        .get((int) (turn % services.size()))
+        .post("/v1/traffic", keyPrefix + request.number, body, listener);
   }
 
-  private void saved(Request request, byte[] reply) {
-    JsonNode json = JsonMapper.shared().readTree(reply);
-    if (json.path("rejected").isEmpty()) {
+  private void saved(TrafficRequest request, byte[] reply) {
+    Receipt receipt = JsonMapper.shared().readValue(reply, Receipt.class);
+    if (receipt.rejected().isEmpty()) {
       request.saved = shared.clock.now();
-      request.runs = json.path("runs").valueStream().mapToLong(JsonNode::asLong).toArray();
-      for (int i = 0; i < request.edges.size(); i++) {
-        inFlight.clear(request.edges.get(i));
-        lastRun = Math.max(lastRun, request.runs[i]);
+      request.runs = new long[request.edges.length];
+      for (int i = 0; i < request.edges.length; i++) {
+        request.runs[i] = receipt.runs()[i];
+        shared.openEdges.release(request.edges[i]);
       }
-      shared.savedRows.add(request.edges.size());
+      lastRun = Math.max(lastRun, request.lastRun());
+      shared.savedRows.add(request.edges.length);
     } else {
-      shared.refused(200, JsonMapper.shared().writeValueAsBytes(json.path("rejected").path(0)));
+      shared.refused(200, JsonMapper.shared().writeValueAsBytes(receipt.rejected().getFirst()));
     }
+    open--;
     shared.unanswered.decrement();
   }
 
@@ -131,37 +145,10 @@ final class TrafficLane {
     return lastRun;
   }
 
-  /** Once the lane has stopped: records every request's delays, weighted by its rows. */
-  void measure(Timeline acknowledgements, Timeline freshness) {
-    for (Request request : requests) {
-      double delay = request.refused ? Double.POSITIVE_INFINITY : request.saved - request.due;
-      acknowledgements.add(request.due, delay, request.edges.size());
-      freshness.add(
-          request.due, Double.POSITIVE_INFINITY, request.edges.size() - request.runs.length);
-      for (long run : request.runs) {
-        double shown = Double.NEGATIVE_INFINITY;
-        for (Sightings service : shared.sightings) {
-          shown = Math.max(shown, service.firstShowing(run));
-        }
-        freshness.add(request.due, shown - request.due, 1);
-      }
+  /** Once the lane has stopped: records the updates that it never sent as failed. */
+  void measureUnsent(Timeline timeline) {
+    for (double second = due; second < shared.plan.seconds(); second = after(second)) {
+      timeline.add(second, Double.POSITIVE_INFINITY, rowsPerRequest);
     }
-  }
-
-  /**
-   * Once the lane has stopped: adds the saved rows to a history, and returns the last run whose
-   * rows are all known, which is any run unless a request was never acknowledged.
-   */
-  long recordInto(History history) {
-    long known = Long.MAX_VALUE;
-    for (Request request : requests) {
-      if (request.runs.length < request.edges.size()) {
-        known = Math.min(known, request.runBefore);
-      }
-      for (int i = 0; i < request.runs.length; i++) {
-        history.add(request.runs[i], request.edges.get(i), request.weights.get(i));
-      }
-    }
-    return known;
   }
 }

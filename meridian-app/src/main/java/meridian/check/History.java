@@ -38,6 +38,21 @@ public final class History {
         .add(((long) edge << 32) | Integer.toUnsignedLong(actual));
   }
 
+  /** The weights after the last row. */
+  public int[] lastWeights() {
+    int[] weights = firstWeights.clone();
+    apply(rowsByRun.values(), weights);
+    return weights;
+  }
+
+  private static void apply(Iterable<LongArrayList> runs, int[] weights) {
+    for (LongArrayList rows : runs) {
+      for (int i = 0; i < rows.size(); i++) {
+        weights[(int) (rows.get(i) >>> 32)] = (int) rows.get(i);
+      }
+    }
+  }
+
   /** Describes each answer that is wrong for its run. */
   public List<String> faults(List<Answer> answers) {
     List<Answer> byRun = answers.stream().sorted((a, b) -> Long.compare(a.run(), b.run())).toList();
@@ -76,11 +91,7 @@ public final class History {
     }
 
     private void advanceTo(long later) {
-      for (LongArrayList rows : rowsByRun.subMap(run, false, later, true).values()) {
-        for (int i = 0; i < rows.size(); i++) {
-          weights[(int) (rows.get(i) >>> 32)] = (int) rows.get(i);
-        }
-      }
+      apply(rowsByRun.subMap(run, false, later, true).values(), weights);
       run = later;
     }
 

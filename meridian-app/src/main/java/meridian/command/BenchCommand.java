@@ -5,11 +5,13 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import meridian.bench.Bench;
 import meridian.bench.LocalCluster;
 import meridian.bench.Meter;
@@ -58,8 +60,10 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--rate",
       paramLabel = "N",
-      description = "Updates a second. Default: ${DEFAULT-VALUE}.")
-  private long rate = 1000;
+      split = ",",
+      defaultValue = "1000",
+      description = "Updates a second; several are measured in turn. Default: ${DEFAULT-VALUE}.")
+  private List<Long> rates = new ArrayList<>();
 
   @Option(
       names = "--lookups",
@@ -123,7 +127,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--checks",
       paramLabel = "N",
-      description = "Answers to check. Default: ${DEFAULT-VALUE}.")
+      description = "Answers to check; 0 lets several drivers run. Default: ${DEFAULT-VALUE}.")
   private long checks = 3000;
 
   @Option(names = "--reset", description = "Undo earlier traffic first.")
@@ -145,18 +149,34 @@ public final class BenchCommand implements Callable<Integer> {
     if (local.isEmpty() && kills.size() + joins.size() > 0) {
       throw new BadInputException("--kill-at and --join-at need --cluster, as a folder");
     }
-    Plan plan = plan();
+    List<Plan> plans = rates.stream().map(this::plan).toList();
     var services = urls.stream().map(url -> new ServiceClient(url, cluster.credentials())).toList();
     services.forEach(service -> service.get("/v1/status"));
     var progress = new Progress();
-    Report report;
+    List<Report> reports = new ArrayList<>();
     try (Blackboard connected = cluster.address == null ? null : cluster.connect()) {
-      var meter = new Meter(services, Optional.ofNullable(connected), cluster.space);
+      Supplier<Meter> meter =
+          () -> new Meter(services, Optional.ofNullable(connected), cluster.space);
+      Meter first = meter.get();
       Graph graph = graphs.read(file, progress);
-      Heap.prepare(graph.edgeCount() * 30L + rate * seconds * 20);
-      report =
-          new Bench(graph, Workload.of(graph, seed), services, plan, meter, progress).run(local);
+      Heap.prepare(graph.edgeCount() * 30L + Collections.max(rates) * seconds * 20);
+      Bench bench = null;
+      for (Plan plan : plans) {
+        bench =
+            bench == null
+                ? new Bench(graph, Workload.of(graph, seed), services, plan, first, progress)
+                : bench.next(plan, meter.get());
+        reports.add(bench.run(local));
+        print(reports.getLast());
+      }
     }
+    if (reports.stream().anyMatch(report -> !report.check().wrong().isEmpty())) {
+      return 1;
+    }
+    return reports.stream().allMatch(Report::passed) ? 0 : MISSED_LIMIT;
+  }
+
+  private void print(Report report) {
     var printer = new ReportPrinter(report, System.out);
     if (json) {
       printer.json(timeline);
@@ -167,10 +187,9 @@ public final class BenchCommand implements Callable<Integer> {
       printer.table();
       printer.verdict();
     }
-    return report.passed() ? 0 : report.check().wrong().isEmpty() ? MISSED_LIMIT : 1;
   }
 
-  private Plan plan() {
+  private Plan plan(long rate) {
     int length = Flags.within("--seconds", seconds, 1, 7200);
     var events = new ArrayList<Event>();
     add(events, Event.Kind.BURST, "--burst-at", bursts);
@@ -180,7 +199,7 @@ public final class BenchCommand implements Callable<Integer> {
     add(events, Event.Kind.MARK, "--mark-at", marks);
     events.sort(Comparator.comparingInt(Event::second));
     return new Plan(
-        Flags.within("--rate", rate, 0, 1_000_000),
+        Flags.within("--rate", rate, 0, 10_000_000),
         Flags.within(
             "--lookups", lookups == null ? Math.ceilDiv(rate * 5, 4) : lookups, 1, 1_250_000),
         Flags.within("--warm-up", warmUp, 0, 3600),
@@ -188,7 +207,7 @@ public final class BenchCommand implements Callable<Integer> {
         events,
         DOWN_SECONDS,
         Set.copyOf(skipped),
-        Flags.within("--checks", checks, 1, 1_000_000),
+        Flags.within("--checks", checks, 0, 1_000_000),
         reset);
   }
 

@@ -1,8 +1,6 @@
 package meridian.generate;
 
 import com.carrotsearch.hppc.IntArrayList;
-import java.util.Comparator;
-import java.util.stream.IntStream;
 import meridian.graph.Graph;
 import meridian.graph.TrafficRow;
 
@@ -22,7 +20,6 @@ public final class TrafficStream {
   private final IntArrayList stretch = new IntArrayList();
   private int taken;
   private int tail;
-  private int hub = -1;
 
   TrafficStream(Workload workload, Dice dice) {
     this.workload = workload;
@@ -49,20 +46,10 @@ public final class TrafficStream {
 
   /** An update of an edge into or out of the vertex that has the most. */
   public Update nextAtHub() {
-    if (hub < 0) {
-      hub = hubOf(graph);
-    }
+    int hub = workload.hub;
     int out = graph.firstEdge()[hub] + dice.below(graph.degree(hub));
     int back = graph.edge(graph.heads()[out], hub);
     return back >= 0 && dice.chance(0.5) ? update(graph.heads()[out], back) : update(hub, out);
-  }
-
-  private static int hubOf(Graph graph) {
-    return IntStream.range(0, graph.vertexCount())
-        .parallel()
-        .boxed()
-        .max(Comparator.comparingInt(graph::degree))
-        .orElseThrow();
   }
 
   private Update update(int from, int edge) {

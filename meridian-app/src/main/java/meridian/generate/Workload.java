@@ -23,6 +23,9 @@ public final class Workload {
   final Districts regions;
   final int[] motorways;
 
+  /** The vertex with the most edges. */
+  final int hub;
+
   /** The stretches that take a quarter of all updates, each as its edges. */
   final List<int[]> busiest = new ArrayList<>();
 
@@ -40,6 +43,9 @@ public final class Workload {
         IntStream.range(0, graph.edgeCount())
             .filter(e -> roads.kinds[e] == Roads.MOTORWAY)
             .toArray();
+    hub =
+        IntStream.range(0, vertices)
+            .reduce(0, (most, v) -> graph.degree(v) > graph.degree(most) ? v : most);
   }
 
   /** The seed decides which places are busy. */
