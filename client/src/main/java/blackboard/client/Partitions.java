@@ -39,6 +39,7 @@ final class Partitions {
   private final Router router;
   private final Directory directory;
   private final Key session;
+  private final Convoy convoy;
 
   /** The sequence numbers of changes that have not ended, by partition. */
   private final Map<Integer, TreeSet<Long>> unsettled = new HashMap<>();
@@ -51,6 +52,7 @@ final class Partitions {
     this.random = random;
     this.router = router;
     this.directory = directory;
+    this.convoy = new Convoy(network);
     this.space = spec.id();
     this.count = spec.partitions();
     this.session = new Key(random.nextLong(), random.nextLong());
@@ -138,9 +140,8 @@ final class Partitions {
       Function<RequestId, Request.Change> change,
       Class<R> reply,
       long timeoutMillis) {
-    return sendChange(
-            partition, age -> change.apply(new RequestId(shared, sequence, 0, age)), timeoutMillis)
-        .thenApply(reply::cast);
+    LongFunction<Request> request = age -> change.apply(new RequestId(shared, sequence, 0, age));
+    return convoy.send(() -> sendChange(partition, request, timeoutMillis)).thenApply(reply::cast);
   }
 
   private CompletableFuture<Reply> sendChange(

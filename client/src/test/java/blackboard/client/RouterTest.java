@@ -19,6 +19,7 @@ import blackboard.wire.program.ProgramJar;
 import blackboard.wire.program.Programs;
 import blackboard.wire.space.SpaceSpec;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -26,6 +27,7 @@ import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -135,6 +137,25 @@ class RouterTest {
 
   private CompletableFuture<ControlReply> change() {
     return nodes.run(client.change(token -> new ControlRequest.DropSpace(token, 1)));
+  }
+
+  @Test
+  void callsLeaveAtOnceUntilManyAreOpenAndThenTogether() {
+    var convoy = new Convoy(nodes);
+    List<Long> leftMillis = new ArrayList<>();
+    var answer = new CompletableFuture<Boolean>();
+    Supplier<CompletableFuture<Boolean>> call =
+        () -> {
+          leftMillis.add(nodes.millis);
+          return answer;
+        };
+    var calls = Stream.generate(() -> convoy.send(call)).limit(1000).toList();
+    assertThat(leftMillis).hasSize(63);
+
+    answer.complete(true);
+    var _ = nodes.run(calls.getLast());
+    assertThat(leftMillis.subList(63, 1000)).containsOnly(1L);
+    assertThat(convoy.send(call)).isCompleted();
   }
 
   @Test

@@ -63,6 +63,7 @@ final class Calls implements Audience {
   private final Leases leases;
   private final Watches watches;
   private final Peeks peeks = new Peeks();
+  private final Gathering gathering = new Gathering();
   private final Changes changes;
   private final ArrayDeque<Call> arrived = new ArrayDeque<>();
   private final Set<Call> queuingForKeys = new LinkedHashSet<>();
@@ -180,6 +181,7 @@ final class Calls implements Audience {
 
   /** Makes the changes that had to see a finished run, before the next one's writes enter. */
   void admitRun(Engine engine) {
+    gathering.runAdmitted(context.clockMillis);
     changes.expireLeases(engine);
     long mostReplyBytes = replyBytes + Math.max(queueBytes, Search.MAX_BYTES);
     admitting = true;
@@ -200,7 +202,8 @@ final class Calls implements Audience {
         !inRuns
             && !engine.wantsArrivals()
             && context.clockMillis - servedMuchMillis < BACKLOG_MILLIS;
-    for (long bytes = 0; bytes < mostBytes && replyBytes < mostReplyBytes && !arrived.isEmpty(); ) {
+    int before = arrived.size();
+    for (long bytes = 0; bytes < mostBytes && replyBytes < mostReplyBytes && hasDueCall(); ) {
       bytes += arrived.element().sizeBytes;
       if (bytes > BACKLOG_BYTES) {
         if (holdsBack) {
@@ -215,6 +218,9 @@ final class Calls implements Audience {
       } else {
         attempt(call, firstLook(engine));
       }
+    }
+    if (inRuns && arrived.isEmpty()) {
+      gathering.served(before, context.clockMillis, Math.floorDiv(clock.getAsLong(), 1_000_000));
     }
     if (!searching.isEmpty()) {
       search(engine);
@@ -243,11 +249,17 @@ final class Calls implements Audience {
       heldBytes += call.sizeBytes;
       attempt(call, firstLook(engine));
     }
-    return Math.min(watches.endBatch(), peeks.nextDeadlineMillis());
+    long servingMillis = arrived.isEmpty() ? Long.MAX_VALUE : gathering.restEndMillis();
+    return Math.min(servingMillis, Math.min(watches.endBatch(), peeks.nextDeadlineMillis()));
+  }
+
+  private boolean hasDueCall() {
+    return !arrived.isEmpty()
+        && (context.clockMillis >= gathering.restEndMillis() || heldBytes > queueBytes / 4);
   }
 
   boolean hasArrivals() {
-    return !arrived.isEmpty() || !searching.isEmpty();
+    return hasDueCall() || !searching.isEmpty();
   }
 
   boolean wantsRun() {
