@@ -33,10 +33,12 @@ final class LeaderBalance {
 
   private final Tally tally;
   private final Loads loads;
+  private final Slowness slowness;
 
   LeaderBalance(Tally tally, Loads loads) {
     this.tally = tally;
     this.loads = loads;
+    slowness = new Slowness(tally, loads);
   }
 
   /** Passes leadership among the replicas that groups already have, which copies no data. */
@@ -88,11 +90,12 @@ final class LeaderBalance {
       if (passesThrough(step.before(), node) || node == heavy) {
         continue;
       }
-      if (node.weightWith(loads.work(step.group())) < limit(heavy)) {
+      long work = slowness.workAt(step.group(), node.id());
+      if (node.weightWith(work) < limit(heavy)) {
         return step;
       }
       if (step.length() < LONGEST_CHAIN && seen.add(node.id())) {
-        queue.addAll(handovers(node, weight(step.group()), step));
+        queue.addAll(handovers(node, Tally.IDLE_WEIGHT + work, step));
       }
     }
     return null;

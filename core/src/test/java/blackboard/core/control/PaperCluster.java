@@ -34,6 +34,10 @@ final class PaperCluster implements Leadership {
 
   // What the nodes report, by partition or by node.
   IntUnaryOperator work = _ -> 0;
+
+  /** By node, how many times as long its work takes. */
+  IntUnaryOperator slowness = _ -> 1;
+
   IntUnaryOperator megabytes = _ -> 0;
   IntUnaryOperator capacityMegabytes = _ -> 1000;
   IntPredicate isFull = _ -> false;
@@ -138,7 +142,8 @@ final class PaperCluster implements Leadership {
     Map<Integer, List<NodeLoad.GroupSize>> held = new TreeMap<>();
     map.forEachGroup((group, placement) -> {
       if (!group.equals(Group.CONTROL)) {
-        var load = new NodeLoad.GroupLoad(group, work.applyAsInt(group.partition()));
+        int time = work.applyAsInt(group.partition()) * slowness.applyAsInt(placement.leader());
+        var load = new NodeLoad.GroupLoad(group, time);
         leading.computeIfAbsent(placement.leader(), _ -> new ArrayList<>()).add(load);
         var size =
             new NodeLoad.GroupSize(group, (long) megabytes.applyAsInt(group.partition()) << 20);
