@@ -47,31 +47,10 @@ final class Actor {
   private final ArrayDeque<Job> jobs = new ArrayDeque<>();
   private @Nullable Tenure tenure;
 
-  /** Whether another replica leads, so that no commit waits for this machine. */
-  private volatile boolean following;
-
-  private final class Turn implements Deferrable {
-    private final Runnable body;
-
-    Turn(Runnable body) {
-      this.body = body;
-    }
-
-    @Override
-    public void run() {
-      body.run();
-    }
-
-    @Override
-    public boolean canWait() {
-      return following && machine.worksInBursts();
-    }
-  }
-
   Actor(Host host, Machine machine) {
     this.host = host;
     this.machine = machine;
-    turn = new Turn(host.stopOnFailure(this::takeTurn));
+    turn = host.stopOnFailure(this::takeTurn);
     handOverLater =
         () -> {
           handOverDue = false;
@@ -103,12 +82,7 @@ final class Actor {
     tell(() -> host.execute(onLoop));
   }
 
-  void setFollowing(boolean anotherLeads) {
-    following = anotherLeads;
-  }
-
   void lead(Tenure started) {
-    following = false;
     tell(() -> {
       tenure = started;
       machine.lead(started);

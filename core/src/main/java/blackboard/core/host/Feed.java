@@ -56,10 +56,6 @@ final class Feed {
   }
 
   void advanceTo(long commitIndex) {
-    int leader = replica.raft.leader();
-    // One that has fallen far behind must not wait, or a failover would wait for it.
-    actor.setFollowing(
-        leader != 0 && leader != host.node && commitIndex - index <= FAR_BEHIND_ENTRIES);
     if (index < log.checkpointIndex()) {
       restore();
     }

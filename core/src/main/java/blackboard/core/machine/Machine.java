@@ -20,14 +20,6 @@ public interface Machine {
    */
   default void forgetPast() {}
 
-  /**
-   * Whether its leader's work comes in bursts, so that a follower had better catch up between them.
-   * Any thread may ask.
-   */
-  default boolean worksInBursts() {
-    return false;
-  }
-
   /** This replica now leads, and every earlier entry is committed and applied. */
   void lead(Leadership leadership);
 

@@ -90,11 +90,6 @@ public final class Partition implements Machine {
   }
 
   @Override
-  public boolean worksInBursts() {
-    return surroundings.program().filter(loaded -> loaded.schema().inRuns()).isPresent();
-  }
-
-  @Override
   public void lead(Leadership leadership) {
     practiceWanted = false;
     practice = null;

@@ -1,9 +1,7 @@
 package blackboard.node.process;
 
-import blackboard.core.host.Deferrable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
@@ -14,22 +12,15 @@ import org.jspecify.annotations.Nullable;
  * Runs jobs in order of arrival on up to a set number of threads. Unlike the JDK's pools, it wakes
  * the thread that fell idle last, whose core is still warm, and starts a thread only when all the
  * others are busy. A job that hands itself in again must do so as its last act.
- *
- * <p>A {@link Deferrable} job lets later ones pass it, for a limited time.
  */
 final class Pool implements Executor {
-  private static final long DEFERRAL_NANOS = 400_000_000;
+  /**
+   * A job that hands itself in again stays on its core, whose cache is full of its data, unless
+   * another has waited this long for some other thread to come free.
+   */
+  private static final long PATIENCE_NANOS = 2_000_000;
 
-  /** How far down the queue a thread looks for a job that cannot wait. */
-  private static final int MOST_PASSED = 64;
-
-  private record Waiting(Runnable job, long sinceNanos) {
-    boolean canWait() {
-      return job instanceof Deferrable deferrable
-          && deferrable.canWait()
-          && System.nanoTime() - sinceNanos < DEFERRAL_NANOS;
-    }
-  }
+  private record Waiting(Runnable job, long sinceNanos) {}
 
   private final String name;
   private final int mostThreads;
@@ -51,8 +42,13 @@ final class Pool implements Executor {
     Worker chosen;
     synchronized (this) {
       if (Thread.currentThread() instanceof Worker self && self.isRunning(this, job)) {
-        // It is only letting others have a turn, and if none waits it should stay on its core.
-        jobs.add(new Waiting(job, System.nanoTime()));
+        long now = System.nanoTime();
+        if (jobs.isEmpty()
+            || (mostThreads > 1 && now - jobs.element().sinceNanos < PATIENCE_NANOS)) {
+          self.handed = job;
+        } else {
+          jobs.add(new Waiting(job, now));
+        }
         return;
       }
       chosen = idle.pollLast();
@@ -92,15 +88,7 @@ final class Pool implements Executor {
       idle.add(worker);
       return null;
     }
-    Iterator<Waiting> queue = jobs.iterator();
-    for (int passed = 0; passed < MOST_PASSED && queue.hasNext(); passed++) {
-      Waiting next = queue.next();
-      if (!next.canWait()) {
-        queue.remove();
-        return next.job();
-      }
-    }
-    return jobs.remove().job();
+    return jobs.remove().job;
   }
 
   private final class Worker extends Thread {
@@ -129,7 +117,7 @@ final class Pool implements Executor {
     }
 
     private void runNext() {
-      Runnable job = takeOrIdle(this);
+      Runnable job = handed == null ? takeOrIdle(this) : null;
       if (job == null) {
         while ((job = handed) == null) {
           if (stopped) {
