@@ -58,7 +58,7 @@ public final class Mirror implements AutoCloseable {
   final AsyncSpace space;
   final MirrorTable[] tables;
   private final OpenSpace open;
-  private final long maxBytes;
+  final long maxBytes;
   private final long holder = UUID.randomUUID().getLeastSignificantBits();
   private final long startNanos = System.nanoTime();
   private final AtomicBoolean evicting = new AtomicBoolean();

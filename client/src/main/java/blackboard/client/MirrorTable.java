@@ -30,6 +30,15 @@ final class MirrorTable {
   /** In a crowded mirror, a key that changes is fetched again only if it was read this lately. */
   private static final int WARM_SECONDS = 120;
 
+  /**
+   * If a step changes more than this, or than half the cache, of keys that were not read just now,
+   * they are dropped. Otherwise it would take the longer the larger the space, however little is
+   * read.
+   */
+  private static final long FLOOD_BYTES = 256 << 20;
+
+  private static final int FLOOD_WARM_SECONDS = 2;
+
   private static final int KEYS_PER_FETCH = 1024;
 
   /** The keys that differ between two versions. For some partitions it is not known which. */
@@ -120,6 +129,7 @@ final class MirrorTable {
           changes.unknown().isEmpty()
               ? changes.keys()
               : cache.keySet().stream().filter(key -> differs(changes, key)).toList();
+      int warmSeconds = warmSeconds(changed);
       for (Key key : changed) {
         KeyRows<Object> rows = cache.get(key);
         if (rows == null) continue;
@@ -128,7 +138,7 @@ final class MirrorTable {
           rows.throughVersion = old.version;
           old.replaced.put(key, rows);
         }
-        if (mirror.second - rows.usedSecond > WARM_SECONDS && mirror.isCrowded()) {
+        if (mirror.second - rows.usedSecond > warmSeconds) {
           evict(key);
         } else if (current && rows.takesPatches() && !changes.unknown().get(partitionOf(key))) {
           warming.add(want(key, rows, next, patched));
@@ -140,6 +150,18 @@ final class MirrorTable {
     fetch(patched, next, old.version, timeoutMillis);
     fetch(whole, next, -1, timeoutMillis);
     return Futures.ended(warming);
+  }
+
+  private int warmSeconds(Collection<Key> changed) {
+    long bytes = 0;
+    for (Key key : changed) {
+      KeyRows<Object> rows = cache.get(key);
+      if (rows != null && mirror.second - rows.usedSecond > FLOOD_WARM_SECONDS) {
+        bytes += rows.weightBytes;
+      }
+    }
+    if (bytes > Math.min(FLOOD_BYTES, mirror.maxBytes / 2)) return FLOOD_WARM_SECONDS;
+    return mirror.isCrowded() ? WARM_SECONDS : Integer.MAX_VALUE;
   }
 
   private boolean differs(Changes changes, Key key) {
