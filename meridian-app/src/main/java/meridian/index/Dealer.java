@@ -12,6 +12,10 @@ import meridian.rules.Names;
  * Spreads cells over partitions by their estimated bytes, each to the partition that has least so
  * far. The upper cells go first, largest first. The local subtrees follow in their order on the
  * map, so the districts of a busy city go to different partitions.
+ *
+ * <p>Where each of many partitions would get only a few subtrees, one busy town would outweigh all
+ * else that its partition has. Then every cell but the leaves is raised a level, which makes the
+ * subtrees an eighth as large and a run one stage longer.
  */
 final class Dealer {
   private static final long BYTES_PER_VERTEX = 150;
@@ -22,6 +26,12 @@ final class Dealer {
   /** A cell with a wider cut is open, and has no matrix of its own. */
   private static final long WIDEST_CUT = 1000;
 
+  private static final int MANY_PARTITIONS = 16;
+  private static final int FEW_SUBTREES = 16;
+
+  /** With fewer for each partition, a cluster has processors to spare and wants short runs. */
+  private static final int LEAST_SUBTREES = 2;
+
   private record Pile(int place, long bytes) {}
 
   private final PriorityQueue<Pile> piles =
@@ -30,14 +40,29 @@ final class Dealer {
   private final List<CellTree> subtrees = new ArrayList<>();
   private final Map<Long, Integer> places = new HashMap<>();
 
-  private Dealer() {}
+  private Dealer(CellTree root) {
+    collect(root);
+  }
 
   /** The same tree, with each cell's place in its name. */
   static CellTree deal(CellTree root, int partitions) {
-    var dealer = new Dealer();
-    dealer.collect(root);
+    int share = new Dealer(root).subtrees.size() / partitions;
+    boolean finely =
+        partitions >= MANY_PARTITIONS
+            && Names.level(root.cell()) < Names.MAX_LEVEL
+            && share >= LEAST_SUBTREES
+            && share < FEW_SUBTREES;
+    CellTree tree = finely ? raised(root) : root;
+    var dealer = new Dealer(tree);
     dealer.assign(Math.min(partitions, 1 << Names.PLACE_BITS));
-    return dealer.renamed(root, 0);
+    return dealer.renamed(tree, 0);
+  }
+
+  private static CellTree raised(CellTree tree) {
+    return CellTree.of(
+        Names.level(tree.cell()) == 0 ? tree.cell() : tree.cell() + 1,
+        tree.natives(),
+        tree.children().stream().map(Dealer::raised).toList());
   }
 
   private void collect(CellTree tree) {

@@ -12,6 +12,7 @@ import meridian.rules.Meridian;
 import meridian.rules.Names;
 import meridian.rules.Shape;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DealerTest {
@@ -25,6 +26,13 @@ class DealerTest {
     List<CellTree> children = Stream.generate(() -> tree(level - 1)).limit(local ? 0 : 8).toList();
     return CellTree.of(
         Names.cell(cellCount++, level), new int[local ? 10_000 : 12 << level], children);
+  }
+
+  /** The same, but down to leaves of 200. */
+  private CellTree wholeTree(int level) {
+    List<CellTree> children =
+        Stream.generate(() -> wholeTree(level - 1)).limit(level == 0 ? 0 : 8).toList();
+    return CellTree.of(Names.cell(cellCount++, level), new int[200], children);
   }
 
   private static Stream<CellTree> cells(CellTree tree) {
@@ -47,6 +55,22 @@ class DealerTest {
     assertThat(levels.get(0)).containsOnly(Names.LOCAL_LEVEL);
     assertThat(levels.values())
         .allSatisfy(held -> assertThat(held.stream().filter(l -> l > 2)).hasSizeLessThan(2));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 1", "12, 1", "16, 8", "32, 8", "64, 1"})
+  void aTownIsSplitOnlyWhereItWouldOutweighAPartitionsShare(int partitions, int pieces) {
+    CellTree town = Dealer.deal(wholeTree(4), partitions).children().get(3).children().get(5);
+    assertThat(
+            town.children().stream()
+                .flatMap(DealerTest::cells)
+                .map(tree -> SHAPES.partitionOf(Names.key(tree.cell()), partitions))
+                .distinct())
+        .hasSize(pieces);
+    assertThat(cells(town))
+        .allMatch(tree ->
+            tree.children().stream()
+                .allMatch(c -> Names.level(c.cell()) < Names.level(tree.cell())));
   }
 
   @ParameterizedTest

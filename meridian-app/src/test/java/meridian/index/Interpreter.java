@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * changes an array without storing it loses the change, as it would on a cluster.
  */
 class Interpreter implements Tables {
-  static final int PARTITIONS = Integer.getInteger("partitions", 12);
+  static final int PARTITIONS = Integer.getInteger("partitions", 16);
 
   private static final Schema SCHEMA = Schema.of(new Meridian(), null);
 

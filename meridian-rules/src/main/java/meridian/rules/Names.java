@@ -17,6 +17,7 @@ public final class Names {
   public static final long NO_CELL = -1;
 
   public static final int PLACE_BITS = 12;
+  public static final int MAX_LEVEL = 15;
   public static final int MAX_CELLS = 1 << 24;
   public static final int MAX_NATIVES = 1 << 22;
 
@@ -45,7 +46,7 @@ public final class Names {
 
   /** A cell's height in the tree: 0 for the smallest cells, and greater than any child's. */
   public static int level(long cell) {
-    return (int) (cell & 15);
+    return (int) (cell & MAX_LEVEL);
   }
 
   static int stage(long cell) {
