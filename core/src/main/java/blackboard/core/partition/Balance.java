@@ -28,7 +28,7 @@ record Balance(long high, long low) {
     return high == 0 && low == 0;
   }
 
-  private static long mix(long x) {
+  static long mix(long x) {
     x = (x ^ x >>> 30) * 0xBF58476D1CE4E5B9L;
     x = (x ^ x >>> 27) * 0x94D049BB133111EBL;
     return x ^ x >>> 31;

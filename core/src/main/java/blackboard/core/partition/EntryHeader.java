@@ -10,7 +10,10 @@ import blackboard.wire.codec.Output;
  */
 record EntryHeader(long version, long closed) {
   /** Covers deltas, the numbering of trees, and the rows of the runtime's own trees. */
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
+
+  /** Format 2 only added the rows of {@link ReplyLog}. */
+  private static final int OLDEST_FORMAT = 1;
 
   EntryHeader(Phase phase) {
     this(phase.version(), phase.closed());
@@ -23,9 +26,10 @@ record EntryHeader(long version, long closed) {
 
   static void readFormat(Input in) {
     int format = in.fixedByte();
-    if (format != FORMAT) {
+    if (format < OLDEST_FORMAT || format > FORMAT) {
       throw new MalformedException(
-          "a partition's data has format %d, and this version reads %d".formatted(format, FORMAT));
+          "a partition's data has format %d, and this version reads %d to %d"
+              .formatted(format, OLDEST_FORMAT, FORMAT));
     }
   }
 

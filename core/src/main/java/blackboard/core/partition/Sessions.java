@@ -15,10 +15,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The replies to clients' changes, stored with their effects so that a repeat changes nothing. Each
  * row starts with the time at which it was written. A session's row -1 says below which sequence
- * number its client is done, and so stands for all those replies.
+ * number its client is done, and so stands for all those replies. A request that is done with none
+ * has its reply in the {@link ReplyLog}, unless it was stored in format 1.
  */
 final class Sessions {
-  private static final long FLOOR = -1;
+  static final long FLOOR = -1;
+
   private static final long KEEP_MILLIS = RequestId.MAX_AGE_MILLIS + 60_000;
   private static final long SWEEP_MILLIS = 100;
 
@@ -29,12 +31,14 @@ final class Sessions {
 
   private final Context context;
   private final Store store;
+  private final ReplyLog replyLog;
   private @Nullable Row sweepFrom;
   private long sweptMillis;
 
   Sessions(Context context) {
     this.context = context;
     this.store = context.store;
+    this.replyLog = new ReplyLog(store);
   }
 
   /** The reply that this request got before, or none if it is new. */
@@ -47,6 +51,10 @@ final class Sessions {
     if (stored != null) {
       return stored.raw(stored.remaining());
     }
+    byte[] logged = replyLog.find(id);
+    if (logged != null) {
+      return logged;
+    }
     if (id.sequence() < floor(id.session()) || id.ageMillis() > RequestId.MAX_AGE_MILLIS) {
       throw new Refusal(
           Reply.Why.EXPIRED, "the request is too old to tell whether it was applied before");
@@ -57,9 +65,13 @@ final class Sessions {
   void record(RequestId id, byte[] reply) {
     Key session = id.session();
     Output row = stamped();
+    if (id.doneBelow() <= 0) {
+      replyLog.add(row, id, reply);
+      return;
+    }
     row.raw(reply);
     store.put(Trees.SESSIONS, session.high(), session.low(), id.sequence(), row.toArray());
-    if (id.doneBelow() > 0 && id.doneBelow() > floor(session)) {
+    if (id.doneBelow() > floor(session)) {
       Row done;
       while ((done = store.firstAt(Trees.SESSIONS, session.high(), session.low(), 0)) != null
           && done.row() < id.doneBelow()) {
@@ -93,6 +105,7 @@ final class Sessions {
         store.remove(Trees.SESSIONS, row.high(), row.low(), row.row());
       }
     }
+    replyLog.swept();
   }
 
   private long floor(Key session) {
