@@ -46,16 +46,19 @@ final class Dealer {
 
   /** The same tree, with each cell's place in its name. */
   static CellTree deal(CellTree root, int partitions) {
-    int share = new Dealer(root).subtrees.size() / partitions;
-    boolean finely =
-        partitions >= MANY_PARTITIONS
-            && Names.level(root.cell()) < Names.MAX_LEVEL
-            && share >= LEAST_SUBTREES
-            && share < FEW_SUBTREES;
-    CellTree tree = finely ? raised(root) : root;
+    CellTree tree = isWorthRaising(root, partitions) ? raised(root) : root;
     var dealer = new Dealer(tree);
     dealer.assign(Math.min(partitions, 1 << Names.PLACE_BITS));
     return dealer.renamed(tree, 0);
+  }
+
+  private static boolean isWorthRaising(CellTree root, int partitions) {
+    int subtrees = new Dealer(root).subtrees.size();
+    return partitions >= MANY_PARTITIONS
+        && subtrees / partitions >= LEAST_SUBTREES
+        && subtrees / partitions < FEW_SUBTREES
+        && Names.level(root.cell()) < Names.MAX_LEVEL
+        && new Dealer(raised(root)).subtrees.size() > subtrees;
   }
 
   private static CellTree raised(CellTree tree) {
