@@ -116,6 +116,7 @@ final class NodeCommand implements Callable<Integer> {
     RunningNode node = RunningNode.start(settings(credentials), Programs::load, log);
     if (service != null) {
       service.useMapOf(node::map);
+      var _ = node.serving().thenRun(service::nodeServes);
     }
     // The process ends without closing the node, as in a crash: nothing acknowledged is at risk.
     Runtime.getRuntime().addShutdownHook(new Thread(() -> onShutdown(node, log)));

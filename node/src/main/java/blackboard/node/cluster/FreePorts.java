@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
  * Finds ports for a new cluster. A port that is free now may belong to a node that is starting or
  * stopped, so one user's clusters take their ranges in turn, from a position kept in a file.
  */
-final class FreePorts {
+public final class FreePorts {
   private static final int FIRST = 22_000;
 
   /** From here on, the system gives ports to outgoing connections. */
@@ -29,7 +29,7 @@ final class FreePorts {
   private FreePorts() {}
 
   /** The first of so many ports in a row. A file lock shuts out other processes only. */
-  static synchronized int take(int count) {
+  public static synchronized int take(int count) {
     Path path =
         Path.of(
             System.getProperty("java.io.tmpdir"),

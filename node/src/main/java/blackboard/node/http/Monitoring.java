@@ -9,6 +9,7 @@ import blackboard.web.Call;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
 import blackboard.wire.Group;
+import blackboard.wire.control.NodeLoad;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.NodeStatus;
@@ -21,6 +22,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
@@ -30,11 +32,26 @@ final class Monitoring {
   /** How long a silent node or partition may hold up a report. */
   private static final Duration PATIENCE = Duration.ofMillis(1500);
 
+  /**
+   * A node takes no calls until it has read its data folder and knows its id, which may be long.
+   */
+  private static final NodeStatus STARTING =
+      new NodeStatus(
+          0,
+          0,
+          0,
+          0,
+          new NodeLoad(0, 0, 0, 0, List.of(), new NodeLoad.Holdings(0, false, false, List.of())),
+          List.of("it is reading its data folder, or waiting to join; its log says for what"),
+          List.of());
+
   private final Client client;
   private final String nodeAddress;
+  private final BooleanSupplier nodeServes;
   private final Executor workers;
 
-  Monitoring(Client client, String nodeAddress, Executor workers) {
+  Monitoring(Client client, String nodeAddress, BooleanSupplier nodeServes, Executor workers) {
+    this.nodeServes = nodeServes;
     this.client = client;
     this.nodeAddress = nodeAddress;
     this.workers = workers;
@@ -63,6 +80,7 @@ final class Monitoring {
   }
 
   private CompletableFuture<NodeStatus> ownStatus() {
+    if (!nodeServes.getAsBoolean()) return completedFuture(STARTING);
     return status(client, nodeAddress)
         .thenApply(
             status -> status.orElseThrow(() -> HttpError.unavailable("the node does not answer")));
@@ -93,17 +111,17 @@ final class Monitoring {
   CompletableFuture<Response> metrics(Call call) {
     return ownStatus()
         .thenCompose(status ->
-            client
-                .map()
-                .thenCompose(map ->
-                    all(
-                        map.spaces().stream()
-                            .map(space -> ledFigures(status, space.spec()))
-                            .toList()))
-                .thenApplyAsync(
-                    spaces ->
-                        NodeMetrics.of(status, spaces.stream().flatMap(Optional::stream).toList()),
-                    workers));
+            ledFigures(status).thenApplyAsync(spaces -> NodeMetrics.of(status, spaces), workers));
+  }
+
+  private CompletableFuture<List<Map.Entry<String, SpaceFigures>>> ledFigures(NodeStatus status) {
+    // Such a node may have no map to give.
+    if (led(status).findAny().isEmpty()) return completedFuture(List.of());
+    return client
+        .map()
+        .thenCompose(map ->
+            all(map.spaces().stream().map(space -> ledFigures(status, space.spec())).toList()))
+        .thenApply(spaces -> spaces.stream().flatMap(Optional::stream).toList());
   }
 
   private CompletableFuture<Optional<Map.Entry<String, SpaceFigures>>> ledFigures(

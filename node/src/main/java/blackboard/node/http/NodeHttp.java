@@ -47,6 +47,7 @@ public final class NodeHttp implements AutoCloseable {
   private final Blackboard cluster;
   private final OpenSpaces spaces;
   private final WebServer server;
+  private volatile boolean nodeServes;
 
   private NodeHttp(Address listen, String node, Optional<Credentials> credentials)
       throws IOException {
@@ -83,7 +84,7 @@ public final class NodeHttp implements AutoCloseable {
   }
 
   private Routes routes(String node) {
-    var monitoring = new Monitoring(cluster.client(), node, workers);
+    var monitoring = new Monitoring(cluster.client(), node, () -> nodeServes, workers);
     var survey = new Survey(cluster.client(), workers);
     var admin = new SpaceAdmin(cluster, mayBlock);
     return new Routes()
@@ -171,6 +172,11 @@ public final class NodeHttp implements AutoCloseable {
   /** Lets it see the map of the node in this process, rather than ask for it with each request. */
   public void useMapOf(Supplier<Optional<ClusterMap>> node) {
     spaces.trust(node);
+  }
+
+  /** Until this is called, the node is reported as alive but not ready. */
+  public void nodeServes() {
+    nodeServes = true;
   }
 
   public String url() {

@@ -7,11 +7,19 @@ import blackboard.client.Deployment;
 import blackboard.client.Match;
 import blackboard.net.Credentials;
 import blackboard.node.Main;
+import blackboard.node.cluster.FreePorts;
 import blackboard.node.process.Shelf.Box;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -47,6 +55,31 @@ class NodeCommandTest {
     first.toHandle().destroy();
     assertThat(first.inputReader().lines()).anyMatch(line -> line.endsWith(" stopping"));
     assertThat(first.waitFor()).isEqualTo(143);
+  }
+
+  @Test
+  void aNodeThatWaitsToJoinIsAliveButNotReady() throws Exception {
+    // The seed's port stays bound, so that nothing else can answer there.
+    try (var seed = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        var http = HttpClient.newHttpClient()) {
+      int port = FreePorts.take(2);
+      Process node =
+          start(
+              "node --data one --listen 127.0.0.1:%d --http 127.0.0.1:%d --join 127.0.0.1:%d"
+                  .formatted(port, port + 1, seed.getLocalPort()));
+      assertThat(node.inputReader().lines().anyMatch(line -> line.contains("cannot join yet")))
+          .isTrue();
+      Function<String, HttpResponse<String>> get =
+          path ->
+              http.sendAsync(
+                      HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + (port + 1) + path))
+                          .build(),
+                      HttpResponse.BodyHandlers.ofString())
+                  .join();
+      assertThat(get.apply("/health").statusCode()).isEqualTo(200);
+      assertThat(get.apply("/metrics").body()).contains("blackboard_problems 1");
+      assertThat(get.apply("/ready").body()).contains("not_ready", "waiting to join");
+    }
   }
 
   @Test
