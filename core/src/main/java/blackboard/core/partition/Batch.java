@@ -72,7 +72,8 @@ final class Batch {
     long overtimeNanos = OVERTIME_NANOS;
     long intakeBytes = 0;
     long leastBytes = Math.min(MIN_INTAKE_BYTES, mostBytes);
-    while (intakeBytes < leastBytes && receivers.hasUrgentArrivals()) {
+    while ((intakeBytes < leastBytes && receivers.hasUrgentArrivals())
+        || (intakeBytes < mostBytes && receivers.hasLateArrivals())) {
       intakeBytes += receivers.acceptNext(engine);
     }
     do {

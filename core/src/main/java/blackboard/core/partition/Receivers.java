@@ -40,6 +40,14 @@ final class Receivers {
   private final SequencedSet<Receiver> owedAck = new LinkedHashSet<>();
   private long arrivalBytes;
   private int arrivalsWithLetters;
+  private long newestVersion;
+
+  /** How many arrivals were sent before the newest version that any arrival has had. */
+  private int olderArrivals;
+
+  /** What has been accepted since the engine was last short of work. */
+  private long unwantedBytes;
+
   private long intakeMillis;
   private long nextAckMillis = Long.MAX_VALUE;
 
@@ -75,6 +83,11 @@ final class Receivers {
     Receiver receiver = receiver(from);
     if (data.sequence() == receiver.held) {
       var chunk = new Chunk(data.chunk());
+      if (chunk.header.version() > newestVersion) {
+        newestVersion = chunk.header.version();
+        olderArrivals = arrivals.size();
+      }
+      olderArrivals += chunk.header.version() < newestVersion ? 1 : 0;
       arrivals.add(new Arrival(receiver, receiver.held++, data.chunk(), chunk));
       arrivalsWithLetters += chunk.header.letters().isEmpty() ? 0 : 1;
       arrivalBytes += data.chunk().length;
@@ -112,6 +125,16 @@ final class Receivers {
         || (hasDueArrivals() && context.clockMillis - intakeMillis >= INTAKE_MILLIS);
   }
 
+  /**
+   * Whether to hurry a chunk that keeps a version from closing, and so a reader from its snapshot.
+   * Only so many are, or readers could keep a channel from ever holding back its sender.
+   */
+  boolean hasLateArrivals() {
+    return (olderArrivals > 0 || newestVersion < ledger.version())
+        && unwantedBytes < enoughBytes
+        && hasDueArrivals();
+  }
+
   long arrivalBytes() {
     return arrivalBytes;
   }
@@ -122,6 +145,8 @@ final class Receivers {
     Receiver receiver = arrival.receiver;
     Chunk chunk = arrival.chunk;
     arrivalsWithLetters -= chunk.header.letters().isEmpty() ? 0 : 1;
+    olderArrivals -= chunk.header.version() < newestVersion ? 1 : 0;
+    unwantedBytes = engine.wantsArrivals() ? 0 : unwantedBytes + arrival.bytes.length;
     intakeMillis = context.clockMillis;
     boolean late = chunk.header.version() < ledger.version();
     ledger.noteAccepted(receiver.from, arrival.sequence, late);
