@@ -41,7 +41,10 @@ record Query(AsyncSpace space, Types types, QueryDef definition, Object question
                 0,
                 open.partitions.count,
                 space.timeoutMillis,
-                version -> CompletableFuture.supplyAsync(() -> answerAt(version), mayBlock)))
+                version ->
+                    CompletableFuture.supplyAsync(() -> answerAt(version), mayBlock)
+                        // Unpinning and trying again belong to the loop.
+                        .whenCompleteAsync((_, _) -> {}, open.client.network)))
         .thenApply(result -> answer.cast(Types.convert(result, answer, "the answer")));
   }
 

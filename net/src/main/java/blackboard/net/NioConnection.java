@@ -51,6 +51,7 @@ final class NioConnection implements Network.Connection {
 
   @Override
   public void send(byte[]... parts) {
+    network.requireLoopThread();
     long length = 0;
     for (byte[] part : parts) {
       length += part.length;

@@ -142,12 +142,14 @@ public final class NioNetwork implements Network, AutoCloseable {
 
   @Override
   public void schedule(long delayMillis, Runnable job) {
+    requireLoopThread();
     long delayNanos = Math.min(delayMillis, LONGEST_DELAY_MILLIS) * NANOS_PER_MILLI;
     timers.add(new Timer(nanos() + delayNanos, timerCount++, job));
   }
 
   @Override
   public void atEndOfTurn(Runnable job) {
+    requireLoopThread();
     endOfTurn.add(job);
   }
 
@@ -171,6 +173,13 @@ public final class NioNetwork implements Network, AutoCloseable {
       } catch (InterruptedException _) {
         Thread.currentThread().interrupt();
       }
+    }
+  }
+
+  /** Another thread would damage the loop's queues only now and then, and leave no trace. */
+  void requireLoopThread() {
+    if (!onLoopThread()) {
+      throw new IllegalStateException("only " + thread.getName() + " may do this");
     }
   }
 

@@ -231,6 +231,20 @@ class NioNetworkTest {
   }
 
   @Test
+  void otherThreadsAreRefused() throws Exception {
+    NioNetwork network = start(NONE);
+    String address = listen(NONE).toString();
+    Network.Connection connection = on(network, () -> network.connect(address, client));
+    for (Runnable misuse :
+        List.<Runnable>of(
+            () -> network.schedule(0, () -> {}),
+            () -> network.atEndOfTurn(() -> {}),
+            () -> connection.send(new byte[1]))) {
+      assertThatThrownBy(misuse::run).hasMessage("only test-loop may do this");
+    }
+  }
+
+  @Test
   void aJobThatThrowsEndsTheLoop() throws Exception {
     RuntimeException broken = new IllegalStateException("broken");
     start(NONE)

@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -63,6 +64,15 @@ class ClientTest extends OnCluster {
     space.take(NOTES.where(Note::id, 1L));
     assertThat(space.query(new Inbox.Texts(1), String.class)).isEqualTo("a a");
     assertThat(space.query(new Inbox.Texts(3), String.class)).isEmpty();
+  }
+
+  /** It lasts long enough to pin its version, which only the client's loop may then unpin. */
+  @Test
+  void aSlowQueryEndsOnTheClientsLoop() {
+    Space space = deploy(new Inbox());
+    space.write(new Note(1, "a"));
+    var late = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
+    assertThat(space.async().query(new Inbox.Texts(1), String.class, late).join()).isEqualTo("a");
   }
 
   @Test
