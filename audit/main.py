@@ -62,7 +62,7 @@ def parse():
     part.add_argument("--fault", **windows, help="from a fault until the cluster was healthy again")
     part.set_defaults(run=lambda options: report.run(options.record, options.outage, options.fault))
     options = parser.parse_args()
-    options.rush_edges = options.rush_edges or max(3000, 250 * options.rate)
+    options.rush_edges = options.rush_edges or max(10_000, 250 * options.rate)
     options.release = options.release.resolve()
     return options
 

@@ -1,7 +1,7 @@
 """Each checker accepts a real record, and rejects that record with one thing changed.
 
 sample-record.zip holds the record of `audit/run --minutes 0 --edges 3000 --rate 100
---rush-edges 3000 --faults kill_majority,kill_one,lose_two,add_and_drain,fill_heap --keep DIR`.
+--rush-edges 10000 --faults kill_majority,kill_one,lose_two,add_and_drain,fill_heap --keep DIR`.
 Make it again if the record's form changes.
 """
 
@@ -371,6 +371,17 @@ def a_retried_task_fires_twice(record):
 def a_lone_node_calls_itself_ready(record):
     for asked in record["monitor"]:
         asked["status"] = 200
+
+
+@breaks("no-hang")
+def a_node_stops_answering(record):
+    for asked in record["monitor"][-400:]:
+        asked["status"] = 503
+
+
+@breaks("recovery")
+def the_cluster_stays_unhealthy(record):
+    record["fault"][0]["trouble"] = "not healthy"
 
 
 @breaks("unsafe-step")

@@ -6,6 +6,7 @@ WRITES = ["parcel.probe", "parcel.send", "dial.set", "bank.transfer", "job.add",
 WRITES += ["rush.traffic", "pot.give", "shop.write", "teller.write"]
 # The manual's longest wait for a silent peer is four times 1.2 s.
 NOTICE_SECONDS = 5
+HUNG_SECONDS = 10
 
 
 def check(record):
@@ -39,7 +40,7 @@ def check(record):
         if any(begin < some["begin"] and some["end"] < end for begin, end in outages):
             failed = sum(some["statuses"].values()) - some["statuses"].get("200", 0)
             stale.require(not failed, f"stale=ok lookups failed in an outage: {some}")
-    return [refusal, stale, monitoring(record, outages)]
+    return [refusal, stale, monitoring(record, outages), liveness(record)]
 
 
 def monitoring(record, outages):
@@ -51,4 +52,18 @@ def monitoring(record, outages):
             status = 503 if asked["path"] == "/ready" else 200
             verdict.require(asked["status"] == status and not asked["healthy"], f"{asked}")
             verdict.saw("answers", 1)
+    return verdict
+
+
+def liveness(record):
+    verdict = Verdict("no-hang", "a node that runs does not go on failing its health check")
+    failing_since = {}
+    for asked in record["monitor"]:
+        if asked["path"] == "/health":
+            if asked["status"] == 503:
+                since = failing_since.setdefault(asked["server"], asked["begin"])
+                verdict.require(asked["begin"] - since < HUNG_SECONDS, f"since {since}: {asked}")
+            else:
+                failing_since.pop(asked["server"], None)
+            verdict.saw("health checks", 1)
     return verdict

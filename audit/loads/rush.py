@@ -14,7 +14,8 @@ from graph import as_csv
 from loads.roads import list_changes, load_graph
 from record import now
 
-LOOKERS, LOOKUPS_AN_UPDATE, PIPELINED = 12, 1.25, 100
+# With few connections, one slow reply would hold back the lookups that are due after it.
+LOOKERS, LOOKUPS_AN_UPDATE, PIPELINED = 24, 1.25, 100
 IN_TIME_SECONDS, CATCH_UP_SECONDS = 1, 3
 MOST_ROWS, MOST_LOOKUPS, MOST_HUB_EDGES = 3_000_000, 1_000_000, 200_000
 LONE_UPDATES = 20

@@ -165,6 +165,16 @@ class Cluster:
                 raise TimeoutError(f"not healthy; stopped: {stopped}; {status}")
             time.sleep(0.3)
 
+    def await_http(self, seconds=20):
+        """A node can be healthy to its peers while its HTTP server hangs."""
+        caller, end = self.caller(), now() + seconds
+        for slot, server in zip(self.members, caller.servers):
+            while caller.send(server, "GET", "/health", None, None, 3)[0]["status"] != 200:
+                if now() > end:
+                    self.running[slot].send_signal(signal.SIGQUIT)
+                    raise TimeoutError(f"{slot} does not answer HTTP; its log has its threads")
+                time.sleep(0.3)
+
     def close(self):
         self.kill(*self.running)
         for slot in self.witnesses:

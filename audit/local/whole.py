@@ -88,11 +88,11 @@ def start_clients(options, cluster, cleanup):
 def inject(options, cluster, recorder):
     """Deals every fault once, however long that takes, and goes on while there is time."""
     end, dealer = now() + options.minutes * 60, random.Random(options.seed)
+    calm = min(CALM_SECONDS, 5 + options.minutes * 5)
+    time.sleep(calm)
     begin, injector = now(), faults.Faults(cluster, recorder, options.seed)
     # Copying the disks for later has paused each node in turn.
     recorder.add("disturbance", begin=begin, end=now())
-    calm = min(CALM_SECONDS, 5 + options.minutes * 5)
-    time.sleep(calm)
     names = options.faults
     deck = dealer.sample(names, len(names))
     deck += ["new_release"] if options.release != commands.HOME else []
@@ -102,6 +102,7 @@ def inject(options, cluster, recorder):
             getattr(injector, name)()
             undone = now()
             cluster.await_healthy()
+            cluster.await_http()
             say(f"{name}: {undone - begin:.0f} s, and healthy {now() - undone:.0f} s later")
         except (OSError, RuntimeError, subprocess.TimeoutExpired) as error:
             trouble = repr(error)
