@@ -58,4 +58,5 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [What the simulator and the chaos runs found](what-the-simulator-found.md)
 - [Tests that pass on a fast machine and on a slow one](tests-that-pass-every-time.md)
 - [A check from outside](outside-check.md)
+- [Trying the product as a new user](as-a-new-user.md)
 - [Reading the code against what it relies on, and feeding it nonsense](reading-against-the-documentation.md)
