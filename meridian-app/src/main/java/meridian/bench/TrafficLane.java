@@ -42,6 +42,10 @@ final class TrafficLane {
   private final TrafficStream updates;
   private final int laneCount;
   private final int rowsPerRequest;
+
+  /** Whether answers will be checked, so that the order of rows must be known. */
+  private final boolean checked;
+
   private final String keyPrefix = UUID.randomUUID() + "-";
   private int open;
   private volatile double due;
@@ -58,6 +62,7 @@ final class TrafficLane {
     this.services = services;
     this.updates = updates;
     this.laneCount = laneCount;
+    checked = shared.plan.checks() > 0;
     rowsPerRequest =
         Math.clamp((long) shared.plan.updatesPerSecond() / MIN_REQUESTS_PER_SECOND, 1, MAX_ROWS);
     due = shared.plan.updatesPerSecond() > 0 ? -shared.plan.warmUpSeconds() : shared.plan.seconds();
@@ -94,7 +99,7 @@ final class TrafficLane {
     int draws = rowsPerRequest * DRAWS_PER_ROW;
     while (edges.size() < rowsPerRequest && draws-- > 0) {
       TrafficStream.Update update = storm ? updates.nextAtHub() : updates.next();
-      if (shared.openEdges.claim(update.edge())) {
+      if (!checked || shared.openEdges.claim(update.edge())) {
         edges.add(update.edge());
         weights.add(update.row().weight());
         TrafficCsv.append(body, update.row());
@@ -130,7 +135,9 @@ final class TrafficLane {
       request.runs = new long[request.edges.length];
       for (int i = 0; i < request.edges.length; i++) {
         request.runs[i] = receipt.runs()[i];
-        shared.openEdges.release(request.edges[i]);
+        if (checked) {
+          shared.openEdges.release(request.edges[i]);
+        }
       }
       lastRun = Math.max(lastRun, request.lastRun());
       shared.savedRows.add(request.edges.length);

@@ -33,6 +33,11 @@ import tools.jackson.databind.json.JsonMapper;
 abstract class Bench implements Callable<Integer> {
   private static final int WRITERS = 8;
   private static final int WRITE_TUPLES = 50_000;
+
+  /** A write waits for every partition, so with more of them it must carry more to keep up. */
+  private static final int WRITE_TUPLES_PER_PARTITION = 1000;
+
+  private static final int MOST_WRITE_TUPLES = 250_000;
   private static final Duration REPORT_EVERY = Duration.ofSeconds(10);
 
   @Mixin ClusterOption clusterOption;
@@ -118,15 +123,18 @@ abstract class Bench implements Callable<Integer> {
       space.write(IntStream.range(0, count).mapToObj(tuple).toList());
       return;
     }
+    long each =
+        Math.clamp(
+            (long) WRITE_TUPLES_PER_PARTITION * space.spec().partitions(),
+            WRITE_TUPLES,
+            MOST_WRITE_TUPLES);
     var next = new AtomicLong();
     inParallel(
         WRITERS,
         () -> {
-          for (long from = next.getAndAdd(WRITE_TUPLES);
-              from < count;
-              from = next.getAndAdd(WRITE_TUPLES)) {
+          for (long from = next.getAndAdd(each); from < count; from = next.getAndAdd(each)) {
             space.write(
-                IntStream.range((int) from, (int) Math.min(count, from + WRITE_TUPLES))
+                IntStream.range((int) from, (int) Math.min(count, from + each))
                     .mapToObj(tuple)
                     .toList());
           }
