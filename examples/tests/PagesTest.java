@@ -50,12 +50,15 @@ class PagesTest {
     Space space = cluster.client.space("sums");
     space.write(new Note(9007199254740993L, "<b>bold</b>"), new Divide(1, 0));
     space.await(Cluster.PATIENCE);
+    cluster.ok("pause", "--space", "sums", "divide");
+    space.write(new Divide(2, 1));
 
     assertThat(browse(cluster.nodes().get(0).get("http").asString() + "/#space=sums"))
         .contains(
             "3 of 3 up",
             ">divide</text>",
             "by zero",
+            "waits for the paused rule",
             "<td>9007199254740993</td><td>&lt;b&gt;bold&lt;/b&gt;</td>");
   }
 

@@ -154,18 +154,26 @@ function showFigures(stats, rules) {
   byId("figures").replaceChildren(
     ...figures.map(([name, value]) => element("div", element("b", value), name)),
   );
-  const waiting = stats.partitions
-    .filter((each) => each.waits_for)
-    .sort((a, b) => a.answered - b.answered);
-  const stage = Math.max(...stats.partitions.map((each) => each.stage));
-  const subject = program.in_runs ? `The run is in stage ${stage} and` : "The space";
   const silent = stats.partitions.filter((each) => !each.answered).length;
   byId("silent").textContent = silent
     ? `These figures leave out ${silent} of ${stats.partitions.length} partitions, which did not answer.`
     : "";
-  byId("waiting").textContent = waiting.length
-    ? `${subject} waits for ${waiting.length} of ${stats.partitions.length} partitions: ${waiting[0].waits_for}`
-    : "No partition has work waiting.";
+  byId("waiting").textContent = waitsFor(stats, rules);
+}
+
+function waitsFor(stats, rules) {
+  const stage = Math.max(...stats.partitions.map((each) => each.stage));
+  const subject = program.in_runs ? `The run is in stage ${stage} and` : "The space";
+  const waiting = stats.partitions
+    .filter((each) => each.waits_for)
+    .sort((a, b) => a.answered - b.answered);
+  if (waiting.length)
+    return `${subject} waits for ${waiting.length} of ${stats.partitions.length} partitions: ${waiting[0].waits_for}`;
+  // A partition whose only work is a paused rule's calls itself quiet.
+  const held = rules.find((rule) => rule.paused && stats.tuples[rule.trigger] > 0);
+  return held
+    ? `${subject} waits for the paused rule "${held.name}"; resume it.`
+    : "No partition has work waiting at this moment.";
 }
 
 function showPartitions(placements, stats) {
