@@ -18,7 +18,13 @@ final class TrialRuns {
   private static final int LEAST_SECONDS = 5;
   private static final int MOST_SECONDS = 20;
   private static final int EDGES_PER_SECOND = 600_000;
-  private static final int ROWS_PER_RUN = 3000;
+  private static final int LEAST_ROWS_PER_RUN = 3000;
+
+  /** So that each node of a large cluster gets as much practice as one of three. */
+  private static final int ROWS_PER_PARTITION = 250;
+
+  /** Smaller partitions suggest nodes with little heap to spare, and no optimizing compiler. */
+  private static final int LEAST_EDGES_PER_PARTITION = 100_000;
 
   private final Graph graph;
   private final Function<List<TrafficRow>, TrafficBatch> batches;
@@ -44,7 +50,10 @@ final class TrialRuns {
 
   private List<TrafficRow> fasterRoads() {
     List<TrafficRow> rows = new ArrayList<>();
-    for (int i = 0; i < ROWS_PER_RUN; i++) {
+    int partitions = space.spec().partitions();
+    boolean large = graph.edgeCount() / partitions >= LEAST_EDGES_PER_PARTITION;
+    int count = Math.max(LEAST_ROWS_PER_RUN, large ? ROWS_PER_PARTITION * partitions : 0);
+    for (int i = 0; i < count; i++) {
       int tail = random.nextInt(graph.vertexCount());
       int edge = graph.firstEdge()[tail];
       if (edge < graph.firstEdge()[tail + 1]) {
