@@ -36,6 +36,13 @@ public final class ServeCommand implements Callable<Integer> {
           "The longest to prepare for full load before listening. Default: ${DEFAULT-VALUE}.")
   private int warmUp = 20;
 
+  @Option(
+      names = "--max-lag",
+      paramLabel = "SECONDS",
+      description =
+          "Refuse a flood of traffic once answers trail it by this. Default: ${DEFAULT-VALUE}.")
+  private long maxLag = Service.Options.USUAL_MAX_LAG.toSeconds();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     int heapMib = (int) (Runtime.getRuntime().maxMemory() >> 20);
@@ -47,6 +54,7 @@ public final class ServeCommand implements Callable<Integer> {
             (long) Flags.within("--cache-mib", cacheMib, 1, heapMib) << 20,
             true,
             Duration.ofSeconds(Flags.within("--warm-up", warmUp, 0, 3600)),
+            Duration.ofSeconds(Flags.within("--max-lag", maxLag, 1, 60)),
             cluster.credentials());
     var memory = new Service.Memory(Heap::follow, Heap::prepare);
     try (Blackboard connected = cluster.connect();

@@ -1,5 +1,6 @@
 package meridian.service;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.LongSupplier;
@@ -10,10 +11,8 @@ import org.jspecify.annotations.Nullable;
  * faster than runs can apply them, so without a bound freshness would fall behind without end.
  */
 final class Backlog {
-  /** It is full only if it has more than both of these, so neither a burst nor a pause fills it. */
+  /** It is full only if it is also too old, so neither a burst nor a pause fills it. */
   static final long MOST_ROWS = 100_000;
-
-  static final long OLDEST_NANOS = 3_000_000_000L;
 
   /** The rows of one request. */
   static final class Entry {
@@ -33,10 +32,12 @@ final class Backlog {
   }
 
   private final LongSupplier nanos;
+  private final long oldestNanos;
   private final Queue<Entry> entries = new ArrayDeque<>();
   private long rows;
 
-  Backlog(LongSupplier nanos) {
+  Backlog(LongSupplier nanos, Duration maxLag) {
+    this.oldestNanos = maxLag.toNanos();
     this.nanos = nanos;
   }
 
@@ -46,7 +47,7 @@ final class Backlog {
       rows -= entries.remove().rows;
     }
     long now = nanos.getAsLong();
-    if (rows > MOST_ROWS && now - entries.element().takenNanos > OLDEST_NANOS) {
+    if (rows > MOST_ROWS && now - entries.element().takenNanos > oldestNanos) {
       return null;
     }
     var entry = new Entry(now, count);

@@ -113,7 +113,7 @@ final class Link implements AutoCloseable {
             new Open(
                 space,
                 space.mirror(options.cacheBytes(), RoadIndex.TABLES),
-                new Backlog(System::nanoTime));
+                new Backlog(System::nanoTime, options.maxLag()));
       }
     } catch (BlackboardException e) {
       report(e.getMessage());

@@ -38,6 +38,7 @@ public final class Service implements AutoCloseable {
    * @param port 0 for any free one
    * @param warm whether to fill the cache ahead of the lookups
    * @param warmUp how long that may keep the service from listening
+   * @param maxLag how far the answers may trail a flood of traffic before more is refused
    * @param credentials for TLS and the token, which any host but a loopback address needs
    */
   public record Options(
@@ -47,12 +48,21 @@ public final class Service implements AutoCloseable {
       long cacheBytes,
       boolean warm,
       Duration warmUp,
+      Duration maxLag,
       Optional<Credentials> credentials) {
+    public static final Duration USUAL_MAX_LAG = Duration.ofSeconds(3);
 
     /** For a service that a command starts for its own use. */
     public static Options privately(boolean warm) {
       return new Options(
-          "127.0.0.1", 0, 2, usualCacheBytes(), warm, Duration.ZERO, Optional.empty());
+          "127.0.0.1",
+          0,
+          2,
+          usualCacheBytes(),
+          warm,
+          Duration.ZERO,
+          USUAL_MAX_LAG,
+          Optional.empty());
     }
 
     public static long usualCacheBytes() {

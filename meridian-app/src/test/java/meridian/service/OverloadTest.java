@@ -2,14 +2,17 @@ package meridian.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class OverloadTest {
+  private static final Duration LAG = Service.Options.USUAL_MAX_LAG;
+
   private long nanos;
   private final Crowding crowding = new Crowding(() -> nanos);
-  private final Backlog backlog = new Backlog(() -> nanos);
+  private final Backlog backlog = new Backlog(() -> nanos, LAG);
 
   /** Offers a round of requests, and counts those served. A refusal takes no time. */
   private int round(int requests, long nanosEach) {
@@ -46,11 +49,11 @@ class OverloadTest {
   @Test
   void trafficIsRefusedOnlyWhileMuchOfItIsLongOverdue() {
     backlog.add(1, 0).shownIn(1);
-    nanos += 10 * Backlog.OLDEST_NANOS;
+    nanos += 10 * LAG.toNanos();
     backlog.add((int) Backlog.MOST_ROWS + 1, 0).shownIn(2);
     assertThat(backlog.add(1, 0)).as("much, and some of it old").isNull();
     backlog.add(1, 1).shownIn(0);
-    nanos += 2 * Backlog.OLDEST_NANOS;
+    nanos += 2 * LAG.toNanos();
     assertThat(backlog.add(1, 1)).as("the burst has grown old").isNull();
     assertThat(backlog.add(1, 2)).as("all is shown").isNotNull();
   }
