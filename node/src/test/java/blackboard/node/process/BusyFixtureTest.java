@@ -40,14 +40,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
 
 /**
- * Every build must go on from a node that 0.1.0 stopped in mid-stride, with rows in every tree of a
- * partition, and restore the backups that it took meanwhile.
+ * Every build must go on from a node that each release stopped in mid-stride, with rows in every
+ * tree of a partition, and restore the backups that it took meanwhile.
  */
 @Timeout(120)
 class BusyFixtureTest {
-  private static final String FIXTURE = "busy-node-1.zip";
+  /** By the format of their partitions: from 0.1.0 and from 0.2.0. */
+  static final List<String> FIXTURES = List.of("busy-node-1.zip", "busy-node-2.zip");
+
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final int CHAINS = 8;
   private static final int HOPS = 100;
@@ -58,9 +62,10 @@ class BusyFixtureTest {
   @TempDir Path folder;
   private final Properties tokens = new Properties();
 
-  @Test
-  void goesOnFromWhereItWasStopped() throws IOException {
-    unpack();
+  @ParameterizedTest
+  @FieldSource("FIXTURES")
+  void goesOnFromWhereItWasStopped(String fixture) throws IOException {
+    unpack(fixture);
     try (Embedded embedded = Embedded.start(folder.resolve("data"))) {
       Blackboard cluster = embedded.client();
       assertThat(cluster.spaces()).extracting(SpaceSpec::name).containsExactly("all", "runs");
@@ -91,9 +96,10 @@ class BusyFixtureTest {
     }
   }
 
-  @Test
-  void restoresItsBackups() throws IOException {
-    unpack();
+  @ParameterizedTest
+  @FieldSource("FIXTURES")
+  void restoresItsBackups(String fixture) throws IOException {
+    unpack(fixture);
     try (Embedded embedded = Embedded.start()) {
       Blackboard cluster = embedded.client();
       assertFinishesWhole(restore(cluster, "all"));
@@ -101,8 +107,8 @@ class BusyFixtureTest {
     }
   }
 
-  private void unpack() throws IOException {
-    Fixtures.unpack(FIXTURE, folder);
+  private void unpack(String fixture) throws IOException {
+    Fixtures.unpack(fixture, folder);
     try (var in = Files.newBufferedReader(folder.resolve("tokens"))) {
       tokens.load(in);
     }
@@ -171,7 +177,7 @@ class BusyFixtureTest {
     try (var out = Files.newBufferedWriter(folder.resolve("tokens"))) {
       tokens.store(out, null);
     }
-    Fixtures.pack(folder, FIXTURE);
+    Fixtures.pack(folder, FIXTURES.getLast());
   }
 
   private void writeQuietThings(Space all) {
