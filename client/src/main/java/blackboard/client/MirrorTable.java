@@ -31,13 +31,18 @@ final class MirrorTable {
   private static final int WARM_SECONDS = 120;
 
   /**
-   * If a step changes more than this, or than half the cache, of keys that were not read just now,
-   * they are dropped. Otherwise it would take the longer the larger the space, however little is
-   * read.
+   * A flood is a step that changes more than this, or than half the cache, of keys that were not
+   * read just now. If floods go on, those keys are dropped: otherwise a step would take the longer
+   * the larger the space, however little is read.
    */
   private static final long FLOOD_BYTES = 256 << 20;
 
   private static final int FLOOD_WARM_SECONDS = 2;
+
+  /** After a failover or a burst the steps shrink again before so many, and nothing is dropped. */
+  private static final int FLOODS_TO_BEAR = 5;
+
+  private static final int FLOOD_GAP_SECONDS = 20;
 
   private static final int KEYS_PER_FETCH = 1024;
 
@@ -66,6 +71,8 @@ final class MirrorTable {
   private final OpenSpace open;
   private final Map<Key, KeyRows<Object>> cache = new ConcurrentHashMap<>();
   private final AtomicLong weightBytes = new AtomicLong();
+  private int floods;
+  private int lastFloodSecond;
 
   MirrorTable(Mirror mirror, OpenSpace open, Types.Binding binding) {
     this.mirror = mirror;
@@ -160,7 +167,11 @@ final class MirrorTable {
         bytes += rows.weightBytes;
       }
     }
-    if (bytes > Math.min(FLOOD_BYTES, mirror.maxBytes / 2)) return FLOOD_WARM_SECONDS;
+    if (bytes > Math.min(FLOOD_BYTES, mirror.maxBytes / 2)) {
+      floods = mirror.second - lastFloodSecond > FLOOD_GAP_SECONDS ? 1 : floods + 1;
+      lastFloodSecond = mirror.second;
+      if (floods > FLOODS_TO_BEAR) return FLOOD_WARM_SECONDS;
+    }
     return mirror.isCrowded() ? WARM_SECONDS : Integer.MAX_VALUE;
   }
 
