@@ -47,7 +47,7 @@ final class Heap {
   }
 
   private static long bytesFor(long liveBytes) {
-    return Math.min(Runtime.getRuntime().maxMemory(), liveBytes / 4 * 5 + room(liveBytes));
+    return Math.min(Runtime.getRuntime().maxMemory(), liveBytes / 2 * 3 + room(liveBytes));
   }
 
   private static long room(long liveBytes) {

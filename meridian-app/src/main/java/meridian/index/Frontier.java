@@ -21,6 +21,9 @@ final class Frontier {
 
   private static final int EDGE_WORK = 50;
 
+  /** About a quarter of a millisecond. */
+  static final long BRIEF_WORK = 400_000;
+
   /** How a label got its time. */
   sealed interface Via permits Edge, Crossing {}
 
@@ -114,11 +117,18 @@ final class Frontier {
     return this;
   }
 
-  /** Searches from both ends, with equal work, until the meeting cannot improve. */
-  void meet(Frontier other) {
+  /**
+   * Searches from both ends, with equal work, until the meeting cannot improve.
+   *
+   * @throws LongSearchException once they have done more than {@code mostWork} together
+   */
+  void meet(Frontier other, long mostWork) {
     opposite = other;
     other.opposite = this;
     while (nextTime() + other.nextTime() < meeting.time) {
+      if (work + other.work > mostWork) {
+        throw new LongSearchException();
+      }
       (work <= other.work ? this : other).settleNext();
     }
   }

@@ -52,14 +52,20 @@ public final class RoadIndex {
 
   private final Tables tables;
   private final Catalog catalog;
+  private final long mostWork;
 
   RoadIndex(Tables tables) {
+    this(tables, Long.MAX_VALUE);
+  }
+
+  private RoadIndex(Tables tables, long mostWork) {
     Catalog loaded = tables.get(Catalog.class, Catalog.KEY);
     if (loaded == null) {
       throw new NotLoadedException();
     }
     this.tables = tables;
     this.catalog = loaded;
+    this.mostWork = mostWork;
   }
 
   /**
@@ -69,6 +75,11 @@ public final class RoadIndex {
    */
   public static RoadIndex of(MirrorView view) {
     return new RoadIndex(new Tables.Mirrored(view));
+  }
+
+  /** The same, but a route that would take long gets a {@link LongSearchException}. */
+  public static RoadIndex brief(MirrorView view) {
+    return new RoadIndex(new Tables.Mirrored(view), Frontier.BRIEF_WORK);
   }
 
   /**
@@ -121,13 +132,13 @@ public final class RoadIndex {
 
   public Route route(long from, long to, boolean path) {
     refuseIfDamaged();
-    return new Search(tables, Times.NEVER).between(vertex(from), vertex(to), path);
+    return new Search(tables, Times.NEVER, mostWork).between(vertex(from), vertex(to), path);
   }
 
   public Route route(String origin, long to, boolean path) {
     refuseIfDamaged();
     Standing standing = standing(origin);
-    Search search = new Search(tables, bound(standing));
+    Search search = new Search(tables, bound(standing), mostWork);
     return standing.isSet()
         ? search.fromSet(standing.source(), catalog.root(), vertex(to), path)
         : search.between(standing.members()[0], vertex(to), path);

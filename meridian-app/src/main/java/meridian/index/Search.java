@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Search {
   private final Tables tables;
+  private final long mostWork;
 
   /** Only routes that take less than this are still of interest. */
   private long best;
@@ -22,8 +23,9 @@ final class Search {
   private Supplier<List<Hop>> hops = List::of;
 
   /** Prepares to find a route whose time is less than {@code bound}. */
-  Search(Tables tables, long bound) {
+  Search(Tables tables, long bound, long mostWork) {
     this.tables = tables;
+    this.mostWork = mostWork;
     this.best = bound;
   }
 
@@ -133,7 +135,7 @@ final class Search {
     Frontier.Meeting meeting = new Frontier.Meeting(best);
     Frontier forward = new Frontier(tables, true, meeting).seed(start);
     Frontier backward = new Frontier(tables, false, meeting).seed(back.top());
-    forward.meet(backward);
+    forward.meet(backward, mostWork);
     Frontier.Label first = meeting.forward;
     Frontier.Label second = meeting.backward;
     if (first != null && second != null) {

@@ -60,6 +60,7 @@ final class Link implements AutoCloseable {
   private final Semaphore longJobs = new Semaphore(MAX_LONG_JOBS);
   private final ExecutorService longJobThreads =
       Executors.newFixedThreadPool(2, Thread.ofPlatform().daemon().name("long-job").factory());
+  private final Searchers searchers;
   private volatile @Nullable Open open;
   private volatile String trouble = "the graph is being loaded";
   private volatile boolean warm;
@@ -77,6 +78,7 @@ final class Link implements AutoCloseable {
     this.options = options;
     this.log = log;
     this.rehearse = rehearse;
+    searchers = new Searchers(options.threads());
   }
 
   /** Returns when the service is warm, or cannot be made so now, or has had its time to try. */
@@ -174,6 +176,10 @@ final class Link implements AutoCloseable {
     return now == null ? 0 : now.mirror().sizeBytes();
   }
 
+  long longSearchCount() {
+    return searchers.count();
+  }
+
   int waitingCount() {
     return waiting.get();
   }
@@ -229,15 +235,15 @@ final class Link implements AutoCloseable {
             mirror.atLeast(least.getAsLong(), wait), (a, b) -> a.version() > b.version() ? a : b);
   }
 
-  /** Runs a short computation: at once if its run and its rows are here, and else elsewhere. */
-  <T> CompletableFuture<T> lookUp(Call call, Function<MirrorView, T> body) {
+  /** Runs a lookup: at once if it is short and its run and rows are here, and else elsewhere. */
+  <T> CompletableFuture<T> lookUp(Call call, Searchers.Lookup<T> lookup) {
     return admit(
         call,
         () -> {
           CompletableFuture<MirrorView> view = view(call);
           return view.isDone()
-              ? view.join().compute(body)
-              : view.thenComposeAsync(v -> v.compute(body), VIRTUAL_THREADS);
+              ? searchers.run(view.join(), lookup)
+              : view.thenComposeAsync(v -> searchers.run(v, lookup), VIRTUAL_THREADS);
         });
   }
 
@@ -273,6 +279,7 @@ final class Link implements AutoCloseable {
     closed = true;
     follower.interrupt();
     longJobThreads.shutdown();
+    searchers.close();
     forget();
   }
 }

@@ -2,7 +2,6 @@ package meridian.service;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import blackboard.client.MirrorView;
 import blackboard.web.Call;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
@@ -47,12 +46,11 @@ final class Lookups {
             call.flag("path"),
             call.flag("geometry"));
     count.increment();
-    return link.lookUp(call, view -> answer(trip, view));
+    return link.lookUp(call, (index, run) -> answer(trip, index, run));
   }
 
   /** The reply holds only numbers, and is sent so often that it is put together by hand. */
-  private static Response answer(Trip trip, MirrorView view) {
-    RoadIndex index = RoadIndex.of(view);
+  private static Response answer(Trip trip, RoadIndex index, long run) {
     long to = trip.to().vertex(index);
     long from = trip.origin() == null ? trip.from().vertex(index) : -1;
     boolean unpack = trip.path() || trip.geometry();
@@ -61,7 +59,7 @@ final class Lookups {
             ? index.route(from, to, unpack)
             : index.route(trip.origin(), to, unpack);
     var json = new StringBuilder(64 + route.path().length * 10);
-    json.append("{\"run\":").append(view.version());
+    json.append("{\"run\":").append(run);
     if (route.reachable()) {
       json.append(",\"reachable\":true,\"time\":").append(route.time());
     } else {

@@ -194,6 +194,8 @@ public final class Service implements AutoCloseable {
   private Response metrics() {
     var metrics = new Metrics();
     metrics.counter("meridian_lookups", "Route lookups received.", lookups.count.sum());
+    metrics.counter(
+        "meridian_long_searches", "Lookups moved to a search thread.", link.longSearchCount());
     metrics.counter("meridian_traffic_rows", "Traffic rows saved.", traffic.savedRows.sum());
     metrics.gauge(
         "meridian_waiting_requests", "Requests waiting for the cluster.", link.waitingCount());
