@@ -384,6 +384,17 @@ def the_cluster_stays_unhealthy(record):
     record["fault"][0]["trouble"] = "not healthy"
 
 
+@breaks("recovery")
+def a_node_logs_a_stack_trace(record):
+    record["slip"].append({"log": "node-1.log", "line": "\tat blackboard.Anything"})
+
+
+@breaks("errors")
+def an_internal_error_passes_for_an_outage(record):
+    error = {"error": "unavailable", "message": "only the loop may do this"}
+    record["dial.set"][0]["tries"][0].update(status=503, error=error)
+
+
 @breaks("unsafe-step")
 def a_needed_node_may_stop(record):
     record["unsafe"][0]["exit"] = 0

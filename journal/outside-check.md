@@ -110,5 +110,48 @@ but keeping it is the harder test of syncing: the node then trusts its disk at o
 Bursts of power losses cost the most. In the worst stretches fewer than 1,000 updates a second were saved for 20 s, while `stale=ok`
 lookups went on. `bench relay` ran beside it 104 times: 103 were exact, and one stopped with a clear message at a full disk.
 
-Not covered: a graph above a million edges under faults, a clock that jumps, a full heap, and `cluster remove` of two
-nodes. The limits of 2 s and 10 s on recovery from one death are not judged here.
+## The third pass, for 0.2.0
+
+The second pass left three gaps: a graph of only a million edges, a whole rate in only 55% of the seconds, and promises
+that no client tried. Dijkstra moved from Python to a Java helper, which made 10 million edges and more possible.
+Fifteen verdicts were added, among them runs, stages, guards, absence, parked tasks, queries, monitoring and a full heap. A run can now
+begin on 0.1.0, whose folders then also serve as the old disks.
+
+### What it found
+
+Neither fault gave a wrong answer. Both were in features that no client had used under faults.
+
+**A node's HTTP API hung for good, and the check nearly missed it.** The first run kept `progress`, since every client
+went on at another node, and the cluster called itself healthy. The only sign was that the run ended 80 s late: one deploy had waited out
+its 120 s. Listing every attempt of over 15 s showed one node that had answered nothing since just after a cut was healed.
+The first guess, a deadlock between two deploys, was wrong. The check now asks every node for `/health` after each
+fault and has a silent one dump its threads. Fourteen cuts later it had the client's thread spinning in a socket write.
+A query ended on a thread of its own and sent its last message from there, racing with the client's loop. Queries
+now end on the loop, and the network throws if any other thread sends or schedules, which guards against the whole kind.
+`no-hang` is the verdict that was missing, and a stack trace in any log now fails the check too.
+
+The lesson: clients that fail over hide a dead server, so a check must also ask each server by itself.
+
+**A wiped node that waited to join failed its health check.** With no majority to admit it, `/health` and `/metrics` gave 503 for as
+long as it waited, so a liveness probe would have killed it again and again. They now give 200, and `/ready` gives the reason.
+
+Besides, `-Xmx500m` stopped a node from starting, since its initial heap was larger.
+
+### Why the whole rate held in only 55% of the seconds
+
+The old record could not say. Each request now records when it was due and how late the driver's thread woke.
+
+| Suspect | Evidence | Verdict |
+|---|---|---|
+| Python is too slow | It woke 0.01 to 0.06 s late at worst, even at a load average of 100. | No. |
+| Too few requests in flight | 32 feeds each had to get a reply every 160 ms, and the median took 60 to 300 ms. | In part. There are now 64 feeds, and 24 connections for lookups. |
+| Other work on the same cores | At a load average of 100, no second of 1,013 had the whole rate, and the services refused with 429. On 16 quiet cores it held through a kill and three pauses, but for about a second in each pause. | Yes, on one machine. |
+| The faults themselves | Without a majority the rate is 0, as promised, and the faults came back to back. | Yes. `rush-rate` now judges the seconds between faults, and counts the others. |
+
+### What was wrong with the check
+
+A power cut once left the disk dead. Another program's sandbox had copied the mount table and kept the old loop device
+alive, so mounting the image again gave the same shut-down file system. Each mount now takes a new device.
+
+The first `rush-rate` counted requests by the second in which they were due. At a low rate that count varies by more than
+the 5% allowed, so each request is now spread over its interval.

@@ -22,6 +22,8 @@ def recovery(record):
         verdict.saw(fault["name"], 1)
     for death in record["death"]:
         verdict.require(False, f"a process stopped by itself: {death}")
+    for slip in record["slip"]:
+        verdict.require(False, f"a process logged an internal error: {slip}")
     return verdict
 
 

@@ -1,9 +1,13 @@
 """What holds for the calls of every workload: retries, errors, and getting an answer in the end."""
 
+import re
+
 from checks.verdict import Verdict
 from clients import WORKLOADS
 
 REUSES = "repeat", "dial.clash"
+# A stack trace, or the product's guard against a call from the wrong thread.
+SLIP = re.compile(r"^\tat |may do this")
 
 
 def check(record):
@@ -41,6 +45,7 @@ def errors(calls):
             verdict.require(tried["status"] in (429, 503, *call["answers"]), where)
             shaped = isinstance(body, dict) and body.get("error") and body.get("message")
             verdict.require(shaped, f"no code and message in {where}")
+            verdict.require(not SLIP.search(str(body)), f"an internal error in {where}")
             verdict.saw("error replies", 1)
     return verdict
 

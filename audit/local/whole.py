@@ -14,6 +14,7 @@ from pathlib import Path
 
 import commands
 import report
+from checks.replies import SLIP
 from local import faults
 from local.cluster import PORTS, SERVICES, Cluster, heap_mb
 from local.disk import Disk
@@ -65,6 +66,10 @@ def exercise(options, folder, cleanup):
     say("Reading the final state")
     clients.send_signal(signal.SIGUSR1)
     clients.wait()
+    for log in folder.glob("*.log"):
+        for line in log.read_text(errors="replace").splitlines():
+            if SLIP.search(line):
+                recorder.add("slip", log=log.name, line=line)
 
 
 def start_clients(options, cluster, cleanup):
