@@ -60,3 +60,4 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [A check from outside](outside-check.md)
 - [Trying the product as a new user](as-a-new-user.md)
 - [Reading the code against what it relies on, and feeding it nonsense](reading-against-the-documentation.md)
+- [Reviewing the whole tree, and the changes of 0.2.0](reviewing-the-whole-tree.md)
