@@ -107,6 +107,7 @@ public final class Bench {
   /** Has the driver's own code compiled, so that a run with no warm-up measures the services. */
   private void practise(List<Origin> origins) throws InterruptedException {
     progress.accept("Warming up the driver alone");
+    meter.practise();
     try (WebServer standIn = StandIn.start()) {
       var client = new ServiceClient(URI.create(standIn.url()), Optional.empty());
       var idle = new Meter(List.of(), Optional.empty(), "");

@@ -62,8 +62,19 @@ public final class Meter {
     cluster.ifPresent(connected -> connected.space(space, program));
   }
 
+  private Meter(Meter like) {
+    services = like.services;
+    cluster = like.cluster;
+    space = like.space;
+  }
+
   boolean seesCluster() {
     return cluster.isPresent();
+  }
+
+  /** Takes a reading that does not count, so that the first real one loads no code. */
+  void practise() {
+    new Meter(this).read();
   }
 
   /** A server that does not answer in time is skipped, and the next reading makes up for it. */

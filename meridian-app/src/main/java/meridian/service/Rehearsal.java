@@ -35,7 +35,7 @@ import meridian.index.TrafficBatch;
  */
 final class Rehearsal {
   private static final Duration LONGEST = Duration.ofSeconds(5);
-  private static final long MOST_LOOKUPS = 300_000;
+  private static final long MOST_LOOKUPS = 600_000;
   private static final int LOOKUPS_PER_ROUND = 100;
   private static final int LOOKUPS_PER_FRESH_ONE = 2000;
   private static final int ROUNDS_PER_STATUS = 10;
