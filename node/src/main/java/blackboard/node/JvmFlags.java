@@ -15,13 +15,13 @@ public final class JvmFlags {
   /** Below this, the optimizing compiler's own memory is too much. */
   private static final long OPTIMIZING_BYTES = 512L << 20;
 
-  /** What a small JVM has resident beside its heap: 38 MiB of its own, 28 shared with the rest. */
-  private static final long SMALL_OVERHEAD_BYTES = 66L << 20;
+  /** What a small JVM has resident beside its heap: 40 MiB of its own, 29 shared with the rest. */
+  private static final long SMALL_OVERHEAD_BYTES = 69L << 20;
 
   /** The same with both compilers, before the collector's tables. */
   private static final long LARGE_OVERHEAD_BYTES = 160L << 20;
 
-  private static final long MIN_HEAP_BYTES = 44L << 20;
+  private static final long MIN_HEAP_BYTES = 41L << 20;
 
   private static final Pattern MAX_HEAP = Pattern.compile("-Xmx(\\d{1,15})([kKmMgGtT]?)");
 
@@ -89,7 +89,7 @@ public final class JvmFlags {
         "-XX:+UseSerialGC",
         "-Xms" + megabytes(heapBytes / 3),
         "-Xmx" + megabytes(heapBytes),
-        "-Xmn" + megabytes(heapBytes / 6),
+        "-Xmn" + megabytes(heapBytes / 8),
         // Or a full collection leaves a twentieth of the old generation dead, which counts as held.
         "-XX:MarkSweepDeadRatio=0",
         "-Xss512k",

@@ -105,7 +105,7 @@ class FullHeapTest {
         try (Blackboard client = Blackboard.connect(folder.toString())) {
           client.deploy("shelf", Shelf.class, Deployment.withPartitions(12));
           Space shelf = client.space("shelf", new Shelf());
-          // An equal share of these would be 120 MB, and its heap has 74.
+          // An equal share of these would be 120 MB, and its heap has 71.
           int boxes = 8000;
           for (long id = 0; id < boxes; id++) {
             while (!fits(shelf, Shelf.Box.of(id))) {
