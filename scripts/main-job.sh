@@ -8,7 +8,6 @@
 #   PARTITIONS      the loader's choice by default
 #   GENERATE        more flags for `meridian generate`, such as --shuffle or --grid
 #   GRAPH, COORDS   files to use in place of a generated graph
-#   THEN            rates to try afterwards, for 15 s each; prints JSON lines for plot-load.py
 #   TMPDIR          where the graph and the nodes' data go; it should be a real disk
 set -euo pipefail
 home=$(dirname "$(dirname "$(readlink -f "$0")")")
@@ -69,11 +68,5 @@ for ((i = 0; i < ${SERVICES:-1}; i++)); do
 done
 watch_room &
 watcher=$!
-bench=("$home/meridian" bench --cluster "$work/cluster" "${graph[@]}" --seed "$seed" "${urls[@]}")
-verdict=0
-"${bench[@]}" "$@" >"$work/report" || verdict=$?
-for rate in ${THEN:-}; do
-  # A missed limit is what these runs look for.
-  "${bench[@]}" --rate "$rate" --seconds 15 --warm-up 3 --checks 12 --json || (($? == 3))
-done
-(exit $verdict)
+"$home/meridian" bench --cluster "$work/cluster" "${graph[@]}" --seed "$seed" "${urls[@]}" "$@" \
+  >"$work/report"
