@@ -28,6 +28,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Running partitions beside one loop thread](machines-as-actors.md)
 - [One log for all groups, and a witness outside it](one-log-and-a-witness.md)
 - [Which JVM a node gets](jvm-flags.md)
+- [Flat memory and disk, and a node that comes back](flat-memory-and-disk.md)
 
 ## Clusters and clients
 

@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `dfd8c22`, tagged `baseline`, is the first whole version: a replicated cluster of real processes, with
+Commit `dfd8c22` is the first whole version: a replicated cluster of real processes, with
 Meridian's demo passing on it. Later versions are timed against it.
 
 It already has Meridian's task per cell and its index. The plan was to start with a task per vertex and no

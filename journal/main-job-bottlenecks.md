@@ -74,8 +74,22 @@ profile at 40,000, on 5 million edges:
 | Generational Shenandoah | 10.2 cores against ZGC's 7.0 at 40,000, and saturated at 80,000. |
 
 Not built: one flat array for each cell's `Shape` and `Weights`, which would remove most of some fifteen dependent
-misses a cell. The nodes' cost is mostly copying: a run rewrites whole rows, 400 MB a second on every replica, to change 5%
-of their bytes. Storing large rows in pieces would shorten the pauses that set the acknowledgements' p99.
+misses a cell. The nodes then copied 400 MB of rows a second to change 5% of their bytes, and now
+[patch them in place](patching-rows.md#patching-in-place). A node's profile after that, at 40,000 on 50 million edges:
+
+| Share | What |
+|--:|---|
+| 41% | rule bodies, of which 5 points are decoding rows |
+| 16% | the loop thread: sockets and wake-ups |
+| 8% | the collector |
+| 7% | the log |
+| 6% | applying entries as a follower |
+| 5% | finding differences |
+| 2% | the mirror's fetches |
+
+No part of the runtime is now worth more than a sixth of a node, and the nodes are not what limits the job. With these changes and a
+cheaper lookup, 80,000 passed on 17.5 cores. At 120,000 the service's threads were saturated, with lookups 1.7 s late; the nodes
+used 7.7 cores.
 
 ## Grids, and many new edges
 

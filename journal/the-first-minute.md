@@ -61,5 +61,5 @@ once would be sent full load at once, by anything that polls its port.
 On 10 million edges with far-reaching hubs, 6 s of trial traffic left ten seconds of acknowledgements at 120 to 200 ms. With 16 s,
 on another seed, there were none and no pause over 70 ms. But that run's first second alone put lookups' p99 over 30 s at 41 ms.
 
-A killed node that came back under full load put freshness at up to 2.1 s, from 4 s after its start until 10 s. The cause was not
-looked into; it would fit the node leading partitions again with cold code.
+A killed node that came back under full load put freshness at up to 2.1 s, from 4 s after its start until 10 s. That, and the heap's
+slow growth, are taken up in [flat-memory-and-disk.md](flat-memory-and-disk.md).
