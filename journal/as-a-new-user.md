@@ -9,7 +9,7 @@ system, the service file under systemd, the dashboard full, or an upgrade. We di
 
 | Trial | Result |
 |---|---|
-| A minimal Debian 13 with only its JDK 25 and Maven, an ordinary user, a fresh clone, an empty Maven cache on a fast mirror | The tutorial's answer after the kill came at 25 s, of which 19 were the build and the start. The demo took 55 s. |
+| A minimal Debian 13 with only its JDK 25 and Maven, an ordinary user, a fresh clone, an empty Maven cache on a fast mirror | The tutorial's answer after the kill came at 25 s, and at 36 s in a second trial, mostly for the build. The demo took 55 s. |
 | Three copies of the service file under systemd, in a container, with TLS | A killed node came back with its log intact. A drained one stayed down. |
 | The archive in a folder with a space in its name, and a clone | Both passed the main job on a million edges. The project from `new` built, and Maven found the sources and Javadoc. |
 | A backup of 3 million edges under 6,700 updates a second, from 12 partitions into 7 | 2.3 s to take and 5.6 s to restore. Its 49,892 changed edges were exactly those of its run, and 400 routes matched Dijkstra. |
