@@ -29,6 +29,9 @@ final class Leader {
   /** Long enough for a connection that was only reset to open again. */
   private static final int RECONNECT_MILLIS = 100;
 
+  /** A restarted node's log catches up at once, but its state takes seconds to load. */
+  private static final int LOADING_MILLIS = 5000;
+
   private static final int MAX_BATCH_BYTES = 512 << 10;
   private static final int ENTRY_OVERHEAD_BYTES = 32;
 
@@ -208,6 +211,15 @@ final class Leader {
     Progress follower = find(node);
     if (follower != null && node != raft.self) {
       follower.probeDue = true;
+    }
+  }
+
+  void found(int node) {
+    probe(node);
+    Progress member = find(node);
+    if (member != null) {
+      member.recentReturns++;
+      environment.schedule(LOADING_MILLIS, () -> member.recentReturns--);
     }
   }
 

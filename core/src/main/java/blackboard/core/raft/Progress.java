@@ -32,6 +32,9 @@ final class Progress extends Seat {
   /** How many ticks in a row the member has owed an answer and given none. */
   int silentTicks;
 
+  /** How often it has come back so lately that it may still be loading its state. */
+  int recentReturns;
+
   Progress(int node, long nextIndex) {
     super(node);
     this.nextIndex = nextIndex;

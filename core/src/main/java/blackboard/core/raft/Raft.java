@@ -289,7 +289,7 @@ public final class Raft {
   /** A node is reachable again. */
   public void peerFound(int node) {
     if (leader != null) {
-      leader.probe(node);
+      leader.found(node);
     } else {
       elections.voterAppeared(node);
     }

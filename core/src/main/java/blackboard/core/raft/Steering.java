@@ -2,6 +2,7 @@ package blackboard.core.raft;
 
 import blackboard.core.raft.Members.Member;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -97,9 +98,13 @@ final class Steering {
     return Seat.quorumValue(rest, other -> leader.isCurrent(other) ? 1 : 0) == 1;
   }
 
-  /** To the voter of longest standing: a newcomer may still be loading its copy. */
+  /**
+   * To the voter of longest standing: one that is new or has just returned may still be loading.
+   */
   private void handOver() {
-    for (int node : current.voters()) {
+    List<Integer> voters = new ArrayList<>(current.voters());
+    voters.sort(Comparator.comparing(node -> progress(node).recentReturns > 0));
+    for (int node : voters) {
       if (target.contains(node) && leader.handOver(node)) {
         return;
       }

@@ -158,6 +158,14 @@ class RaftTest {
   }
 
   @Test
+  void aLeaderThatLeavesPassesOverAVoterThatHasJustReturned() {
+    first.raft.peerFound(2);
+    first.raft.place(1, List.of(2, 3));
+    stage.talk(1, 2, 3);
+    assertThat(stage.node(3).raft.isEstablished()).isTrue();
+  }
+
+  @Test
   void aLeaderWithAnOldMapDoesNotUndoAMove() {
     stage.join(4);
     stage.node(2).raft.place(1, List.of(1, 2, 3));
