@@ -70,3 +70,13 @@ order. Each figure is the worst p99 of any 10 s, and each run checked 204 answer
 Run 3 showed two nodes leading before they had loaded their copies. After a kill, the election can go to a replica
 that is about to leave, and it handed over to the last node in its target, which could be the newcomer. It now picks
 the voter of longest standing. Whether the remaining 1.2 s is only nine cold JVMs on ten cores was not looked into.
+
+## A node that returns
+
+Later, two of four runs with kills had acknowledgements stand still for 2 s, and freshness reach 2.3 and 3.4 s. Both were first
+put down to something else: two kills close together, and other work on the machine. But each began in the second in which a killed
+node started serving again. Reading the code gave the likely cause, which no trace confirmed. A leader that must leave hands over to
+the voter of longest standing, and a restarted node's log is current seconds before its state has loaded.
+
+Making the leader wait 5 s for such a node failed ten of `HostTest`'s storms, whose moves then ended late. Now it only comes last in
+the order.

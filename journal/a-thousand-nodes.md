@@ -48,3 +48,21 @@ The 50-million-edge graph puts 8 MB on the median node and 16 MB on the one with
 44 MB heap the last write of the load was refused as full; the least default became 58 MB.
 That was still too little under traffic: in the 10-minute run, 800 of 600,000 updates were refused as
 full. Placement counted replicas and weighed work, but not bytes. [Both have changed since](thirty-machines.md#one-machine).
+
+## The last refusals
+
+With 44 MB, 20 updates were still refused. 100 such nodes on 5 million edges did not repeat that, but on 8 million the load itself
+was refused. A histogram of a node that held 11 MB of tuples showed 20 MB "live", and 1.9 MB of it was filler: the serial collector leaves
+up to a twentieth of the old generation dead to save moving it. The limit was also three quarters of the old generation, 27 MB, while
+placement was told three quarters of the heap, 32.
+
+| Heap, young | Limit | Edges on 100 nodes | Outcome | Most resident |
+|---|--:|--:|---|--:|
+| 44, 7 | 27, with filler | 5 million | passed | 107 |
+| the same | | 8 million | load refused | |
+| 44, 7 | 27 | 8 million | load refused | |
+| 44, 7 | 32 | 8 million | passed | 114 |
+| 42, 5 | 31 | 8 million | load refused | |
+| **41, 5** | 30 | 7 million | none refused | 109 |
+
+A heap that may be filled further is also touched further, so half of the gain went to keeping a node within 110 MB.

@@ -32,8 +32,8 @@ drains a space for an upgrade. One mechanism does all three.
 
 The proof assumes that an idle partition wakes only by a message. Four things break that:
 
-- **Clients' writes.** In runs they wait in the inbox. Otherwise `await` opens a new version first, and counts
-  only reports from it.
+- **Clients' writes.** In runs they wait in the inbox. Otherwise `await` counts only
+  [reports made after it began](#an-await-asks-a-question).
 - **Timers, lease expiry, takes and retries of parked tasks.** In runs they all happen as a run is admitted.
 - **A new leader trying its blocked triggers again.** Those attempts cannot fire, since the state is the one
   reported. But their reservations can straddle the end of the run, and a row lent before the next run's
@@ -54,3 +54,23 @@ The tree has a second level only above 33 partitions, which 1% of seeds have. So
 parent and exaggerated pacing, and passed.
 
 Skipping the entry that opens a run was not tried. Every replica would need another way to learn that its state is that version.
+
+## An await asks a question
+
+In a free-running space, `await` first opened a new version, since a report from that version must hold every earlier write. That
+cost each partition a synced entry. On 1,000 nodes a new `await` took 117 ms, against a goal of 100, and one that was already waiting
+was once 148 ms late, probably because the client renews its call every few seconds.
+
+| Option | Outcome |
+|---|---|
+| Count the reports at hand | Wrong: a write wakes a partition that has reported quiet. |
+| Ask down the tree, and take any leader's word | Wrong: a deposed leader lacks the writes that its successor acknowledged. |
+| Leases for leaders | Not built. No other promise trusts a clock. |
+| **A numbered question, answered after a quorum confirms the leader** | 37 ms, at worst 72. A waiting `await` was never later than a read of the last commit, in 51 tries. |
+
+The number includes the term of partition 0, so no two leaders ask the same. Only one question is out at a time, or a stream of
+awaits would keep any from being answered. Spaces that work in runs are unchanged.
+
+Both wrong options were planted, and **the random simulator found neither**: 1,500 and 3,000 seeds passed. It checks an ending by the
+scan that follows, and a few hops are probably over before that scan has its snapshot. An actor that awaited twice with a write
+between did not help, and was dropped. Two scripts in `ManyPartitionsTest` do fail, one for each.

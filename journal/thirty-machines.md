@@ -53,3 +53,40 @@ run's last.
 At 400,000 a second on 4 machines, 2.8 million of 6.5 million updates got no reply, while the nodes used 2.2 cores. The service shared
 a machine with the driver there, and the cause was not found. A run at 800,000 on 16 machines was abandoned, with one thread of the
 driver busy and the cluster idle.
+
+## A machine dies
+
+A destroyed machine delayed updates by 4.7 and 8.1 s, though its groups elect in 1.2 s. A link that only carries posts beats a fifth as
+often and is given up after 3 s, and a run waits for every dead relay that it meets. The simulator showed the same: with 3 of 100 nodes
+losing power, the slowest run took 3.5 to 3.7 s, where a quiet one took 0.55.
+
+| Option | Outcome |
+|---|---|
+| Beat at the full rate on links in use | Not built. Under relay all are in use, and that load had stalled the cluster before. |
+| Tell every node of a death | Not built. One false alarm would open a thousand links. |
+| Give links up sooner | Not built. Giving up drops messages and starts elections. |
+| **Route round a link whose beat is half a second late** | 1.9 to 2.7 s in the simulator. On the machines 3.6, 3.5, 2.6 and 4.4 s. |
+
+A wrong doubt only sends a post by the other corner. The gain on real machines was smaller than hoped, and there are further delays of up
+to 1.8 s until the map marks the nodes down, 15 s later. The likely cause is that a node with no link to a dead one learns of the death
+only by trying. That was not confirmed.
+
+The first of the two runs stood still for 36 s, through a mistake in its schedule. Three nodes were killed 34 s after the machine, and
+rebuilding starts after 45 s, so two partitions had lost two replicas. Starting the killed nodes ended it, and no answer was wrong. Its
+freshness p99 was 31 s. The second run kept 68 s between faults.
+
+In both, lookups had a p99 of 21 ms, where an earlier run had 2.9. It fell to 5 ms while runs stood still. The driver had its own
+machine, so lookups shared the service's tunnel with the calls to 1,000 partitions that follow each run. A trial with the driver beside
+the service was spoilt by the driver's own pauses, so this is a guess.
+
+## Scans under load
+
+A scan of 100,000 counters under full relay took 9 to 30 s, and a new client's first failed as expired.
+
+| Cause | Change | After it |
+|---|---|---|
+| A first page pinned nothing, and pins had half a second to reach 1,000 nodes. | Any read that lasts 300 ms pins its version. | None failed. |
+| Each page widened its window from one partition again. | It starts as wide as the last. | 0.2 to 1 s a page; 9 to 17 s in all. |
+| A fresh version took 5 to 13 s. It closes only once the slowest partition has taken in its queue. | Chunks of an older version are taken in ahead of their turn, up to a quarter of a queue. | 2 to 6.5 s; 6 to 13 s in all. |
+
+The last row's two sets of figures are not alike: the first came during churn, and the second from 934 nodes without it.

@@ -146,9 +146,11 @@ seeds in 30,000 drained both nodes that a newcomer had been told to join before 
 mistake, and the simulated operator now gives it other addresses.
 
 Letting some removed nodes come back, which the manual forbids, broke no promise. Two seeds in some 80,000 stalled: one
-survivor had been told and ignored the node, another had lost the word in a crash and needed its vote. Taking a node back
-would be one more rule in elections, for a forbidden case. The command says to stop it and run again, and the simulated
-operator does so after 20 s.
+survivor had been told and ignored the node, another had lost the word in a crash and needed its vote. At first the command
+told the operator to stop the node and run it again. But a machine that was given up can boot by itself, so a survivor without a
+leader now takes the node back, if its message shows that the group has overwritten nothing that the node holds. The other
+option, making every survivor ignore it, would throw away the best log just when it had turned up. The simulated operator no
+longer stops such a node.
 
 One plain seed reported a timer as enabled at the finish. A handover had set the partition's clock back during the
 checker's wait, as the manual says it may. The checker now repeats a wait in which a leader changed.
