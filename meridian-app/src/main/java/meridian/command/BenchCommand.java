@@ -4,6 +4,8 @@ import blackboard.client.Blackboard;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -130,6 +132,12 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Answers to check; 0 lets several drivers run. Default: ${DEFAULT-VALUE}.")
   private long checks = 3000;
 
+  @Option(
+      names = "--start-at",
+      paramLabel = "TIME",
+      description = "Wait until then, such as 2027-01-06T07:00:00Z, to start with other drivers.")
+  private @Nullable Instant startAt;
+
   @Option(names = "--reset", description = "Undo earlier traffic first.")
   private boolean reset;
 
@@ -160,11 +168,13 @@ public final class BenchCommand implements Callable<Integer> {
       Meter first = meter.get();
       Graph graph = graphs.read(file, progress);
       Heap.prepare(graph.edgeCount() * 30L + Collections.max(rates) * seconds * 20);
+      Workload workload = Workload.of(graph, seed);
+      awaitStart();
       Bench bench = null;
       for (Plan plan : plans) {
         bench =
             bench == null
-                ? new Bench(graph, Workload.of(graph, seed), services, plan, first, progress)
+                ? new Bench(graph, workload, services, plan, first, progress)
                 : bench.next(plan, meter.get());
         reports.add(bench.run(local));
         print(reports.getLast());
@@ -174,6 +184,17 @@ public final class BenchCommand implements Callable<Integer> {
       return 1;
     }
     return reports.stream().allMatch(Report::passed) ? 0 : MISSED_LIMIT;
+  }
+
+  private void awaitStart() throws InterruptedException {
+    if (startAt != null) {
+      Duration left = Duration.between(Instant.now(), startAt);
+      if (left.isNegative()) {
+        throw new BadInputException(
+            "this driver was ready %d s after --start-at".formatted(-left.toSeconds()));
+      }
+      Thread.sleep(left);
+    }
   }
 
   private void print(Report report) {
