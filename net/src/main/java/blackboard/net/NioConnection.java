@@ -272,6 +272,7 @@ final class NioConnection implements Network.Connection {
           flushSoon();
         }
         receivedBytes += input.position();
+        network.polling.read(input.position());
         boolean more = !input.hasRemaining();
         deliver(input.flip());
         if (!more) {

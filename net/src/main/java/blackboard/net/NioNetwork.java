@@ -66,6 +66,7 @@ public final class NioNetwork implements Network, AutoCloseable {
 
   // The lock guards all that follows, and the connections.
   private final ReentrantLock lock = new ReentrantLock();
+  final Polling polling = new Polling();
   private final Queue<Timer> timers = new PriorityQueue<>();
   private final Queue<Runnable> endOfTurn = new ArrayDeque<>();
   private final Queue<NioConnection> unflushed = new ArrayDeque<>();
@@ -156,6 +157,11 @@ public final class NioNetwork implements Network, AutoCloseable {
   @Override
   public long nanos() {
     return System.nanoTime();
+  }
+
+  /** Lets the loop spend a core on {@link Polling}. Call it on the loop thread. */
+  public void allowPolling() {
+    polling.allow();
   }
 
   /** Whether the caller is the loop, which must not block. */
@@ -326,11 +332,14 @@ public final class NioNetwork implements Network, AutoCloseable {
     if (!running) {
       return false;
     }
+    long startNanos = nanos();
+    if (polling.pays() && poll(startNanos + Polling.MOST_NANOS)) {
+      return true;
+    }
     keysChanged = false;
     // A job added after this is seen to need a wake-up; one added before it is seen below.
     asleep.set(true);
-    Timer next = timers.peek();
-    long waitNanos = next == null ? Long.MAX_VALUE : next.dueNanos() - nanos();
+    long waitNanos = nanosToTimer();
     if (waitNanos <= 0 || !jobs.isEmpty()) {
       asleep.set(false);
       selector.selectNow(readyKeys::add);
@@ -345,7 +354,29 @@ public final class NioNetwork implements Network, AutoCloseable {
     }
     // A stand-in may have set it again meanwhile.
     asleep.setRelease(false);
+    polling.slept(nanos() - startNanos);
     return running;
+  }
+
+  /** Returns whether there is something to do before a deadline. */
+  private boolean poll(long endNanos) throws IOException {
+    while (selector.selectNow(readyKeys::add) == 0 && jobs.isEmpty() && nanosToTimer() > 0) {
+      if (nanos() - endNanos > 0) {
+        return false;
+      }
+      yieldCore();
+    }
+    return true;
+  }
+
+  @SuppressWarnings("ThreadPriorityCheck") // Any thread with real work should have the core.
+  private static void yieldCore() {
+    Thread.yield();
+  }
+
+  private long nanosToTimer() {
+    Timer next = timers.peek();
+    return next == null ? Long.MAX_VALUE : next.dueNanos() - nanos();
   }
 
   private void ready(SelectionKey key) {

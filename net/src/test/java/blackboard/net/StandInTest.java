@@ -18,6 +18,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Turns that another thread takes while the loop's own sleeps. */
 @Timeout(60)
@@ -63,8 +65,12 @@ class StandInTest {
     assertThat(ran).isFalse();
   }
 
-  @Test
-  void jobsOfManyThreadsRunOneAtATimeAndNoneIsForgotten() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void jobsOfManyThreadsRunOneAtATimeAndNoneIsForgotten(boolean polls) {
+    if (polls) {
+      network.execute(network::allowPolling);
+    }
     IntStream.range(0, 4)
         .mapToObj(_ -> CompletableFuture.runAsync(this::countUp, job -> new Thread(job).start()))
         .toList()

@@ -64,6 +64,9 @@ public final class RunningNode implements AutoCloseable {
     }
   }
 
+  /** With fewer, the loop's core cannot be spared. */
+  private static final int CORES_TO_POLL = 4;
+
   private static final long HEAP_CHECK_MILLIS = 1000;
 
   /** Below either of these, a node keeps a short log in small segments. */
@@ -159,6 +162,9 @@ public final class RunningNode implements AutoCloseable {
   }
 
   private void open() {
+    if (settings.cores() >= CORES_TO_POLL) {
+      network.allowPolling();
+    }
     long heapBytes = settings.heapBytes();
     RandomGenerator random = new SplittableRandom(freshSeed());
     boolean large = heapBytes >= LARGE_HEAP_BYTES && disk.freeBytes() >= LARGE_DISK_BYTES;
