@@ -26,6 +26,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Replicas that may have forgotten](the-restart-rule.md)
 - [Noticing failure without heartbeats in every group](liveness-by-pairs-of-nodes.md)
 - [Running partitions beside one loop thread](machines-as-actors.md)
+- [A lone hop is a sync and its wake-ups](a-lone-hop.md)
 - [One log for all groups, and a witness outside it](one-log-and-a-witness.md)
 - [Which JVM a node gets](jvm-flags.md)
 - [Flat memory and disk, and a node that comes back](flat-memory-and-disk.md)

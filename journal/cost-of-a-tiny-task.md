@@ -61,6 +61,14 @@ expected twice that gain. The simulator's random programs had only a slot with a
 Even then 1,500 seeds passed with both stores before a loan taken out, since a batch takes its letters first; `EngineTest`
 catches that.
 
+**9. A hot partition that changed cores, and code compiled again.** A profile by thread showed the hot partition's turns
+spread over all four workers of its node (3.8, 3.5, 2.8 and 2.5 s of an 8 s run). It went to the back of the queue whenever
+any job waited, and left its cache behind. Now it keeps its thread unless another job has waited 2 ms (f7ec2df), and one
+worker had 8.3 s of an 11 s run. Twelve runs each, alternately, gave a median of 4.25 million against 3.76, but ranges of 2.8
+to 5.2 and 3.0 to 5.2, so the gain is not proved. Each new space also loaded its program's classes again, and the first
+million tasks paid for compiling them: 313 ns a task in the harness, against 255 later. Spaces and revisions with the same
+jar now share classes, unless those could hold state (66d19da).
+
 ## Tried and dropped
 
 | Idea | Result |
@@ -75,8 +83,7 @@ catches that.
 ## Where it stops
 
 At 39402e0, with the peers' own sizes, relay ran 11.7 to 13.1 times as fast as Kafka Streams in the same runs, and hot 6.3
-to 7.3 times. A lone hop took 0.53 to 0.63 of PostgreSQL's time. It is a sync of about 0.2 ms and seven wake-ups; the
-spinning above would about reach a half, and we chose the idle cores instead.
+to 7.3 times. A lone hop took 0.53 to 0.63 of PostgreSQL's time. [Its own entry](a-lone-hop.md) follows it from there.
 
 Hot puts 58% of all tasks on one thread, which is busy 99% of the time. Ten times Kafka Streams leaves it about 280 ns a
 task, and it takes about 370. Its profile in the harness, before step 8:
@@ -97,7 +104,7 @@ save up to a quarter. It would be the engine written twice, and would reach the 
 
 ## Not tried
 
-Logging inputs instead of effects, merging at the sender and sending before the commit. The log is 11 bytes a task, relay's
+Logging inputs instead of effects, and merging at the sender. The log is 11 bytes a task, relay's
 tokens cannot be merged, and no profile pointed at them.
 
 ## Wrong guesses
