@@ -33,6 +33,11 @@ public class Dijkstra {
   int[] first, last, heads, loaded, weights;
   final Map<Integer, Map<Integer, Integer>> added = new HashMap<>();
   long[] best;
+  // The run of the rows that come, each edge's last run, and the rows whose run was before that.
+  long run;
+  long[] runs;
+  final Map<List<Integer>, Long> addedRuns = new HashMap<>();
+  final List<List<Long>> setbacks = new ArrayList<>();
 
   void main(String[] args) throws IOException {
     load(Path.of(args[0]));
@@ -41,6 +46,8 @@ public class Dijkstra {
       if (Character.isDigit(line.charAt(0))) {
         String[] row = line.split(",");
         apply(Integer.parseInt(row[0]), Integer.parseInt(row[1]), row[2]);
+      } else if (line.startsWith("run ")) {
+        run = Long.parseLong(line.substring(4));
       } else {
         IO.println(answer(line.split(" ", -1)));
       }
@@ -54,6 +61,7 @@ public class Dijkstra {
       case "edges" -> edges(_ -> true);
       case "spokes" -> spokes();
       case "changes" -> changes();
+      case "setbacks" -> setbacks;
       case "length" -> length(numbers(words[1]));
       case "times" -> times(numbers(words[1]), numbers(words[2]), Long.parseLong(words[3]));
       default -> throw new IllegalArgumentException(words[0]);
@@ -83,6 +91,7 @@ public class Dijkstra {
     }
     arrange(tails, ends);
     weights = loaded.clone();
+    runs = new long[loaded.length];
     best = new long[vertices + 1];
     Arrays.fill(best, Long.MAX_VALUE);
   }
@@ -122,9 +131,14 @@ public class Dijkstra {
           case "reset" -> edge < 0 ? CLOSED : loaded[edge];
           default -> Integer.parseInt(word);
         };
+    if (run < (edge >= 0 ? runs[edge] : addedRuns.getOrDefault(List.of(tail, head), 0L))) {
+      setbacks.add(List.of((long) tail, (long) head, run));
+    }
     if (edge >= 0) {
       weights[edge] = weight;
+      runs[edge] = run;
     } else {
+      addedRuns.put(List.of(tail, head), run);
       added.computeIfAbsent(tail, _ -> new HashMap<>()).put(head, weight);
     }
   }

@@ -26,8 +26,8 @@ class Graph:
         print(*words, file=self.process.stdin, flush=True)
         return json.loads(self.process.stdout.readline())
 
-    def apply(self, rows):
-        self.process.stdin.write(as_csv(rows))
+    def apply(self, run, rows):
+        self.process.stdin.write(f"run {run}\n{as_csv(rows)}")
 
     def times(self, sources, limit=None, targets=()):
         """The time to each target within the limit; with no targets, to every vertex within it."""

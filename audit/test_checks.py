@@ -286,6 +286,12 @@ def an_edge_ends_with_another_weight(record):
     record["rush.changes"][0]["got"]["rows"][0][2] = 1
 
 
+@breaks("rush-traffic")
+def a_row_overtakes_an_earlier_one(record):
+    for write in record["rush.traffic"]:
+        write["got"]["runs"] = [(10**6 - run, mask) for run, mask in write["got"]["runs"]]
+
+
 @breaks("rush-rate")
 def updates_are_slow_between_faults(record):
     for write in record["rush.traffic"][::2]:

@@ -8,8 +8,8 @@ from collections import deque
 from checks.verdict import Highest, Verdict, answered
 from graph import Graph, parse_origins
 
-# One Dijkstra.java is started for so many bytes of graph, and each holds all of it.
-BYTES_A_WORKER, MOST_WORKERS = 4 << 20, 8
+# One Dijkstra.java is started for so many bytes of graph or answers, and each holds all the graph.
+BYTES_A_WORKER, ANSWERS_A_WORKER, MOST_WORKERS = 4 << 20, 5000, 8
 
 
 def check(record, folder):
@@ -48,7 +48,7 @@ def exactness(verdict, folder, rows, origins, answers):
     """Lists of rows, and the origins, come with their runs, and in that order."""
     answers = sorted(answers, key=lambda answer: answer["got"]["run"])
     workers = 1 + (folder / "graph.gr").stat().st_size // BYTES_A_WORKER
-    workers = min(workers, MOST_WORKERS, os.cpu_count())
+    workers = min(workers + len(answers) // ANSWERS_A_WORKER, MOST_WORKERS, os.cpu_count())
     shares = [(folder, rows, origins, answers[n::workers]) for n in range(workers)]
     # With the handler that it would inherit, a worker can hang when the pool ends.
     plain_end = signal.signal, (signal.SIGTERM, signal.SIG_DFL)
@@ -75,7 +75,7 @@ def judge_all(graph, rows, origins, answers):
     for answer in answers:
         got = answer["got"]
         while coming and coming[0] <= got["run"]:
-            graph.apply(coming[1])
+            graph.apply(*coming)
             coming = next(rows, None)
         while origins and origins[0][0] <= got["run"]:
             graph.origins |= parse_origins(origins.popleft()[1].splitlines())
@@ -136,19 +136,17 @@ def traffic(record, folder, rows):
 
 def final_state(verdict, folder, batches, record, prefix):
     """Each edge's rows come in the order in which they were sent. Gives the count of vertices."""
-    last, count = {}, 0
+    count = 0
     with Graph(folder) as graph:
         for run, rows in batches:
-            for tail, head, _ in rows:
-                if run < last.get(edge := tail << 32 | head, 0):
-                    verdict.require(False, f"{tail},{head} went back to run {run}")
-                last[edge] = run
-            graph.apply(rows)
+            graph.apply(run, rows)
             count += len(rows)
+        for tail, head, run in graph.ask("setbacks"):
+            verdict.require(False, f"{tail},{head} went back to run {run}")
         changed = [(*edge, weight) for edge, weight in graph.weights("changes").items()]
         listed = [tuple(row) for page in record[f"{prefix}.changes"] for row in page["got"]["rows"]]
         # An added edge that has been closed again may be listed or not.
-        graph.apply([(*row[:2], "reset") for row in listed if row[2] == "closed"])
+        graph.apply(0, [(*row[:2], "reset") for row in listed if row[2] == "closed"])
         listed = [r for r in listed if r[2] != "closed" or graph.length(list(r[:2])) is not None]
     verdict.same(changed, listed, "changed edges at the end")
     for status in record[f"{prefix}.status"]:

@@ -17,7 +17,7 @@ NODES = 5
 SLOTS = NODES + 1
 SERVICES = {f"{graph}-{n}": f"audit-{graph}" for n in (1, 2) for graph in ("roads", "rush")}
 PORTS = 3 * SLOTS + len(SERVICES)
-JAVA_OPTIONS = "-Xms128m -Xmx{}m -XX:ActiveProcessorCount=4"
+JAVA_OPTIONS = "-Xms128m -Xmx{}m -XX:ActiveProcessorCount={}"
 LEAST_HEAP_MB, EDGES_A_MB = 700, 4000
 
 
@@ -76,7 +76,8 @@ class Cluster:
 
     def launch(self, name, *words):
         heap = LEAST_HEAP_MB if name.startswith("roads") else self.heap_mb
-        environment = os.environ | {"BLACKBOARD_JAVA_OPTS": JAVA_OPTIONS.format(heap)}
+        cores = 8 if name.startswith("rush") else 4
+        environment = os.environ | {"BLACKBOARD_JAVA_OPTS": JAVA_OPTIONS.format(heap, cores)}
         with open(self.folder / f"{name}.log", "a") as log:
             print(f"--- started at {now():.3f}", file=log, flush=True)
             self.running[name] = subprocess.Popen(

@@ -1,5 +1,6 @@
 """The network between the nodes: a proxy at each one's advertised address, which can hold bytes."""
 
+import multiprocessing
 import os
 import socket
 import struct
@@ -13,28 +14,50 @@ LOOPBACK = "127.0.0.1"
 
 
 class Network:
+    """Each proxy is a process, since one Python process cannot carry all the nodes' traffic."""
+
     def __init__(self, processes):
         """processes() gives the pid of each running process that can be cut off, by its name."""
-        self.processes = processes
-        self.cuts = frozenset()
-        self.search = threading.Lock()
-        self.owners, self.searched_at = {}, 0
+        self.processes, self.pipes = processes, []
 
     def cut(self, pairs):
         """From now on nothing passes from the first of a pair to the second."""
-        self.cuts = frozenset(pairs)
+        for pipe in self.pipes:
+            pipe.send((self.processes(), frozenset(pairs)))
+        for pipe in self.pipes:
+            pipe.recv()
 
     def heal(self):
-        self.cuts = frozenset()
+        self.cut([])
 
     def expose(self, name, port, real_port):
-        listener = socket.create_server((LOOPBACK, port), backlog=256)
+        ours, theirs = multiprocessing.Pipe()
+        self.pipes.append(ours)
 
+        def serve():
+            ours.close()
+            with suppress(EOFError, KeyboardInterrupt):
+                Proxy().serve(listener, theirs, name, real_port)
+
+        with socket.create_server((LOOPBACK, port), backlog=256) as listener, theirs:
+            multiprocessing.get_context("fork").Process(target=serve, daemon=True).start()
+
+
+class Proxy:
+    def __init__(self):
+        self.pids, self.cuts = {}, frozenset()
+        self.search = threading.Lock()
+        self.owners, self.searched_at = {}, 0
+
+    def serve(self, listener, orders, name, real_port):
         def accept():
             while True:
                 spawn(self.carry, listener.accept()[0], name, real_port)
 
         spawn(accept)
+        while True:
+            self.pids, self.cuts = orders.recv()
+            orders.send("done")
 
     def carry(self, near, target, real_port):
         # Finding the owner is slow enough to make a greeting late, so it is left until a cut.
@@ -78,7 +101,7 @@ class Network:
         with self.search:
             if link not in self.owners and self.searched_at < asked_at:
                 self.searched_at = time.monotonic()
-                processes = self.processes().items()
+                processes = self.pids.items()
                 self.owners = {file: name for name, pid in processes for file in open_files(pid)}
             return self.owners.get(link)
 
