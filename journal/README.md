@@ -51,6 +51,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [A generated country that does not flatter the index](generated-roads.md)
 - [What limited the main job, one thing after another](main-job-bottlenecks.md)
 - [Full load from the first second](the-first-minute.md)
+- [The cost of a lookup](the-cost-of-a-lookup.md)
 
 ## Checking and measuring
 
