@@ -47,8 +47,9 @@ it all the time, and the page must work without a control leader. Instead the pa
 |---|--:|--:|
 | 150 idle nodes | 40 to 140 ms | 60 ms |
 | 120 nodes that saturate 16 cores | 0.3 to 1.2 s | 0.2 to 1.3 s |
+| 1,000 nodes on one machine, under Meridian's traffic | 0.3 to 0.5 s; 1.8 s the first time | 0.2 to 0.4 s; 0.8 s the first time |
 
-An open page added 1 MB to the heap of the node that served it, among 150.
+On 1,000 nodes the map had arrived 1.0 s after the page was opened, and all the figures after 3.7 s. An open page added 1 MB to the heap of the node that served it, among 150.
 
 Two things misled at that size. Hot keys were ranked by their share of a partition's tasks, so a partition that had run seven tasks
 came first; they are now ranked by tasks. Partitions that did not answer counted as empty, which looked like lost data; the page
