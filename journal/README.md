@@ -37,7 +37,8 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Placing by size, without fighting the other balances](placing-by-size.md)
 - [Why a joining node slowed everything, and it was not the disk](a-node-that-joins.md)
 - [What broke on the way to 1,000 nodes](a-thousand-nodes.md)
-- [What broke on thirty machines, and why Meridian gains nothing from 64](thirty-machines.md)
+- [What broke on thirty machines, and why Meridian gained nothing from 64](thirty-machines.md)
+- [Meridian on 4, 16 and 64 machines: twice a step, not three times](meridian-on-many-machines.md)
 - [Retrying calls safely, in order, without piling up](retrying-calls-safely.md)
 - [Searching by a field without holding up tasks](searching-by-field.md)
 - [Why a command takes a third of a second](starting-a-command.md)

@@ -1,4 +1,4 @@
-# What broke on thirty machines, and why Meridian gains nothing from 64
+# What broke on thirty machines, and why Meridian gained nothing from 64
 
 1,000 nodes ran on 30 virtual machines of 8 cores, with the small nodes' JVM settings and a 434 MB heap. One machine had hidden
 most of what follows, because it has no TLS and only one host.
@@ -89,4 +89,4 @@ A scan of 100,000 counters under full relay took 9 to 30 s, and a new client's f
 | Each page widened its window from one partition again. | It starts as wide as the last. | 0.2 to 1 s a page; 9 to 17 s in all. |
 | A fresh version took 5 to 13 s. It closes only once the slowest partition has taken in its queue. | Chunks of an older version are taken in ahead of their turn, up to a quarter of a queue. | 2 to 6.5 s; 6 to 13 s in all. |
 
-The last row's two sets of figures are not alike: the first came during churn, and the second from 934 nodes without it.
+The last row's two sets of figures are not alike: the first came during churn, and the second from 934 nodes without it. [A later entry](meridian-on-many-machines.md) has the cause, and what came next.
