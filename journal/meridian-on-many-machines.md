@@ -29,7 +29,7 @@ took 1.6 million, and the excess got 429.
 | Throughput fell as minutes passed. The collector took 29% of a node, puts 12% and rule bodies 3%. | Append keyed replies to a log, with an index at the leader only | The collector takes 19%. Overloaded, 4 machines saved 0.68 to 0.82 million a second before and 0.86 to 0.96 after, though on different machines. | Yes |
 | A service's step at 50,000 a second a machine was 44 ms on 4 machines and 173 on 16: it fetched every change | Drop changing rows that nobody reads | 91 ms on 16, where lookups' p99 rose from 6 to 52 ms. Still 350 ms on 64 at a million a second. | Yes |
 | The busiest partition took 1.7, 3.2 and 4.6 times the mean of the rows, at the three sizes | Deal subtrees an eighth as large | 1.3, 2.6 and 2.5 times, for 6 to 11% more writes and a stage of 40 to 150 ms. On 16 machines, p99 was 1,376 against 1,622 ms at 800,000, and no better at 400,000. | For 16 or more partitions with few subtrees each |
-| The first run after a load was five times slower | Trial traffic grows with the partitions | Up to 2.7 times, at higher rates than before, so not a clean comparison | Yes |
+| The first run after a load was five times slower | Trial traffic grows with the partitions | Up to 2.6 times, at higher rates than before, so not a clean comparison | Yes |
 | The 3 s bound on the backlog left 64 machines little beyond a run's fixed cost | `serve --max-lag 10` | 4.7 to 5.2 million against 3.0; on 4 machines, 0.9 against 0.8 | As an option |
 | Relay's tokens were written 50,000 at a time, whatever the size | Writes grow with the partitions | Short runs gained 3.2 times on the last step, against 2.8. But 64 machines did 37 million both times, and it was 16 that were slower. | Yes |
 
@@ -66,5 +66,5 @@ None of these was built.
    order across requests, and every pair of partitions a chunk in each run.
 3. **Services that follow only a region.** Each now hears of every changed key.
 
-Even then a freshness of 1 s would not scale. At 200,000 a second, 64 machines spend 280 ms of each run in the upper cells and 110 in the service.
+Even then a freshness of 1 s would not scale. At 200,000 a second, 64 machines spend 290 ms of each run in the upper cells and 110 in the service.
 Freshness is two runs and a step, which leaves a first stage about 160 ms.
