@@ -80,3 +80,14 @@ the voter of longest standing, and a restarted node's log is current seconds bef
 
 Making the leader wait 5 s for such a node failed ten of `HostTest`'s storms, whose moves then ended late. Now it only comes last in
 the order.
+
+| Run | Build | Worst freshness, ms | |
+|---|---|--:|---|
+| One machine | before | 602 | |
+| Twelve machines | before | 2,310 | From the second in which node 2 returned. |
+| Twelve machines | before | 684 | With the kills further apart. |
+| One machine | before | 3,424 | From the second in which node 1 returned. Other work also held lookups at 131 ms. |
+| One machine | waiting 5 s | 840 | |
+| One machine | last in the order | 1,114 | Acknowledgements took at most 276 ms. |
+
+Two runs without the stall are weak evidence, since half of those before had none.

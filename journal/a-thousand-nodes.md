@@ -66,3 +66,7 @@ placement was told three quarters of the heap, 32.
 | **41, 5** | 30 | 7 million | none refused | 109 |
 
 A heap that may be filled further is also touched further, so half of the gain went to keeping a node within 110 MB.
+
+On 1,000 nodes, none of 600,000 updates was then refused. But the run was slower than the one before: freshness p99 1.8 s against 1.13,
+the load 192 s against 137, and 27 busy cores against 23. The smaller young generation is one suspect, but much else had changed, and
+there was no second run to tell. The node that served the dashboard reached 123 MB; the next reached 108.
