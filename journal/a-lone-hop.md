@@ -32,6 +32,8 @@ A safe form must undo a committed entry whose cause was lost with its leader, or
 another group's has committed. Either ties groups together that now fail apart. We did not think three or four times on one
 token worth that.
 
+With both, a hop took 0.50, 0.47 and 0.54 ms against 0.69, 0.71 and 0.65 for 0.1.0, which is 0.40 to 0.44 of PostgreSQL's in the same runs.
+
 ## What went wrong
 
 We first measured polling, the compiler's flag and the spike as gaining nothing, and dropped them. The options had been given

@@ -69,4 +69,5 @@ A heap that may be filled further is also touched further, so half of the gain w
 
 On 1,000 nodes, none of 600,000 updates was then refused. But the run was slower than the one before: freshness p99 1.8 s against 1.13,
 the load 192 s against 137, and 27 busy cores against 23. The smaller young generation is one suspect, but much else had changed, and
-there was no second run to tell. The node that served the dashboard reached 123 MB; the next reached 108.
+there was no second run to tell. By mistake the outside check ran beside it from the fifth minute on, but the first half minute was already
+at 0.9 to 1.3 s. The node that served the dashboard reached 123 MB; the next reached 108.

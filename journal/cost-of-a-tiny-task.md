@@ -85,6 +85,8 @@ jar now share classes, unless those could hold state (66d19da).
 At 39402e0, with the peers' own sizes, relay ran 11.7 to 13.1 times as fast as Kafka Streams in the same runs, and hot 6.3
 to 7.3 times. A lone hop took 0.53 to 0.63 of PostgreSQL's time. [Its own entry](a-lone-hop.md) follows it from there.
 
+After step 9, at 104f1d7, hot was 6.4 to 7.1 times Kafka Streams: 3.9, 4.1 and 4.0 million against 4.1, 3.5 and 3.4 before it.
+
 Hot puts 58% of all tasks on one thread, which is busy 99% of the time. Ten times Kafka Streams leaves it about 280 ns a
 task, and it takes about 370. Its profile in the harness, before step 8:
 
