@@ -42,6 +42,10 @@ final class Survey extends Interpreter {
   private final long[] rewrittenBytes = new long[LEVELS];
   private final long[] changedBytes = new long[LEVELS];
   private final long[] sentBytes = new long[LEVELS];
+
+  /** A task loads its whole cell, so all of the cell's vertices count as touched. */
+  private final long[] vertices = new long[LEVELS];
+
   private final List<Runnable> comparisons = new ArrayList<>();
 
   /** Arguments: edges to generate or a .gr file; then a .co file, "grid", "shuffled" and so on. */
@@ -221,15 +225,18 @@ final class Survey extends Interpreter {
 
   private void loneUpdates(String kind, List<TrafficRow> rows) {
     Histogram taskCounts = new Histogram(3);
+    Histogram touched = new Histogram(3);
     Histogram micros = new Histogram(3);
     for (TrafficRow row : rows) {
       resetCounts();
       apply(List.of(row));
       taskCounts.recordValue(Arrays.stream(tasks).sum());
+      touched.recordValue(Arrays.stream(vertices).sum());
       micros.recordValue(Arrays.stream(nanos).sum() / 1000);
     }
     System.out.printf(
-        "a lone %s update: tasks %s; us %s%n", kind, summary(taskCounts, 1), summary(micros, 1));
+        "a lone %s update: tasks %s; vertices %s; us %s%n",
+        kind, summary(taskCounts, 1), summary(touched, 1), summary(micros, 1));
   }
 
   private void lookups(LookupStream stream, int count) {
@@ -279,7 +286,7 @@ final class Survey extends Interpreter {
   }
 
   private void resetCounts() {
-    Stream.of(tasks, nanos, longestNanos, rewrittenBytes, changedBytes, sentBytes)
+    Stream.of(tasks, vertices, nanos, longestNanos, rewrittenBytes, changedBytes, sentBytes)
         .forEach(counts -> Arrays.fill(counts, 0));
   }
 
@@ -287,6 +294,7 @@ final class Survey extends Interpreter {
   void fired(Object trigger, long took) {
     int level = Names.level(((Change) trigger).cell());
     tasks[level]++;
+    vertices[level] += shape(((Change) trigger).cell()).vertices().length;
     nanos[level] += took;
     longestNanos[level] = Math.max(longestNanos[level], took);
     comparisons.forEach(Runnable::run);
