@@ -20,6 +20,12 @@ final class EntryIndex {
   private long first = 1;
   private long termBeforeFirst;
 
+  /**
+   * Positions rise with the index from here on. Before it they may not: a crash can cut short a
+   * copy of the entries, and leave the first ones later in the log than the rest.
+   */
+  private long risingFrom;
+
   long first() {
     return first;
   }
@@ -62,6 +68,19 @@ final class EntryIndex {
     kinds[slot] = (byte) head.kind();
     sizes[slot] = size;
     positions[slot] = position;
+    if (head.index() < last()) {
+      risingFrom = Math.max(risingFrom, head.index() + 1);
+    }
+  }
+
+  /** The first entry from an index on that lies before a position, or one past the last. */
+  long firstBefore(long from, long position) {
+    for (long index = from; index <= Math.min(last(), Math.max(from, risingFrom)); index++) {
+      if (position(index) < position) {
+        return index;
+      }
+    }
+    return last() + 1;
   }
 
   /** Cuts the entries after an index, or adds missing ones up to it. */

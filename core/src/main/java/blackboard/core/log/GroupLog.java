@@ -240,11 +240,11 @@ public final class GroupLog {
 
   /** Forgets the entries before a position, none of which is needed. */
   void dropBefore(long position) {
-    long index = firstIndex();
-    while (holdsBefore(index, position)) {
-      index++;
+    long lastOld = firstIndex() - 1;
+    for (long next; (next = entries.firstBefore(lastOld + 1, position)) <= lastIndex(); ) {
+      lastOld = next;
     }
-    dropThrough(index - 1);
+    dropThrough(lastOld);
   }
 
   /** Whether the entries after the checkpoint come to no more than this, each with its overhead. */
@@ -267,7 +267,7 @@ public final class GroupLog {
         chores,
         read -> {
           carrying = false;
-          // They go in order and in one turn, or not at all: positions must rise with the index.
+          // They go in order and in one turn, or not at all, or the old segments could not go.
           List<Entry> all = new ArrayList<>();
           for (long index = checkpointIndex() + 1; index <= lastIndex(); index++) {
             byte[] body = read.getOrDefault(entries.position(index), entries.body(index));
@@ -300,7 +300,7 @@ public final class GroupLog {
   }
 
   private boolean holdsBefore(long index, long position) {
-    return index <= lastIndex() && entries.position(index) < position;
+    return entries.firstBefore(index, position) <= lastIndex();
   }
 
   private void dropThrough(long index) {

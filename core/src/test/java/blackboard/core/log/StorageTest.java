@@ -159,6 +159,26 @@ class StorageTest {
   }
 
   @Test
+  void aCopyOfEntriesThatWasCutShortDoesNotFreeTheRest() {
+    GroupLog quiet = sureGroup(A, 3);
+    append(sureGroup(B, 0), 1000);
+    // All that a power cut left of carrying the quiet group forward.
+    rig.storage.log().append(new EntryHead(A, 1, quiet.term(1), quiet.kind(1)), body(1));
+    rig.settle();
+
+    GroupLog busy = rig.restart().group(B);
+    for (int round = 0; round < 1000; round++) {
+      append(busy, 3);
+      if (rig.storage.dueForCheckpoint().contains(busy)) {
+        checkpoint(busy);
+      }
+    }
+    assertThat(disk.usedBytes()).isLessThan(3 * Rig.OPTIONS.leastLogBytes());
+    assertThat(rig.restart().doubt()).isEmpty();
+    assertThat(rig.storage.group(A).entry(3).body()).isEqualTo(body(3));
+  }
+
+  @Test
   void theLogStaysNearHalfOfALargeCheckpoint() {
     GroupLog log = sureGroup(A, 1);
     int stateBytes = 20 * (int) Rig.OPTIONS.leastLogBytes();
