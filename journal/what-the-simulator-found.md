@@ -222,3 +222,16 @@ since the last checkpoint, for two reasons.
   a log of 237 MB allocated about 8 GB. A checkpoint was due only after 65,536 entries or 512 MB of log. One is now due
   after 16,384 if the state is small. Patching in place would be better, but rows are shared between versions and
   have no owner.
+
+## A copy that was cut short
+
+One seed in 100,000 (86573, on 104f1d7) stopped a node with "position was trimmed". Trimming asks each group whether it needs
+anything in the oldest segment, and the group looked only at its first needed entry, since positions rise with the index. A quiet
+group's entries are copied forward in one turn for just that reason, and a comment said so. But one turn is not one write: a
+power cut kept the copies of the first entries and lost the rest. After the restart the first entry lay in a new segment, the
+others in an old one, and that was deleted. The replica had lost synced entries. Its peers would have repaired it after the
+crash, but a cluster of one node has none.
+
+The fault was in 0.1.0 as well, and two earlier campaigns of that size and the storage fuzzer had missed it. The index now
+remembers from where its positions rise, and looks at every entry before that (7bf6e6c). `StorageTest` writes such a half copy by hand.
+The lesson is that an invariant kept "in one turn" must also hold for every prefix of that turn's frames.
