@@ -39,7 +39,8 @@ that was held as spare files now holds entries for a node that comes back.
 |---|---|---|---|
 | 0.1.0, 10 minutes | 16.4, rising to 24.0 | 9.6, rising to 13.4 | |
 | patches in place, 4 minutes | 16.5, rising to 22.8 | 7.5; 9.8 after a restart | 7.1 GB |
-| now, 7 minutes | 12.6 to 13.4 | 6.5; 7.3 after a restart | a third of the folders, 4.3 GB |
+| 104f1d7, 10 minutes on an idle machine | 12.2 to 13.0 | 5.7 | |
+| e7974f5, 7 minutes on a busy one | 12.6 to 13.4 | 6.5; 7.3 after a restart | a third of the folders, 4.3 GB |
 
 The price is about 26 MB a second of checkpoints on each node, where the average was 7. During the load the folders still reach 15.4 GB.
 

@@ -87,8 +87,8 @@ misses a cell. The nodes then copied 400 MB of rows a second to change 5% of the
 | 5% | finding differences |
 | 2% | the mirror's fetches |
 
-No part of the runtime is now worth more than a sixth of a node, and the nodes are not what limits the job. With these changes and a
-cheaper lookup, 80,000 passed on 17.5 cores. At 120,000 the service's threads were saturated, with lookups 1.7 s late; the nodes
+No part of the runtime is now worth more than a sixth of a node, and the nodes are not what limits the job. After these changes,
+80,000 passed once on 17.5 cores, and missed once on lookups, with a p99 of 31 ms. At 120,000 the service's threads were saturated, with lookups 1.7 s late; the nodes
 used 7.7 cores.
 
 ## Grids, and many new edges
