@@ -143,7 +143,8 @@ The old record could not say. Each request now records when it was due and how l
 
 | Suspect | Evidence | Verdict |
 |---|---|---|
-| Python is too slow | It woke 0.01 to 0.06 s late at worst, even at a load average of 100. | No. |
+| Python is too slow for the load | It woke 0.01 to 0.06 s late at worst, even at a load average of 100. | No. |
+| Python is too slow for the proxies | The one process that carried all the nodes' traffic used a whole core. | In part, on one machine. Each proxy is now a process, and a service may see 8 cores in place of 4. |
 | Too few requests in flight | 32 feeds each had to get a reply every 160 ms, and the median took 60 to 300 ms. | In part. There are now 64 feeds, and 24 connections for lookups. |
 | Other work on the same cores | At a load average of 100, no second of 1,013 had the whole rate, and the services refused with 429. On 16 quiet cores it held through a kill and three pauses, but for about a second in each pause. | Yes, on one machine. |
 | The faults themselves | Without a majority the rate is 0, as promised, and the faults came back to back. | Yes. `rush-rate` now judges the seconds between faults, and counts the others. |
@@ -155,3 +156,31 @@ alive, so mounting the image again gave the same shut-down file system. Each mou
 
 The first `rush-rate` counted requests by the second in which they were due. At a low rate that count varies by more than
 the 5% allowed, so each request is now spread over its interval.
+
+On the separate machines, the command that should have removed a node's witness after half of the power losses failed silently in the
+first run below. Every node there trusted its disk at once, which tests syncing but not a reboot. The second run did both.
+
+### The runs
+
+| Commit | Where | Edges | Faults | Seconds at the whole rate | Result |
+|---|---|--:|---|---|---|
+| 23b7c44, from 0.1.0 | One machine, load average 100 | 10M | 27 | 0 of 1,013 | 46 of 48: `monitoring`, `rush-rate`, and the hang that no verdict named. |
+| 7f28a98 | The same, three times the queries' threads and far more upgrades | small | about 30 cuts, pauses and outages | | No hang, nothing broken. |
+| 7f28a98, from 0.1.0 | The same, at 1,000 updates a second | 250,000 | 28, with a full heap | | 50 of 50. |
+| 7bd48a2 | One machine, load average 90 | 10M | 26 | 158 of 882 | 48 of 49: `rush-rate`. |
+| 104f1d7 | One machine, load average 60 | 10M | 26 | 416 of 680 | 49 of 49. |
+| 104f1d7 | Separate machines | 20M | 15 minutes of them | 862 of 1,068 | 43 of 43. |
+| 7bf6e6c | One machine, load average 90 | 10M | 26 | 183 of 838 | 47 of 49: `rush-rate` and `monitoring`. |
+| 7bf6e6c | Separate machines | 20M | 32 in 9 minutes | 428 of 607 | 43 of 43. |
+
+On separate machines no second between faults fell short, and the driver was never late. So there the rest is the cost of the faults.
+One more run of 104f1d7 was started by mistake beside a cluster of 1,000 nodes, and was stopped before its verdicts.
+
+Both last runs were repeats: the simulator had found that a power cut could make the log drop entries, with seed
+86573. This check had passed that commit twice, so it is no stand-in for the simulator.
+
+**Still open.** The fix of `/health` left a gap of about 0.4 s, between the end of a node's wait and its first answer. One request fell
+into it in the last run, and got 503.
+
+Not covered: a clock that runs fast, `cluster remove` of two nodes, and more than 80 nodes. The limits on the time of
+recovery from one death are not judged here.
