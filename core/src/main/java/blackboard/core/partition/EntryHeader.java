@@ -10,9 +10,9 @@ import blackboard.wire.codec.Output;
  */
 record EntryHeader(long version, long closed) {
   /** Covers deltas, the numbering of trees, and the rows of the runtime's own trees. */
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
 
-  /** Format 2 only added the rows of {@link ReplyLog}. */
+  /** Later formats only add kinds of rows. */
   private static final int OLDEST_FORMAT = 1;
 
   EntryHeader(Phase phase) {
