@@ -15,6 +15,7 @@ import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.NodeStatus;
+import blackboard.wire.memory.Account;
 import blackboard.wire.program.Layout;
 import blackboard.wire.program.Schema;
 import java.nio.ByteBuffer;
@@ -78,6 +79,7 @@ public final class Node implements Network.Receiver, AutoCloseable {
       RandomGenerator random,
       BiFunction<byte[], Layout, Schema> loader,
       BiFunction<Group, Machine, Machine> wrap,
+      Account memory,
       Supplier<Optional<String>> heapFull,
       LongSupplier cpuNanos,
       Events events) {

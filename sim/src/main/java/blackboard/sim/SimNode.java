@@ -6,6 +6,7 @@ import blackboard.core.machine.Machine;
 import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.NodeStatus;
+import blackboard.wire.memory.Account;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -149,6 +150,7 @@ final class SimNode {
                 dice,
                 cluster::load,
                 this::watch,
+                Account.forHeap(1L << 30),
                 () -> heapFull ? Optional.of("its simulated heap is full") : Optional.empty(),
                 () -> 0,
                 new Events()));

@@ -11,6 +11,7 @@ import blackboard.net.Credentials;
 import blackboard.net.Listener;
 import blackboard.net.NioNetwork;
 import blackboard.wire.control.ClusterMap;
+import blackboard.wire.memory.Account;
 import blackboard.wire.program.Layout;
 import blackboard.wire.program.Schema;
 import java.io.IOException;
@@ -82,6 +83,7 @@ public final class RunningNode implements AutoCloseable {
   private final Consumer<String> log;
   private final CompletableFuture<Address> serving = new CompletableFuture<>();
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
+  private final Account memory;
   private final HeapBudget heap;
   private final FolderDisk disk;
   private final NioNetwork network;
@@ -107,6 +109,7 @@ public final class RunningNode implements AutoCloseable {
     this.syncer = new Pool("syncer", 1, this::fail);
     this.checkpointer = new Pool("checkpointer", 1, this::fail);
     this.background = new Pool("background", Math.max(2, settings.cores() / 2), this::fail);
+    this.memory = Account.forHeap(settings.heapBytes());
     this.heap = new HeapBudget(background);
     this.network = NioNetwork.start("loop", settings.credentials(), this::fail);
   }
@@ -133,6 +136,11 @@ public final class RunningNode implements AutoCloseable {
   /** Completes when the node has left its cluster or been closed, and fails when the node does. */
   public CompletableFuture<Void> ended() {
     return ended;
+  }
+
+  /** The account that everything in this node charges. */
+  public Account memory() {
+    return memory;
   }
 
   /** Its copy of the cluster map, once it has one. */
@@ -185,6 +193,7 @@ public final class RunningNode implements AutoCloseable {
             random,
             loader,
             (_, machine) -> machine,
+            memory,
             heap::full,
             RunningNode::cpuNanos,
             events(bound.address()));

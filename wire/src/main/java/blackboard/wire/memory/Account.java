@@ -1,0 +1,79 @@
+package blackboard.wire.memory;
+
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/**
+ * The bytes that one process holds, by {@link Use}. Whoever is about to take memory charges it here
+ * first. Any thread may call it; hot paths charge once for a batch.
+ *
+ * <p>Tuples stop growing short of the limit. What is left is the reserve, with which a full node
+ * still follows its leaders, answers reads and gives tuples up.
+ */
+public final class Account {
+  private final long limitBytes;
+  private final AtomicLongArray held = new AtomicLongArray(Use.values().length);
+  private final AtomicLong total = new AtomicLong();
+  private final AtomicLong forReaders = new AtomicLong();
+  private final AtomicLong refusals = new AtomicLong();
+
+  public Account(long limitBytes) {
+    this.limitBytes = limitBytes;
+  }
+
+  /** The rest of the heap is for the collector to work in. */
+  public static Account forHeap(long heapBytes) {
+    return new Account(heapBytes / 4 * 3);
+  }
+
+  /** Starts a charge of nothing. */
+  public Charge open(Use use) {
+    return new Charge(this, use);
+  }
+
+  public long limitBytes() {
+    return limitBytes;
+  }
+
+  public long heldBytes() {
+    return total.get();
+  }
+
+  public long heldBytes(Use use) {
+    return held.get(use.ordinal());
+  }
+
+  /** The most that pins, watches, replies and queries may hold together. */
+  public long readersLimitBytes() {
+    return limitBytes / 3;
+  }
+
+  /** What {@link Charge#tryAdd} would grant now for pins, watches, replies or queries. */
+  public long freeBytes() {
+    long readers = forReaders.get();
+    long room = Math.max(limitBytes - (total.get() - readers), limitBytes / 16);
+    return Math.max(0, Math.min(room, readersLimitBytes()) - readers);
+  }
+
+  /** How often a charge has been refused. */
+  public long refusals() {
+    return refusals.get();
+  }
+
+  synchronized boolean tryAdd(Use use, long bytes) {
+    if (bytes > (use.isForReaders() ? freeBytes() : limitBytes - total.get())) {
+      refusals.incrementAndGet();
+      return false;
+    }
+    add(use, bytes);
+    return true;
+  }
+
+  void add(Use use, long bytes) {
+    held.addAndGet(use.ordinal(), bytes);
+    total.addAndGet(bytes);
+    if (use.isForReaders()) {
+      forReaders.addAndGet(bytes);
+    }
+  }
+}
