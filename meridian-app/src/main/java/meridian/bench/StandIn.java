@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import blackboard.web.Call;
 import blackboard.web.Response;
 import blackboard.web.Routes;
+import blackboard.web.Takes;
 import blackboard.web.WebServer;
 import java.io.IOException;
 import java.util.List;
@@ -23,8 +24,8 @@ final class StandIn {
     return WebServer.start(
         new WebServer.Options("127.0.0.1", 0, THREADS, 8 << 20, Optional.empty()),
         new Routes()
-            .get("/v1/route", _ -> Response.encodedJson(ROUTE).now())
-            .post("/v1/traffic", call -> receipt(call).now()));
+            .get("/v1/route", Takes.ANY_PARAMETERS, _ -> Response.encodedJson(ROUTE).now())
+            .post("/v1/traffic", Takes.BODY, call -> receipt(call).now()));
   }
 
   private static Response receipt(Call call) {

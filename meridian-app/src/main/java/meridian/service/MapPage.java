@@ -4,6 +4,7 @@ import blackboard.web.Call;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
 import blackboard.web.Routes;
+import blackboard.web.Takes;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -21,12 +22,12 @@ final class MapPage {
     serve(routes, "/", "map.html");
     serve(routes, "/map.css", "map.css");
     serve(routes, "/map.js", "map.js");
-    routes.get("/v1/roads", call -> roads(call, link));
+    routes.get("/v1/roads", Service.AT_A_RUN.and("box", "most"), call -> roads(call, link));
   }
 
   private static void serve(Routes routes, String path, String file) {
     Response response = Response.page(MapPage.class, file);
-    routes.get(path, _ -> response.now());
+    routes.get(path, Takes.ANY_PARAMETERS, _ -> response.now());
   }
 
   private static CompletableFuture<Response> roads(Call call, Link link) {

@@ -8,6 +8,7 @@ import blackboard.web.HttpError;
 import blackboard.web.Metrics;
 import blackboard.web.Response;
 import blackboard.web.Routes;
+import blackboard.web.Takes;
 import blackboard.web.WebServer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 /** Meridian over HTTP. It holds only a cache, so any number may run, and any may be killed. */
 public final class Service implements AutoCloseable {
   private static final int MAX_BODY_BYTES = 8 << 20;
+
+  /** The parameters by which a read chooses its run. */
+  static final Takes AT_A_RUN = Takes.parameters("stale", "min_run", "wait_ms");
 
   /**
    * How to serve.
@@ -139,8 +143,8 @@ public final class Service implements AutoCloseable {
 
   private Routes routes(Lookups lookups, Traffic traffic) {
     return new Routes()
-        .get("/v1/route", lookups::route)
-        .post("/v1/traffic", traffic::postWeights)
+        .get("/v1/route", AT_A_RUN.and("origin", "from", "to", "path", "geometry"), lookups::route)
+        .post("/v1/traffic", Takes.BODY, traffic::postWeights)
         .get("/v1/status", _ -> link.latest().compute(this::status))
         .translating(Service::translate);
   }
@@ -149,12 +153,15 @@ public final class Service implements AutoCloseable {
     var origins = new Origins(link);
     Routes routes =
         routes(lookups, traffic)
-            .post("/v1/speeds", traffic::postSpeeds)
-            .get("/v1/traffic", traffic::changes)
-            .get("/v1/table", lookups::table)
-            .get("/v1/reach", origins::reach)
+            .post("/v1/speeds", Takes.BODY, traffic::postSpeeds)
+            .get("/v1/traffic", AT_A_RUN.and("start"), traffic::changes)
+            .get("/v1/table", AT_A_RUN.and("from", "to"), lookups::table)
+            .get(
+                "/v1/reach",
+                AT_A_RUN.and("origin", "page_size", "start", "run", "place"),
+                origins::reach)
             .get("/v1/origins", origins::list)
-            .post("/v1/origins", origins::define)
+            .post("/v1/origins", Takes.BODY, origins::define)
             .delete("/v1/origins/{name}", origins::remove)
             .get("/health", _ -> Response.json(Map.of("healthy", true)).now())
             .get("/ready", _ -> ready())

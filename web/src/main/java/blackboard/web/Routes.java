@@ -15,7 +15,10 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Which handler answers which method and path. A segment written {@code {name}} matches any. */
+/**
+ * Which handler answers which method and path. A segment written {@code {name}} matches any. A
+ * route accepts only the parameters and the body that its {@link Takes} names.
+ */
 public final class Routes {
   /** Answers a call. It runs on a thread that serves many connections, so it must not block. */
   @FunctionalInterface
@@ -40,20 +43,35 @@ public final class Routes {
   private Function<Throwable, @Nullable HttpError> translation = _ -> null;
 
   public Routes get(String pattern, Handler handler) {
-    if (!pattern.contains("{")) plainGets.put(pattern, handler);
-    return add(HttpMethod.GET, pattern, handler);
+    return get(pattern, Takes.NOTHING, handler);
+  }
+
+  public Routes get(String pattern, Takes takes, Handler handler) {
+    return add(HttpMethod.GET, pattern, takes, handler);
   }
 
   public Routes post(String pattern, Handler handler) {
-    return add(HttpMethod.POST, pattern, handler);
+    return post(pattern, Takes.NOTHING, handler);
+  }
+
+  public Routes post(String pattern, Takes takes, Handler handler) {
+    return add(HttpMethod.POST, pattern, takes, handler);
   }
 
   public Routes put(String pattern, Handler handler) {
-    return add(HttpMethod.PUT, pattern, handler);
+    return put(pattern, Takes.NOTHING, handler);
+  }
+
+  public Routes put(String pattern, Takes takes, Handler handler) {
+    return add(HttpMethod.PUT, pattern, takes, handler);
   }
 
   public Routes delete(String pattern, Handler handler) {
-    return add(HttpMethod.DELETE, pattern, handler);
+    return delete(pattern, Takes.NOTHING, handler);
+  }
+
+  public Routes delete(String pattern, Takes takes, Handler handler) {
+    return add(HttpMethod.DELETE, pattern, takes, handler);
   }
 
   /**
@@ -64,8 +82,14 @@ public final class Routes {
     return this;
   }
 
-  private Routes add(HttpMethod method, String pattern, Handler handler) {
-    routes.add(new Route(method, List.of(pattern.split("/", -1)), handler));
+  private Routes add(HttpMethod method, String pattern, Takes takes, Handler handler) {
+    Handler checked =
+        call -> {
+          takes.check(call);
+          return handler.handle(call);
+        };
+    if (method.equals(HttpMethod.GET) && !pattern.contains("{")) plainGets.put(pattern, checked);
+    routes.add(new Route(method, List.of(pattern.split("/", -1)), checked));
     return this;
   }
 

@@ -1,6 +1,7 @@
 package blackboard.web;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,6 +31,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,6 +52,7 @@ class WebServerTest {
           .get("/slow", _ -> slow)
           .post(
               "/slow",
+              Takes.BODY,
               _ -> {
                 slowWrites.release();
                 return slow;
@@ -62,10 +65,11 @@ class WebServerTest {
           .get("/visit", _ -> Response.json(visited.complete(true)).now())
           .get("/writes", _ -> Response.json("saw " + writes.get()).now())
           .get("/echo/{word}", call -> Response.json(call.path("word")).now())
-          .get("/query", call -> Response.json(call.parameters()).now())
-          .post("/size", call -> Response.json(call.body().length).now())
+          .get("/query", Takes.ANY_PARAMETERS, call -> Response.json(call.parameters()).now())
+          .post("/size", Takes.BODY, call -> Response.json(call.body().length).now())
           .get("/release", _ -> Response.json(slow.complete(Response.json("first"))).now())
-          .post("/write", _ -> Response.json(writes.incrementAndGet()).now());
+          .post(
+              "/write", Takes.parameters("a"), _ -> Response.json(writes.incrementAndGet()).now());
   private WebServer server;
 
   @BeforeEach
@@ -181,8 +185,27 @@ class WebServerTest {
             exchange(
                 request("GET /query?a=x;b=y&name=Zoë+%C3%AB", ""),
                 request("GET /echo/Zoë", ""),
-                request("GET /query?" + "a=1&".repeat(1024) + "last=2", "")))
+                request(
+                    "GET /query?"
+                        + IntStream.range(0, 1024).mapToObj(i -> "a" + i + "=1&").collect(joining())
+                        + "last=2",
+                    "")))
         .containsSubsequence("{\"a\":[\"x;b=y\"],\"name\":[\"Zoë ë\"]}", "\"Zoë\"", "\"last\"");
+  }
+
+  @Test
+  void inputThatTheHandlerWouldIgnoreIsRefusedBeforeItRuns() throws IOException {
+    assertThat(
+            exchange(
+                request("POST /write", "a=1"),
+                request("POST /write?b=1", ""),
+                request("POST /write?a=1&a=2", ""),
+                request("GET /writes?a=1", "")))
+        .containsSubsequence(
+            "takes no body", "no parameter 'b'; it takes a", "a only once", "it takes none");
+    assertThat(writes).hasValue(0);
+    exchange(request("POST /write?a=1", "{ }\n"), request("POST /write?", ""));
+    assertThat(writes).hasValue(2);
   }
 
   @Test

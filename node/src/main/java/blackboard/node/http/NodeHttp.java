@@ -11,6 +11,7 @@ import blackboard.node.data.Documents;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
 import blackboard.web.Routes;
+import blackboard.web.Takes;
 import blackboard.web.WebServer;
 import blackboard.wire.control.ClusterMap;
 import java.io.IOException;
@@ -39,6 +40,10 @@ public final class NodeHttp implements AutoCloseable {
   private static final int BLOCKING_THREADS = 8;
   private static final String SPACE = "/v1/spaces/{space}";
   private static final String TUPLES = SPACE + "/tuples/{type}";
+  private static final Takes WAIT = Takes.parameters("wait_ms");
+
+  /** {@link SpaceCall#match} refuses a name that is neither an option nor a field. */
+  private static final Takes TEMPLATE = Takes.ANY_PARAMETERS;
 
   private final int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
   private final ExecutorService workers = pool("http-json", threads);
@@ -89,29 +94,32 @@ public final class NodeHttp implements AutoCloseable {
     var admin = new SpaceAdmin(cluster, mayBlock);
     return new Routes()
         .translating(NodeHttp::translate)
-        .post(TUPLES, inSpace(TupleVerbs::write))
-        .get(TUPLES, inSpace(TupleVerbs::read))
-        .delete(TUPLES, inSpace(TupleVerbs::remove))
-        .post(TUPLES + "/take", inSpace(TupleVerbs::take))
-        .get(TUPLES + "/count", inSpace(TupleVerbs::count))
-        .get(TUPLES + "/explain", inSpace(TupleVerbs::explain))
-        .post(TUPLES + "/lease", inSpace(TupleVerbs::lease))
-        .post(SPACE + "/leases/{lease}/complete", inSpace(TupleVerbs::complete))
-        .post(SPACE + "/leases/{lease}/renew", inSpace(TupleVerbs::renew))
+        .post(TUPLES, Takes.BODY, inSpace(TupleVerbs::write))
+        .get(TUPLES, TEMPLATE, inSpace(TupleVerbs::read))
+        .delete(TUPLES, TEMPLATE, inSpace(TupleVerbs::remove))
+        .post(TUPLES + "/take", TEMPLATE, inSpace(TupleVerbs::take))
+        .get(TUPLES + "/count", TEMPLATE, inSpace(TupleVerbs::count))
+        .get(TUPLES + "/explain", TEMPLATE, inSpace(TupleVerbs::explain))
+        .post(TUPLES + "/lease", TEMPLATE, inSpace(TupleVerbs::lease))
+        .post(SPACE + "/leases/{lease}/complete", Takes.BODY, inSpace(TupleVerbs::complete))
+        .post(
+            SPACE + "/leases/{lease}/renew",
+            Takes.parameters("lease_ms"),
+            inSpace(TupleVerbs::renew))
         .post(SPACE + "/leases/{lease}/release", inSpace(TupleVerbs::release))
-        .post(TUPLES + "/watch", inSpace(TupleVerbs::watch))
-        .get(SPACE + "/watches/{cursor}", inSpace(TupleVerbs::poll))
+        .post(TUPLES + "/watch", TEMPLATE, inSpace(TupleVerbs::watch))
+        .get(SPACE + "/watches/{cursor}", WAIT, inSpace(TupleVerbs::poll))
         .delete(SPACE + "/watches/{cursor}", inSpace(TupleVerbs::unwatch))
-        .post(SPACE + "/await", inSpace(TupleVerbs::await))
-        .post(SPACE + "/queries/{query}", inSpace(to -> TupleVerbs.query(to, mayBlock)))
-        .get(SPACE + "/parked", inSpace(TupleVerbs::parked))
+        .post(SPACE + "/await", WAIT, inSpace(TupleVerbs::await))
+        .post(SPACE + "/queries/{query}", Takes.BODY, inSpace(to -> TupleVerbs.query(to, mayBlock)))
+        .get(SPACE + "/parked", Takes.parameters("max_tasks"), inSpace(TupleVerbs::parked))
         .post(SPACE + "/parked/{task}/retry", inSpace(to -> TupleVerbs.unpark(to, false)))
         .post(SPACE + "/parked/{task}/discard", inSpace(to -> TupleVerbs.unpark(to, true)))
         .get("/v1/spaces", admin::list)
         .get(SPACE, inSpace(to -> to.reply(Documents.program(to.space())).now()))
-        .put(SPACE, admin::deploy)
+        .put(SPACE, Takes.parameters("partitions", "traced", "source").andBody(), admin::deploy)
         .delete(SPACE, admin::drop)
-        .post(SPACE + "/rollback", admin::rollback)
+        .post(SPACE + "/rollback", Takes.parameters("revision"), admin::rollback)
         .post(SPACE + "/rules/{rule}/pause", call -> admin.pause(call, true))
         .post(SPACE + "/rules/{rule}/resume", call -> admin.pause(call, false))
         .get(SPACE + "/stats", inSpace(Monitoring::stats))
@@ -120,7 +128,7 @@ public final class NodeHttp implements AutoCloseable {
         .get("/health", monitoring::health)
         .get("/ready", monitoring::readiness)
         .get("/metrics", monitoring::metrics)
-        .get("/", asset("dashboard.html"))
+        .get("/", Takes.ANY_PARAMETERS, asset("dashboard.html"))
         .get("/dashboard.css", asset("dashboard.css"))
         .get("/dashboard.js", asset("dashboard.js"))
         .get("/graph.js", asset("graph.js"))
