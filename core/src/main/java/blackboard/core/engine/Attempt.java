@@ -112,9 +112,12 @@ final class Attempt implements Out {
 
   /** The live store for this partition's keys, and the lent rows for another's. */
   Store storeOf(int partition) {
-    return partition == context.partition
-        ? context.store
-        : Objects.requireNonNull(round).loan(partition).rows;
+    return partition == context.partition ? context.store : round().loan(partition).rows;
+  }
+
+  /** The round of a task that has keys on other partitions. */
+  Round round() {
+    return Objects.requireNonNull(round);
   }
 
   @Override

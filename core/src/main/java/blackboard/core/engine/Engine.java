@@ -24,6 +24,7 @@ public final class Engine {
 
   private final Context context;
   private final Post post;
+  private final Audience audience;
   private final Plan plan;
   private final Locks locks = new Locks();
   private final Agenda agenda;
@@ -50,6 +51,7 @@ public final class Engine {
       Context context, Post post, Schema schema, List<String> pausedRules, Audience audience) {
     this.context = context;
     this.post = post;
+    this.audience = audience;
     plan = new Plan(schema, pausedRules);
     agenda = new Agenda(schema.rules().size());
     blocked = new Blocked(schema.rules().size(), this::noLongerWaitedOn);
@@ -139,7 +141,8 @@ public final class Engine {
       case Letter.Grant grant -> rounds.granted(from, grant);
       case Letter.Release release -> {
         List<Spot> touched = release.wakeFor().stream().filter(locks::wasTouched).toList();
-        Tuples.readRelease(context.store, release, this::add, p -> remove(p.spot(), p.row()));
+        Tuples.readRelease(
+            context.store, release, this::add, p -> remove(p.spot(), p.row()), audience::arrived);
         reservations.release(from, release, touched);
       }
       case Letter.Wake(Spot spot) -> matcher.wake(spot);

@@ -21,7 +21,12 @@ public sealed interface Letter {
     static final int MAX_BYTES = 40 << 20;
   }
 
-  /** Applies a delta to the granted rows, asks for a {@link Wake} for some keys, and frees all. */
+  /**
+   * Changes the granted rows, asks for a {@link Wake} for some keys, and frees all.
+   *
+   * @param changes a delta with each change in its order. A tuple that the round both added and
+   *     took stands in its type's tree of arrivals: watches hear of it, and it is not stored.
+   */
   record Release(long round, byte[] changes, List<Spot> wakeFor) implements Letter {}
 
   record Wake(Spot spot) implements Letter {}

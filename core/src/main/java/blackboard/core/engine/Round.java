@@ -1,12 +1,9 @@
 package blackboard.core.engine;
 
 import blackboard.core.engine.Letter.Wanted;
-import blackboard.core.store.Store;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -15,9 +12,6 @@ import org.jspecify.annotations.Nullable;
  * one round trip per round, not per task.
  */
 final class Round {
-  /** Tuples that a round adds to a lent bag lie after all that the owner has numbered. */
-  private static final long FIRST_NEW_ROW = 1L << 62;
-
   final long number;
   final List<Task> tasks;
 
@@ -32,25 +26,6 @@ final class Round {
 
   int loansGranted;
   Locks.@Nullable Claim localClaim;
-  private long nextRow = FIRST_NEW_ROW;
-
-  /** The keys that a round needs of one partition and, once granted, their rows. */
-  static final class Loan {
-    final int partition;
-    final Map<Spot, Integer> most = new LinkedHashMap<>();
-    Store rows = new Store();
-    Store rowsAsLent = rows;
-
-    Loan(int partition) {
-      this.partition = partition;
-    }
-
-    List<Wanted> wanted() {
-      var wanted = new ArrayList<Wanted>(most.size());
-      most.forEach((spot, count) -> wanted.add(new Wanted(spot, count)));
-      return wanted;
-    }
-  }
 
   Round(long number, long version, List<Integer> partitions, List<Task> tasks) {
     this.number = number;
@@ -79,9 +54,5 @@ final class Round {
   boolean lacksRowsOf(Task task) {
     return !withheld.isEmpty()
         && task.keys.stream().anyMatch(need -> withheld.contains(need.spot()));
-  }
-
-  long newRow() {
-    return nextRow++;
   }
 }

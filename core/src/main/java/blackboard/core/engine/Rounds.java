@@ -3,7 +3,6 @@ package blackboard.core.engine;
 import blackboard.core.store.Delta;
 import blackboard.core.store.Row;
 import blackboard.wire.codec.Input;
-import blackboard.wire.codec.Output;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -92,9 +91,8 @@ final class Rounds {
       // An earlier leader asked for it, and our Forget is on its way.
       return;
     }
-    Round.Loan loan = round.loan(from);
+    Loan loan = round.loan(from);
     Delta.apply(new Input(grant.rows()), loan.rows);
-    loan.rowsAsLent = loan.rows.fork();
     round.withheld.addAll(grant.withheld());
     round.loansGranted++;
     reserveNext(round);
@@ -102,12 +100,10 @@ final class Rounds {
 
   /** Returns a round's keys with its changes, asking to be woken for those that tasks wait on. */
   void release(Round round, Predicate<Spot> isWaitedOn) {
-    for (Round.Loan loan : round.loans) {
+    for (Loan loan : round.loans) {
       if (loan.partition != context.partition) {
-        var changes = new Output();
-        new Delta(changes).addDifferences(loan.rowsAsLent, loan.rows);
         List<Spot> wakeFor = loan.most.keySet().stream().filter(isWaitedOn).toList();
-        post.send(loan.partition, new Letter.Release(round.number, changes.toArray(), wakeFor));
+        post.send(loan.partition, new Letter.Release(round.number, loan.changes(), wakeFor));
       }
     }
     if (round.localClaim != null) {
@@ -145,7 +141,7 @@ final class Rounds {
       decide.accept(round);
       return;
     }
-    Round.Loan loan = round.loans.get(round.loansGranted);
+    Loan loan = round.loans.get(round.loansGranted);
     if (loan.partition == context.partition) {
       round.localClaim =
           locks.claim(

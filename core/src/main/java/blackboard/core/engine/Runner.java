@@ -1,7 +1,6 @@
 package blackboard.core.engine;
 
 import blackboard.core.engine.Attempt.Placed;
-import blackboard.core.store.Store;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.Output;
 import blackboard.wire.space.TraceEvent;
@@ -180,7 +179,13 @@ final class Runner {
     matcher.consume(task);
     for (int i = 0; i < attempt.taken.size(); i++) {
       Placed taken = attempt.taken.get(i);
-      remove(attempt.storeOf(taken.partition()), taken.parcel().spot(), taken.parcel().row());
+      Parcel tuple = taken.parcel();
+      if (taken.partition() == context.partition) {
+        matcher.remove(tuple.type(), tuple.high(), tuple.low(), tuple.row());
+      } else {
+        attempt.round().loan(taken.partition()).take(tuple.spot(), tuple.row());
+        matcher.wake(tuple.spot());
+      }
     }
     for (int i = 0; i < attempt.tableCount(); i++) {
       TableAccess table = attempt.table(i);
@@ -200,7 +205,9 @@ final class Runner {
         intake.emit(parcel);
       } else if (round != null && isGuarded(parcel)) {
         // It goes home with the release, so no task there can see the key without it.
-        addToLoan(attempt.storeOf(partition), parcel, round.newRow());
+        Parcel tuple = parcel.copy();
+        round.loan(partition).add(tuple);
+        matcher.wake(tuple.spot());
       } else {
         post.send(partition, parcel);
       }
@@ -231,26 +238,28 @@ final class Runner {
   }
 
   private void changeRow(TableAccess table, long row, @Nullable ParcelView parcel) {
-    Objects.requireNonNull(batchsAttempt).decodedRows.store(table.type, table.high);
-    if (parcel == null) {
-      remove(table.store, new Spot(table.type.id(), table.high, table.low), row);
-    } else if (table.store == context.store) {
-      matcher.add(parcel);
+    Attempt attempt = Objects.requireNonNull(batchsAttempt);
+    attempt.decodedRows.store(table.type, table.high);
+    if (table.store != context.store) {
+      var spot = new Spot(table.type.id(), table.high, table.low);
+      changeLentRow(
+          attempt.round().loan(table.type.partitionOf(table.high, context.partitions)),
+          spot,
+          row,
+          parcel);
+    } else if (parcel == null) {
+      matcher.remove(table.type.id(), table.high, table.low, row);
     } else {
-      addToLoan(table.store, parcel, row);
+      matcher.add(parcel);
     }
   }
 
-  private void addToLoan(Store rows, ParcelView parcel, long row) {
-    rows.put(Trees.tuples(parcel.type), parcel.high, parcel.low, row, parcel.bytes());
-    matcher.wake(new Spot(parcel.type, parcel.high, parcel.low));
-  }
-
-  private void remove(Store store, Spot spot, long row) {
-    if (store == context.store) {
-      matcher.remove(spot.type(), spot.high(), spot.low(), row);
-    } else if (store.remove(Trees.tuples(spot.type()), spot.high(), spot.low(), row)) {
-      matcher.wake(spot);
+  private void changeLentRow(Loan loan, Spot spot, long row, @Nullable ParcelView parcel) {
+    if (parcel != null) {
+      loan.store(parcel.copy());
+    } else if (!loan.remove(spot, row)) {
+      return;
     }
+    matcher.wake(spot);
   }
 }

@@ -107,7 +107,11 @@ public final class Tuples {
 
   /** Reads what a round did to the rows that it was lent. A removed parcel has no bytes. */
   public static void readRelease(
-      Store store, Letter.Release release, Consumer<Parcel> added, Consumer<Parcel> removed) {
+      Store store,
+      Letter.Release release,
+      Consumer<Parcel> added,
+      Consumer<Parcel> removed,
+      Consumer<Parcel> passed) {
     Delta.read(
         new Input(release.changes()),
         store,
@@ -116,7 +120,8 @@ public final class Tuples {
           if (bytes == null) {
             removed.accept(new Parcel(type, high, low, row, new byte[0]));
           } else {
-            added.accept(new Parcel(type, high, low, row, bytes));
+            (tree == Trees.tuples(type) ? added : passed)
+                .accept(new Parcel(type, high, low, row, bytes));
           }
         });
   }

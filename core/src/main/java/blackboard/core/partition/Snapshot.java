@@ -72,7 +72,7 @@ final class Snapshot {
           chunk.readParcels(add);
           for (Letter letter : chunk.header.letters()) {
             if (letter instanceof Letter.Release release) {
-              Tuples.readRelease(whole, release, add, remove);
+              Tuples.readRelease(whole, release, add, remove, _ -> {});
             }
           }
           return true;

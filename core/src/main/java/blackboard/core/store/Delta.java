@@ -57,6 +57,20 @@ public final class Delta {
     out.bytes(row.bytes());
   }
 
+  /** Adds a row that replaces {@code before}: only its changed bytes, if it is large. */
+  public void replace(int tree, Row row, byte @Nullable [] before) {
+    if (before == null || !Patch.suits(before.length, row.bytes().length)) {
+      add(tree, row);
+    } else {
+      step(PATCH, tree, row.high(), row.low(), row.row());
+      out.raw(Patch.between(before, row.bytes()));
+    }
+  }
+
+  public void remove(int tree, long high, long low, long row) {
+    step(REMOVE, tree, high, low, row);
+  }
+
   private final class TreeSteps implements Difference.Visitor {
     private final int inTree;
     private final Store newer;
