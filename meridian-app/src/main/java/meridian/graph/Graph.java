@@ -11,15 +11,30 @@ import org.jspecify.annotations.Nullable;
  * @param ids each vertex's id in the input file, ascending
  * @param heads each edge's target, as a vertex number
  * @param weights each edge's weight, from 0 to 2^31-1
+ * @param split what a car may drive, if this is the nodes and segments of a map
  */
 public record Graph(
-    long[] ids, int[] firstEdge, int[] heads, int[] weights, @Nullable Coordinates coordinates) {
+    long[] ids,
+    int[] firstEdge,
+    int[] heads,
+    int[] weights,
+    @Nullable Coordinates coordinates,
+    @Nullable SplitMap split) {
 
   /** The most vertices, and the most edges, that a graph may have. */
   public static final int MAX_SIZE = 2_000_000_000;
 
   /** Each vertex's position, in millionths of a degree. */
   public record Coordinates(int[] longitudes, int[] latitudes) {}
+
+  public Graph(
+      long[] ids, int[] firstEdge, int[] heads, int[] weights, @Nullable Coordinates coordinates) {
+    this(ids, firstEdge, heads, weights, coordinates, null);
+  }
+
+  public boolean isMap() {
+    return split != null;
+  }
 
   public int vertexCount() {
     return ids.length;
@@ -66,6 +81,10 @@ public record Graph(
   }
 
   public Graph withCoordinates(@Nullable Coordinates positions) {
-    return new Graph(ids, firstEdge, heads, weights, positions);
+    return new Graph(ids, firstEdge, heads, weights, positions, split);
+  }
+
+  Graph withSplit(SplitMap drivable) {
+    return new Graph(ids, firstEdge, heads, weights, coordinates, drivable);
   }
 }

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import meridian.graph.Copy;
 import meridian.graph.Earth;
 import meridian.rules.Names;
 import meridian.rules.Places;
@@ -45,14 +46,13 @@ final class Atlas {
   }
 
   private static Spot spot(Places places, int index) {
-    return new Spot(places.ids()[index], places.longitudes()[index], places.latitudes()[index]);
+    return new Spot(
+        Copy.id(places.ids()[index]), places.longitudes()[index], places.latitudes()[index]);
   }
 
   Optional<Road> road(long from, long to) {
     Shape shape = tables.shape(Names.entry(from, to));
-    int tail = shape.local(from);
-    int head = shape.local(to);
-    int slot = tail < 0 || head < 0 ? -1 : shape.edges().slot(tail, head);
+    int slot = Nodes.slot(shape, from, to);
     if (slot < 0) {
       return Optional.empty();
     }
@@ -139,7 +139,7 @@ final class Atlas {
         (tail, head, weight, loaded) -> {
           Spot from = spot(tail);
           Spot to = spot(head);
-          if (box.contains(from) || box.contains(to)) {
+          if ((box.contains(from) || box.contains(to)) && tables.standsForSegment(tail, head)) {
             double metres = from.metresTo(to.longitude(), to.latitude());
             Road road = new Road(from, to, weight, loaded);
             kept.add(new Ranked(road, speed(metres, loaded < 0 ? weight : loaded)));

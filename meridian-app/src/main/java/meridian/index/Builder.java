@@ -13,6 +13,7 @@ import meridian.graph.BadInputException;
 import meridian.graph.Earth;
 import meridian.graph.Graph;
 import meridian.graph.Origin;
+import meridian.graph.SplitMap;
 import meridian.rules.Catalog;
 import meridian.rules.Cell;
 import meridian.rules.Draft;
@@ -22,15 +23,21 @@ import meridian.rules.Names;
 import meridian.rules.Places;
 import meridian.rules.Shape;
 import meridian.rules.Standing;
+import org.jspecify.annotations.Nullable;
 
 /** Makes every tuple of a graph's index, from the leaves up and on all cores. */
-final class Builder {
+final class Builder implements Segment.Finder {
   private static final int IDS_PER_PAGE = 4096;
 
   /** What a parent needs of a finished child. */
   private record Finished(Edit.Reshaped outline, Box box, float speed) {}
 
+  /** The graph as its file has it. */
+  private final Graph input;
+
+  /** The same, with a map's nodes split. */
   private final Graph graph;
+
   private final CellTree root;
   private final int widestBoundary;
   private final long[] names;
@@ -40,14 +47,16 @@ final class Builder {
   /** The edges that belong to their head's cell, as tail and edge number, by that cell. */
   private final Map<Long, LongArrayList> incomingByCell = new HashMap<>();
 
-  Builder(Graph graph, List<Origin> origins, CellTree root, int widestBoundary) {
-    this.graph = graph;
-    this.root = root;
+  Builder(Graph input, List<Origin> origins, CellTree cells, int widestBoundary) {
+    SplitMap split = input.split();
+    this.input = input;
+    this.graph = split == null ? input : split.graph();
+    this.root = split == null ? cells : withCopies(cells, split.firstVertex());
     this.widestBoundary = widestBoundary;
     this.names = new long[graph.vertexCount()];
     name(root);
     this.origins =
-        origins.stream().map(origin -> RoadIndex.standing(origin, this::nameOfId)).toList();
+        origins.stream().map(origin -> RoadIndex.standing(origin, this::startOf)).toList();
     for (Standing origin : this.origins) {
       origin
           .membersByCell()
@@ -68,6 +77,16 @@ final class Builder {
     }
   }
 
+  /** Copies share their node's cell, so that one task sets all the edges of a segment. */
+  private static CellTree withCopies(CellTree tree, int[] firstVertex) {
+    return CellTree.of(
+        tree.cell(),
+        Arrays.stream(tree.natives())
+            .flatMap(node -> IntStream.range(firstVertex[node], firstVertex[node + 1]))
+            .toArray(),
+        tree.children().stream().map(child -> withCopies(child, firstVertex)).toList());
+  }
+
   private void name(CellTree tree) {
     for (int i = 0; i < tree.natives().length; i++) {
       names[tree.natives()[i]] = Names.vertex(tree.cell(), i);
@@ -81,7 +100,42 @@ final class Builder {
   }
 
   long nameOfId(long id) {
-    return names[vertexOf(graph, id)];
+    return nameOfNode(vertexOf(input, id));
+  }
+
+  private long nameOfNode(int node) {
+    SplitMap split = input.split();
+    return names[split == null ? node : split.end(node)];
+  }
+
+  private long startOf(long id) {
+    SplitMap split = input.split();
+    return split == null ? nameOfId(id) : names[split.start(vertexOf(input, id))];
+  }
+
+  @Override
+  public boolean knows(long id) {
+    return input.vertexOf(id) >= 0;
+  }
+
+  @Override
+  public @Nullable Segment segment(long from, long to) {
+    int tail = input.vertexOf(from);
+    int head = input.vertexOf(to);
+    SplitMap split = input.split();
+    if (tail < 0 || head < 0) {
+      return null;
+    }
+    if (split == null) {
+      return Segment.single(names[tail], names[head]);
+    }
+    // A node's vertices follow one another both in the graph and in their names.
+    long tailOffset = nameOfNode(tail) - split.end(tail);
+    long headOffset = nameOfNode(head) - split.end(head);
+    return Segment.between(
+        Arrays.copyOfRange(names, split.start(tail), split.firstVertex()[tail + 1]),
+        Arrays.copyOfRange(names, split.start(head), split.firstVertex()[head + 1]),
+        (one, other) -> graph.edge((int) (one - tailOffset), (int) (other - headOffset)) >= 0);
   }
 
   private static int vertexOf(Graph graph, long id) {
@@ -100,22 +154,27 @@ final class Builder {
   Catalog build(Consumer<Record> out, IntConsumer built) {
     build(root, Names.NO_CELL, out, built);
     origins.forEach(out);
-    long[] firstIds = new long[Math.ceilDiv(names.length, IDS_PER_PAGE)];
-    IntStream.range(0, firstIds.length)
+    int marks = input.isMap() ? 1 : 0;
+    long[] firstIds = new long[marks + Math.ceilDiv(input.vertexCount(), IDS_PER_PAGE)];
+    if (input.isMap()) {
+      firstIds[0] = Nodes.MAP_MARK;
+      out.accept(new IdPage(0, new long[0], new long[0]));
+    }
+    IntStream.range(marks, firstIds.length)
         .parallel()
         .forEach(page -> {
-          firstIds[page] = graph.ids()[page * IDS_PER_PAGE];
-          out.accept(idPage(page));
+          int from = (page - marks) * IDS_PER_PAGE;
+          firstIds[page] = input.ids()[from];
+          out.accept(idPage(page, from));
         });
-    return new Catalog(Catalog.KEY, names.length, graph.edgeCount(), root.cell(), firstIds);
+    return new Catalog(Catalog.KEY, input.vertexCount(), input.edgeCount(), root.cell(), firstIds);
   }
 
-  private IdPage idPage(int page) {
-    int from = page * IDS_PER_PAGE;
-    int to = Math.min(names.length, from + IDS_PER_PAGE);
-    boolean gapless = graph.ids()[to - 1] - graph.ids()[from] == to - 1 - from;
-    long[] ids = gapless ? new long[0] : Arrays.copyOfRange(graph.ids(), from, to);
-    return new IdPage(page, ids, Arrays.copyOfRange(names, from, to));
+  private IdPage idPage(int page, int from) {
+    int to = Math.min(input.vertexCount(), from + IDS_PER_PAGE);
+    boolean gapless = input.ids()[to - 1] - input.ids()[from] == to - 1 - from;
+    long[] ids = gapless ? new long[0] : Arrays.copyOfRange(input.ids(), from, to);
+    return new IdPage(page, ids, IntStream.range(from, to).mapToLong(this::nameOfNode).toArray());
   }
 
   private Finished build(CellTree tree, long parent, Consumer<Record> out, IntConsumer built) {
@@ -133,7 +192,7 @@ final class Builder {
     }
     Cell cell = Cell.build(draft, children.stream().map(Finished::outline).toList());
     cell.tuples().forEach(out);
-    Finished finished = summary(cell.outline(), natives, speed, children);
+    Finished finished = summary(cell.outline(), boxed(tree), speed, children);
     out.accept(places(tree, children, finished));
     built.accept(natives.length);
     return finished;
@@ -162,13 +221,30 @@ final class Builder {
     return at == null ? 0 : Atlas.speed(Earth.metres(at, tail, head), graph.weights()[edge]);
   }
 
+  /** A map's boxes hold whole segments, because a position may snap to any point of one. */
+  private int[] boxed(CellTree tree) {
+    if (!input.isMap()) {
+      return tree.natives();
+    }
+    IntStream heads =
+        Arrays.stream(tree.natives())
+            .flatMap(tail ->
+                Arrays.stream(graph.heads(), graph.firstEdge()[tail], graph.firstEdge()[tail + 1])
+                    .filter(head -> Names.entry(names[tail], names[head]) == tree.cell()));
+    IntStream tails =
+        Arrays.stream(incomingByCell.getOrDefault(tree.cell(), new LongArrayList()).toArray())
+            .mapToInt(incoming -> (int) (incoming >>> 32));
+    return IntStream.concat(Arrays.stream(tree.natives()), IntStream.concat(heads, tails))
+        .toArray();
+  }
+
   private Finished summary(
-      Edit.Reshaped outline, int[] natives, float ownSpeed, List<Finished> children) {
+      Edit.Reshaped outline, int[] boxed, float ownSpeed, List<Finished> children) {
     Box box = Box.EMPTY;
     float speed = ownSpeed;
     Graph.Coordinates at = graph.coordinates();
-    for (int i = 0; at != null && i < natives.length; i++) {
-      box = box.union(Box.of(at.longitudes()[natives[i]], at.latitudes()[natives[i]]));
+    for (int i = 0; at != null && i < boxed.length; i++) {
+      box = box.union(Box.of(at.longitudes()[boxed[i]], at.latitudes()[boxed[i]]));
     }
     for (Finished child : children) {
       box = box.union(child.box());

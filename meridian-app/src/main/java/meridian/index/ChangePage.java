@@ -53,7 +53,7 @@ public record ChangePage(List<TrafficRow> rows, OptionalLong next) {
     }
 
     void note(long from, long to, int weight, int loaded) {
-      if (weight != loaded) {
+      if (weight != loaded && tables.standsForSegment(from, to)) {
         rows.add(new TrafficRow(tables.id(from), tables.id(to), weight));
       }
     }

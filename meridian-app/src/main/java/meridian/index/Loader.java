@@ -82,7 +82,7 @@ public final class Loader {
     space.freshVersion();
     if (graph.edgeCount() >= LEAST_EDGES_TO_TRY) {
       progress.accept("trying out the rules");
-      new TrialRuns(graph, rows -> TrafficBatch.of(rows, builder::nameOfId), space).run(TRIAL_RUNS);
+      new TrialRuns(graph, rows -> TrafficBatch.of(rows, builder), space).run(TRIAL_RUNS);
     }
     space.write(catalog);
     space.freshVersion();

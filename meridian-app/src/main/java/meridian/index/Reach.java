@@ -2,6 +2,7 @@ package meridian.index;
 
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.OptionalLong;
+import meridian.graph.Copy;
 import meridian.rules.Names;
 import meridian.rules.Shape;
 import meridian.rules.Standing;
@@ -100,7 +101,7 @@ final class Reach {
   private void list(Shape shape, long[] labels, int firstNative) {
     long[] nativeIds = tables.places(shape.cell()).ids();
     for (int i = firstNative; i < nativeIds.length && next.isEmpty(); i++) {
-      long time = labels[shape.natives()[i]];
+      long time = Copy.isCopy(nativeIds[i]) ? Times.NEVER : labels[shape.natives()[i]];
       if (time < bound && ids.size() == most) {
         next = OptionalLong.of(nativeIds[i]);
       } else if (time < bound) {

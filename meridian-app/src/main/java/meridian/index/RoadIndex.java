@@ -17,6 +17,7 @@ import java.util.UUID;
 import java.util.function.LongUnaryOperator;
 import java.util.random.RandomGenerator;
 import meridian.graph.BadInputException;
+import meridian.graph.Copy;
 import meridian.graph.Origin;
 import meridian.graph.TrafficRow;
 import meridian.rules.Catalog;
@@ -29,6 +30,7 @@ import meridian.rules.Shape;
 import meridian.rules.Standing;
 import meridian.rules.Times;
 import meridian.rules.Weights;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The loaded graph as one finished run has it. Vertices are the ids of the input file. A vertex or
@@ -48,10 +50,9 @@ public final class RoadIndex {
 
   public static final int MAX_MEMBERS = 1_000_000;
 
-  private static final long UNKNOWN = -1;
-
   private final Tables tables;
   private final Catalog catalog;
+  private final Nodes nodes;
   private final long mostWork;
 
   RoadIndex(Tables tables) {
@@ -65,6 +66,7 @@ public final class RoadIndex {
     }
     this.tables = tables;
     this.catalog = loaded;
+    this.nodes = new Nodes(tables, loaded);
     this.mostWork = mostWork;
   }
 
@@ -111,7 +113,9 @@ public final class RoadIndex {
 
   private long randomVertex(Shape cell, RandomGenerator random) {
     long[] ids = tables.places(descend(cell, 0, random).cell()).ids();
-    return ids.length == 0 ? catalog.firstIds()[0] : ids[random.nextInt(ids.length)];
+    return ids.length == 0
+        ? catalog.firstIds()[isMap() ? 1 : 0]
+        : Copy.id(ids[random.nextInt(ids.length)]);
   }
 
   private Shape descend(Shape from, int level, RandomGenerator random) {
@@ -119,6 +123,16 @@ public final class RoadIndex {
     return Names.level(from.cell()) <= level || children.length == 0
         ? from
         : descend(tables.shape(children[random.nextInt(children.length)]), level, random);
+  }
+
+  /** Whether the graph came from OpenStreetMap. One loaded before 0.3.0 does not say. */
+  public boolean isMap() {
+    return nodes.isMap();
+  }
+
+  /** The edges that a row for these ids sets, or null if either is unknown. */
+  public @Nullable Segment segment(long from, long to) {
+    return nodes.segment(from, to);
   }
 
   public long vertexCount() {
@@ -132,7 +146,8 @@ public final class RoadIndex {
 
   public Route route(long from, long to, boolean path) {
     refuseIfDamaged();
-    return new Search(tables, Times.NEVER, mostWork).between(vertex(from), vertex(to), path);
+    return new Search(tables, Times.NEVER, mostWork)
+        .between(nodes.start(from), nodes.end(to), path);
   }
 
   public Route route(String origin, long to, boolean path) {
@@ -140,14 +155,17 @@ public final class RoadIndex {
     Standing standing = standing(origin);
     Search search = new Search(tables, bound(standing), mostWork);
     return standing.isSet()
-        ? search.fromSet(standing.source(), catalog.root(), vertex(to), path)
-        : search.between(standing.members()[0], vertex(to), path);
+        ? search.fromSet(standing.source(), catalog.root(), nodes.end(to), path)
+        : search.between(standing.members()[0], nodes.end(to), path);
   }
 
   /** The time from each vertex to each, or {@link Route#UNREACHABLE}. */
   public long[][] table(long[] from, long[] to) {
     refuseIfDamaged();
-    return ManyToMany.times(tables, vertices(from), vertices(to));
+    return ManyToMany.times(
+        tables,
+        Arrays.stream(from).map(nodes::start).toArray(),
+        Arrays.stream(to).map(nodes::end).toArray());
   }
 
   /**
@@ -159,11 +177,11 @@ public final class RoadIndex {
     refuseIfDamaged();
     Standing standing = standing(origin);
     return new Reach(tables, standing, catalog.root(), bound(standing), most)
-        .page(catalog.root(), start.stream().map(this::vertex).findFirst());
+        .page(catalog.root(), start.stream().map(nodes::end).findFirst());
   }
 
   public TrafficBatch traffic(List<TrafficRow> rows) {
-    return TrafficBatch.of(rows, this::find);
+    return TrafficBatch.of(rows, nodes);
   }
 
   /**
@@ -177,7 +195,7 @@ public final class RoadIndex {
 
   /** The tuple that adds an origin, or replaces the one of that name. */
   public Record define(Origin origin) {
-    return new Define(standing(origin, this::vertex));
+    return new Define(standing(origin, nodes::start));
   }
 
   /** The tuple that removes an origin, if there is one of this name when it is applied. */
@@ -200,7 +218,7 @@ public final class RoadIndex {
   }
 
   public Optional<Spot> spot(long vertex) {
-    long name = vertex(vertex);
+    long name = nodes.end(vertex);
     return atlas().map(atlas -> atlas.spot(name));
   }
 
@@ -210,9 +228,11 @@ public final class RoadIndex {
 
   /** The edge between two vertices, if it was loaded or is open now. */
   public Optional<Road> road(long from, long to) {
-    long tail = vertex(from);
-    long head = vertex(to);
-    return atlas().flatMap(atlas -> atlas.road(tail, head));
+    Segment segment = nodes.segment(from, to);
+    if (segment == null) {
+      throw NotFoundException.vertex(nodes.knows(from) ? to : from);
+    }
+    return atlas().flatMap(atlas -> atlas.road(segment.tails()[0], segment.heads()[0]));
   }
 
   /** Up to {@code most} edges with an end in a box, fastest first. */
@@ -267,32 +287,5 @@ public final class RoadIndex {
     return Optional.ofNullable(tables.get(Standing.class, source(name)))
         .filter(standing -> standing.name().equals(name))
         .orElseThrow(() -> NotFoundException.origin(name));
-  }
-
-  private long[] vertices(long[] ids) {
-    return Arrays.stream(ids).map(this::vertex).toArray();
-  }
-
-  private long vertex(long id) {
-    long vertex = find(id);
-    if (vertex == UNKNOWN) {
-      throw NotFoundException.vertex(id);
-    }
-    return vertex;
-  }
-
-  /** The name of the vertex with an id, or a negative number. */
-  private long find(long id) {
-    int found = Arrays.binarySearch(catalog.firstIds(), id);
-    int number = found >= 0 ? found : -found - 2;
-    if (number < 0) {
-      return UNKNOWN;
-    }
-    IdPage page = tables.require(IdPage.class, number);
-    long index =
-        page.ids().length == 0
-            ? id - catalog.firstIds()[number]
-            : Arrays.binarySearch(page.ids(), id);
-    return index >= 0 && index < page.vertices().length ? page.vertices()[(int) index] : UNKNOWN;
   }
 }

@@ -2,6 +2,7 @@ package meridian.index;
 
 import blackboard.client.MirrorView;
 import java.util.Arrays;
+import meridian.graph.Copy;
 import meridian.rules.Clique;
 import meridian.rules.Names;
 import meridian.rules.Places;
@@ -54,7 +55,17 @@ interface Tables {
 
   /** A vertex's id in the input file. */
   default long id(long vertex) {
+    return Copy.id(label(vertex));
+  }
+
+  /** The same, except for a {@link Copy}. */
+  default long label(long vertex) {
     return places(Names.home(vertex)).ids()[Names.index(vertex)];
+  }
+
+  /** True of exactly one edge of each {@link Segment}. */
+  default boolean standsForSegment(long tail, long head) {
+    return Copy.standsForSegment(label(tail), label(head));
   }
 
   /** The tables of a cluster, as a mirror has them. */

@@ -5,7 +5,6 @@ import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongIntHashMap;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongUnaryOperator;
 import meridian.graph.TrafficRow;
 import meridian.rules.Change;
 import meridian.rules.Edit;
@@ -27,30 +26,33 @@ public record TrafficBatch(List<Record> tuples, int[] tupleOfRow, List<Rejection
     }
   }
 
-  /** Sorts rows by cell; {@code names} gives a negative number for an unknown id. */
-  static TrafficBatch of(List<TrafficRow> rows, LongUnaryOperator names) {
+  /** Sorts rows by cell. */
+  static TrafficBatch of(List<TrafficRow> rows, Segment.Finder segments) {
     List<Rows> byCell = new ArrayList<>();
     LongIntHashMap indexOfCell = new LongIntHashMap();
     int[] tupleOfRow = new int[rows.size()];
     List<Rejection> rejections = new ArrayList<>();
     for (int i = 0; i < tupleOfRow.length; i++) {
       TrafficRow row = rows.get(i);
-      long from = names.applyAsLong(row.from());
-      long to = names.applyAsLong(row.to());
-      if (from < 0 || to < 0) {
+      Segment segment = segments.segment(row.from(), row.to());
+      if (segment == null) {
         tupleOfRow[i] = -1;
-        rejections.add(new Rejection(i, "unknown vertex " + (from < 0 ? row.from() : row.to())));
+        rejections.add(
+            new Rejection(
+                i, "unknown vertex " + (segments.knows(row.from()) ? row.to() : row.from())));
         continue;
       }
-      long cell = Names.entry(from, to);
+      long cell = Names.entry(segment.tails()[0], segment.heads()[0]);
       if (indexOfCell.putIfAbsent(cell, byCell.size())) {
         byCell.add(new Rows(cell, new LongArrayList(), new LongArrayList(), new IntArrayList()));
       }
       tupleOfRow[i] = indexOfCell.get(cell);
       Rows here = byCell.get(tupleOfRow[i]);
-      here.from.add(from);
-      here.to.add(to);
-      here.weights.add(weight(row));
+      for (int edge = 0; edge < segment.tails().length; edge++) {
+        here.from.add(segment.tails()[edge]);
+        here.to.add(segment.heads()[edge]);
+        here.weights.add(weight(row));
+      }
     }
     return new TrafficBatch(byCell.stream().map(Rows::toTuple).toList(), tupleOfRow, rejections);
   }

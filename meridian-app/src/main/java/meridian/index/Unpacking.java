@@ -2,7 +2,9 @@ package meridian.index;
 
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongIntHashMap;
+import java.util.Arrays;
 import java.util.List;
+import meridian.graph.Copy;
 import meridian.rules.Names;
 import meridian.rules.Shape;
 import meridian.rules.Times;
@@ -22,7 +24,7 @@ final class Unpacking {
     this.tables = tables;
   }
 
-  /** The ids along some hops, with no vertex twice and no source. */
+  /** The ids along some hops, with no source, and no vertex twice but for copies. */
   long[] path(long start, List<Hop> hops) {
     vertices.add(start);
     for (Hop hop : hops) {
@@ -41,9 +43,11 @@ final class Unpacking {
         home = Names.home(vertex);
         homeIds = tables.places(home).ids();
       }
-      ids[i] = homeIds[Names.index(vertex)];
+      ids[i] = Copy.id(homeIds[Names.index(vertex)]);
     }
-    return ids;
+    // The last edge may lead from a node's copy to the node itself.
+    int last = ids.length - 1;
+    return last > 0 && ids[last] == ids[last - 1] ? Arrays.copyOf(ids, last) : ids;
   }
 
   private void expand(Shape shape, Weights weights, int from, int to, long time) {

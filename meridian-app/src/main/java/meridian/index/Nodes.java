@@ -1,0 +1,96 @@
+package meridian.index;
+
+import java.util.Arrays;
+import java.util.stream.LongStream;
+import meridian.graph.Copy;
+import meridian.rules.Catalog;
+import meridian.rules.IdPage;
+import meridian.rules.Names;
+import meridian.rules.Shape;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * From the input file's ids to the names of vertices. A map's node may have copies, which follow it
+ * among the natives of its cell.
+ */
+record Nodes(Tables tables, Catalog catalog) implements Segment.Finder {
+  /** A map's catalog begins with an empty page for this id, which marks it without another read. */
+  static final long MAP_MARK = -1;
+
+  private static final long UNKNOWN = -1;
+
+  boolean isMap() {
+    return catalog.firstIds().length > 0 && catalog.firstIds()[0] == MAP_MARK;
+  }
+
+  /** The vertex where trips to an id end. */
+  long end(long id) {
+    long vertex = find(id);
+    if (vertex == UNKNOWN) {
+      throw NotFoundException.vertex(id);
+    }
+    return vertex;
+  }
+
+  /** The vertex where trips from an id begin. */
+  long start(long id) {
+    return isMap() ? copies(end(id))[0] : end(id);
+  }
+
+  @Override
+  public boolean knows(long id) {
+    return find(id) != UNKNOWN;
+  }
+
+  @Override
+  public @Nullable Segment segment(long from, long to) {
+    long tail = find(from);
+    long head = find(to);
+    if (tail == UNKNOWN || head == UNKNOWN) {
+      return null;
+    }
+    if (!isMap()) {
+      return Segment.single(tail, head);
+    }
+    Shape shape = tables.shape(Names.entry(tail, head));
+    return Segment.between(
+        copies(tail),
+        copies(head),
+        (one, other) -> {
+          int slot = slot(shape, one, other);
+          return slot >= 0 && shape.edges().loaded()[slot] >= 0;
+        });
+  }
+
+  /** The slot of the edge between two vertices in their entry cell, or -1. */
+  static int slot(Shape shape, long from, long to) {
+    int tail = shape.local(from);
+    int head = shape.local(to);
+    return tail < 0 || head < 0 ? -1 : shape.edges().slot(tail, head);
+  }
+
+  /** A node's copies, or else its own vertex. */
+  private long[] copies(long vertex) {
+    long[] labels = tables.places(Names.home(vertex)).ids();
+    int count = 0;
+    for (int i = Names.index(vertex) + 1; i < labels.length && Copy.isCopy(labels[i]); i++) {
+      count++;
+    }
+    return LongStream.rangeClosed(vertex + Math.min(1, count), vertex + count).toArray();
+  }
+
+  /** The name of the vertex with an id, or a negative number. */
+  private long find(long id) {
+    int found = Arrays.binarySearch(catalog.firstIds(), id);
+    int number = found >= 0 ? found : -found - 2;
+    if (number < 0) {
+      return UNKNOWN;
+    }
+    IdPage page = tables.require(IdPage.class, number);
+    long index =
+        page.ids().length == 0
+            ? id - catalog.firstIds()[number]
+            : Arrays.binarySearch(page.ids(), id);
+    return index >= 0 && index < page.vertices().length ? page.vertices()[(int) index] : UNKNOWN;
+  }
+}

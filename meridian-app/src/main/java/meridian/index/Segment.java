@@ -1,0 +1,53 @@
+package meridian.index;
+
+import com.carrotsearch.hppc.LongArrayList;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The edges that a traffic row sets, by the names of their ends. A map's segment has one for each
+ * copy of its first node that may take it. All of them belong to one cell, and have one weight.
+ *
+ * @param loaded false if a map lacks the segment, and these are the edges that would add it
+ */
+public record Segment(long[] tails, long[] heads, boolean loaded) {
+  /** Finds segments by the input file's ids. */
+  interface Finder {
+    boolean knows(long id);
+
+    /** Null if either id is unknown. */
+    @Nullable Segment segment(long from, long to);
+  }
+
+  interface Edges {
+    boolean isLoaded(long tail, long head);
+  }
+
+  /** In a graph that is no map, any two vertices name one edge. */
+  static Segment single(long tail, long head) {
+    return new Segment(new long[] {tail}, new long[] {head}, true);
+  }
+
+  /** Between two nodes of a map, each given as the vertices that a car may be at there. */
+  static Segment between(long[] from, long[] to, Edges edges) {
+    var tails = new LongArrayList();
+    var heads = new LongArrayList();
+    for (long tail : from) {
+      for (long head : to) {
+        if (edges.isLoaded(tail, head)) {
+          tails.add(tail);
+          heads.add(head);
+        }
+      }
+    }
+    if (!tails.isEmpty()) {
+      return new Segment(tails.toArray(), heads.toArray(), true);
+    }
+    if (from[0] == to[0]) {
+      return new Segment(from, to, false);
+    }
+    long[] starts = new long[from.length];
+    Arrays.fill(starts, to[0]);
+    return new Segment(from, starts, false);
+  }
+}
