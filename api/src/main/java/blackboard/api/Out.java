@@ -6,4 +6,10 @@ public interface Out {
 
   /** The highest stage that is open in this run; 0 in a space that does not work in runs. */
   int stage();
+
+  /**
+   * The run that this task belongs to, as writes and reads number it; 0 in a space that does not
+   * work in runs.
+   */
+  long run();
 }

@@ -86,6 +86,11 @@ final class ReferenceTask {
           public int stage() {
             return openStage;
           }
+
+          @Override
+          public long run() {
+            throw new UnsupportedOperationException("a trace does not record a task's run");
+          }
         };
     rule.body().run(trigger.decode(schema), arguments(chosen), out);
     return emitted;

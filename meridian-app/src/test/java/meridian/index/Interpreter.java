@@ -179,6 +179,11 @@ class Interpreter implements Tables {
               public int stage() {
                 throw new UnsupportedOperationException();
               }
+
+              @Override
+              public long run() {
+                throw new UnsupportedOperationException();
+              }
             });
     fired(gathered.getFirst(), THREADS.getCurrentThreadCpuTime() - began);
   }

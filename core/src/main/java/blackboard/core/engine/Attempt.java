@@ -41,6 +41,7 @@ final class Attempt implements Out {
   private int tableCount;
   private @Nullable Round round;
   private int stage;
+  private long run;
   private boolean keepsRowsDecoded;
 
   @SuppressWarnings("NullAway.Init") // The task is set by start(), before any other call.
@@ -53,10 +54,16 @@ final class Attempt implements Out {
     binding = new Binding(this, context.traced);
   }
 
-  void start(Task newTask, @Nullable Round newRound, int openStage, boolean mayKeepRowsDecoded) {
+  void start(
+      Task newTask,
+      @Nullable Round newRound,
+      long openRun,
+      int openStage,
+      boolean mayKeepRowsDecoded) {
     keepsRowsDecoded = mayKeepRowsDecoded;
     task = newTask;
     round = newRound;
+    run = openRun;
     stage = openStage;
     tableCount = 0;
     if (!taken.isEmpty()) {
@@ -144,6 +151,11 @@ final class Attempt implements Out {
   @Override
   public int stage() {
     return stage;
+  }
+
+  @Override
+  public long run() {
+    return run;
   }
 
   /** Whether the task leaves more tuples than it found. */

@@ -79,6 +79,7 @@ public final class Engine {
     this.mayStartTasks = mayStartTasks;
     matcher.mayStartTasks = mayStartTasks;
     runner.nodeIsFull = nodeIsFull;
+    runner.openRun = plan.schema.inRuns() ? version : 0;
     intake.defers = !plan.ordersTasks && mayStartTasks && stage >= 0;
     tally.beginBatch();
     agenda.open(stage, timerMillis);

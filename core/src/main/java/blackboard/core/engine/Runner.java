@@ -26,6 +26,9 @@ final class Runner {
   /** Whether this node has no room for tasks that leave more tuples than they find. */
   boolean nodeIsFull;
 
+  /** The run under way, or 0 in a space without runs. */
+  long openRun;
+
   private long outputBytes;
   private Output buffer = new Output();
   private @Nullable Attempt batchsAttempt;
@@ -77,7 +80,7 @@ final class Runner {
     }
     // A loan, a count of growth and a client's template all need rows as bytes.
     boolean keepsRowsDecoded = round == null && !nodeIsFull && !matcher.hasAudience();
-    attempt.start(task, round, agenda.openStage(), keepsRowsDecoded);
+    attempt.start(task, round, openRun, agenda.openStage(), keepsRowsDecoded);
     Step step;
     attempt.budget.begin();
     try {
