@@ -42,6 +42,7 @@ public final class Session {
   private final Network loop;
   private final LongSupplier clock;
   private long keyCount;
+  private long acknowledgedVersion;
   private String lastSetback = "none";
 
   /** All the clients must share the loop. The clock must also time any outage. */
@@ -56,6 +57,16 @@ public final class Session {
   /** The latest reason that a call was given up or had to be made again. */
   public String lastSetback() {
     return lastSetback;
+  }
+
+  /** The highest version that any write has been told it is part of. */
+  public long acknowledgedVersion() {
+    return acknowledgedVersion;
+  }
+
+  private Saved noteVersion(Saved saved) {
+    acknowledgedVersion = Math.max(acknowledgedVersion, saved.version());
+    return saved;
   }
 
   public CompletableFuture<Boolean> sleep(long millis) {
@@ -78,8 +89,7 @@ public final class Session {
     }
     long began = clock.getAsLong();
     return any()
-        .write(tuples)
-        .whenComplete((_, failure) -> {
+        .write(tuples).thenApply(this::noteVersion).whenComplete((_, failure) -> {
           Result ifFailed = cause(failure) instanceof Refused ? Result.REFUSED : Result.UNKNOWN;
           noteWrite(began, tuples, failure == null ? Result.SAVED : ifFailed);
         });
@@ -88,8 +98,7 @@ public final class Session {
   /** Writes, and goes on until the tuples are saved. */
   public CompletableFuture<Saved> save(List<? extends Record> tuples) {
     long began = clock.getAsLong();
-    return once(space -> space.write(tuples))
-        .whenComplete((_, failure) ->
+    return once(space -> space.write(tuples)).thenApply(this::noteVersion).whenComplete((_, failure) ->
             noteWrite(began, tuples, failure == null ? Result.SAVED : Result.UNKNOWN));
   }
 

@@ -1,5 +1,7 @@
 package blackboard.client;
 
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Executor;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -34,6 +36,8 @@ import org.jspecify.annotations.Nullable;
  * cached keys that changed are fetched again, as patches, so readers seldom wait for the cluster.
  * While the cluster cannot make a new version the last view stays, and any replica serves its
  * misses.
+ *
+ * <p>It has no thread, clock or randomness but its client's, so the simulator runs it as it is.
  */
 public final class Mirror implements AutoCloseable {
   private static final Duration POLL = Duration.ofSeconds(1);
@@ -50,7 +54,7 @@ public final class Mirror implements AutoCloseable {
   private static final long REFETCH_MILLIS = 600_000;
 
   private static final long PIN_MILLIS = 15_000;
-  private static final long RETRY_NANOS = 20_000_000;
+  private static final long RETRY_MILLIS = 20;
 
   /** A coarse clock for the order of eviction, which costs a hit less than a real one. */
   volatile int second;
@@ -59,23 +63,29 @@ public final class Mirror implements AutoCloseable {
   final MirrorTable[] tables;
   private final OpenSpace open;
   final long maxBytes;
-  private final long holder = UUID.randomUUID().getLeastSignificantBits();
-  private final long startNanos = System.nanoTime();
+  private final long holder;
+  private final long startNanos;
+  private final Deadlines deadlines;
+  private final Executor waking;
   private final AtomicBoolean evicting = new AtomicBoolean();
   private final AtomicReference<@Nullable CompletableFuture<Reply.Version>> nextFresh =
       new AtomicReference<>();
   private final TreeMap<Long, List<CompletableFuture<MirrorView>>> waiters = new TreeMap<>();
-  private final Thread follower =
-      Thread.ofPlatform().name("mirror").daemon().unstarted(this::follow);
   private volatile @Nullable MirrorView latest;
   private volatile @Nullable Refused ended;
   private volatile String trouble = "";
   private int steps;
 
-  private Mirror(AsyncSpace space, long maxBytes, List<Class<? extends Record>> classes) {
+  /** On the loop thread. */
+  private Mirror(
+      AsyncSpace space, long maxBytes, List<Class<? extends Record>> classes, Executor waking) {
     this.space = space;
     this.open = space.open;
     this.maxBytes = maxBytes;
+    this.waking = waking;
+    this.holder = open.client.random.nextLong();
+    this.startNanos = open.client.network.nanos();
+    this.deadlines = new Deadlines(open.client.network);
     Types types = space.types();
     this.tables =
         classes.stream()
@@ -84,15 +94,28 @@ public final class Mirror implements AutoCloseable {
   }
 
   static Mirror start(AsyncSpace space, long maxBytes, List<Class<? extends Record>> classes) {
-    var mirror = new Mirror(space, maxBytes, classes);
-    Reply.Version first = Futures.await(space.latestVersion(0, Duration.ZERO));
-    if (first.version() < 0) first = Futures.await(space.freshVersion());
-    mirror.latest = new MirrorView(mirror, first, mirror.epochs(first.version()));
-    // Readers must not go on with a view that has silently stopped following.
-    mirror.follower.setUncaughtExceptionHandler((_, failure) ->
-        mirror.end(new Refused(Reason.UNAVAILABLE, "the mirror failed: " + failure)));
-    mirror.follower.start();
-    return mirror;
+    return Futures.await(open(space, maxBytes, classes, ForkJoinPool.commonPool()));
+  }
+
+  /**
+   * As {@link Space#mirror}, without blocking.
+   *
+   * @param waking completes the futures of those who wait for a view
+   */
+  public static CompletableFuture<Mirror> open(
+      AsyncSpace space, long maxBytes, List<Class<? extends Record>> tables, Executor waking) {
+    return space.open.client.onLoop(() -> new Mirror(space, maxBytes, tables, waking).begin());
+  }
+
+  private CompletableFuture<Mirror> begin() {
+    return space
+        .latestVersion(0, Duration.ZERO)
+        .thenCompose(first -> first.version() < 0 ? space.freshVersion() : completedFuture(first))
+        .thenApply(first -> {
+          latest = new MirrorView(this, first, epochs(first.version()));
+          follow();
+          return this;
+        });
   }
 
   private MirrorTable.Epoch[] epochs(long version) {
@@ -115,8 +138,31 @@ public final class Mirror implements AutoCloseable {
   /** A view that covers every write acknowledged before this call. */
   public CompletableFuture<MirrorView> fresh(Duration wait) {
     var result = new CompletableFuture<MirrorView>();
-    Futures.then(freshVersion(), result, fresh -> enlist(fresh.version(), result));
-    return limited(result, wait, () -> "no fresh version was ready");
+    var setback = new AtomicReference<String>("");
+    askUntilDone(result, setback);
+    return limited(result, wait, () -> "no fresh version was ready", setback::get);
+  }
+
+  /** One request lasts only as long as the space's timeout, and the caller may wait longer. */
+  private void askUntilDone(CompletableFuture<MirrorView> waiter, AtomicReference<String> setback) {
+    Futures.when(
+        freshVersion(),
+        fresh -> enlist(fresh.version(), waiter),
+        failure -> {
+          boolean passing =
+              Futures.isRefusal(failure, Reason.UNAVAILABLE)
+                  || Futures.isRefusal(failure, Reason.BUSY);
+          if (!passing || ended != null) {
+            waiter.completeExceptionally(failure);
+          } else if (!waiter.isDone()) {
+            setback.set(" (" + failure.getMessage() + ")");
+            Futures.then(pause(), waiter, _ -> askUntilDone(waiter, setback));
+          }
+        });
+  }
+
+  private CompletableFuture<Boolean> pause() {
+    return open.client.onLoop(() -> open.partitions.pause(RETRY_MILLIS));
   }
 
   /** Callers share a request for as long as it has not been sent. */
@@ -139,21 +185,28 @@ public final class Mirror implements AutoCloseable {
     enlist(version, result);
     return result.isDone()
         ? result
-        : limited(result, wait, () -> "version " + version + " was not ready");
+        : limited(result, wait, () -> "version " + version + " was not ready", () -> "");
   }
 
   private CompletableFuture<MirrorView> limited(
-      CompletableFuture<MirrorView> view, Duration wait, Supplier<String> what) {
+      CompletableFuture<MirrorView> view,
+      Duration wait,
+      Supplier<String> what,
+      Supplier<String> setback) {
     long millis = AsyncSpace.millis(wait);
-    return view.orTimeout(millis, TimeUnit.MILLISECONDS)
-        .exceptionallyCompose(failure ->
-            failedFuture(
-                failure instanceof TimeoutException
-                    ? new Refused(
-                        Reason.UNAVAILABLE,
-                        "%s within %d ms; the last is %d%s"
-                            .formatted(what.get(), millis, latest().version(), trouble))
-                    : failure));
+    Runnable refuse =
+        () ->
+            view.completeExceptionally(
+                new Refused(
+                    Reason.UNAVAILABLE,
+                    "%s within %d ms; the last is %d%s"
+                        .formatted(
+                            what.get(),
+                            millis,
+                            Objects.requireNonNull(latest).version(),
+                            trouble.isEmpty() ? setback.get() : trouble)));
+    deadlines.limit(view, millis, () -> waking.execute(refuse));
+    return view;
   }
 
   private void enlist(long version, CompletableFuture<MirrorView> waiter) {
@@ -179,29 +232,48 @@ public final class Mirror implements AutoCloseable {
     return sizeBytes() > maxBytes / 4 * 3;
   }
 
+  /** Takes one step, and then the next, until the mirror ends. */
   private void follow() {
-    while (ended == null) {
-      second = (int) ((System.nanoTime() - startNanos) / 1_000_000_000);
-      try {
-        MirrorView view = Objects.requireNonNull(latest);
-        Reply.Version newest = after(view.version());
-        if (newest.version() > view.version()) latest = step(view, newest);
-        trouble = "";
-      } catch (BlackboardException e) {
-        if (e instanceof Refused refused && refused.reason() == Reason.NOT_FOUND) ended = refused;
-        if (open.client.isClosed()) close();
-        trouble = " (" + e.getMessage() + ")";
-        LockSupport.parkNanos(RETRY_NANOS);
-      }
+    if (ended != null) return;
+    second = (int) ((open.client.network.nanos() - startNanos) / 1_000_000_000);
+    MirrorView view = Objects.requireNonNull(latest);
+    Futures.when(
+        Futures.guarded(() -> after(view.version()))
+            .thenCompose(newest ->
+                newest.version() > view.version() ? step(view, newest) : completedFuture(view))
+            .thenAcceptAsync(this::publish, open.client.background),
+        _ -> follow(),
+        this::stumble);
+  }
+
+  private void publish(MirrorView view) {
+    latest = view;
+    trouble = "";
+    release();
+  }
+
+  private void stumble(Throwable failure) {
+    if (open.client.isClosed()) {
+      close();
+    } else if (failure instanceof Refused refused && refused.reason() == Reason.NOT_FOUND) {
+      end(refused);
+    } else if (failure instanceof BlackboardException) {
+      trouble = " (" + failure.getMessage() + ")";
       release();
+      Futures.when(pause(), _ -> follow(), this::stumble);
+    } else {
+      // Readers must not go on with a view that has silently stopped following.
+      end(new Refused(Reason.UNAVAILABLE, "the mirror failed: " + failure));
     }
   }
 
-  private Reply.Version after(long version) {
+  private CompletableFuture<Reply.Version> after(long version) {
     AsyncSpace brief = space.within(Duration.ofMillis(STEP_MILLIS));
-    if (space.schema().inRuns()) return Futures.await(brief.latestVersion(version + 1, POLL));
-    Reply.Version newest = Futures.await(brief.latestVersion(version + 1, FREE_RUNNING_PACE));
-    return newest.version() > version ? newest : Futures.await(brief.freshVersion());
+    if (space.schema().inRuns()) return brief.latestVersion(version + 1, POLL);
+    return brief
+        .latestVersion(version + 1, FREE_RUNNING_PACE)
+        .thenCompose(
+            newest -> newest.version() > version ? completedFuture(newest) : brief.freshVersion());
   }
 
   private void release() {
@@ -216,23 +288,25 @@ public final class Mirror implements AutoCloseable {
     }
     // What the waiters go on to do must not delay the next view.
     for (CompletableFuture<MirrorView> waiter : ready) {
-      var _ = waiter.completeAsync(this::latest);
+      var _ = waiter.completeAsync(this::latest, waking);
     }
   }
 
-  private MirrorView step(MirrorView old, Reply.Version next) {
+  private CompletableFuture<MirrorView> step(MirrorView old, Reply.Version next) {
     // Two holders take turns, so that both ends of this step stay pinned.
     var pin = new Request.Pin(next.version(), holder + steps % 2, PIN_MILLIS);
     var _ =
         open.client.onLoop(() ->
             open.partitions.onAll(p -> open.partitions.read(p, pin, Reply.class, STEP_MILLIS)));
-    List<MirrorTable.Changes> changes =
-        Arrays.stream(tables)
-            .map(table -> changes(table, old.version(), next.version()))
-            .toList()
-            .stream()
-            .map(Futures::await)
-            .toList();
+    return Futures.all(
+            Arrays.stream(tables)
+                .map(table -> changes(table, old.version(), next.version()))
+                .toList())
+        .thenComposeAsync(changes -> advance(old, next, changes), open.client.background);
+  }
+
+  private CompletableFuture<MirrorView> advance(
+      MirrorView old, Reply.Version next, List<MirrorTable.Changes> changes) {
     steps++;
     MirrorTable.Epoch[] epochs = epochs(next.version());
     List<CompletableFuture<Boolean>> warming = new ArrayList<>();
@@ -240,8 +314,7 @@ public final class Mirror implements AutoCloseable {
       warming.add(tables[i].advance(old.epochs[i], epochs[i], changes.get(i), REFETCH_MILLIS));
     }
     // A key that could not be fetched is only a miss in the new view.
-    Futures.ended(warming).join();
-    return new MirrorView(this, next, epochs);
+    return Futures.ended(warming).thenApply(_ -> new MirrorView(this, next, epochs));
   }
 
   private CompletableFuture<MirrorTable.Changes> changes(

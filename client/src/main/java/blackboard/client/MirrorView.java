@@ -1,5 +1,6 @@
 package blackboard.client;
 
+import java.util.concurrent.Future;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -90,6 +91,12 @@ public final class MirrorView {
         (View<?>) rows(index, mirror.space.types().key(mirror.tables[index].binding.type(), key));
   }
 
+  /** As {@link #at(Class, long)}, without blocking. A miss completes on the client's threads. */
+  @SuppressWarnings("unchecked") // The table's codec was made for this class.
+  public <R extends Record> CompletableFuture<View<R>> load(Class<R> table, long key) {
+    return fetch(indexOf(table), new Key(key, 0)).thenApply(rows -> (View<R>) (View<?>) rows);
+  }
+
   /**
    * Starts to fetch those of the keys that are missing, all in one round trip. It does not wait.
    */
@@ -155,13 +162,17 @@ public final class MirrorView {
   }
 
   private KeyRows<Object> miss(int index, Key key) {
-    MirrorTable table = mirror.tables[index];
-    if (!canExist(table, key))
-      return new KeyRows<>(table.binding.codec(), version(), List.of(), null);
-    var rows = table.load(List.of(key), epochs[index], mirror.space.timeoutMillis).getFirst();
-    if (!mayWait) throw new Miss();
+    CompletableFuture<KeyRows<Object>> rows = fetch(index, key);
+    if (!mayWait && rows.state() != Future.State.SUCCESS) throw new Miss();
     // Others wait for the same rows, and an interrupt of this reader must not cancel theirs.
     return Futures.await(rows.copy());
+  }
+
+  private CompletableFuture<KeyRows<Object>> fetch(int index, Key key) {
+    MirrorTable table = mirror.tables[index];
+    return canExist(table, key)
+        ? table.load(List.of(key), epochs[index], mirror.space.timeoutMillis).getFirst()
+        : completedFuture(new KeyRows<>(table.binding.codec(), version(), List.of(), null));
   }
 
   private static boolean canExist(MirrorTable table, Key key) {

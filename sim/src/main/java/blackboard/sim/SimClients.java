@@ -1,5 +1,7 @@
 package blackboard.sim;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import java.util.Optional;
 import static blackboard.sim.Timeline.SECONDS;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -116,6 +118,10 @@ final class SimClients {
             Session.isPassing(failure)
                 ? sleep(RETRY_MILLIS).thenCompose(_ -> insist(call))
                 : failedFuture(failure));
+  }
+
+  static <T> CompletableFuture<Optional<T>> emptyIfPassing(Throwable failure) {
+    return Session.isPassing(failure) ? completedFuture(Optional.empty()) : failedFuture(failure);
   }
 
   /** Runs the simulation until a call ends, which it must do soon. */

@@ -1,5 +1,6 @@
 package blackboard.sim;
 
+import java.util.Optional;
 import static blackboard.sim.SimClients.PROGRESS_NANOS;
 import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
@@ -81,7 +82,7 @@ final class Simulation {
     }
   }
 
-  private record Running(Session session, Trial trial, CompletableFuture<?> stopped) {}
+  private record Running(Session session, Trial trial, MirrorAudit mirror, CompletableFuture<?> stopped) {}
 
   final World world;
 
@@ -133,6 +134,7 @@ final class Simulation {
     Running running = clients.await(starting, () -> "creating the space");
     stopping = true;
     running.trial.stop();
+    running.mirror.stop();
     running.session.history.outages.addAll(nemesis.outages());
     Verdict verdict = conclude(running);
     count(running.session, verdict);
@@ -176,33 +178,28 @@ final class Simulation {
                 .open(SPACE)
                 .thenApply(session -> {
                   Trial trial = new Trial(plan.workload, session, plan.pauseMillis);
-                  audit(
-                      new SnapshotAudit(world, cluster, spec, trial.revisions(), session), session);
+Snapshots snapshots = new Snapshots(cluster, spec);
+audit(new SnapshotAudit(world, snapshots, trial.revisions(), session), session);
+var mirror = new MirrorAudit(world, clients, session, snapshots, trial.revisions().getFirst().types());
+if (world.dice().chance(0.4)) { mirror.start(); }
                   var revised = revise(spec, new ArrayList<>(trial.revisions()));
                   return new Running(
-                      session, trial, CompletableFuture.allOf(trial.start(), revised));
+                      session, trial, mirror, CompletableFuture.allOf(trial.start(), revised));
                 }));
   }
 
   private void audit(SnapshotAudit audit, Session session) {
-    var _ =
+    world.demand(
         clients
             .sleep(world.dice().spread(300, 3000) + plan.pauseMillis)
             .thenCompose(_ -> session.any().freshVersion())
-            .whenComplete((fresh, failure) ->
-                // Outside any future, which would swallow what the audit throws.
-                world
-                    .timeline()
-                    .after(
-                        0,
-                        () -> {
-                          if (!stopping) {
-                            if (failure == null) {
-                              audit.check(fresh.version());
-                            }
-                            audit(audit, session);
-                          }
-                        }));
+            .handle((fresh, _) -> Optional.ofNullable(fresh)),
+        fresh -> {
+          if (!stopping) {
+            fresh.ifPresent(it -> audit.check(it.version()));
+            audit(audit, session);
+          }
+        });
   }
 
   /** Now and then pauses a rule for a moment, or deploys the next revision, up to the last. */

@@ -30,32 +30,21 @@ import java.util.OptionalLong;
  * gives; and the changes since the last one, as a mirror fetches them, must lead to it.
  */
 final class SnapshotAudit {
-  private static final Codec<Request> REQUESTS = Codec.of(Request.class);
-  private static final Codec<Reply> REPLIES = Codec.of(Reply.class);
-
-  /** No running replica of some partition can serve the version. */
-  private static final class UnavailableException extends RuntimeException {
-    UnavailableException() {
-      super(null, null, false, false);
-    }
-  }
-
   private record Shelf(int partition, int type) {}
 
   private record Snapshot(long version, Map<Shelf, Map<Position, ByteBuffer>> rows) {}
 
   private final World world;
-  private final SimCluster cluster;
+  private final Snapshots snapshots;
   private final SpaceSpec spec;
   private final List<Schema> revisions;
   private final Session session;
   private Optional<Snapshot> last = Optional.empty();
 
   SnapshotAudit(
-      World world, SimCluster cluster, SpaceSpec spec, List<Schema> revisions, Session session) {
+      World world, Snapshots snapshots, List<Schema> revisions, Session session) {
     this.world = world;
-    this.cluster = cluster;
-    this.spec = spec;
+    this.snapshots = snapshots; this.spec = snapshots.spec();
     this.revisions = revisions;
     this.session = session;
   }
@@ -70,7 +59,7 @@ final class SnapshotAudit {
         for (TupleType type : revisions.getLast().types()) {
           Shelf shelf = new Shelf(partition, type.id());
           Map<Position, ByteBuffer> rows = new HashMap<>();
-          for (Found found : scan(shelf, version)) {
+          for (Found found : snapshots.scan(partition, version, type.id(), false)) {
             rows.put(found.position(), ByteBuffer.wrap(found.bytes()));
             tuples.add((Record) type.codec().decode(found.bytes()));
           }
@@ -83,7 +72,7 @@ final class SnapshotAudit {
       Optional<Snapshot> older = last;
       last = Optional.of(snapshot);
       older.ifPresent(it -> checkChanges(it, snapshot));
-    } catch (UnavailableException _) {
+    } catch (Snapshots.UnavailableException _) {
       world.coverage().count("snapshots: no replica had the version");
     }
   }
@@ -106,12 +95,12 @@ final class SnapshotAudit {
     Map<Position, ByteBuffer> before = older.rows.getOrDefault(shelf, Map.of());
     Map<Position, ByteBuffer> rows = new HashMap<>(before);
     var changes = new Request.Changes(version, older.version, shelf.type);
-    for (Key key : ((Reply.Changed) agreed(shelf.partition, changes)).keys()) {
+    for (Key key : ((Reply.Changed) snapshots.agreed(shelf.partition, changes)).keys()) {
       var fetch = new Request.Fetch(version, older.version, shelf.type, List.of(key));
       // Whether a row comes as a patch depends on what the replica still has, so any one is asked.
-      byte[] reply = world.dice().pick(ask(shelf.partition, fetch));
+      byte[] reply = world.dice().pick(snapshots.ask(shelf.partition, fetch));
       rows.keySet().removeIf(position -> position.key().equals(key));
-      for (Reply.Row row : ((Reply.Fetched) REPLIES.decode(reply)).keys().getFirst()) {
+      for (Reply.Row row : ((Reply.Fetched) Snapshots.REPLIES.decode(reply)).keys().getFirst()) {
         Position position = new Position(key, row.row());
         byte[] bytes = row.bytes();
         if (row.patch()) {
@@ -127,47 +116,14 @@ final class SnapshotAudit {
     return rows;
   }
 
-  private List<Found> scan(Shelf shelf, long version) {
-    Filter all = new Filter(shelf.type, Optional.empty(), List.of());
-    List<Found> found = new ArrayList<>();
-    Optional<Position> after = Optional.empty();
-    do {
-      var scan = new Request.Scan(version, all, false, after, 100);
-      Reply.Page page = (Reply.Page) agreed(shelf.partition, scan);
-      found.addAll(page.found());
-      after = page.next();
-    } while (after.isPresent());
-    return found;
-  }
-
   private List<TraceEvent> readTrace(int partition, long version) {
     List<TraceEvent> events = new ArrayList<>();
     for (OptionalLong from = OptionalLong.of(0); from.isPresent(); ) {
-      var page = (Reply.Traced) agreed(partition, new Request.ScanTrace(version, from.getAsLong()));
+      var page = (Reply.Traced) snapshots.agreed(partition, new Request.ScanTrace(version, from.getAsLong()));
       events.addAll(page.events());
       from = page.next();
     }
     return events;
   }
 
-  private Reply agreed(int partition, Request.Read request) {
-    List<byte[]> replies = ask(partition, request);
-    if (replies.stream().map(ByteBuffer::wrap).distinct().count() > 1) {
-      throw new Failure("the replicas of partition " + partition + " differ over " + request);
-    }
-    return REPLIES.decode(replies.getFirst());
-  }
-
-  private List<byte[]> ask(int partition, Request.Read request) {
-    byte[] body = REQUESTS.encode(request);
-    List<byte[]> replies = new ArrayList<>();
-    for (SimNode node : cluster.nodes()) {
-      node.replica(new Group(spec.id(), partition)).ifPresent(it -> it.read(replies::add, body));
-    }
-    replies.removeIf(reply -> REPLIES.decode(reply) instanceof Reply.Refused);
-    if (replies.isEmpty()) {
-      throw new UnavailableException();
-    }
-    return replies;
-  }
 }

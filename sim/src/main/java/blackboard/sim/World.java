@@ -1,5 +1,6 @@
 package blackboard.sim;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** What every part of one simulation shares. */
@@ -18,6 +19,23 @@ record World(
     Coverage coverage = new Coverage();
     SimNetwork network = new SimNetwork(timeline, dice, weather, coverage);
     return new World(timeline, dice, weather, network, coverage, log);
+  }
+
+  /**
+   * Goes on with a future's value, or fails the simulation with its failure. It does so outside any
+   * future, which would swallow what is thrown.
+   */
+  <T> void demand(CompletableFuture<T> future, Consumer<T> next) {
+    var _ =
+        future.whenComplete((value, failure) ->
+            timeline.after(
+                0,
+                () -> {
+                  if (failure != null) {
+                    throw new Failure("a call failed", failure);
+                  }
+                  next.accept(value);
+                }));
   }
 
   /** Adds a line to the story that a replay prints. */
