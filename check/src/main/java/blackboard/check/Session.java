@@ -89,7 +89,9 @@ public final class Session {
     }
     long began = clock.getAsLong();
     return any()
-        .write(tuples).thenApply(this::noteVersion).whenComplete((_, failure) -> {
+        .write(tuples)
+        .thenApply(this::noteVersion)
+        .whenComplete((_, failure) -> {
           Result ifFailed = cause(failure) instanceof Refused ? Result.REFUSED : Result.UNKNOWN;
           noteWrite(began, tuples, failure == null ? Result.SAVED : ifFailed);
         });
@@ -98,7 +100,9 @@ public final class Session {
   /** Writes, and goes on until the tuples are saved. */
   public CompletableFuture<Saved> save(List<? extends Record> tuples) {
     long began = clock.getAsLong();
-    return once(space -> space.write(tuples)).thenApply(this::noteVersion).whenComplete((_, failure) ->
+    return once(space -> space.write(tuples))
+        .thenApply(this::noteVersion)
+        .whenComplete((_, failure) ->
             noteWrite(began, tuples, failure == null ? Result.SAVED : Result.UNKNOWN));
   }
 

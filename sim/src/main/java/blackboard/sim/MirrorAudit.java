@@ -108,7 +108,9 @@ final class MirrorAudit {
       return;
     }
     world.demand(
-        mirror.atLeast(view.version() + 1, LONG_WAIT).handle((next, _) -> Optional.ofNullable(next)),
+        mirror
+            .atLeast(view.version() + 1, LONG_WAIT)
+            .handle((next, _) -> Optional.ofNullable(next)),
         next -> {
           if (!stopped) {
             follow(mirror, next.orElseThrow(() -> new Failure("the mirror stopped following")));

@@ -1,8 +1,7 @@
 package blackboard.sim;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import java.util.Optional;
 import static blackboard.sim.Timeline.SECONDS;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import blackboard.api.Program;
@@ -16,6 +15,7 @@ import blackboard.wire.program.Schema;
 import blackboard.wire.space.SpaceSpec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;

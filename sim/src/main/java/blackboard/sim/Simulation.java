@@ -1,6 +1,5 @@
 package blackboard.sim;
 
-import java.util.Optional;
 import static blackboard.sim.SimClients.PROGRESS_NANOS;
 import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
@@ -22,6 +21,7 @@ import blackboard.wire.space.SpaceSpec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -82,7 +82,8 @@ final class Simulation {
     }
   }
 
-  private record Running(Session session, Trial trial, MirrorAudit mirror, CompletableFuture<?> stopped) {}
+  private record Running(
+      Session session, Trial trial, MirrorAudit mirror, CompletableFuture<?> stopped) {}
 
   final World world;
 
@@ -178,10 +179,14 @@ final class Simulation {
                 .open(SPACE)
                 .thenApply(session -> {
                   Trial trial = new Trial(plan.workload, session, plan.pauseMillis);
-Snapshots snapshots = new Snapshots(cluster, spec);
-audit(new SnapshotAudit(world, snapshots, trial.revisions(), session), session);
-var mirror = new MirrorAudit(world, clients, session, snapshots, trial.revisions().getFirst().types());
-if (world.dice().chance(0.4)) { mirror.start(); }
+                  Snapshots snapshots = new Snapshots(cluster, spec);
+                  audit(new SnapshotAudit(world, snapshots, trial.revisions(), session), session);
+                  var mirror =
+                      new MirrorAudit(
+                          world, clients, session, snapshots, trial.revisions().getFirst().types());
+                  if (world.dice().chance(0.4)) {
+                    mirror.start();
+                  }
                   var revised = revise(spec, new ArrayList<>(trial.revisions()));
                   return new Running(
                       session, trial, mirror, CompletableFuture.allOf(trial.start(), revised));

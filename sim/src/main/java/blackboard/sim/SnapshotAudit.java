@@ -3,11 +3,8 @@ package blackboard.sim;
 import blackboard.check.Checkers;
 import blackboard.check.Ending;
 import blackboard.check.Session;
-import blackboard.wire.Group;
-import blackboard.wire.codec.Codec;
 import blackboard.wire.program.Schema;
 import blackboard.wire.program.TupleType;
-import blackboard.wire.space.Filter;
 import blackboard.wire.space.Found;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Patch;
@@ -41,10 +38,10 @@ final class SnapshotAudit {
   private final Session session;
   private Optional<Snapshot> last = Optional.empty();
 
-  SnapshotAudit(
-      World world, Snapshots snapshots, List<Schema> revisions, Session session) {
+  SnapshotAudit(World world, Snapshots snapshots, List<Schema> revisions, Session session) {
     this.world = world;
-    this.snapshots = snapshots; this.spec = snapshots.spec();
+    this.snapshots = snapshots;
+    this.spec = snapshots.spec();
     this.revisions = revisions;
     this.session = session;
   }
@@ -119,11 +116,12 @@ final class SnapshotAudit {
   private List<TraceEvent> readTrace(int partition, long version) {
     List<TraceEvent> events = new ArrayList<>();
     for (OptionalLong from = OptionalLong.of(0); from.isPresent(); ) {
-      var page = (Reply.Traced) snapshots.agreed(partition, new Request.ScanTrace(version, from.getAsLong()));
+      var page =
+          (Reply.Traced)
+              snapshots.agreed(partition, new Request.ScanTrace(version, from.getAsLong()));
       events.addAll(page.events());
       from = page.next();
     }
     return events;
   }
-
 }
