@@ -1,5 +1,6 @@
 package blackboard.client;
 
+import blackboard.wire.program.AddedFields;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.wire.codec.Codec;
@@ -103,6 +104,13 @@ final class Types {
   }
 
   Tuple encode(Record tuple, Output scratch) {
+    if (tuple instanceof Partial(Record whole, int fields)) {
+      Tuple encoded = encode(whole, scratch);
+      AddedFields added = schema.addedFields(encoded.type());
+      return added == null
+          ? encoded
+          : new Tuple(encoded.type(), added.first(fields, encoded.bytes()));
+    }
     Binding binding = bind(tuple.getClass());
     scratch.reset();
     try {

@@ -1,5 +1,6 @@
 package blackboard.core.engine;
 
+import blackboard.wire.program.AddedFields;
 import blackboard.api.Rows;
 import blackboard.api.Slot;
 import blackboard.core.store.Row;
@@ -49,7 +50,7 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
   /** Starts afresh for another task. */
   void moveTo(
       Store newStore, TupleType newType, long newHigh, long newLow, boolean mayStayDecoded) {
-    staysDecoded = mayStayDecoded;
+    staysDecoded = mayStayDecoded && newType.lackedFields() == null;
     decoded = null;
     store = newStore;
     type = newType;
@@ -160,6 +161,26 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
     attempt.outputs.pack(type, row, parcel);
     checkKey(row, parcel);
     valueKnown = false;
+    AddedFields lacked = type.lackedFields();
+    if (lacked != null) {
+      keep(lacked, parcel);
+    }
+  }
+
+  /** A program that was rolled back cannot mean to change the fields that it does not know. */
+  private void keep(AddedFields lacked, ParcelView parcel) {
+    Optional<ParcelView> changed =
+        changes == null && !hasOnlyChange ? null : changeMap().get(parcel.row);
+    byte[] replaced =
+        changed == null
+            ? store.get(tree(), high, low, parcel.row)
+            : changed.map(ParcelView::bytes).orElse(null);
+    if (replaced != null) {
+      parcel.array = lacked.complete(parcel.bytes(), replaced);
+      parcel.offset = 0;
+      parcel.length = parcel.array.length;
+      Outputs.checkSize(type, parcel.length);
+    }
   }
 
   private void checkKey(Object row, ParcelView parcel) {

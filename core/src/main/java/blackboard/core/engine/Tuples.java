@@ -1,5 +1,8 @@
 package blackboard.core.engine;
 
+import blackboard.wire.program.Layout;
+import blackboard.wire.program.AddedFields;
+import java.util.Arrays;
 import blackboard.core.store.Delta;
 import blackboard.core.store.Store;
 import blackboard.wire.codec.Codec;
@@ -32,20 +35,55 @@ public final class Tuples {
     if (type != null && merge != null) {
       byte[] waiting = store.get(tree, parcel.high(), parcel.low(), parcel.row());
       if (waiting != null) {
-        placed = merged(store, type, merge, waiting, parcel, numbers);
+        placed = merged(store, schema, type, merge, waiting, parcel, numbers);
       }
-    } else if (type != null
-        ? type.isBag()
-        : schema.layout().types().get(parcel.type()).kind().isBag()) {
+    } else if (type == null) {
+      placed = undeclared(store, schema.layout().types().get(parcel.type()), parcel, numbers);
+    } else if (type.isBag()) {
       placed = parcel.atRow(numbers.getAsLong());
     }
     store.put(tree, placed.high(), placed.low(), placed.row(), placed.bytes());
     return placed;
   }
 
+  private static Parcel undeclared(
+      Store store, Layout.Type type, Parcel parcel, LongSupplier numbers) {
+    if (type.kind() == Layout.Kind.BAG) {
+      return parcel.atRow(numbers.getAsLong());
+    }
+    if (type.kind().isBag()
+        && store.contains(Trees.tuples(type.id()), parcel.high(), parcel.low(), parcel.row())) {
+      var failure = new Failure("merge " + type.name(), "the program had left this type out");
+      return parkAside(store, parcel, failure, numbers);
+    }
+    return parcel;
+  }
+
+  /** A client's row, with the fields of the one that it replaces which that client did not know. */
+  public static Parcel completed(Store store, Schema schema, Parcel written) {
+    AddedFields added = schema.addedFields(written.type());
+    if (added == null
+        || schema.layout().types().get(written.type()).kind().isBag()
+        || added.isWhole(written.bytes())) {
+      return written;
+    }
+    byte[] replaced =
+        store.get(Trees.tuples(written.type()), written.high(), written.low(), written.row());
+    return replaced == null
+        ? written
+        : new Parcel(
+            written.type(),
+            written.high(),
+            written.low(),
+            written.row(),
+            added.complete(written.bytes(), replaced));
+  }
+
   /** If the merge fails, the new tuple is parked in a row of its own and nothing is lost. */
+  @SuppressWarnings("ReferenceEquality") // An equal record may be a sum, and not the arrival.
   private static Parcel merged(
       Store store,
+      Schema schema,
       TupleType type,
       BinaryOperator<Object> merge,
       byte[] waiting,
@@ -56,8 +94,20 @@ public final class Tuples {
     budget.begin();
     try {
       Codec<Object> codec = type.codec();
-      Object result = merge.apply(codec.decode(waiting), codec.decode(parcel.bytes()));
-      Parcel folded = Parcel.of(type, result, codec.encode(result));
+      Object arrival = codec.decode(parcel.bytes());
+      Object result = merge.apply(codec.decode(waiting), arrival);
+      byte[] bytes = codec.encode(result);
+      AddedFields added = schema.addedFields(type.id());
+      if (added != null) {
+        // A merge that just keeps the arrival replaces the tuple, as a write replaces a row.
+        boolean replaces =
+            result == arrival && Arrays.equals(bytes, codec.encode(codec.decode(parcel.bytes())));
+        bytes =
+            replaces
+                ? added.complete(parcel.bytes(), waiting)
+                : AddedFields.join(bytes, unmerged(added, type, waiting, parcel.bytes()));
+      }
+      Parcel folded = Parcel.of(type, result, bytes);
       Outputs.checkSize(type, folded.bytes().length);
       if (folded.spot().equals(parcel.spot()) && folded.row() == parcel.row()) {
         failure = null;
@@ -75,11 +125,28 @@ public final class Tuples {
       store.remove(Trees.parked(type.id()), parcel.high(), parcel.low(), parcel.row());
       return parcel;
     }
+    return parkAside(store, parcel, failure, numbers);
+  }
+
+  /** The fields that a rolled-back merge does not know, if one choice of them loses nothing. */
+  private static byte[] unmerged(
+      AddedFields added, TupleType type, byte[] waiting, byte[] arrived) {
+    byte[] kept = added.after(type.fields().size(), waiting);
+    byte[] brought = added.after(type.fields().size(), arrived);
+    if (kept.length > 0 && brought.length > 0) {
+      throw new IllegalStateException(
+          "both tuples have fields that this program does not know; retry once it does");
+    }
+    return kept.length > 0 ? kept : brought;
+  }
+
+  /** Finds a merged bag's tuple a row of its own, marked as parked. The caller stores it there. */
+  public static Parcel parkAside(Store store, Parcel parcel, Failure why, LongSupplier numbers) {
     long row;
     do {
       row = Long.MIN_VALUE + numbers.getAsLong();
-    } while (store.contains(Trees.tuples(type.id()), parcel.high(), parcel.low(), row));
-    store.put(Trees.parked(type.id()), parcel.high(), parcel.low(), row, FAILURES.encode(failure));
+    } while (store.contains(Trees.tuples(parcel.type()), parcel.high(), parcel.low(), row));
+    store.put(Trees.parked(parcel.type()), parcel.high(), parcel.low(), row, FAILURES.encode(why));
     return parcel.atRow(row);
   }
 

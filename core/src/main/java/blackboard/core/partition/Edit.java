@@ -1,5 +1,6 @@
 package blackboard.core.partition;
 
+import blackboard.core.engine.Tuples;
 import blackboard.core.engine.Context;
 import blackboard.core.engine.Engine;
 import blackboard.core.engine.Parcel;
@@ -29,7 +30,8 @@ sealed interface Edit {
   record Add(List<Parcel> parcels) implements Edit {
     @Override
     public void make(Context context, Engine engine) {
-      for (Parcel parcel : parcels) {
+      for (Parcel written : parcels) {
+        Parcel parcel = Tuples.completed(context.store, engine.schema(), written);
         if (context.traced) {
           context.trace(time -> new TraceEvent.Wrote(time, parcel.tuple()));
         }

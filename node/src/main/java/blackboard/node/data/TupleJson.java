@@ -2,6 +2,7 @@ package blackboard.node.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import blackboard.client.Partial;
 import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
@@ -226,17 +227,21 @@ public final class TupleJson {
         mapper
             .readerFor(type.recordClass())
             .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
-    ObjectNode defaults = defaults(type);
+    int required = space.schema().layout().types().get(type.id()).required();
+    ObjectNode defaults = defaults(type, required);
     if (defaults.isEmpty())
       return parser -> programCode(type.name(), () -> reader.readValue(parser));
     return parser -> {
-      ObjectNode whole = defaults.deepCopy().setAll((ObjectNode) reader.readTree(parser));
-      return programCode(type.name(), () -> reader.readValue(whole));
+      var given = (ObjectNode) reader.readTree(parser);
+      ObjectNode whole = defaults.deepCopy().setAll(given);
+      Record tuple = programCode(type.name(), () -> reader.readValue(whole));
+      int known = type.fields().size();
+      while (known > required && !given.has(type.fields().get(known - 1).getName())) known--;
+      return known == type.fields().size() ? tuple : new Partial(tuple, known);
     };
   }
 
-  private ObjectNode defaults(TupleType type) {
-    int required = space.schema().layout().types().get(type.id()).required();
+  private ObjectNode defaults(TupleType type, int required) {
     ObjectNode defaults = mapper.createObjectNode();
     for (int i = 0; i < type.fields().size(); i++) {
       RecordComponent field = type.fields().get(i);

@@ -1,5 +1,6 @@
 package blackboard.wire.program;
 
+import java.util.Objects;
 import blackboard.api.Program;
 import blackboard.wire.space.Filter;
 import java.util.HashMap;
@@ -19,6 +20,7 @@ public final class Schema {
   private final List<RuleDef> rules;
   private final List<QueryDef> queries;
   private final @Nullable TupleType[] byId;
+  private final @Nullable AddedFields[] addedFields;
   private final Map<String, TupleType> byName = new HashMap<>();
   private final Map<Class<?>, TupleType> byClass = new HashMap<>();
 
@@ -34,7 +36,16 @@ public final class Schema {
     this.rules = List.copyOf(rules);
     this.queries = List.copyOf(queries);
     byId = new TupleType[layout.types().size()];
+    addedFields = new AddedFields[byId.length];
+    for (Layout.Type stored : layout.types()) {
+      if (stored.fields().size() > stored.required()) {
+        addedFields[stored.id()] = new AddedFields(stored);
+      }
+    }
     for (TupleType type : types) {
+      if (type.fields().size() < layout.types().get(type.id()).fields().size()) {
+        type.lack(Objects.requireNonNull(addedFields[type.id()]));
+      }
       byId[type.id()] = type;
       byName.put(type.name(), type);
       byClass.put(type.recordClass(), type);
@@ -76,6 +87,11 @@ public final class Schema {
 
   public @Nullable TupleType type(int id) {
     return id >= 0 && id < byId.length ? byId[id] : null;
+  }
+
+  /** None unless the type, declared or not, has gained fields since it began. */
+  public @Nullable AddedFields addedFields(int type) {
+    return addedFields[type];
   }
 
   public @Nullable TupleType type(String name) {

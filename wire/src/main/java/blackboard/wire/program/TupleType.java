@@ -45,6 +45,7 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
   private @Nullable ToLongFunction<Object> row;
   private @Nullable BinaryOperator<Object> merge;
   private boolean guarded;
+  private @Nullable AddedFields lacked;
 
   TupleType(
       Declarations owner,
@@ -221,6 +222,15 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
 
   boolean belongsTo(Declarations declarations) {
     return owner.equals(declarations);
+  }
+
+  void lack(AddedFields stored) {
+    lacked = stored;
+  }
+
+  /** None unless a later program added fields that this one does not know. */
+  public @Nullable AddedFields lackedFields() {
+    return lacked;
   }
 
   void markGuarded() {

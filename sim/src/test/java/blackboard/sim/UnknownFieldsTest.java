@@ -1,0 +1,144 @@
+package blackboard.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.api.Program;
+import blackboard.api.Rules;
+import blackboard.client.Partial;
+import blackboard.wire.space.SpaceSpec;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A writer that does not know a field leaves it as it is. */
+class UnknownFieldsTest {
+  record Bump(long from, long id) {}
+
+  record Reset(long id) {}
+
+  record First(boolean inRuns) implements Program {
+    record Account(long id, long count) {}
+
+    record Sum(long id, long cents) {}
+
+    record Latest(long id, long value) {}
+
+    @Override
+    public void define(Rules rules) {
+      if (inRuns) rules.inRuns();
+      var keys = rules.hashed(Long.class);
+      var accounts = rules.table(Account.class, keys, Account::id);
+      rules.bag(Sum.class, keys, Sum::id).merge((a, b) -> new Sum(a.id(), a.cents() + b.cents()));
+      rules.bag(Latest.class, keys, Latest::id).merge((_, arrived) -> arrived);
+      rules
+          .rule("bump", rules.bag(Bump.class, keys, Bump::from))
+          .with(accounts.existing(Bump::id))
+          .fire((bump, account, _) -> {
+            account.set(new Account(bump.id(), -1_000_000 - account.get().count()));
+            account.set(new Account(bump.id(), -1_000_000 - account.get().count() + 1));
+          });
+      rules
+          .rule("reset", rules.bag(Reset.class, keys, Reset::id))
+          .with(accounts.slot())
+          .fire((reset, account, _) -> {
+            account.remove();
+            account.set(new Account(reset.id(), 0));
+          });
+    }
+  }
+
+  static final class Between {
+    record Account(long id, long count, String owner) {}
+
+    private Between() {}
+  }
+
+  record Account(long id, long count, String owner, List<String> tags) {}
+
+  record Sum(long id, long cents, long items) {}
+
+  record Latest(long id, long value, String note) {}
+
+  record Last(boolean inRuns) implements Program {
+    @Override
+    public void define(Rules rules) {
+      if (inRuns) rules.inRuns();
+      var keys = rules.hashed(Long.class);
+      rules.table(Account.class, keys, Account::id);
+      rules
+          .bag(Sum.class, keys, Sum::id)
+          .merge((a, b) -> new Sum(a.id(), a.cents() + b.cents(), a.items() + b.items()));
+      rules.bag(Latest.class, keys, Latest::id).merge((_, arrived) -> arrived);
+    }
+  }
+
+  private static final List<String> TAGS = List.of("gold");
+
+  private Script script;
+  private SpaceSpec spec;
+
+  private void start(boolean inRuns) {
+    script = new Script(3, 3, new First(inRuns));
+    spec = script.spec;
+    deploy(new Last(inRuns));
+  }
+
+  private void deploy(Program program) {
+    spec = script.await(script.clients.upgrade(spec, program));
+    script.await(script.clients.operator().awaitRevision(spec));
+    script.await(script.clients.operator().space("test"));
+  }
+
+  private void write(Record... tuples) {
+    script.await(script.space.write(tuples));
+    script.finish();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRolledBackRuleKeepsThemHereAndOnOtherPartitions(boolean inRuns) {
+    start(inRuns);
+    write(new Account(1, 0, "Ann", TAGS), new Account(2, 7, "Bob", TAGS));
+    deploy(new First(inRuns));
+    write(LongStream.range(0, 200).mapToObj(from -> new Bump(from, 1)).toArray(Record[]::new));
+    write(new Reset(2));
+    deploy(new Last(inRuns));
+
+    assertThat(script.readAll(Account.class))
+        .containsExactlyInAnyOrder(
+            new Account(1, 200, "Ann", TAGS), new Account(2, 0, "", List.of()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOlderClientKeepsThemWhicheverProgramRuns(boolean inRuns) {
+    start(inRuns);
+    write(new Account(1, 0, "Ann", TAGS), new First.Account(1, 1000));
+    assertThat(script.readAll(Account.class)).containsExactly(new Account(1, 1000, "Ann", TAGS));
+
+    write(new Partial(new Account(1, 5, "", List.of()), 3));
+    assertThat(script.readAll(Account.class)).containsExactly(new Account(1, 5, "", TAGS));
+
+    deploy(new First(inRuns));
+    write(new Between.Account(1, 6, "Annabel"), new First.Account(1, 7));
+    assertThat(script.readAll(Account.class)).containsExactly(new Account(1, 7, "Annabel", TAGS));
+  }
+
+  @Test
+  void aMergeKeepsThemOrParksWhatItCannotFold() {
+    start(false);
+    write(new Sum(1, 10, 1), new Latest(1, 1, "kept"), new First.Latest(1, 2));
+    deploy(new First(false));
+    write(new First.Sum(1, 5), new Sum(1, 100, 2), new First.Latest(1, 3));
+    assertThat(script.readAll(Sum.class))
+        .containsExactlyInAnyOrder(new Sum(1, 15, 1), new Sum(1, 100, 2));
+
+    deploy(new Last(false));
+    assertThat(script.await(script.space.unpark(Optional.empty(), false))).isEqualTo(1);
+    assertThat(script.readAll(Sum.class)).containsExactly(new Sum(1, 115, 3));
+    assertThat(script.readAll(Latest.class)).containsExactly(new Latest(1, 3, "kept"));
+  }
+}
