@@ -2,6 +2,7 @@ package blackboard.client;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import blackboard.wire.program.TupleType;
 import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
@@ -84,13 +85,10 @@ final class Inspection {
                     unpark(task.partition(), task.type(), Optional.of(task.position()), discard)));
           }
           List<CompletableFuture<Reply.Counted>> calls = new ArrayList<>();
-          for (int type :
-              types.schema.rules().stream()
-                  .mapToInt(rule -> rule.trigger().id())
-                  .distinct()
-                  .toArray()) {
+          // A merge parks tuples too, and so may a rule that has gone since.
+          for (TupleType type : types.schema.types().stream().filter(TupleType::isBag).toList()) {
             for (int p = 0; p < partitions.count; p++)
-              calls.add(unpark(p, type, Optional.empty(), discard));
+              calls.add(unpark(p, type.id(), Optional.empty(), discard));
           }
           return Futures.all(calls);
         })

@@ -184,6 +184,27 @@ class HttpAndCommandsTest extends OnCluster {
   }
 
   @Test
+  void aRowKeepsAnAddedFieldThatItsWriterLeavesOut() throws Exception {
+    String source =
+        """
+        import blackboard.api.*;
+        public class Users implements Program {
+          public record User(long id, long points) {}
+          public void define(Rules rules) { rules.table(User.class, rules.hashed(Long.class), User::id); }
+        }\
+        """;
+    String space = nodes.http(1).orElseThrow() + "/v1/spaces/users";
+    String users = space + "/tuples/User";
+    send("PUT", space + "?source=Users.java&partitions=2", source).ok();
+    send("PUT", space + "?source=Users.java", source.replace("points", "points, String name")).ok();
+    post(users, "[{'id':1,'points':1,'name':'Ann'},{'id':1,'points':2}]").ok();
+    assertThat(get(users).ok()).isEqualTo("{'tuples':[{'id':1,'points':2,'name':'Ann'}]}");
+    post(users, "[{'id':1,'points':3,'name':''}]").ok();
+    assertThat(get(users).ok()).isEqualTo("{'tuples':[{'id':1,'points':3,'name':''}]}");
+    send("DELETE", space, "").ok();
+  }
+
+  @Test
   void anUpgradeOverHttpAddsAFieldThatOldWritersMayLeaveOut() throws Exception {
     String source =
         """
