@@ -1,10 +1,10 @@
 package blackboard.client;
 
-import blackboard.wire.program.AddedFields;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Output;
+import blackboard.wire.program.AddedFields;
 import blackboard.wire.program.Budget;
 import blackboard.wire.program.Layout;
 import blackboard.wire.program.Schema;

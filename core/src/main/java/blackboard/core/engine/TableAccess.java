@@ -1,10 +1,10 @@
 package blackboard.core.engine;
 
-import blackboard.wire.program.AddedFields;
 import blackboard.api.Rows;
 import blackboard.api.Slot;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
+import blackboard.wire.program.AddedFields;
 import blackboard.wire.program.TupleType;
 import java.util.NavigableMap;
 import java.util.NoSuchElementException;

@@ -1,15 +1,15 @@
 package blackboard.core.engine;
 
-import blackboard.wire.program.Layout;
-import blackboard.wire.program.AddedFields;
-import java.util.Arrays;
 import blackboard.core.store.Delta;
 import blackboard.core.store.Store;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Input;
+import blackboard.wire.program.AddedFields;
 import blackboard.wire.program.Budget;
+import blackboard.wire.program.Layout;
 import blackboard.wire.program.Schema;
 import blackboard.wire.program.TupleType;
+import java.util.Arrays;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;

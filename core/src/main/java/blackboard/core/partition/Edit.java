@@ -1,11 +1,11 @@
 package blackboard.core.partition;
 
-import blackboard.core.engine.Tuples;
 import blackboard.core.engine.Context;
 import blackboard.core.engine.Engine;
 import blackboard.core.engine.Parcel;
 import blackboard.core.engine.Spot;
 import blackboard.core.engine.Trees;
+import blackboard.core.engine.Tuples;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Position;

@@ -2,11 +2,11 @@ package blackboard.node.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import blackboard.client.Partial;
 import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Match;
+import blackboard.client.Partial;
 import blackboard.wire.codec.Defaults;
 import blackboard.wire.program.Budget;
 import blackboard.wire.program.QueryDef;

@@ -64,7 +64,8 @@ public final class AddedFields {
         shapes.get(count).skipField(in, fixedWidth);
       }
     } catch (MalformedException _) {
-      // A client can send any bytes after the fields that the program checks. They stay as they are.
+      // A client can send any bytes after the fields that the program checks. They stay as they
+      // are.
       in.skip(in.remaining());
       return most;
     }

@@ -1,11 +1,11 @@
 package blackboard.wire.program;
 
-import java.util.Objects;
 import blackboard.api.Program;
 import blackboard.wire.space.Filter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
