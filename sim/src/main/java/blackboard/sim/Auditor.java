@@ -1,5 +1,6 @@
 package blackboard.sim;
 
+import blackboard.core.machine.Allowance;
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Image;
 import blackboard.core.machine.Leadership;
@@ -277,6 +278,11 @@ final class Auditor {
       @Override
       public long term() {
         return leadership.term();
+      }
+
+      @Override
+      public Allowance followersAllow() {
+        return leadership.followersAllow();
       }
 
       @Override

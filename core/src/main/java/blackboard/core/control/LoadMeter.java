@@ -3,6 +3,7 @@ package blackboard.core.control;
 import blackboard.core.Node;
 import blackboard.core.host.GroupStatus;
 import blackboard.core.host.Host;
+import blackboard.core.machine.Allowance;
 import blackboard.core.partition.Partition;
 import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;
@@ -50,6 +51,7 @@ final class LoadMeter {
   private final Host host;
   private final Calls calls;
   private final TreeMap<Group, Gauge> gauges = new TreeMap<>();
+  final Overload overload;
   private long readAtNanos;
   private long cpuNanos;
   private NodeLoad latest;
@@ -64,17 +66,28 @@ final class LoadMeter {
     this.parts = parts;
     this.host = host;
     this.calls = calls;
+    overload = new Overload(parts);
     readAtNanos = parts.network().nanos();
     cpuNanos = parts.cpuNanos().getAsLong();
     latest = new NodeLoad(self, config.cores(), 0, 0, List.of(), holdings());
   }
 
-  void add(Group group, Partition partition) {
+  void add(Group group, Partition partition, LocalSpace space) {
+    overload.add(group, partition, space);
     gauges.put(group, new Gauge(partition));
   }
 
   void remove(Group group) {
-    gauges.remove(group);
+    Gauge gauge = gauges.remove(group);
+    if (gauge != null) {
+      gauge.partition.close();
+    }
+    overload.remove(group);
+  }
+
+  Allowance allowance(Group group) {
+    Gauge gauge = gauges.get(group);
+    return gauge == null ? Allowance.UNLIMITED : gauge.partition.allowance();
   }
 
   long sizeBytes(Group group) {
@@ -111,6 +124,7 @@ final class LoadMeter {
    * balances nothing until it has, so it is told at once.
    */
   void beat(long controlTerm) {
+    overload.beat();
     long elapsedNanos = parts.network().nanos() - readAtNanos;
     if (elapsedNanos >= config.tuning().loadWindowMillis() * 1_000_000) {
       readAtNanos += elapsedNanos;
@@ -133,7 +147,7 @@ final class LoadMeter {
   private NodeLoad.Holdings holdings() {
     return new NodeLoad.Holdings(
         Math.min(config.tupleBytes(), parts.storage().capacityBytes()),
-        parts.full().isPresent(),
+        overload.isFull(),
         leaving,
         gauges.keySet().stream()
             .map(group -> new NodeLoad.GroupSize(group, sizeBytes(group)))

@@ -1,6 +1,7 @@
 package blackboard.core.control;
 
 import blackboard.core.Node;
+import blackboard.core.partition.Quota;
 import blackboard.core.partition.Surroundings;
 import blackboard.core.partition.Turnover;
 import blackboard.wire.program.Layout;
@@ -16,6 +17,7 @@ final class LocalSpace implements Surroundings {
   private final Jars jars;
   private final Turnover turnover;
   private final Runnable wake;
+  private final Quota quota;
   private volatile Optional<Loaded> loaded = Optional.empty();
   private SpaceSpec wanted;
   private boolean loading;
@@ -40,6 +42,7 @@ final class LocalSpace implements Surroundings {
     this.jars = jars;
     this.turnover = turnover;
     this.wake = wake;
+    quota = new Quota(parts.memory());
   }
 
   void want(SpaceSpec spec) {
@@ -102,6 +105,10 @@ final class LocalSpace implements Surroundings {
     parts.events().log(failure);
   }
 
+  String name() {
+    return wanted.name();
+  }
+
   boolean isReady() {
     return loaded.filter(program -> program.spec().revision() >= wanted.revision()).isPresent();
   }
@@ -123,6 +130,11 @@ final class LocalSpace implements Surroundings {
   @Override
   public Optional<String> full() {
     return parts.full();
+  }
+
+  @Override
+  public Quota quota() {
+    return quota;
   }
 
   @Override

@@ -143,7 +143,7 @@ final class Replicas {
                 new LocalSpace(
                     spec, config, parts, jars, turnover, () -> groupsOf(id).forEach(host::wake)));
     var partition = new Partition(group, spec, space);
-    meter.add(group, partition);
+    meter.add(group, partition, space);
     return partition;
   }
 

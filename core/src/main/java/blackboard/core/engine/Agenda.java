@@ -6,15 +6,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** The tasks that wait only for their turn, their stage, their time or room for their outputs. */
+/** The tasks that wait only for their turn, their stage or their time. */
 final class Agenda {
   static final int NO_STAGE = Integer.MAX_VALUE;
-
-  /** In place of a partition: the task waits for room on this node. */
-  static final int THIS_NODE = -1;
 
   /** Tasks of priority 0, which is nearly always all of them, need no heap. */
   private final ArrayDeque<Task> plain = new ArrayDeque<>();
@@ -24,7 +20,6 @@ final class Agenda {
   private final PriorityQueue<Task> timers =
       new PriorityQueue<>(Comparator.comparingLong(task -> task.dueMillis));
   private final TreeMap<Integer, List<Task>> laterStages = new TreeMap<>();
-  private final TreeMap<Integer, List<Task>> held = new TreeMap<>();
   private final long[] readyByRule;
   private int openStage = -1;
   private long timerMillis;
@@ -83,26 +78,6 @@ final class Agenda {
     }
   }
 
-  /** Keeps a task until a partition's channel, or {@link #THIS_NODE}, has room. */
-  void hold(Task task, int partition) {
-    held.computeIfAbsent(partition, _ -> new ArrayList<>()).add(task);
-  }
-
-  void releaseHeld(IntPredicate hasRoom) {
-    for (var entries = held.entrySet().iterator(); entries.hasNext(); ) {
-      var entry = entries.next();
-      if (hasRoom.test(entry.getKey())) {
-        entry.getValue().forEach(this::add);
-        entries.remove();
-      }
-    }
-  }
-
-  /** What some task is held for, if any is. */
-  @Nullable Integer heldFor() {
-    return held.isEmpty() ? null : held.firstKey();
-  }
-
   int openStage() {
     return openStage;
   }
@@ -123,21 +98,10 @@ final class Agenda {
     return readyByRule[rule];
   }
 
-  long heldCount() {
-    long count = 0;
-    for (List<Task> tasks : held.values()) {
-      count += tasks.size();
-    }
-    return count;
-  }
-
   long oldestMillis() {
     long oldest = plain.isEmpty() ? Long.MAX_VALUE : plain.element().createdMillis;
     for (Task task : ranked) {
       oldest = Math.min(oldest, task.createdMillis);
-    }
-    for (List<Task> tasks : held.values()) {
-      oldest = Math.min(oldest, tasks.getFirst().createdMillis);
     }
     return oldest;
   }

@@ -24,7 +24,19 @@ final class Attempt implements Out {
   /** A bag tuple with the partition that it comes from. */
   record Placed(Parcel parcel, int partition) {}
 
+  /** Ends a wide task that has to wait, before it has spent more time. */
+  private static final class HeldBack extends RuntimeException {
+    HeldBack() {
+      super(null, null, false, false);
+    }
+  }
+
   Task task;
+  int triggerLength;
+
+  /** Set as well, since the body may catch what is thrown. */
+  boolean heldBack;
+
   final Needs needs;
   final Outputs outputs;
   final Binding binding;
@@ -37,6 +49,7 @@ final class Attempt implements Out {
 
   private final Context context;
   private final Plan plan;
+  private final Throttle throttle;
   private final List<TableAccess> tables = new ArrayList<>(0);
   private int tableCount;
   private @Nullable Round round;
@@ -45,7 +58,8 @@ final class Attempt implements Out {
   private boolean keepsRowsDecoded;
 
   @SuppressWarnings("NullAway.Init") // The task is set by start(), before any other call.
-  Attempt(Context context, Plan plan, Output buffer) {
+  Attempt(Context context, Plan plan, Throttle throttle, Output buffer) {
+    this.throttle = throttle;
     this.plan = plan;
     decodedRows = new DecodedRows(context.store);
     this.context = context;
@@ -66,6 +80,8 @@ final class Attempt implements Out {
     run = openRun;
     stage = openStage;
     tableCount = 0;
+    triggerLength = input.remaining();
+    heldBack = false;
     if (!taken.isEmpty()) {
       taken.clear();
     }
@@ -138,6 +154,12 @@ final class Attempt implements Out {
               .formatted(type.name(), type.rawKeyOf(tuple)));
     }
     outputs.emit(type.partitionOf(parcel.high, context.partitions));
+    if (outputs.emittedCount() == Throttle.WIDE_TUPLES
+        && round == null
+        && !throttle.mayFanOut(this)) {
+      heldBack = true;
+      throw new HeldBack();
+    }
   }
 
   private boolean seesAll(Spot spot) {
@@ -156,18 +178,5 @@ final class Attempt implements Out {
   @Override
   public long run() {
     return run;
-  }
-
-  /** Whether the task leaves more tuples than it found. */
-  boolean grows() {
-    int[] growth = {outputs.emittedCount() - taken.size() - 1};
-    for (int i = 0; i < tableCount; i++) {
-      table(i)
-          .forEachChange((table, row, parcel) -> {
-            boolean was = table.store.contains(table.tree(), table.high, table.low, row);
-            growth[0] += (parcel == null ? 0 : 1) - (was ? 1 : 0);
-          });
-    }
-    return growth[0] > 0;
   }
 }

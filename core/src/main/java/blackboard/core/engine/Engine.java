@@ -35,6 +35,7 @@ public final class Engine {
   private final Runner runner;
   private final Tally tally;
   private final Intake intake;
+  private final Throttle throttle;
   private boolean mayStartTasks;
   private long version;
 
@@ -48,7 +49,12 @@ public final class Engine {
   }
 
   public Engine(
-      Context context, Post post, Schema schema, List<String> pausedRules, Audience audience) {
+      Context context,
+      Post post,
+      Room room,
+      Schema schema,
+      List<String> pausedRules,
+      Audience audience) {
     this.context = context;
     this.post = post;
     this.audience = audience;
@@ -60,7 +66,9 @@ public final class Engine {
     tally = new Tally(schema);
     matcher = new Matcher(context, plan, agenda, blocked, locks, reservations, audience);
     intake = new Intake(plan, matcher);
-    runner = new Runner(context, plan, agenda, blocked, locks, matcher, intake, post, tally);
+    throttle = new Throttle(context, plan, post, room, agenda, intake);
+    runner =
+        new Runner(context, plan, agenda, blocked, locks, matcher, intake, post, tally, throttle);
   }
 
   public Schema schema() {
@@ -73,17 +81,15 @@ public final class Engine {
    * @param stage the highest open stage, or -1 between runs
    * @param timerMillis timers up to this time are due
    */
-  public void beginBatch(
-      long version, int stage, long timerMillis, boolean mayStartTasks, boolean nodeIsFull) {
+  public void beginBatch(long version, int stage, long timerMillis, boolean mayStartTasks) {
     this.version = version;
     this.mayStartTasks = mayStartTasks;
     matcher.mayStartTasks = mayStartTasks;
-    runner.nodeIsFull = nodeIsFull;
     runner.openRun = plan.schema.inRuns() ? version : 0;
     intake.defers = !plan.ordersTasks && mayStartTasks && stage >= 0;
     tally.beginBatch();
     agenda.open(stage, timerMillis);
-    agenda.releaseHeld(to -> to == Agenda.THIS_NODE ? !nodeIsFull : !post.isFull(to));
+    throttle.beginBatch(runner::hasTrigger);
   }
 
   /** Adds a tuple to its bag or stores a row, at a key of this partition. */
@@ -194,6 +200,16 @@ public final class Engine {
     return true;
   }
 
+  /** Readies a task that was held back, for when nothing else is left; false if none may go. */
+  public boolean resume() {
+    Task task = mayStartTasks ? throttle.resume() : null;
+    if (task == null) {
+      return false;
+    }
+    agenda.add(task);
+    return true;
+  }
+
   private void run(Task task) {
     if (runner.run(task, null) == Runner.Outcome.NEEDS_ROUND) {
       rounds.add(task);
@@ -202,7 +218,8 @@ public final class Engine {
 
   public boolean hasWork() {
     return locks.hasGranted()
-        || (mayStartTasks && (matcher.isRebuilding() || agenda.readyCount() > 0));
+        || (mayStartTasks
+            && (matcher.isRebuilding() || agenda.readyCount() > 0 || throttle.hasWork()));
   }
 
   public void endBatch() {
@@ -258,18 +275,29 @@ public final class Engine {
     if (hasWork() || rounds.taskCount() > 0) {
       return Activity.TASKS;
     }
-    Integer heldFor = agenda.heldFor();
-    if (heldFor == null) {
-      return Activity.NONE;
+    if (throttle.waitsForRoom()) {
+      return Activity.NODE_FULL;
     }
-    return heldFor == Agenda.THIS_NODE ? Activity.NODE_FULL : Activity.CHANNEL_FULL;
+    return throttle.waitsForChannel() ? Activity.CHANNEL_FULL : Activity.NONE;
   }
 
   /** The other partition that the present activity waits for, if there is one. */
   public Optional<Integer> awaitedPartition() {
     return Optional.ofNullable(
-            rounds.anyUnderWay() ? Integer.valueOf(rounds.awaitedPartition()) : agenda.heldFor())
+            rounds.anyUnderWay()
+                ? Integer.valueOf(rounds.awaitedPartition())
+                : throttle.awaitedChannel())
         .filter(partition -> partition >= 0 && partition != context.partition);
+  }
+
+  /** Which rule waits for how much room, if any does. */
+  public Optional<String> shortage() {
+    return throttle.shortage();
+  }
+
+  /** Whether tasks have waited for room for a while, and none has run. */
+  public boolean isStalled() {
+    return mayStartTasks && throttle.isStalled();
   }
 
   /** The lowest stage that is not open and has tasks, or {@link #NO_STAGE}. */
@@ -291,11 +319,12 @@ public final class Engine {
   }
 
   public long backlog() {
-    return agenda.readyCount() + agenda.heldCount() + rounds.taskCount();
+    return agenda.readyCount() + throttle.heldCount() + rounds.taskCount();
   }
 
   public long oldestWaitMillis() {
-    long oldest = Math.min(agenda.oldestMillis(), rounds.oldestMillis());
+    long oldest =
+        Math.min(agenda.oldestMillis(), Math.min(rounds.oldestMillis(), throttle.oldestMillis()));
     return oldest == Long.MAX_VALUE ? 0 : context.clockMillis - oldest;
   }
 

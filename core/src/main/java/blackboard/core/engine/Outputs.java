@@ -80,6 +80,11 @@ final class Outputs {
     return partitions[index];
   }
 
+  /** How many tuples and rows it has written or removed. */
+  int tuples() {
+    return tuples;
+  }
+
   long bytes() {
     return buffer.size();
   }

@@ -21,10 +21,8 @@ final class Runner {
   private final Intake intake;
   private final Post post;
   private final Tally tally;
+  private final Throttle throttle;
   private final TableAccess.Changes changeRow = this::changeRow;
-
-  /** Whether this node has no room for tasks that leave more tuples than they find. */
-  boolean nodeIsFull;
 
   /** The run under way, or 0 in a space without runs. */
   long openRun;
@@ -57,7 +55,9 @@ final class Runner {
       Matcher matcher,
       Intake intake,
       Post post,
-      Tally tally) {
+      Tally tally,
+      Throttle throttle) {
+    this.throttle = throttle;
     this.context = context;
     this.plan = plan;
     this.agenda = agenda;
@@ -72,22 +72,25 @@ final class Runner {
   /** Tries a task, with the keys of {@code round} if it has one. */
   Outcome run(Task task, @Nullable Round round) {
     if (batchsAttempt == null) {
-      batchsAttempt = new Attempt(context, plan, buffer);
+      batchsAttempt = new Attempt(context, plan, throttle, buffer);
     }
     Attempt attempt = batchsAttempt;
     if (!findTrigger(task, attempt.input)) {
       return Outcome.SETTLED;
     }
-    // A loan, a count of growth and a client's template all need rows as bytes.
-    boolean keepsRowsDecoded = round == null && !nodeIsFull && !matcher.hasAudience();
+    // A loan and a client's template both need rows as bytes.
+    boolean keepsRowsDecoded = round == null && !matcher.hasAudience();
     attempt.start(task, round, openRun, agenda.openStage(), keepsRowsDecoded);
     Step step;
     attempt.budget.begin();
     try {
       step = tryTask(attempt, round);
     } catch (Throwable thrown) {
-      matcher.park(task, Failure.of(task.rule.name(), thrown));
-      return Outcome.SETTLED;
+      if (!attempt.heldBack) {
+        matcher.park(task, Failure.of(task.rule.name(), thrown));
+        return Outcome.SETTLED;
+      }
+      step = Step.FIRED;
     } finally {
       attempt.budget.end();
     }
@@ -99,8 +102,9 @@ final class Runner {
       }
       case BLOCKED -> blocked.add(task);
       case FIRED -> {
-        // A round holds keys that others wait for, so it is never held back.
-        if (round != null || !holdForRoom(attempt)) {
+        if (attempt.heldBack) {
+          throttle.holdWide(attempt);
+        } else if (throttle.admits(attempt, round != null)) {
           commit(attempt, round);
         }
       }
@@ -125,6 +129,10 @@ final class Runner {
   /** What all committed tasks have written. */
   long outputBytes() {
     return outputBytes;
+  }
+
+  boolean hasTrigger(Task task) {
+    return findTrigger(task, new Input(new byte[0]));
   }
 
   /** Moves the input to a task's trigger; false if that is gone or set aside. */
@@ -157,21 +165,6 @@ final class Runner {
     }
     tally.sample(role.type(), trigger);
     return attempt.fire(trigger) ? Step.FIRED : Step.BLOCKED;
-  }
-
-  private boolean holdForRoom(Attempt attempt) {
-    for (int i = 0; i < attempt.outputs.emittedCount(); i++) {
-      int partition = attempt.outputs.partition(i);
-      if (partition != context.partition && post.isFull(partition)) {
-        agenda.hold(attempt.task, partition);
-        return true;
-      }
-    }
-    if (nodeIsFull && attempt.grows()) {
-      agenda.hold(attempt.task, Agenda.THIS_NODE);
-      return true;
-    }
-    return false;
   }
 
   private void commit(Attempt attempt, @Nullable Round round) {

@@ -31,6 +31,12 @@ final class Task {
   /** Whether it once shared a round whose rows were too many to lend. */
   boolean needsOwnRound;
 
+  /** Whether it has been seen to emit very many tuples. */
+  boolean wide;
+
+  /** Whether it was held back, and has been given its turn since. */
+  boolean resumed;
+
   /** While it is blocked, the keys that it waits on; while in a round, those that it needs. */
   List<Need> keys = List.of();
 

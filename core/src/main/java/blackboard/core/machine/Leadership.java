@@ -16,6 +16,11 @@ public interface Leadership {
   /** Why some follower that answers has no room for more tuples, in words for a user, or empty. */
   Optional<String> followerFull();
 
+  /** The sizes that this group's state may have on all of its followers. */
+  default Allowance followersAllow() {
+    return Allowance.UNLIMITED;
+  }
+
   /** Appends an entry to the group's log. */
   void propose(byte[] entry);
 

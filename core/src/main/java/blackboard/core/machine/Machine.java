@@ -55,7 +55,7 @@ public interface Machine {
   /** Starts to replace the whole state. Never called on a leader. */
   Restore restore();
 
-  /** An image being read back. The old state stands until {@link #finish}. */
+  /** An image being read back. Until {@link #finish}, the machine is asked nothing else. */
   interface Restore {
     void add(byte[] piece);
 

@@ -48,6 +48,11 @@ final class Committed {
     return store;
   }
 
+  /** The state without the entries that wait. */
+  Store applied() {
+    return store;
+  }
+
   void replace(Store newer) {
     unapplied.clear();
     unappliedBytes = 0;

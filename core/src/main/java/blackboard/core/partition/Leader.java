@@ -4,6 +4,7 @@ import blackboard.core.engine.Context;
 import blackboard.core.engine.Engine;
 import blackboard.core.engine.Trees;
 import blackboard.core.engine.Tuples;
+import blackboard.core.engine.Weights;
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Leadership;
 import blackboard.core.partition.Message.Report;
@@ -42,6 +43,7 @@ final class Leader {
   private static final int TASK_BYTES = 64;
 
   private final Surroundings surroundings;
+  private final LeadersRoom room;
   private final long term;
   private final Log log;
   private final Context context;
@@ -60,8 +62,14 @@ final class Leader {
   private long loggedMillis;
   private long busyNanos;
 
-  Leader(Group group, SpaceSpec spec, Surroundings surroundings, Leadership leadership, Log log) {
+  Leader(
+      Group group,
+      SpaceSpec spec,
+      LeadersSurroundings surroundings,
+      Leadership leadership,
+      Log log) {
     this.surroundings = surroundings;
+    room = surroundings.room();
     this.term = leadership.term();
     this.log = log;
     Store store = log.newest().fork();
@@ -166,6 +174,26 @@ final class Leader {
     return (engine == null ? 0 : engine.backlog()) + receivers.arrivalBytes() / TASK_BYTES;
   }
 
+  long arrivalBytes() {
+    return receivers.arrivalBytes();
+  }
+
+  /**
+   * What the tuples that it has under way may take on any one node, where each has three copies.
+   */
+  long comingBytes() {
+    return senders.unacknowledgedParcels() * Weights.USUAL_BYTES * 3;
+  }
+
+  /** Which rule can make no progress for lack of room, and why. */
+  Optional<String> stall() {
+    return engine != null && engine.isStalled() ? Optional.of(shortage(engine)) : Optional.empty();
+  }
+
+  private String shortage(Engine engine) {
+    return engine.shortage().orElse("a rule waits") + ", and " + room.whyNot();
+  }
+
   private long readClock() {
     long nanos = surroundings.nanos();
     context.clockMillis = Math.max(context.clockMillis, (nanos - zeroNanos) / 1_000_000);
@@ -180,7 +208,8 @@ final class Leader {
   private void follow(Loaded loaded) {
     int needed = Math.max(1, ledger.phase().revision());
     if (engineRevision < needed && loaded.spec().revision() >= needed) {
-      var next = new Engine(context, senders, loaded.schema(), loaded.spec().pausedRules(), calls);
+      var next =
+          new Engine(context, senders, room, loaded.schema(), loaded.spec().pausedRules(), calls);
       engine = next;
       engineRevision = loaded.spec().revision();
       calls.use(next);
@@ -194,12 +223,13 @@ final class Leader {
   private void runBatch(Engine engine, Batch batch, boolean admits) {
     Phase phase = ledger.phase();
     boolean inRuns = engine.schema().inRuns();
+    receivers.report(room.pressure());
+    senders.beginBatch(room.freeBytes() > 0);
     engine.beginBatch(
         phase.version(),
         inRuns ? phase.stage() : 0,
         inRuns ? ledger.admittedMillis() : context.clockMillis,
-        mayStartTasks(),
-        surroundings.full().isPresent());
+        mayStartTasks());
     if (admits && inRuns) {
       calls.admitRun(engine);
     }
@@ -301,8 +331,13 @@ final class Leader {
             case NONE -> receivers.hasArrivals() ? "is taking in tuples" : "";
             case TASKS -> "has tasks to run";
             case RESERVATIONS -> "waits for a reservation" + of(current.awaitedPartition(), " at ");
-            case CHANNEL_FULL -> "has a full channel" + of(current.awaitedPartition(), " to ");
-            case NODE_FULL -> "has stopped for lack of room: " + surroundings.full().orElse("");
+            case CHANNEL_FULL ->
+                "has a full channel"
+                    + of(current.awaitedPartition(), " to ")
+                    + (current.awaitedPartition().filter(senders::isPressed).isPresent()
+                        ? ", which has no room"
+                        : "");
+            case NODE_FULL -> "has stopped for lack of room: " + shortage(current);
           };
     }
     return what.isEmpty() ? "" : "partition " + context.partition + " " + what;

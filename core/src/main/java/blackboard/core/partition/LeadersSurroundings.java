@@ -1,10 +1,9 @@
 package blackboard.core.partition;
 
-import blackboard.core.machine.Leadership;
 import java.util.Optional;
 
-/** A follower cannot refuse an entry, so a leader has room only while all its followers do. */
-record LeadersSurroundings(Surroundings node, Leadership leadership) implements Surroundings {
+/** A leader's node, with no more room than all the partition's replicas have. */
+record LeadersSurroundings(Surroundings node, LeadersRoom room) implements Surroundings {
   @Override
   public long nanos() {
     return node.nanos();
@@ -17,8 +16,17 @@ record LeadersSurroundings(Surroundings node, Leadership leadership) implements 
 
   @Override
   public Optional<String> full() {
-    Optional<String> own = node.full();
-    return own.isPresent() ? own : leadership.followerFull();
+    return room.admit(0);
+  }
+
+  @Override
+  public Optional<String> admit(long bytes) {
+    return room.admit(bytes);
+  }
+
+  @Override
+  public Quota quota() {
+    return node.quota();
   }
 
   @Override

@@ -39,6 +39,10 @@ final class Log {
     return newest;
   }
 
+  long bytesInFlight() {
+    return bytesInFlight;
+  }
+
   boolean hasRoom(long mostBytes) {
     return proposals.size() < (workIsLeft ? FULL_ENTRIES : SMALL_ENTRIES)
         && bytesInFlight < mostBytes;

@@ -17,7 +17,7 @@ sealed interface Message {
    *
    * @param resend whether the sender should go on from {@code held}, since later ones were lost
    */
-  record Ack(long committed, long held, boolean resend) implements Message {}
+  record Ack(long committed, long held, boolean resend, Pressure pressure) implements Message {}
 
   /** Asks for an {@link Ack}, having sent this many chunks. */
   record Poke(long sent) implements Message {}

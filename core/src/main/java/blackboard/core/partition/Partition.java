@@ -1,6 +1,8 @@
 package blackboard.core.partition;
 
 import blackboard.core.engine.Tuples;
+import blackboard.core.engine.Weights;
+import blackboard.core.machine.Allowance;
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Image;
 import blackboard.core.machine.Leadership;
@@ -13,11 +15,14 @@ import blackboard.wire.Group;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.MalformedException;
+import blackboard.wire.memory.Account;
+import blackboard.wire.program.Schema;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.SpaceSpec;
 import java.util.Iterator;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,8 +41,10 @@ public final class Partition implements Machine {
    * @param busyNanos the time spent leading, in all terms
    * @param backlog the tasks that wait for their turn, if this replica leads
    * @param parked the tasks that have failed, if this replica leads
+   * @param stall which rule can make no progress for lack of room, if this replica leads
    */
-  public record Load(long busyNanos, long backlog, long parked, long sizeBytes) {}
+  public record Load(
+      long busyNanos, long backlog, long parked, long sizeBytes, Optional<String> stall) {}
 
   private record Term(Leader leader, Log log) {}
 
@@ -46,15 +53,18 @@ public final class Partition implements Machine {
   private final Surroundings surroundings;
   private final Snapshots snapshots;
   private final Committed committed;
+  private final Footprint footprint;
 
   private EntryHeader position;
   private @Nullable Term term;
+  private @Nullable Schema weighed;
+  private @Nullable Weights weights;
   private volatile boolean practiceWanted;
   private @Nullable Practice practice;
   private long earlierBusyNanos;
   private long trimNanos;
   private boolean mayTrimLater;
-  private volatile Load load = new Load(0, 0, 0, 0);
+  private volatile Load load = new Load(0, 0, 0, 0, Optional.empty());
 
   /** Only the parts of {@code spec} that no revision changes are used. */
   public Partition(Group group, SpaceSpec spec, Surroundings surroundings) {
@@ -63,6 +73,7 @@ public final class Partition implements Machine {
     this.surroundings = surroundings;
     snapshots = new Snapshots(surroundings::nanos, surroundings.turnover());
     committed = new Committed(surroundings.queueBytes());
+    footprint = new Footprint(surroundings.quota());
     position = new EntryHeader(Phase.first(spec.firstVersion()));
     trimNanos = surroundings.nanos();
   }
@@ -70,6 +81,16 @@ public final class Partition implements Machine {
   /** Any thread may ask. */
   public Load load() {
     return load;
+  }
+
+  /** How large this replica may grow on its node. Any thread may ask. */
+  public Allowance allowance() {
+    return footprint.allowance();
+  }
+
+  /** Gives back all that the replica has charged. Any thread may call this. */
+  public void close() {
+    footprint.close();
   }
 
   /** Asks for a {@link Practice}, from the next step on. Any thread may call this. */
@@ -94,10 +115,10 @@ public final class Partition implements Machine {
     practiceWanted = false;
     practice = null;
     var log = new Log(leadership, committed.store());
+    var room = new LeadersRoom(surroundings, leadership, footprint);
     term =
         new Term(
-            new Leader(
-                group, spec, new LeadersSurroundings(surroundings, leadership), leadership, log),
+            new Leader(group, spec, new LeadersSurroundings(surroundings, room), leadership, log),
             log);
   }
 
@@ -149,19 +170,53 @@ public final class Partition implements Machine {
       trimNanos = now + TRIM_MILLIS * 1_000_000;
       committed.applyAll();
       int fewest = versionsToKeepWhenFull();
-      snapshots.trim(surroundings.full().isEmpty() ? Snapshots.USUALLY_KEPT : fewest);
+      snapshots.trim(isShortOfRoom() ? fewest : Snapshots.USUALLY_KEPT);
       // The node may fill up while this replica is idle, and nothing else would then wake it.
       mayTrimLater = snapshots.holdsMoreThan(fewest);
     }
+    charge();
     load =
         term == null
-            ? new Load(earlierBusyNanos, 0, 0, committed.sizeBytes())
+            ? new Load(earlierBusyNanos, 0, 0, committed.sizeBytes(), Optional.empty())
             : new Load(
                 earlierBusyNanos + term.leader.busyNanos(),
                 term.leader.backlog(),
                 Tuples.parkedCount(term.log.newest()),
-                committed.sizeBytes());
+                committed.sizeBytes(),
+                term.leader.stall());
     return mayTrimLater || committed.isBehind() ? Math.min(dueMillis, TRIM_MILLIS) : dueMillis;
+  }
+
+  /** Settles the account: once for a batch, or for a burst of entries. */
+  private void charge() {
+    Store applied = committed.applied();
+    long versionBytes = snapshots.recentBytesNotIn(applied);
+    if (term == null) {
+      footprint.setSize(committed.sizeBytes() + taskBytes(applied));
+      footprint.setRest(versionBytes, 0, 0);
+    } else {
+      Store newest = term.log.newest();
+      footprint.setSize(newest.sizeBytes() + taskBytes(newest));
+      footprint.setRest(
+          versionBytes,
+          term.log.bytesInFlight() + term.leader.arrivalBytes(),
+          term.leader.comingBytes());
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private long taskBytes(Store store) {
+    Schema schema = surroundings.program().map(Surroundings.Loaded::schema).orElse(null);
+    if (schema != null && schema != weighed) {
+      weighed = schema;
+      weights = new Weights(schema);
+    }
+    return weights == null ? 0 : weights.ofTasks(store);
+  }
+
+  private boolean isShortOfRoom() {
+    Account memory = surroundings.memory();
+    return memory.heldBytes() > memory.tuplesLimitBytes() || surroundings.full().isPresent();
   }
 
   private long stepPractice() {
@@ -219,12 +274,16 @@ public final class Partition implements Machine {
   @Override
   public Restore restore() {
     var restored = new Store();
+    // Nobody reads the old state any more, and a full node could not hold both.
+    practice = null;
+    committed.replace(new Store());
     return new Restore() {
       @Override
       public void add(byte[] piece) {
         var in = new Input(piece);
         EntryHeader.readFormat(in);
         Delta.apply(in, restored);
+        footprint.setSize(restored.sizeBytes());
       }
 
       @Override

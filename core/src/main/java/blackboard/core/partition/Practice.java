@@ -4,6 +4,7 @@ import blackboard.core.machine.Caller;
 import blackboard.core.machine.Leadership;
 import blackboard.core.store.Store;
 import blackboard.wire.Group;
+import blackboard.wire.memory.Account;
 import blackboard.wire.space.SpaceSpec;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -43,7 +44,7 @@ final class Practice {
   boolean isOver() {
     return surroundings.nanos() - endNanos >= 0
         || batches >= MOST_BATCHES
-        || surroundings.full().isPresent();
+        || surroundings.full().or(surroundings.quota()::full).isPresent();
   }
 
   /** Runs one batch, and returns the milliseconds until the next is due. */
@@ -71,7 +72,10 @@ final class Practice {
     Take(Store fork) {
       Phase phase = Meta.of(fork, spec.firstVersion()).phase();
       log = new Log(this, fork);
-      leader = new Leader(group, spec, surroundings, this, log);
+      // A take is dropped within moments, so it is charged to no real account.
+      var unbounded = new Footprint(new Quota(Account.forHeap(1L << 40)));
+      var room = new LeadersRoom(surroundings, this, unbounded);
+      leader = new Leader(group, spec, new LeadersSurroundings(surroundings, room), this, log);
       var opening = new Message.Probe(Reporter.NO_QUESTION, false);
       leader.receive(0, new Message.Mail(phase.nextVersion(LAST_STAGE), opening));
     }

@@ -49,6 +49,7 @@ final class Receivers {
   private long unwantedBytes;
 
   private long intakeMillis;
+  private Pressure pressure = Pressure.NONE;
   private long nextAckMillis = Long.MAX_VALUE;
 
   private static final class Receiver {
@@ -101,6 +102,11 @@ final class Receivers {
   void poked(int from, Message.Poke poke) {
     Receiver receiver = receiver(from);
     acknowledge(receiver, receiver.held < poke.sent());
+  }
+
+  /** Sets what acknowledgements tell senders from now on. */
+  void report(Pressure now) {
+    pressure = now;
   }
 
   boolean hasArrivals() {
@@ -162,7 +168,7 @@ final class Receivers {
     receiver.accepted++;
     arrivalBytes -= arrival.bytes.length;
     receiver.unacknowledgedBytes += arrival.bytes.length;
-    if (receiver.unacknowledgedBytes >= ackBytes) {
+    if (receiver.unacknowledgedBytes >= ackBytes || pressure != Pressure.NONE) {
       acknowledge(receiver, false);
     } else if (owedAck.add(receiver)) {
       receiver.owedSinceMillis = context.clockMillis;
@@ -198,7 +204,8 @@ final class Receivers {
   private void acknowledge(Receiver receiver, boolean resend) {
     owedAck.remove(receiver);
     receiver.unacknowledgedBytes = 0;
-    outgoing.send(receiver.from, new Message.Ack(receiver.accepted, receiver.held, resend));
+    outgoing.send(
+        receiver.from, new Message.Ack(receiver.accepted, receiver.held, resend, pressure));
   }
 
   private Receiver receiver(int partition) {

@@ -41,6 +41,8 @@ final class Senders implements Post {
   private final Set<Sender> unacknowledged = new LinkedHashSet<>();
   private final Set<Sender> untrimmed = new LinkedHashSet<>();
   private long nextPokeMillis = Long.MAX_VALUE;
+  private long unacknowledgedParcels;
+  private boolean hasRoom = true;
 
   private static final class Sender {
     final int to;
@@ -51,6 +53,9 @@ final class Senders implements Post {
     long acknowledged;
     long trimmed;
     long unacknowledgedBytes;
+    long unacknowledgedParcels;
+    int unsealedParcels;
+    Pressure pressure = Pressure.NONE;
     long heardMillis;
     long resentFrom = -1;
     long resentMillis;
@@ -88,6 +93,7 @@ final class Senders implements Post {
     Sender sender = sender(partition);
     Output parcels = open(sender);
     parcel.write(parcels);
+    sender.unsealedParcels++;
     if (parcels.size() >= CHUNK_BYTES) {
       seal(sender, parcels);
     }
@@ -103,7 +109,25 @@ final class Senders implements Post {
   @Override
   public boolean isFull(int partition) {
     Sender sender = senders[partition];
-    return sender != null && sender.unacknowledgedBytes > fullBytes;
+    return sender != null
+        && (sender.unacknowledgedBytes > fullBytes
+            || sender.pressure == Pressure.NO_ROOM
+            || (sender.pressure == Pressure.NO_SPARE && hasRoom));
+  }
+
+  /** Says whether this partition is within its own quota. */
+  void beginBatch(boolean withinQuota) {
+    hasRoom = withinQuota;
+  }
+
+  /** Whether a receiver has said that it is short of room. */
+  boolean isPressed(int partition) {
+    return sender(partition).pressure != Pressure.NONE;
+  }
+
+  /** Roughly how many tuples this leader has sent that are not acknowledged. */
+  long unacknowledgedParcels() {
+    return unacknowledgedParcels;
   }
 
   /** How many channels await an acknowledgement. */
@@ -131,15 +155,18 @@ final class Senders implements Post {
     if (count > sender.acknowledged) {
       // Only a deposed leader can hear of chunks that it has not sent.
       long upTo = Math.min(count, sender.sent);
+      long bytesBefore = sender.unacknowledgedBytes;
       forEachChunk(
           sender,
           sender.acknowledged,
           upTo,
           row -> sender.unacknowledgedBytes -= row.bytes().length);
+      double left = (double) sender.unacknowledgedBytes / Math.max(1, bytesBefore);
+      setParcels(sender, (long) (sender.unacknowledgedParcels * left));
       sender.acknowledged = upTo;
       sender.heardMillis = context.clockMillis;
       untrimmed.add(sender);
-      if (upTo == sender.sent) {
+      if (upTo == sender.sent && sender.pressure == Pressure.NONE) {
         unacknowledged.remove(sender);
       }
     }
@@ -148,6 +175,13 @@ final class Senders implements Post {
   void acknowledged(int from, Message.Ack ack) {
     committed(from, ack.committed());
     Sender sender = sender(from);
+    sender.pressure = ack.pressure();
+    if (sender.pressure != Pressure.NONE) {
+      // So it is asked until it has room again.
+      awaitAck(sender);
+    } else if (sender.acknowledged == sender.sent) {
+      unacknowledged.remove(sender);
+    }
     long start = Math.max(ack.held(), sender.acknowledged);
     if (ack.resend()
         && (start != sender.resentFrom
@@ -215,8 +249,15 @@ final class Senders implements Post {
     context.store.put(Trees.OUTBOX, sender.to, 0, sequence, chunk);
     ledger.noteSent(sender.to, sequence);
     sender.unacknowledgedBytes += chunk.length;
+    setParcels(sender, sender.unacknowledgedParcels + sender.unsealedParcels);
+    sender.unsealedParcels = 0;
     awaitAck(sender);
     post(sender, sequence, chunk);
+  }
+
+  private void setParcels(Sender sender, long count) {
+    unacknowledgedParcels += count - sender.unacknowledgedParcels;
+    sender.unacknowledgedParcels = count;
   }
 
   private void post(Sender sender, long sequence, byte[] chunk) {

@@ -126,6 +126,11 @@ final class Snapshots {
     return now - version.closedNanos > KEEP_NANOS || turnover.hasExpired(version.closedTurnover);
   }
 
+  /** Roughly the heap that the recent versions hold beyond a later state. */
+  synchronized long recentBytesNotIn(Store later) {
+    return recent.isEmpty() ? 0 : recent.firstEntry().getValue().snapshot.bytesNotIn(later);
+  }
+
   synchronized boolean holdsMoreThan(int versions) {
     return recent.size() > versions || !pins.isEmpty();
   }

@@ -1,5 +1,6 @@
 package blackboard.core.partition;
 
+import blackboard.wire.memory.Account;
 import blackboard.wire.program.Schema;
 import blackboard.wire.space.SpaceSpec;
 import java.util.Optional;
@@ -15,8 +16,21 @@ public interface Surroundings {
    */
   Optional<Loaded> program();
 
-  /** Why the node has no room for more tuples, in words for a user, or empty if it has. */
+  /** Why the node has no room for any tuples, whatever its account says, in words for a user. */
   Optional<String> full();
+
+  /** Charges for a client's write, or says why there is no room. Only a leader's can charge. */
+  default Optional<String> admit(long bytes) {
+    return full();
+  }
+
+  /** The space's part of the node's memory. */
+  Quota quota();
+
+  /** The account of the node's memory. */
+  default Account memory() {
+    return quota().account;
+  }
 
   /** The bytes that one partition may keep queued, for each purpose, before it pushes back. */
   long queueBytes();

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Store {
   /** Roughly what a row costs besides its bytes. */
-  private static final int ROW_OVERHEAD_BYTES = 40;
+  public static final int ROW_OVERHEAD_BYTES = 40;
 
   /** Roughly what a copy of a page costs, which is from 0.3 to 5 KB. */
   private static final int PAGE_BYTES = 2048;

@@ -47,12 +47,28 @@ class EngineTest implements Post, Audience {
   private final TupleType adds = schema.type(Add.class);
   private final Store store = new Store();
   private final Engine engine =
-      new Engine(new Context(store, 0, 2, false), this, schema, List.of(), this);
+      new Engine(
+          new Context(store, 0, 2, false), this, new PlentyOfRoom(), schema, List.of(), this);
   private final List<Letter> letters = new ArrayList<>();
+
+  private static final class PlentyOfRoom implements Room {
+    @Override
+    public long freeBytes() {
+      return 1 << 30;
+    }
+
+    @Override
+    public long freeBytesWithSpare() {
+      return freeBytes();
+    }
+
+    @Override
+    public void charge(long bytes) {}
+  }
 
   @BeforeEach
   void beginBatch() {
-    engine.beginBatch(1, 0, 0, true, false);
+    engine.beginBatch(1, 0, 0, true);
   }
 
   @Test

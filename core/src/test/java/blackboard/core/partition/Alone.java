@@ -4,6 +4,7 @@ import blackboard.api.Program;
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Leadership;
 import blackboard.wire.Group;
+import blackboard.wire.memory.Account;
 import blackboard.wire.program.Schema;
 import blackboard.wire.space.SpaceSpec;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ final class Alone implements Surroundings, Leadership {
       new SpaceSpec(1, "boxes", 1, false, 0, 1, "", new byte[0], List.of());
 
   final Schema schema;
+  final Quota quota = new Quota(Account.forHeap(8L << 30));
   final List<byte[]> entries = new ArrayList<>();
   final List<byte[]> answers = new ArrayList<>();
 
@@ -36,6 +38,11 @@ final class Alone implements Surroundings, Leadership {
   @Override
   public Optional<String> full() {
     return Optional.empty();
+  }
+
+  @Override
+  public Quota quota() {
+    return quota;
   }
 
   @Override

@@ -35,6 +35,18 @@ public final class Account {
     return limitBytes;
   }
 
+  /** The most that tuples may take. The rest is the reserve, which grows less than the heap. */
+  public long tuplesLimitBytes() {
+    return limitBytes - Math.min(limitBytes / 6, (512 << 20) + limitBytes / 32);
+  }
+
+  /** How much more tuples may take; negative past the limit. Old versions give way to them. */
+  public long freeTupleBytes() {
+    return Math.min(
+        tuplesLimitBytes() - heldBytes(Use.TUPLES),
+        limitBytes - total.get() + heldBytes(Use.VERSIONS));
+  }
+
   public long heldBytes() {
     return total.get();
   }

@@ -1,0 +1,13 @@
+package blackboard.core.engine;
+
+/** How much a partition may still grow, on its leader and on every follower. */
+public interface Room {
+  /** What any task may take. It is negative once the space is past its quota. */
+  long freeBytes();
+
+  /** The same with the spare room past the quota, which is kept for finishing work under way. */
+  long freeBytesWithSpare();
+
+  /** Charges for growth that is about to happen. The batch's end settles what it really was. */
+  void charge(long bytes);
+}

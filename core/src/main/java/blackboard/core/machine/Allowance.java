@@ -1,0 +1,28 @@
+package blackboard.core.machine;
+
+/**
+ * The sizes to which a replica may grow while nothing else on its node does. Sizes, unlike free
+ * bytes, stay true however far a follower is behind its leader.
+ *
+ * @param quotaBytes past this, clients' writes are refused and tasks that grow it wait
+ * @param spareBytes past this, no task may grow it
+ * @param mostBytes past this, its node has no room for any space's tuples
+ * @param node the node that allows no more, if it is a follower's; otherwise 0
+ */
+public record Allowance(long quotaBytes, long spareBytes, long mostBytes, int node) {
+  private static final long PLENTY = Long.MAX_VALUE / 4;
+  public static final Allowance UNLIMITED = new Allowance(PLENTY, PLENTY, PLENTY, 0);
+
+  /** What both allow. */
+  public Allowance and(Allowance other) {
+    return new Allowance(
+        Math.min(quotaBytes, other.quotaBytes),
+        Math.min(spareBytes, other.spareBytes),
+        Math.min(mostBytes, other.mostBytes),
+        quotaBytes <= other.quotaBytes ? node : other.node);
+  }
+
+  public Allowance at(int follower) {
+    return new Allowance(quotaBytes, spareBytes, mostBytes, follower);
+  }
+}

@@ -1,0 +1,59 @@
+package blackboard.core.partition;
+
+import blackboard.core.machine.Allowance;
+import blackboard.wire.memory.Charge;
+import blackboard.wire.memory.Use;
+
+/** What one replica has charged to its node's account and to its space's quota. */
+final class Footprint {
+  final Quota quota;
+  private final Charge tuples;
+  private final Charge versions;
+  private final Charge entries;
+  private volatile long sizeBytes;
+  private long comingBytes;
+  private boolean closed;
+
+  Footprint(Quota quota) {
+    this.quota = quota;
+    tuples = quota.account.open(Use.TUPLES);
+    versions = quota.account.open(Use.VERSIONS);
+    entries = quota.account.open(Use.ENTRIES);
+  }
+
+  /** Its store and its tasks. */
+  long sizeBytes() {
+    return sizeBytes;
+  }
+
+  synchronized Allowance allowance() {
+    return quota.allowance(sizeBytes);
+  }
+
+  synchronized void setSize(long bytes) {
+    if (!closed && bytes != sizeBytes) {
+      tuples.set(bytes);
+      quota.heldBytes.addAndGet(bytes - sizeBytes);
+      sizeBytes = bytes;
+    }
+  }
+
+  /** Sets what it holds beside its size, and what its channels will bring. */
+  synchronized void setRest(long versionBytes, long entryBytes, long coming) {
+    if (!closed) {
+      versions.set(versionBytes);
+      entries.set(entryBytes);
+      if (coming != comingBytes) {
+        quota.comingBytes.addAndGet(coming - comingBytes);
+        comingBytes = coming;
+      }
+    }
+  }
+
+  /** Gives everything back for good, though the replica's thread may still be at work. */
+  synchronized void close() {
+    setSize(0);
+    setRest(0, 0, 0);
+    closed = true;
+  }
+}
