@@ -15,6 +15,7 @@ import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.Placement;
+import blackboard.wire.control.Roll;
 import blackboard.wire.program.ProgramJar;
 import blackboard.wire.program.Programs;
 import blackboard.wire.space.SpaceSpec;
@@ -204,7 +205,7 @@ class RouterTest {
     var placement = new Placement(1, List.of(1, 2, 3), List.of(), 1, List.of());
     List<ClusterMap.Space> spaces =
         specs.stream().map(spec -> new ClusterMap.Space(spec, List.of(placement))).toList();
-    return new ClusterMap(1, version, 1, members, placement, spaces, specs.size());
+    return new ClusterMap(1, version, 1, members, placement, spaces, specs.size(), Roll.EMPTY);
   }
 
   static final class Notes implements Program {

@@ -1,6 +1,7 @@
 package blackboard.core;
 
 import blackboard.core.control.Agent;
+import blackboard.core.control.Dismissal;
 import blackboard.core.control.Enrolment;
 import blackboard.core.control.Tuning;
 import blackboard.core.host.Handshake;
@@ -12,6 +13,7 @@ import blackboard.wire.Group;
 import blackboard.wire.Network;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.Incarnation;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.NodeStatus;
@@ -95,8 +97,13 @@ public final class Node implements Network.Receiver, AutoCloseable {
     /** The node knows its id and answers calls. */
     void serving(int id);
 
-    /** The node has been drained and is no longer a member. It should stop. */
+    /** The node has been drained or removed, and is no longer a member. It should stop. */
     void left();
+
+    /** The cluster has gone on without the node, which now joins it as a new one. */
+    default void departed(int oldId) {
+      log("node " + oldId + " is no longer a member, so this machine joins as a new node");
+    }
 
     /** The node cannot go on, for a reason in words for a user. It should stop. */
     void failed(String message);
@@ -119,12 +126,17 @@ public final class Node implements Network.Receiver, AutoCloseable {
     parts.network().execute(enrolment::start);
   }
 
-  private void serve(int id, ClusterMap map) {
+  private void serve(Incarnation self, ClusterMap map) {
     if (!closed) {
-      agent = new Agent(id, map, config, parts);
+      agent = new Agent(self, map, config, parts, this::dismissed);
       agent.start();
-      parts.events().serving(id);
+      parts.events().serving(self.node());
     }
+  }
+
+  private void dismissed(Dismissal news) {
+    agent = null;
+    enrolment.dismissed(news);
   }
 
   /** The node's copy of the map, once it has one. Any thread may ask. */
@@ -143,13 +155,12 @@ public final class Node implements Network.Receiver, AutoCloseable {
       agent.host().frame(from, frame);
     } else if (!Handshake.isHandshake(frame)
         && Codec.of(Envelope.class).decode(frame) instanceof Envelope.ToNode(long call, byte[] body)
-        && Codec.of(NodeRequest.class).decodeAtMost(Envelope.MAX_ITEMS, body)
-            instanceof NodeRequest.GetStatus) {
-      // The node that this one waits to join may itself wait to hear that it holds nothing.
-      byte[] refusal =
-          Codec.of(NodeReply.class)
-              .encode(new NodeReply.Refused("it has not joined a cluster yet"));
-      from.send(Codec.of(Envelope.class).encode(new Envelope.Answer(call, refusal)));
+        && enrolment
+                .answer(Codec.of(NodeRequest.class).decodeAtMost(Envelope.MAX_ITEMS, body))
+                .orElse(null)
+            instanceof NodeReply reply) {
+      byte[] answer = Codec.of(NodeReply.class).encode(reply);
+      from.send(Codec.of(Envelope.class).encode(new Envelope.Answer(call, answer)));
     } else {
       from.close();
     }

@@ -29,6 +29,7 @@ final class SimNode {
   private boolean served;
   private boolean serving;
   private boolean askingForId;
+  private boolean toldItsId;
   private boolean left;
   private boolean heapFull;
   private int diskSlowdown = 1;
@@ -124,6 +125,7 @@ final class SimNode {
     seeds = cluster.nodes().stream().filter(other -> other.id != id).toList();
     List<String> others = seeds.stream().map(SimNode::address).toList();
     askingForId = mayGoByAddress() && dice.nextBoolean();
+    toldItsId = !askingForId;
     boolean create = id == 1 && !cluster.isCreated();
     node =
         new Node(
@@ -297,6 +299,16 @@ final class SimNode {
       world.coverage().count("control: a drained node left");
       left = true;
       stop("has left", false);
+    }
+
+    /** A machine here keeps its number, so it asks for that again. */
+    @Override
+    public void departed(int oldId) {
+      world.coverage().count("control: a departed node joined anew");
+      if (!toldItsId) {
+        kill();
+        start();
+      }
     }
 
     @Override

@@ -165,6 +165,8 @@ class BadCallsTest {
   private static boolean isDestructive(ControlRequest request) {
     return request instanceof ControlRequest.DropSpace
         || request instanceof ControlRequest.UpgradeSpace
+        || request instanceof ControlRequest.RetireSpace
+        || request instanceof ControlRequest.Remove
         || request instanceof ControlRequest.Drain;
   }
 

@@ -12,6 +12,7 @@ import blackboard.core.host.Owner;
 import blackboard.core.log.Storage;
 import blackboard.core.machine.Caller;
 import blackboard.wire.Group;
+import blackboard.wire.control.Incarnation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -213,6 +214,11 @@ final class HostCluster {
         placement.reachedEpoch = placement.epoch;
         placement.holders.retainAll(placement.voters);
       }
+    }
+
+    @Override
+    public Incarnation incarnation() {
+      return new Incarnation(id, 0, address(), List.of(), 0);
     }
 
     @Override

@@ -14,6 +14,7 @@ import blackboard.wire.Envelope;
 import blackboard.wire.Group;
 import blackboard.wire.Network;
 import blackboard.wire.codec.Codec;
+import blackboard.wire.control.Incarnation;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -167,14 +168,14 @@ class HostTest {
     assertThat(knock(cluster.node(1), new byte[] {99, 1, 2})).containsExactly("closed");
     assertThat(knock(cluster.node(1), Codec.of(Envelope.class).encode(senseless)))
         .containsExactly("closed");
-    byte[] hello = new Handshake.Hello(7, 4, 1, 5, "node4:1").frame();
+    byte[] hello = hello(7, 4, 1, 5, "node4:1").frame();
     assertThat(knock(cluster.node(1), hello, new byte[] {9, 0, 0, 0, 1})).contains("closed");
     write(1);
   }
 
   @Test
   void aNodeOfAnotherClusterIsRefused() {
-    assertThat(knock(cluster.node(1), new Handshake.Hello(8, 2, 1, 5, "far:1").frame()))
+    assertThat(knock(cluster.node(1), hello(8, 2, 1, 5, "far:1").frame()))
         .contains(new Handshake.Refusal("the node at node1:1 belongs to another cluster"));
   }
 
@@ -182,7 +183,7 @@ class HostTest {
   void whatFollowsARefusedHelloIsNotTakenForAClientsCall() {
     byte[] call =
         Codec.of(Envelope.class).encode(new Envelope.ToLeader(1, new Group(9, 9), new byte[1]));
-    assertThat(knock(cluster.node(1), new Handshake.Hello(7, 2, 3, 5, "node2:1").frame(), call))
+    assertThat(knock(cluster.node(1), hello(7, 2, 3, 5, "node2:1").frame(), call))
         .containsExactly(new Handshake.Refusal("the node at node1:1 is node 1"));
   }
 
@@ -228,5 +229,10 @@ class HostTest {
     }
     timeline.runFor(500 * MILLIS);
     return heard;
+  }
+
+  private static Handshake hello(long cluster, int from, int to, long session, String address) {
+    var self = new Incarnation(from, 0, address, List.of(), 0);
+    return new Handshake.Hello(cluster, self, to, 0, session);
   }
 }

@@ -11,16 +11,19 @@ import blackboard.wire.codec.MalformedException;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
+import blackboard.wire.control.Incarnation;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.NodeStatus;
 import blackboard.wire.control.Placement;
+import blackboard.wire.control.Standing;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * The control group's hand on one node. It follows the map, keeps a copy on disk and makes the
@@ -32,6 +35,7 @@ public final class Agent implements Owner {
   private static final int BEATS_PER_SAVE = 30;
 
   private final int self;
+  private final Consumer<Dismissal> whenDismissed;
   private final Node.Config config;
   private final Node.Parts parts;
   private final MapHistory history;
@@ -45,6 +49,7 @@ public final class Agent implements Owner {
   /** Addresses that nodes have announced and the map lacks; it cannot change without a majority. */
   private final Map<Integer, String> announced = new HashMap<>();
 
+  private Incarnation incarnation;
   private Grid grid;
   private ClusterMap saved;
   private boolean saving;
@@ -52,10 +57,23 @@ public final class Agent implements Owner {
   private boolean joining;
   private boolean draining;
   private String joinProblem = "";
+  private boolean dismissed;
   private boolean closed;
 
-  public Agent(int self, ClusterMap map, Node.Config config, Node.Parts parts) {
-    this.self = self;
+  /**
+   * Makes an agent that has yet to start.
+   *
+   * @param whenDismissed runs if the node turns out to be no member, after the agent has closed
+   */
+  public Agent(
+      Incarnation incarnation,
+      ClusterMap map,
+      Node.Config config,
+      Node.Parts parts,
+      Consumer<Dismissal> whenDismissed) {
+    self = incarnation.node();
+    this.incarnation = incarnation;
+    this.whenDismissed = whenDismissed;
     this.config = config;
     this.parts = parts;
     saved = map;
@@ -73,7 +91,9 @@ public final class Agent implements Owner {
             config.limits(),
             this);
     calls = new Calls(host, config.tuning());
-    feed = new MapFeed(self, config, parts, calls, history, this::mapChanged);
+    feed =
+        new MapFeed(
+            this::incarnation, config, parts, calls, history, this::mapChanged, this::dismiss);
     jars = new Jars(parts.storage(), calls, this::anyPeer);
     meter = new LoadMeter(self, config, parts, host, calls);
     replicas = new Replicas(self, map.cluster(), config, parts, host, calls, jars, meter);
@@ -84,8 +104,15 @@ public final class Agent implements Owner {
     jars.want(saved);
     replicas.match(saved);
     meter.saved(saved);
-    feed.follow();
-    joinIfNeeded();
+    feed.start();
+    // Its folder must know of a boot id before the map does, or it would seem to be another's.
+    joining = true;
+    parts
+        .storage()
+        .sync(() -> {
+          joining = false;
+          joinIfNeeded();
+        });
     parts.network().schedule(1 + parts.random().nextLong(config.tuning().beatMillis()), this::beat);
   }
 
@@ -122,15 +149,21 @@ public final class Agent implements Owner {
 
   private void mapChanged() {
     ClusterMap map = map();
+    // The drain of a node that holds nothing can begin and end between two of its maps.
+    draining = history.lastRecordOf(self).map(Member::draining).orElse(draining);
+    dismiss(incarnation.standingIn(map));
+    if (dismissed) {
+      return;
+    }
+    incarnation = incarnation.seenIn(map.version());
+    host.reviewPeers();
     grid = new Grid(map, self);
     announced
         .entrySet()
         .removeIf(
             e -> map.member(e.getKey()).map(m -> m.address().equals(e.getValue())).orElse(true));
-    // The drain of a node that holds nothing can begin and end between two of its maps.
-    draining = history.lastRecordOf(self).map(Member::draining).orElse(draining);
     jars.want(map);
-    if (!concerns(saved).equals(concerns(map)) || hasLeft(map)) {
+    if (!concerns(saved).equals(concerns(map))) {
       save();
     } else if (!saving) {
       replicas.prune(map);
@@ -151,11 +184,13 @@ public final class Agent implements Owner {
       }
     });
     concerns.add(map.member(self).map(Member::draining));
+    concerns.add(map.roll().removals());
+    concerns.add(map.members().size() == 1);
     return concerns;
   }
 
   private void save() {
-    if (saving) {
+    if (saving || dismissed) {
       return;
     }
     saving = true;
@@ -167,7 +202,7 @@ public final class Agent implements Owner {
         () -> {
           saving = false;
           saved = map;
-          if (!closed) {
+          if (!closed && !dismissed) {
             act(map);
           }
         });
@@ -177,19 +212,43 @@ public final class Agent implements Owner {
     replicas.match(map);
     meter.saved(map);
     jars.keepOnly(map, map());
-    if (hasLeft(map)) {
-      replicas.prune(map);
-      parts.storage().sync(parts.events()::left);
-      close();
-    } else if (!concerns(map).equals(concerns(map()))) {
+    if (!concerns(map).equals(concerns(map()))) {
       save();
     } else {
       replicas.prune(map());
     }
   }
 
-  private boolean hasLeft(ClusterMap map) {
-    return draining && map.member(self).isEmpty();
+  @Override
+  public void dismiss(Standing standing) {
+    if (standing == Standing.MEMBER || dismissed) {
+      return;
+    }
+    dismissed = true;
+    // The host may be in the middle of a frame.
+    parts
+        .network()
+        .execute(() -> {
+          if (!closed) {
+            close();
+            whenDismissed.accept(new Dismissal(standing, draining, map()));
+          }
+        });
+  }
+
+  @Override
+  public Incarnation incarnation() {
+    return incarnation;
+  }
+
+  @Override
+  public Standing standing(Incarnation peer) {
+    return peer.standingIn(map());
+  }
+
+  @Override
+  public long since(int node) {
+    return map().member(node).isPresent() ? map().roll().since(node) : UNKNOWN;
   }
 
   /** Tells the control group about this node whenever the map has it wrong. */
@@ -200,13 +259,13 @@ public final class Agent implements Owner {
       joinProblem = "";
       return;
     }
-    if (joining || closed || hasLeft(map)) {
+    if (joining || closed || dismissed) {
       return;
     }
     joining = true;
     meter.reportAgain();
     calls.report(
-        new ControlRequest.Join(map.cluster(), self, profile, map.version()),
+        new ControlRequest.Join(map.cluster(), self, incarnation.since(), profile, map.version()),
         reply -> {
           if (reply instanceof ControlReply.Refused refused) {
             joinProblem = "it cannot announce itself: " + refused.message();
@@ -233,7 +292,7 @@ public final class Agent implements Owner {
     }
     return new NodeStatus(
         map().cluster(),
-        self,
+        incarnation,
         map().version(),
         parts.cpuNanos().getAsLong(),
         meter.latest(),
@@ -308,6 +367,7 @@ public final class Agent implements Owner {
                       jar.<NodeReply>map(NodeReply.Jar::new)
                           .orElse(new NodeReply.Refused("node " + self + " lacks that program"))));
       case NodeRequest.Follow follow -> follow(caller, follow);
+      case NodeRequest.Introduce question -> answer(caller, verdict(question, incarnation, map()));
       case NodeRequest.WantLead(int node, List<Group> groups) -> {
         replicas.handOver(node, groups);
         answer(caller, new NodeReply.Noted());
@@ -324,8 +384,10 @@ public final class Agent implements Owner {
   }
 
   private void follow(Caller caller, NodeRequest.Follow follow) {
-    if (follow.cluster() != map().cluster()) {
-      answer(caller, new NodeReply.Refused("node " + self + " belongs to another cluster"));
+    NodeReply verdict =
+        verdict(new NodeRequest.Introduce(follow.cluster(), follow.from()), incarnation, map());
+    if (!(verdict instanceof NodeReply.Verdict given && given.standing() == Standing.MEMBER)) {
+      answer(caller, verdict);
       return;
     }
     if (map().member(follow.node()).filter(m -> m.address().equals(follow.address())).isPresent()) {
@@ -334,6 +396,12 @@ public final class Agent implements Owner {
       announced.put(follow.node(), follow.address());
     }
     feed.serve(caller, follow);
+  }
+
+  static NodeReply verdict(NodeRequest.Introduce question, Incarnation judge, ClusterMap map) {
+    return question.cluster() == map.cluster()
+        ? new NodeReply.Verdict(question.from().standingIn(map), judge)
+        : new NodeReply.Refused("node " + judge.node() + " belongs to another cluster");
   }
 
   private static void answer(Caller caller, NodeReply reply) {

@@ -8,6 +8,8 @@ import blackboard.wire.control.ControlReply.Why;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.MapDelta;
 import blackboard.wire.control.Member;
+import blackboard.wire.control.Placement;
+import blackboard.wire.control.Roll;
 import blackboard.wire.space.SpaceSpec;
 import java.util.HexFormat;
 import java.util.List;
@@ -37,8 +39,17 @@ final class Changes {
       case ControlRequest.UpgradeSpace upgrade -> upgrade(upgrade, draft);
       case ControlRequest.PauseRule pause -> pause(pause, draft);
       case ControlRequest.DropSpace drop -> {
-        draft.edit(new MapDelta.DropSpace(spec(draft.map(), drop.space()).id()));
+        if (draft.map().roll().remains().stream().noneMatch(it -> it.space() == drop.space())) {
+          spec(draft.map(), drop.space());
+        }
+        draft.edit(new MapDelta.DropSpace(drop.space()));
         yield done(draft);
+      }
+      case ControlRequest.RetireSpace retire -> retire(retire.space(), draft);
+      case ControlRequest.Remove(long token, List<Integer> nodes, boolean atOnce) -> {
+        Outcome drained = drain(new ControlRequest.Drain(token, nodes, true), draft);
+        nodes.forEach(node -> draft.edit(new MapDelta.Expel(node, atOnce)));
+        yield drained;
       }
       case ControlRequest.Drain drain -> drain(drain, draft);
     };
@@ -68,9 +79,7 @@ final class Changes {
       throw new Refusal(Why.INVALID, "a space cannot start at version " + create.firstVersion());
     }
     checkSize(create.layout(), create.pausedRules());
-    if (map.space(create.name()).isPresent()) {
-      throw new Refusal(Why.CONFLICT, "space " + create.name() + " already exists");
-    }
+    requireFree(map, create.name());
     Jar jar = jar(create.jar());
     Ring ring = new Ring(map);
     if (ring.size() < Math.min(2, Spread.replicasWanted(map))) {
@@ -90,6 +99,36 @@ final class Changes {
             create.pausedRules());
     draft.edit(new MapDelta.AddSpace(new ClusterMap.Space(spec, ring.place(partitions))));
     return new Outcome(new ControlReply.Deployed(spec, draft.version()), Optional.of(jar));
+  }
+
+  private static void requireFree(ClusterMap map, String name) throws Refusal {
+    if (map.space(name).isPresent()) {
+      throw new Refusal(Why.CONFLICT, "space " + name + " already exists");
+    } else if (map.roll().remains(name).isPresent()) {
+      throw new Refusal(
+          Why.CONFLICT,
+          "the drop of "
+              + name
+              + " is unfinished, so some nodes may still serve it; drop it again");
+    }
+  }
+
+  private static Outcome retire(int space, Draft draft) throws Refusal {
+    String name = spec(draft.map(), space).name();
+    List<Roll.Holders> holders =
+        draft.map().space(space).orElseThrow().partitions().stream()
+            .map(at -> new Roll.Holders(at.holders().stream().sorted().toList(), harmless(at)))
+            .distinct()
+            .toList();
+    draft.edit(new MapDelta.DropSpace(space));
+    draft.edit(new MapDelta.KeepRemains(new Roll.Remains(space, name, holders)));
+    return done(draft);
+  }
+
+  /** A group that is growing from one voter, or shrinking to one, may have that one alone. */
+  private static int harmless(Placement at) {
+    boolean steady = at.settled() || at.epoch() == 1;
+    return at.replicas().size() > 1 && (steady || at.holders().size() > 3) ? 1 : 0;
   }
 
   private static Outcome upgrade(ControlRequest.UpgradeSpace upgrade, Draft draft) throws Refusal {

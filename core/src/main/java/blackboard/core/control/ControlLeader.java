@@ -86,7 +86,7 @@ final class ControlLeader {
   static ControlLeader found(
       ClusterMap genesis, Leadership leadership, Tuning tuning, LongSupplier nanos) {
     var leader = new ControlLeader(ControlState.founded(genesis), leadership, tuning, nanos);
-    leader.propose(new Founded(genesis), leader.latest);
+    leader.propose(new Founded(StoredMap.of(genesis)), leader.latest);
     leader.announceTerm();
     return leader;
   }

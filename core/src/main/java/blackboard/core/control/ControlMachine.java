@@ -4,14 +4,19 @@ import blackboard.core.control.ControlState.Changed;
 import blackboard.core.control.ControlState.Entry;
 import blackboard.core.control.ControlState.Founded;
 import blackboard.core.control.ControlState.Jar;
+import blackboard.core.control.ControlState.Receipt;
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Image;
 import blackboard.core.machine.Leadership;
 import blackboard.core.machine.Machine;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.Input;
+import blackboard.wire.codec.Output;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply;
+import blackboard.wire.control.Roll;
+import blackboard.wire.space.SpaceSpec;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -52,7 +57,7 @@ public final class ControlMachine implements Machine {
   public void apply(byte[] entry) {
     state =
         switch (ENTRIES.decode(entry)) {
-          case Founded(ClusterMap map) -> ControlState.founded(map);
+          case Founded(StoredMap map) -> ControlState.founded(map.with(Roll.EMPTY));
           case Changed change -> Objects.requireNonNull(state, "the first entry").apply(change);
         };
   }
@@ -110,9 +115,15 @@ public final class ControlMachine implements Machine {
     if (frozen == null) {
       return new Pieces(new byte[0], List.of());
     }
-    var rest = new ControlState(frozen.map(), frozen.history(), List.of(), frozen.receipts());
-    return new Pieces(Codec.of(ControlState.class).encode(rest), frozen.jars());
+    var out = new Output();
+    var head = new Head(StoredMap.of(frozen.map()), frozen.history(), List.of(), frozen.receipts());
+    Codec.of(Head.class).write(head, out);
+    Codec.of(Roll.class).write(frozen.map().roll(), out);
+    return new Pieces(out.toArray(), frozen.jars());
   }
+
+  /** An image's first piece, up to the roll. It lists no jars. */
+  record Head(StoredMap map, List<SpaceSpec> history, List<Jar> jars, List<Receipt> receipts) {}
 
   private record Pieces(byte[] first, List<Jar> jars) implements Image {
     @Override
@@ -136,7 +147,10 @@ public final class ControlMachine implements Machine {
       @Override
       public void add(byte[] piece) {
         if (rest == null) {
-          rest = Codec.of(ControlState.class).decode(piece);
+          var in = new Input(piece);
+          Head head = Codec.of(Head.class).read(in);
+          ClusterMap map = head.map().with(StoredMap.rollAfter(in));
+          rest = new ControlState(map, head.history(), List.of(), head.receipts());
         } else {
           jars.add(Codec.of(Jar.class).decode(piece));
         }

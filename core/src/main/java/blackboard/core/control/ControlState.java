@@ -28,7 +28,7 @@ record ControlState(
   /** An entry of the control group's log. */
   sealed interface Entry {}
 
-  record Founded(ClusterMap map) implements Entry {}
+  record Founded(StoredMap map) implements Entry {}
 
   record Changed(MapDelta delta, Optional<Jar> jar, Optional<Receipt> receipt) implements Entry {}
 

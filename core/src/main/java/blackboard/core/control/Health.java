@@ -6,6 +6,7 @@ import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.NodeStatus;
 import blackboard.wire.control.Placement;
+import blackboard.wire.control.Standing;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -73,7 +74,7 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
     Map<Integer, NodeStatus> nodes = new TreeMap<>();
     Map<Group, TreeMap<Integer, NodeStatus.Replica>> replicas = new TreeMap<>();
     for (NodeStatus status : statuses) {
-      if (status.cluster() == map.cluster()) {
+      if (status.cluster() == map.cluster() && status.self().standingIn(map) == Standing.MEMBER) {
         nodes.put(status.node(), status);
         for (NodeStatus.Replica replica : status.replicas()) {
           replicas

@@ -7,14 +7,18 @@ import blackboard.wire.codec.Codec;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
+import blackboard.wire.control.Incarnation;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
+import blackboard.wire.control.Standing;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * A node's place in the {@link Tree}. It always has one call waiting at its parent, which brings
@@ -28,6 +32,8 @@ final class MapFeed {
   private record Child(Caller caller, long have) {}
 
   private final int self;
+  private final Supplier<Incarnation> incarnation;
+  private final Consumer<Standing> dismissed;
   private final Node.Config config;
   private final Node.Parts parts;
   private final Calls calls;
@@ -43,15 +49,19 @@ final class MapFeed {
    * Makes a feed that has yet to start.
    *
    * @param changed runs after each change of the map, and at the first word from another node
+   * @param dismissed hears another node's word that this one is no member
    */
   MapFeed(
-      int self,
+      Supplier<Incarnation> incarnation,
       Node.Config config,
       Node.Parts parts,
       Calls calls,
       MapHistory history,
-      Runnable changed) {
-    this.self = self;
+      Runnable changed,
+      Consumer<Standing> dismissed) {
+    self = incarnation.get().node();
+    this.incarnation = incarnation;
+    this.dismissed = dismissed;
     this.config = config;
     this.parts = parts;
     this.calls = calls;
@@ -73,10 +83,19 @@ final class MapFeed {
 
   private NodeRequest.Follow request() {
     ClusterMap map = history.map();
-    return new NodeRequest.Follow(map.cluster(), self, config.address(), map.version());
+    return new NodeRequest.Follow(map.cluster(), incarnation.get(), map.version());
   }
 
-  void follow() {
+  /** A node that has lost its map does not know where the control group is. */
+  void start() {
+    if (history.map().version() == 0) {
+      askAnyone();
+    } else {
+      follow();
+    }
+  }
+
+  private void follow() {
     if (closed) {
       return;
     }
@@ -118,8 +137,7 @@ final class MapFeed {
       return;
     }
     // The leader gets only a sign of life, since it could not send the map to every node.
-    var alive =
-        new NodeRequest.Follow(history.map().cluster(), self, config.address(), Long.MAX_VALUE);
+    var alive = new NodeRequest.Follow(history.map().cluster(), incarnation.get(), Long.MAX_VALUE);
     calls.report(new ControlRequest.Follow(alive), _ -> {});
     calls.node(calls.upstream(), request(), reply -> proceed(reply, this::askAnyone));
   }
@@ -188,6 +206,12 @@ final class MapFeed {
 
   private void learn(NodeReply reply) {
     if (closed || reply instanceof NodeReply.Refused) {
+      return;
+    }
+    if (reply instanceof NodeReply.Verdict(Standing standing, Incarnation judge)) {
+      if (judge.standingIn(history.map()) != Standing.REMOVED) {
+        dismissed.accept(standing);
+      }
       return;
     }
     boolean news = history.learn(reply);

@@ -6,6 +6,7 @@ import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.MapDelta;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeRequest;
+import blackboard.wire.control.Roll;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
@@ -125,11 +126,12 @@ final class Membership {
         map.members().stream()
             .filter(member -> member.address().equals(address))
             .min((a, b) -> Boolean.compare(b.up(), a.up()));
-    int id =
-        join.node() != 0
-            ? join.node()
-            : atAddress.map(Member::id).orElse(map.members().getLast().id() + 1);
+    int lastNode = Math.max(map.roll().lastNode(), map.members().getLast().id());
+    int id = join.node() != 0 ? join.node() : atAddress.map(Member::id).orElse(lastNode + 1);
     Member old = map.member(id).orElse(null);
+    if (join.cluster() != 0 && (old == null || map.roll().since(id) != join.since())) {
+      throw new Refusal(Why.NOT_FOUND, "the data folder at " + address + " has left the cluster");
+    }
     // A request can outlast its node's drain. Admitting it would make a member with no process.
     if (old == null && join.mapVersion() < lastLeftVersion) {
       throw new Refusal(Why.NOT_YET, "its map is from before the members last changed");
@@ -148,6 +150,9 @@ final class Membership {
             : new Member(id, join.profile(), old.slot(), true, old.draining());
     if (!member.equals(old)) {
       draft.edit(new MapDelta.PutMember(member));
+      if (old == null) {
+        draft.edit(new MapDelta.Admit(new Roll.Admission(id, draft.version())));
+      }
       if (old == null || isDead(id)) {
         steadyAtBeat = beats + BEATS_TO_STEADY;
       }
@@ -171,10 +176,16 @@ final class Membership {
     ClusterMap map = draft.map();
     Set<Integer> holders = new HashSet<>();
     map.forEachGroup((_, placement) -> holders.addAll(placement.holders()));
+    // A drop waits for these, and would take one that is forgotten for one that has heard.
+    Set<Integer> awaited = new HashSet<>();
+    for (Roll.Remains remains : map.roll().remains()) {
+      remains.partitions().forEach(partition -> awaited.addAll(partition.nodes()));
+    }
     for (Member member : map.members()) {
       boolean unwanted =
           (member.draining() && (!member.up() || knowsItIsLeaving.test(member.id())))
-              || isDownFor(member.id(), tuning.forgetAfterMillis());
+              || (isDownFor(member.id(), tuning.forgetAfterMillis())
+                  && !awaited.contains(member.id()));
       if (unwanted && !holders.contains(member.id())) {
         draft.edit(new MapDelta.RemoveMember(member.id()));
         lastLeftVersion = draft.version();

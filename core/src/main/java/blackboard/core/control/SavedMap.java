@@ -3,6 +3,7 @@ package blackboard.core.control;
 import blackboard.core.log.Recovery;
 import blackboard.core.log.Storage;
 import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.Input;
 import blackboard.wire.control.ClusterMap;
 import java.util.Optional;
 
@@ -13,7 +14,12 @@ public final class SavedMap {
   private SavedMap() {}
 
   static Optional<ClusterMap> read(Storage storage) {
-    return storage.readBlob(NAME).map(Codec.of(ClusterMap.class)::decode);
+    return storage.readBlob(NAME).map(SavedMap::decode);
+  }
+
+  private static ClusterMap decode(byte[] bytes) {
+    var in = new Input(bytes);
+    return Codec.of(StoredMap.class).read(in).with(StoredMap.rollAfter(in));
   }
 
   static void write(Storage storage, ClusterMap map, Runnable done) {
@@ -24,7 +30,7 @@ public final class SavedMap {
   public static boolean showsLoneNode(Recovery folder) {
     return folder
         .readBlob(NAME)
-        .map(Codec.of(ClusterMap.class)::decode)
+        .map(SavedMap::decode)
         .filter(map -> map.members().size() == 1)
         .isPresent();
   }

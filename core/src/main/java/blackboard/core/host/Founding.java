@@ -29,7 +29,7 @@ final class Founding {
   }
 
   static boolean isReal(Group group) {
-    return !group.equals(DROPPED);
+    return group.space() >= 0;
   }
 
   /** The members that a replica starts from if it has no saved state. */

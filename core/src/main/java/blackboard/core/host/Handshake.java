@@ -2,6 +2,8 @@ package blackboard.core.host;
 
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.MalformedException;
+import blackboard.wire.control.Incarnation;
+import blackboard.wire.control.Standing;
 import java.nio.ByteBuffer;
 
 /** The frames that open a connection between nodes and show that it still works. */
@@ -15,9 +17,11 @@ public sealed interface Handshake {
   /**
    * The first frame from the node that connects.
    *
+   * @param toSince the incarnation that it means to reach, or {@link Owner#UNKNOWN}
    * @param session drawn afresh by each process
    */
-  record Hello(long cluster, int from, int to, long session, String address) implements Handshake {}
+  record Hello(long cluster, Incarnation from, int to, long toSince, long session)
+      implements Handshake {}
 
   /**
    * The answer to a hello, repeated at every beat. Nothing else travels in that direction.
@@ -29,6 +33,9 @@ public sealed interface Handshake {
   record Beat(long session, boolean starved, boolean rare, String full) implements Handshake {}
 
   record Refusal(String reason) implements Handshake {}
+
+  /** Refuses a node that is no member, which must stop acting as one. */
+  record Dismissal(Standing standing, Incarnation judge) implements Handshake {}
 
   static boolean isHandshake(ByteBuffer frame) {
     return frame.remaining() >= 8 && frame.duplicate().getInt() == MAGIC;

@@ -106,6 +106,10 @@ public final class Host implements Network.Receiver {
 
   /** The groups with a replica on disk. Each must be opened or dropped, or it pins the log. */
   public List<Group> stored() {
+    return stored(storage);
+  }
+
+  public static List<Group> stored(Storage storage) {
     return storage.groups().stream().map(GroupLog::group).filter(Founding::isReal).toList();
   }
 
@@ -192,6 +196,11 @@ public final class Host implements Network.Receiver {
 
   public List<GroupStatus> statuses() {
     return replicas.stream().map(Replica::status).toList();
+  }
+
+  /** Hangs up on the peers that the owner no longer takes for members. */
+  public void reviewPeers() {
+    links.review();
   }
 
   /** True unless this node has lately tried to reach that one and failed. */

@@ -1,6 +1,7 @@
 package blackboard.core.host;
 
 import blackboard.core.host.Handshake.Beat;
+import blackboard.core.host.Handshake.Dismissal;
 import blackboard.core.host.Handshake.Hello;
 import blackboard.core.host.Handshake.Refusal;
 import blackboard.core.host.PeerMessage.Hint;
@@ -9,6 +10,8 @@ import blackboard.core.host.PeerMessage.Relayed;
 import blackboard.wire.Network;
 import blackboard.wire.Network.Connection;
 import blackboard.wire.codec.MalformedException;
+import blackboard.wire.control.Incarnation;
+import blackboard.wire.control.Standing;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +52,11 @@ final class Link implements Network.Receiver {
   private final Batch batch = new Batch();
   private @Nullable Connection outbound;
   private @Nullable Connection inbound;
-  private @Nullable String announcedAddress;
+
+  /** Who the peer last said that it is. */
+  private @Nullable Incarnation peer;
+
+  private String dialled = "";
   private long session;
   private boolean flushDue;
 
@@ -154,6 +161,28 @@ final class Link implements Network.Receiver {
     }
   }
 
+  long heardSince() {
+    return peer == null ? Owner.UNKNOWN : peer.since();
+  }
+
+  /** Whether the hello is from a second process, such as one on a copy of the peer's folder. */
+  boolean answersElsewhere(Hello hello) {
+    return outbound != null
+        && welcomed
+        && !down
+        && session != hello.session()
+        && !dialled.equals(hello.from().address());
+  }
+
+  /** The peer is told why when it connects again. */
+  void review() {
+    if (peer != null && links.standing(peer) != Standing.MEMBER) {
+      peer = null;
+      closeInbound();
+      fail("it is no longer a member");
+    }
+  }
+
   /** The peer has connected to this node. */
   void accept(Connection connection, Hello hello) {
     boolean restarted = session != 0 && session != hello.session();
@@ -161,7 +190,7 @@ final class Link implements Network.Receiver {
     closeInbound();
     inbound = connection;
     sentRare = false;
-    announcedAddress = hello.address();
+    peer = hello.from();
     session = hello.session();
     idleTicks = 0;
     if (restarted || (down && silentTicks > patience())) {
@@ -258,6 +287,10 @@ final class Link implements Network.Receiver {
         lastRefusal = reason;
         fail(reason);
       }
+      case Dismissal(Standing standing, Incarnation judge) -> {
+        links.dismissedBy(judge, standing);
+        fail("it says that this node is no member");
+      }
       case Hello _ -> fail("it answered a hello with a hello");
     }
   }
@@ -290,7 +323,7 @@ final class Link implements Network.Receiver {
         patienceTicks = Math.min(most, patienceTicks + more);
       }
       if (noted) {
-        links.note("node " + node + " is reachable");
+        links.note(this + " is reachable");
       }
       welcomed = true;
       session = beat.session();
@@ -306,8 +339,8 @@ final class Link implements Network.Receiver {
 
   private void connect() {
     Optional<String> known = links.address(node);
-    if (announcedAddress != null && (inbound != null || known.isEmpty())) {
-      known = Optional.of(announcedAddress);
+    if (peer != null && (inbound != null || known.isEmpty())) {
+      known = Optional.of(peer.address());
     }
     if (known.isEmpty()) {
       fail("its address is not known here");
@@ -316,7 +349,8 @@ final class Link implements Network.Receiver {
     welcomed = false;
     heardRare = false;
     silentTicks = 0;
-    outbound = links.connect(known.get(), this);
+    dialled = known.get();
+    outbound = links.connect(dialled, this);
   }
 
   private void fail(String reason) {
@@ -336,7 +370,7 @@ final class Link implements Network.Receiver {
   private void goDown(String reason) {
     if (!noted) {
       noted = true;
-      links.note("node " + node + " is unreachable: " + reason);
+      links.note(this + " is unreachable: " + reason);
     }
     if (!down) {
       down = true;
@@ -369,5 +403,10 @@ final class Link implements Network.Receiver {
       inbound.close();
       inbound = null;
     }
+  }
+
+  @Override
+  public String toString() {
+    return "node " + node + (dialled.isEmpty() ? "" : " at " + dialled);
   }
 }

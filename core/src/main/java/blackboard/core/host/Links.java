@@ -1,10 +1,13 @@
 package blackboard.core.host;
 
 import blackboard.core.host.Handshake.Beat;
+import blackboard.core.host.Handshake.Dismissal;
 import blackboard.core.host.Handshake.Hello;
 import blackboard.core.host.Handshake.Refusal;
 import blackboard.wire.Network.Connection;
 import blackboard.wire.codec.MalformedException;
+import blackboard.wire.control.Incarnation;
+import blackboard.wire.control.Standing;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -117,6 +120,20 @@ final class Links {
     }
   }
 
+  void review() {
+    List.copyOf(byNode.values()).forEach(Link::review);
+  }
+
+  Standing standing(Incarnation peer) {
+    return host.owner.standing(peer);
+  }
+
+  void dismissedBy(Incarnation judge, Standing standing) {
+    if (standing(judge) != Standing.REMOVED) {
+      host.owner.dismiss(standing);
+    }
+  }
+
   void close() {
     byNode.values().forEach(Link::retire);
     byNode.clear();
@@ -178,7 +195,9 @@ final class Links {
   Connection connect(String to, Link link) {
     Connection connection = host.network.connect(to, link);
     connection.allowLargeFrames();
-    connection.send(new Hello(cluster, host.node, link.node, session, address).frame());
+    long since = Math.max(host.owner.since(link.node), link.heardSince());
+    connection.send(
+        new Hello(cluster, host.owner.incarnation(), link.node, since, session).frame());
     return connection;
   }
 
@@ -259,7 +278,7 @@ final class Links {
     try {
       messages = Batch.read(frame);
     } catch (MalformedException e) {
-      note("closed a connection from node " + link.node + ": " + e.getMessage());
+      note("closed a connection from " + link + ": " + e.getMessage());
       from.close();
       closed(from);
       return;
@@ -281,12 +300,19 @@ final class Links {
         refuse(from, "a connection must open with a hello");
       } else if (hello.cluster() != cluster) {
         refuse(from, "the node at " + address + " belongs to another cluster");
+      } else if (standing(hello.from()) != Standing.MEMBER) {
+        refuse(from, new Dismissal(standing(hello.from()), host.owner.incarnation()));
       } else if (hello.to() != host.node) {
         refuse(from, "the node at " + address + " is node " + host.node);
-      } else if (hello.from() == host.node || hello.from() <= 0) {
-        refuse(from, "no other node can have id " + hello.from());
+      } else if (hello.toSince() != Owner.UNKNOWN
+          && hello.toSince() != host.owner.incarnation().since()) {
+        refuse(from, "the node at " + address + " is another incarnation of node " + host.node);
+      } else if (hello.from().node() == host.node || hello.from().node() <= 0) {
+        refuse(from, "no other node can have id " + hello.from().node());
+      } else if (link(hello.from().node()).answersElsewhere(hello)) {
+        refuse(from, link(hello.from().node()) + " still answers, so no other can have its id");
       } else {
-        Link link = link(hello.from());
+        Link link = link(hello.from().node());
         byInbound.put(from, link);
         from.allowLargeFrames();
         boolean starved = ticksSinceStarved < 2L * host.limits.silentBeats() || isTickOverdue();
@@ -299,7 +325,11 @@ final class Links {
   }
 
   private void refuse(Connection connection, String reason) {
-    connection.send(new Refusal(reason).frame());
+    refuse(connection, new Refusal(reason));
+  }
+
+  private void refuse(Connection connection, Handshake answer) {
+    connection.send(answer.frame());
     connection.setReading(false);
     refused.add(connection);
     schedule(

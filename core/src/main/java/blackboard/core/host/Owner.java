@@ -2,11 +2,31 @@ package blackboard.core.host;
 
 import blackboard.core.machine.Caller;
 import blackboard.wire.Group;
+import blackboard.wire.control.Incarnation;
+import blackboard.wire.control.Standing;
 import java.util.List;
 import java.util.Optional;
 
 /** What a host needs from the node around it. Every call is on the loop thread. */
 public interface Owner {
+  /** In place of the incarnation of a node that the map lacks. */
+  long UNKNOWN = -1;
+
+  /** Who this node is. */
+  Incarnation incarnation();
+
+  /** Which incarnation of a node is the member; see {@link Incarnation#since}. */
+  default long since(int node) {
+    return UNKNOWN;
+  }
+
+  default Standing standing(Incarnation peer) {
+    return Standing.MEMBER;
+  }
+
+  /** A peer says that this node is no member. */
+  default void dismiss(Standing standing) {}
+
   /** Where a node listens, as {@code host:port}. */
   Optional<String> address(int node);
 

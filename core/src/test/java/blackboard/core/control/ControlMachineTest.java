@@ -29,7 +29,7 @@ class ControlMachineTest {
 
   private ControlReply join(long clusterId, int node, Member.Profile profile) {
     List<ControlReply> replies =
-        cluster.send(new ControlRequest.Join(clusterId, node, profile, cluster.map().version()));
+        cluster.send(new ControlRequest.Join(clusterId, node, 0, profile, cluster.map().version()));
     cluster.pass(1);
     return replies.getFirst();
   }
@@ -95,15 +95,17 @@ class ControlMachineTest {
   void aJoinThatOutlastsItsNodesDrainAdmitsNobody() {
     cluster.grow(4);
     long before = cluster.map().version();
+    long since = cluster.map().roll().since(4);
     cluster.ask(new ControlRequest.Drain(cluster.token(), List.of(4), true));
     cluster.pass(5);
     long id = cluster.map().cluster();
-    cluster.send(new ControlRequest.Join(id, 4, cluster.profile(4), before));
-    cluster.send(new ControlRequest.Join(0, 0, cluster.profile(4), before));
+    cluster.send(new ControlRequest.Join(id, 4, since, cluster.profile(4), before));
+    cluster.send(new ControlRequest.Join(0, 0, 0, cluster.profile(4), before));
     cluster.pass(1);
     assertThat(cluster.map().members()).hasSize(3);
 
-    assertThat(join(id, 4, cluster.profile(4))).isInstanceOf(ControlReply.Done.class);
+    assertThat(why(join(id, 4, cluster.profile(4)))).isEqualTo(Why.NOT_FOUND);
+    assertThat(((ControlReply.Joined) join(0, 0, cluster.profile(4))).node()).isEqualTo(5);
     assertThat(cluster.map().members()).hasSize(4);
   }
 

@@ -7,10 +7,12 @@ import blackboard.wire.codec.Codec;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
+import blackboard.wire.control.Incarnation;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeLoad;
 import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.Placement;
+import blackboard.wire.control.Roll;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +61,7 @@ final class PaperCluster implements Leadership {
     this.zoneOf = zoneOf;
     var first = new Member(1, profile(1), 1, true, false);
     var control = new Placement(1, List.of(1), List.of(), 0, List.of(new Placement.Founder(1, 1)));
-    var genesis = new ClusterMap(CLUSTER, 1, 0, List.of(first), control, List.of(), 0);
+    var genesis = new ClusterMap(CLUSTER, 1, 0, List.of(first), control, List.of(), 0, Roll.EMPTY);
     machine = new ControlMachine(TUNING, () -> nanos, Optional.of(genesis));
     machine.lead(this);
     grow(nodes);
@@ -70,9 +72,14 @@ final class PaperCluster implements Leadership {
         "n" + node + ":1", "", hostOf.apply(node), zoneOf.apply(node), cores.applyAsInt(node), 1);
   }
 
+  Incarnation incarnation(int node, ClusterMap map) {
+    return new Incarnation(
+        node, map.roll().since(node), profile(node).address(), List.of(1L), map.version());
+  }
+
   void grow(int nodes) {
     for (int node = map().members().getLast().id() + 1; node <= nodes; node++) {
-      send(new ControlRequest.Join(0, node, profile(node), map().version()));
+      send(new ControlRequest.Join(0, node, 0, profile(node), map().version()));
     }
     pass(20);
   }
@@ -119,8 +126,7 @@ final class PaperCluster implements Leadership {
       ClusterMap map = map();
       for (int node : new Tree(map).children(Tree.ROOT)) {
         if (!dead.contains(node)) {
-          var follow =
-              new NodeRequest.Follow(CLUSTER, node, profile(node).address(), map.version());
+          var follow = new NodeRequest.Follow(CLUSTER, incarnation(node, map), map.version());
           send(new ControlRequest.Follow(follow));
         }
       }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.Incarnation;
 import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.NodeStatus;
 import java.util.List;
@@ -97,7 +98,8 @@ class RemovalTest {
   }
 
   private NodeStatus status(int node, NodeStatus.Replica... replicas) {
-    return new NodeStatus(map.cluster(), node, 1, 0, null, List.of(), List.of(replicas));
+    var self = new Incarnation(node, 0, "", List.of(), map.version());
+    return new NodeStatus(map.cluster(), self, 1, 0, null, List.of(), List.of(replicas));
   }
 
   private static NodeStatus.Replica replica(boolean sure, long lastIndex, List<Integer> voters) {

@@ -11,6 +11,7 @@ import blackboard.core.raft.Message;
 import blackboard.wire.Envelope;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Output;
+import blackboard.wire.control.Incarnation;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -46,7 +47,7 @@ class PeerFramesTest {
   @Test
   void aDamagedHelloIsReadOrRefused() {
     Damage.assertSurvives(
-        new Handshake.Hello(-1, 2, 3, 4, "node:7100").frame(),
+        new Handshake.Hello(-1, new Incarnation(2, 0, "a:1", List.of(5L), 3), 3, 0, 4).frame(),
         bytes -> Handshake.read(ByteBuffer.wrap(bytes)));
   }
 }

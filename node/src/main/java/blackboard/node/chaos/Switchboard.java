@@ -84,7 +84,7 @@ final class Switchboard implements AutoCloseable {
       if (flow == null) {
         int caller =
             Handshake.isHandshake(frame) && Handshake.read(frame) instanceof Handshake.Hello hello
-                ? hello.from()
+                ? hello.from().node()
                 : CLIENT;
         Connection onward = loop.connect(address, this);
         flow = new Flow(caller, node, from, onward, new ArrayDeque<>());

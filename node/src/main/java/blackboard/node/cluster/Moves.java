@@ -10,12 +10,14 @@ import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
+import blackboard.wire.control.Roll;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -53,11 +55,34 @@ final class Moves {
   /** Returns once these nodes have left the cluster and nothing is moving. */
   void drain(Collection<Integer> nodes) {
     probe.currentMap();
-    drain(nodes, () -> {});
+    drain(nodes, this::startDraining, () -> {});
   }
 
-  /** {@code whileStill} runs every few seconds for as long as the map does not change. */
-  private void drain(Collection<Integer> nodes, Runnable whileStill) {
+  private void startDraining(ClusterMap map, List<Member> leaving) {
+    if (!leaving.stream().allMatch(Member::draining)) {
+      setDraining(leaving.stream().map(Member::id).toList(), true);
+    }
+  }
+
+  /** Unless the operator has accepted a loss, one that returns in time may bring its data back. */
+  private void startRemoving(ClusterMap map, List<Member> leaving, boolean atOnce) {
+    Roll roll = map.roll();
+    List<Integer> ids = leaving.stream().map(Member::id).toList();
+    if (ids.stream()
+        .anyMatch(
+            id -> roll.removal(id, roll.since(id)).filter(it -> it.atOnce() == atOnce).isEmpty())) {
+      probe.control(new ControlRequest.Remove(ThreadLocalRandom.current().nextLong(), ids, atOnce));
+    }
+  }
+
+  /**
+   * Waits for nodes to leave.
+   *
+   * @param ask has the control group start on those that are still members, unless it has
+   * @param whileStill runs every few seconds for as long as the map does not change
+   */
+  private void drain(
+      Collection<Integer> nodes, BiConsumer<ClusterMap, List<Member>> ask, Runnable whileStill) {
     Deadline still = Deadline.inSeconds(STILL_SECONDS);
     Deadline stall = Deadline.inSeconds(STALL_SECONDS);
     Deadline report = Deadline.inSeconds(0);
@@ -72,9 +97,7 @@ final class Moves {
         continue;
       }
       List<Member> leaving = nodes.stream().flatMap(node -> map.member(node).stream()).toList();
-      if (!leaving.stream().allMatch(Member::draining)) {
-        setDraining(leaving.stream().map(Member::id).toList(), true);
-      }
+      ask.accept(map, leaving);
       List<Group> moving = new ArrayList<>();
       map.forEachGroup((group, placement) -> {
         if (!placement.settled() || placement.holders().stream().anyMatch(nodes::contains)) {
@@ -131,6 +154,7 @@ final class Moves {
     free(health, nodes, acceptLoss, "nothing was changed");
     drain(
         nodes,
+        (map, leaving) -> startRemoving(map, leaving, acceptLoss),
         () ->
             probe
                 .health()

@@ -9,6 +9,7 @@ import blackboard.web.Call;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
 import blackboard.wire.Group;
+import blackboard.wire.control.Incarnation;
 import blackboard.wire.control.NodeLoad;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
@@ -38,7 +39,7 @@ final class Monitoring {
   private static final NodeStatus STARTING =
       new NodeStatus(
           0,
-          0,
+          new Incarnation(0, 0, "", List.of(), 0),
           0,
           0,
           new NodeLoad(0, 0, 0, 0, List.of(), new NodeLoad.Holdings(0, false, false, List.of())),

@@ -26,7 +26,8 @@ public record ClusterMap(
     List<Member> members,
     Placement control,
     List<Space> spaces,
-    int lastSpace) {
+    int lastSpace,
+    Roll roll) {
   /** A space, with the placement of each of its partitions. */
   public record Space(SpaceSpec spec, List<Placement> partitions) {}
 
@@ -89,6 +90,7 @@ public record ClusterMap(
     long nextTerm = term;
     int nextLast = lastSpace;
     Placement nextControl = control;
+    Roll nextRoll = roll;
     List<Member> nextMembers = new ArrayList<>(members);
     TreeMap<Integer, Space> nextSpaces = new TreeMap<>();
     for (Space space : spaces) {
@@ -96,6 +98,7 @@ public record ClusterMap(
     }
     TreeMap<Integer, List<Placement>> copied = new TreeMap<>();
     for (MapDelta.Edit edit : delta.edits()) {
+      nextRoll = nextRoll.apply(edit);
       switch (edit) {
         case MapDelta.PutMember(Member member) -> {
           int index = indexOf(nextMembers, member.id());
@@ -128,6 +131,7 @@ public record ClusterMap(
           }
         }
         case MapDelta.NewTerm(long newTerm) -> nextTerm = newTerm;
+        case MapDelta.Admit _, MapDelta.Expel _, MapDelta.KeepRemains _ -> {}
       }
     }
     return new ClusterMap(
@@ -137,7 +141,8 @@ public record ClusterMap(
         Collections.unmodifiableList(nextMembers),
         nextControl,
         List.copyOf(nextSpaces.values()),
-        nextLast);
+        nextLast,
+        nextRoll);
   }
 
   /** As {@link Collections#binarySearch}, by id. */

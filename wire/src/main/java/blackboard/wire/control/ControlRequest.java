@@ -58,7 +58,16 @@ public sealed interface ControlRequest {
   /** Pauses or resumes a rule, in a new revision. Gets {@link ControlReply.Deployed}. */
   record PauseRule(long token, int space, String rule, boolean paused) implements Change {}
 
-  /** Deletes a space and all its tuples. Gets {@link ControlReply.Done}. */
+  /**
+   * Deletes a space and all its tuples, but keeps its name taken until a {@link DropSpace} says
+   * that no node can serve it any more. Gets {@link ControlReply.Done}.
+   */
+  record RetireSpace(long token, int space) implements Change {}
+
+  /**
+   * Deletes a space, or the remains of a retired one, and frees its name at once. Gets {@link
+   * ControlReply.Done}.
+   */
   record DropSpace(long token, int space) implements Change {}
 
   /** Gets {@link ControlReply.History}. */
@@ -73,6 +82,11 @@ public sealed interface ControlRequest {
    */
   record Drain(long token, List<Integer> nodes, boolean draining) implements Change {}
 
+  /**
+   * Drains nodes that are gone for good; see {@link Roll.Removal}. Gets {@link ControlReply.Done}.
+   */
+  record Remove(long token, List<Integer> nodes, boolean atOnce) implements Change {}
+
   /** Gets {@link ControlReply.Moves}. */
   record GetMoves() implements ControlRequest {}
 
@@ -85,9 +99,10 @@ public sealed interface ControlRequest {
    *
    * @param cluster 0 if its data folder is empty
    * @param node 0 to take the id that this address last had, or else a new one
+   * @param since its {@link Incarnation}, unless its data folder is empty
    * @param mapVersion the newest map that it has seen
    */
-  record Join(long cluster, int node, Member.Profile profile, long mapVersion)
+  record Join(long cluster, int node, long since, Member.Profile profile, long mapVersion)
       implements ControlRequest {}
 
   /** From a node at the top of the tree, or cut off from it. Gets {@link ControlReply.Followed}. */

@@ -17,10 +17,19 @@ public record MapDelta(long version, List<Edit> edits) {
 
   public record ReviseSpace(SpaceSpec spec) implements Edit {}
 
+  /** Takes away a space, or its remains. */
   public record DropSpace(int space) implements Edit {}
 
   public record Place(Group group, Placement placement) implements Edit {}
 
   /** The control group has a new leader, which has heard no reports yet. */
   public record NewTerm(long term) implements Edit {}
+
+  /** The member that has just been put is a new incarnation. */
+  public record Admit(Roll.Admission admission) implements Edit {}
+
+  /** See {@link Roll.Removal}. Putting the member as one that is not draining takes this back. */
+  public record Expel(int node, boolean atOnce) implements Edit {}
+
+  public record KeepRemains(Roll.Remains remains) implements Edit {}
 }

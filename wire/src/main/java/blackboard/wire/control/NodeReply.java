@@ -21,6 +21,9 @@ public sealed interface NodeReply {
 
   record Status(NodeStatus status) implements NodeReply {}
 
+  /** What the judge's map says of the caller. */
+  record Verdict(Standing standing, Incarnation judge) implements NodeReply {}
+
   /** The caller's map after this reply, if the reply makes it newer. */
   default Optional<ClusterMap> advance(Optional<ClusterMap> had) {
     long version = had.map(ClusterMap::version).orElse(0L);

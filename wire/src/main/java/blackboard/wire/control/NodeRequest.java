@@ -23,11 +23,21 @@ public sealed interface NodeRequest {
   record GetStatus() implements NodeRequest {}
 
   /**
-   * From a child in the tree: a sign of life, and {@link GetMap} that waits a moment for news.
-   *
-   * @param address where the child listens now
+   * From a child in the tree: a sign of life, and {@link GetMap} that waits a moment for news. One
+   * that is no member gets {@link NodeReply.Verdict}.
    */
-  record Follow(long cluster, int node, String address, long have) implements NodeRequest {}
+  record Follow(long cluster, Incarnation from, long have) implements NodeRequest {
+    public int node() {
+      return from.node();
+    }
+
+    public String address() {
+      return from.address();
+    }
+  }
+
+  /** From a node that is starting. Gets {@link NodeReply.Verdict}. */
+  record Introduce(long cluster, Incarnation from) implements NodeRequest {}
 
   /**
    * A node's call to the control group, to be passed up the tree. Gets {@link NodeReply.Forwarded}.

@@ -11,12 +11,16 @@ import java.util.List;
  */
 public record NodeStatus(
     long cluster,
-    int node,
+    Incarnation self,
     long mapVersion,
     long cpuNanos,
     NodeLoad load,
     List<String> problems,
     List<Replica> replicas) {
+  public int node() {
+    return self.node();
+  }
+
   /**
    * One of the node's replicas.
    *

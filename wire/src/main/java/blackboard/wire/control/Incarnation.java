@@ -1,0 +1,36 @@
+package blackboard.wire.control;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Who a process claims to be. An id and the version of the map that admitted it name one stay in
+ * the cluster, and no later stay has the same two.
+ *
+ * @param since the version that admitted it; 0 for the first node, and for any that 0.2.0 admitted
+ * @param address where it listens now
+ * @param boots the latest boot ids of its data folder, which tell that from other folders that have
+ *     borne the id
+ * @param mapVersion a version in which it has seen that it is this member
+ */
+public record Incarnation(int node, long since, String address, List<Long> boots, long mapVersion) {
+  public Incarnation seenIn(long version) {
+    return new Incarnation(node, since, address, boots, Math.max(mapVersion, version));
+  }
+
+  public Standing standingIn(ClusterMap map) {
+    Optional<Member> member = map.member(node).filter(_ -> map.roll().since(node) == since);
+    // Removed nodes may have gone on among themselves, so their version says nothing.
+    if (map.roll().removal(node, since).filter(it -> it.atOnce() || member.isEmpty()).isPresent()) {
+      return Standing.REMOVED;
+    } else if (map.version() <= mapVersion) {
+      return Standing.MEMBER;
+    } else if (member.isEmpty()) {
+      return Standing.DEPARTED;
+    }
+    Member.Profile last = member.get().profile();
+    return last.address().equals(address) || boots.contains(last.boot())
+        ? Standing.MEMBER
+        : Standing.SUPERSEDED;
+  }
+}
