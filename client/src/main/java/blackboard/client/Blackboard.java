@@ -5,6 +5,7 @@ import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.net.Address;
 import blackboard.net.Credentials;
+import blackboard.net.Fatal;
 import blackboard.net.NioNetwork;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply;
@@ -116,6 +117,7 @@ public final class Blackboard implements AutoCloseable {
   }
 
   private void failed(Throwable cause) {
+    Fatal.failed(cause);
     System.getLogger(Blackboard.class.getName())
         .log(System.Logger.Level.ERROR, "the client has stopped", cause);
     client.close();

@@ -1,6 +1,7 @@
 package meridian.command;
 
 import blackboard.client.Blackboard;
+import blackboard.net.Fatal;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -56,6 +57,7 @@ public final class ServeCommand implements Callable<Integer> {
             Duration.ofSeconds(Flags.within("--warm-up", warmUp, 0, 3600)),
             Duration.ofSeconds(Flags.within("--max-lag", maxLag, 1, 60)),
             cluster.credentials());
+    Fatal.arm("meridian");
     var memory = new Service.Memory(Heap::follow, Heap::prepare);
     try (Blackboard connected = cluster.connect();
         var service = new Service(connected, cluster.space, options, new Progress(), memory)) {

@@ -4,12 +4,14 @@ import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
 import blackboard.client.MirrorView;
 import blackboard.net.Credentials;
+import blackboard.web.Capacity;
 import blackboard.web.HttpError;
 import blackboard.web.Metrics;
 import blackboard.web.Response;
 import blackboard.web.Routes;
 import blackboard.web.Takes;
 import blackboard.web.WebServer;
+import blackboard.wire.memory.Account;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
@@ -84,6 +86,7 @@ public final class Service implements AutoCloseable {
 
   private final Options options;
   private final Memory memory;
+  private final Capacity capacity;
   private final WebServer.Threads threads;
   private final Link link;
   private final Lookups lookups;
@@ -100,7 +103,8 @@ public final class Service implements AutoCloseable {
       throws IOException, InterruptedException {
     this.options = options;
     this.memory = memory;
-    threads = new WebServer.Threads(options.threads());
+    capacity = new Capacity(Account.forHeap(Runtime.getRuntime().maxMemory()), 3, log);
+    threads = new WebServer.Threads(options.threads(), capacity);
     link = new Link(cluster, space, options, log, this::rehearse);
     lookups = new Lookups(link);
     traffic = new Traffic(link);
@@ -208,6 +212,7 @@ public final class Service implements AutoCloseable {
         "meridian_waiting_requests", "Requests waiting for the cluster.", link.waitingCount());
     metrics.gauge("meridian_cache_bytes", "The size of the cache.", link.cachedBytes());
     metrics.gauge("meridian_ready", "1 once the cache is warm.", link.isWarm() ? 1 : 0);
+    capacity.addTo(metrics, "meridian_");
     metrics.counter("process_cpu_seconds", "Processor time used.", cpuSeconds());
     if (link.isWarm()) {
       MirrorView view = link.latest();

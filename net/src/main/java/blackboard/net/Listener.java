@@ -9,6 +9,7 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.channels.UnsupportedAddressTypeException;
+import java.util.function.Consumer;
 
 /** A bound port. Connections wait in the operating system's queue until {@link #accept}. */
 public final class Listener implements AutoCloseable {
@@ -42,9 +43,18 @@ public final class Listener implements AutoCloseable {
 
   /** Starts to hand connections' frames to a receiver. Call it on the loop thread. */
   public void accept(Network.Receiver receiver) {
+    accept(receiver, _ -> {});
+  }
+
+  /** The same, with a log that hears when the port is full. */
+  public void accept(Network.Receiver receiver, Consumer<String> log) {
+    accept(receiver, new Callers(network, count -> Descriptors.areUsedUp(count, 1), log));
+  }
+
+  void accept(Network.Receiver receiver, Callers callers) {
     try {
       SelectionKey key = network.register(socket, SelectionKey.OP_ACCEPT);
-      key.attach((Runnable) () -> acceptWaiting(key, receiver));
+      key.attach((Runnable) () -> acceptWaiting(key, receiver, callers));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -55,16 +65,26 @@ public final class Listener implements AutoCloseable {
     network.close(socket);
   }
 
-  private void acceptWaiting(SelectionKey key, Network.Receiver receiver) {
+  private void acceptWaiting(SelectionKey key, Network.Receiver receiver, Callers callers) {
     try {
-      for (SocketChannel next = socket.accept(); next != null; next = socket.accept()) {
+      while (network.mayGreet()) {
+        if (!callers.makeRoom()) {
+          pause(key);
+          return;
+        }
+        SocketChannel next = socket.accept();
+        if (next == null) return;
         String peer = String.valueOf(next.socket().getRemoteSocketAddress());
-        new NioConnection(network, receiver, peer).accept(next);
+        new NioConnection(network, receiver, peer).accept(next, callers);
       }
     } catch (IOException _) {
       // Most likely there are too many open files, and trying again at once would spin.
-      network.setInterest(key, 0);
-      network.schedule(PAUSE_MILLIS, () -> network.setInterest(key, SelectionKey.OP_ACCEPT));
+      pause(key);
     }
+  }
+
+  private void pause(SelectionKey key) {
+    network.setInterest(key, 0);
+    network.schedule(PAUSE_MILLIS, () -> network.setInterest(key, SelectionKey.OP_ACCEPT));
   }
 }

@@ -31,6 +31,12 @@ final class NioConnection implements Network.Connection {
   private final SendQueue queue = new SendQueue();
   private @Nullable SelectionKey key;
   private @Nullable Transport transport;
+
+  /** Set if this end was accepted. */
+  private @Nullable Callers callers;
+
+  private boolean stranger;
+  private long heardNanos;
   private int mostSentBytes = NioNetwork.MAX_FRAME_BYTES;
   private boolean reading = true;
   private long receivedBytes;
@@ -79,6 +85,8 @@ final class NioConnection implements Network.Connection {
   public void allowLargeFrames() {
     mostSentBytes = NioNetwork.MAX_LARGE_FRAME_BYTES;
     decoder.allowLargeFrames();
+    // Only peers get these, and they are not turned away.
+    if (callers != null) callers.remove(this);
   }
 
   @Override
@@ -135,7 +143,16 @@ final class NioConnection implements Network.Connection {
     }
   }
 
-  void accept(SocketChannel socket) {
+  /** How long it has been silent, with nothing to be sent to it. */
+  long idleNanos(long now) {
+    return reading && (stranger || queue.sizeBytes() == 0) ? now - heardNanos : 0;
+  }
+
+  void accept(SocketChannel socket, Callers among) {
+    callers = among;
+    stranger = true;
+    heardNanos = network.nanos();
+    among.add(this);
     decoder.share(network.frameRoom);
     try {
       register(socket, 0);
@@ -161,7 +178,7 @@ final class NioConnection implements Network.Connection {
     if (selected.isWritable()) {
       flushSoon();
     }
-    if (selected.isReadable()) {
+    if (selected.isReadable() && (callers == null || decoder.greeted() || network.mayGreet())) {
       read();
     }
   }
@@ -272,6 +289,7 @@ final class NioConnection implements Network.Connection {
           flushSoon();
         }
         receivedBytes += input.position();
+        if (callers != null) heardNanos = network.nanos();
         network.polling.read(input.position());
         boolean more = !input.hasRemaining();
         deliver(input.flip());
@@ -293,6 +311,10 @@ final class NioConnection implements Network.Connection {
         receiver.frame(this, frame);
       } else {
         receiver.skipped(this, frame, decoder.frameBytes(), network.frameRoom.mostFrameBytes);
+      }
+      if (stranger && callers != null) {
+        stranger = false;
+        if (!callers.introduce(this)) fail("the port is full");
       }
     }
     if (decoder.holdsRoom() && !stallCheckDue) {
@@ -345,6 +367,11 @@ final class NioConnection implements Network.Connection {
   }
 
   private void release() {
+    if (callers != null) {
+      callers.remove(this);
+      if (stranger) callers.strangerLeft();
+      stranger = false;
+    }
     closed = true;
     transport = null;
     queue.clear();

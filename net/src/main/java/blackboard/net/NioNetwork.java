@@ -39,6 +39,11 @@ public final class NioNetwork implements Network, AutoCloseable {
 
   private static final int BUFFER_BYTES = 256 << 10;
   private static final int JOBS_PER_TURN = 4096;
+
+  /** A step of a TLS handshake takes about a millisecond, which heartbeats must wait for. */
+  private static final int TLS_GREETINGS_PER_TURN = 2;
+
+  private static final int PLAIN_GREETINGS_PER_TURN = 64;
   private static final long NANOS_PER_MILLI = 1_000_000;
   private static final long LONGEST_DELAY_MILLIS = 365L * 24 * 3600 * 1000;
 
@@ -73,6 +78,7 @@ public final class NioNetwork implements Network, AutoCloseable {
   private final ByteBuffer readBuffer = ByteBuffer.allocate(BUFFER_BYTES);
   private final ByteBuffer writeBuffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
   private long timerCount;
+  private int greetingsLeft;
   private boolean running = true;
   private boolean keysChanged;
   private @Nullable Throwable standInsFailure;
@@ -213,6 +219,11 @@ public final class NioNetwork implements Network, AutoCloseable {
         : new Transport.Plain(socket);
   }
 
+  /** Whether this turn has time for another newcomer. One that must wait is selected again. */
+  boolean mayGreet() {
+    return greetingsLeft-- > 0;
+  }
+
   ByteBuffer readBuffer() {
     return readBuffer.clear();
   }
@@ -271,6 +282,8 @@ public final class NioNetwork implements Network, AutoCloseable {
       lock.lock();
       try {
         while (select()) {
+          greetingsLeft =
+              credentials.isPresent() ? TLS_GREETINGS_PER_TURN : PLAIN_GREETINGS_PER_TURN;
           while (!readyKeys.isEmpty()) {
             ready(readyKeys.remove());
           }
@@ -386,7 +399,8 @@ public final class NioNetwork implements Network, AutoCloseable {
     if (key.attachment() instanceof NioConnection connection) {
       connection.ready(key);
     } else {
-      ((Runnable) key.attachment()).run();
+      // Last, so that handshakes which have begun are finished before more begin.
+      endOfTurn.add((Runnable) key.attachment());
     }
   }
 }

@@ -5,9 +5,11 @@ import blackboard.core.control.Tuning;
 import blackboard.core.log.DamagedException;
 import blackboard.net.Address;
 import blackboard.net.Credentials;
+import blackboard.net.Fatal;
 import blackboard.node.http.NodeHttp;
 import blackboard.node.process.NodeLog;
 import blackboard.node.process.RunningNode;
+import blackboard.wire.memory.Account;
 import blackboard.wire.program.Programs;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -106,14 +108,20 @@ final class NodeCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     checkOptions();
     Optional<Credentials> credentials = credentialsOption.load();
+    NodeLog log = logFile == null ? new NodeLog(System.err) : NodeLog.toFile(logFile);
+    Account memory = Account.forHeap(Runtime.getRuntime().maxMemory());
+    Fatal.arm("blackboard");
     // It comes first, so that a node that serves at all serves HTTP too.
     NodeHttp service =
         http == null
             ? null
             : NodeHttp.start(
-                http, (advertise == null ? listen : advertise).toString(), credentials);
-    NodeLog log = logFile == null ? new NodeLog(System.err) : NodeLog.toFile(logFile);
-    RunningNode node = RunningNode.start(settings(credentials), Programs::load, log);
+                http,
+                (advertise == null ? listen : advertise).toString(),
+                credentials,
+                memory,
+                log);
+    RunningNode node = RunningNode.start(settings(credentials), memory, Programs::load, log);
     if (service != null) {
       service.useMapOf(node::map);
       var _ = node.serving().thenRun(service::nodeServes);

@@ -1,7 +1,9 @@
 package blackboard.web;
 
+import blackboard.wire.memory.Charge;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,8 +15,13 @@ import java.util.concurrent.Executor;
 public final class Call {
   private static final int MAX_KEY_LENGTH = 255;
 
-  /** The connection that a request came on. */
-  record Caller(boolean secure, Executor thread, CompletableFuture<Void> abandoned) {}
+  /** The connection that a request came on, and the request's charge. */
+  record Caller(
+      boolean secure,
+      Executor thread,
+      CompletableFuture<Void> abandoned,
+      Capacity capacity,
+      Charge charge) {}
 
   private final HttpRequest request;
   private final QueryStringDecoder target;
@@ -111,6 +118,19 @@ public final class Call {
 
   public byte[] body() {
     return body;
+  }
+
+  /**
+   * What building the reply is charged to. Once it is built the charge becomes its size, until it
+   * has been sent.
+   */
+  public Charge charge() {
+    return caller.charge();
+  }
+
+  /** Waits in line until so many bytes are added to {@link #charge}, or fails with a 429. */
+  public CompletableFuture<Void> reserve(long bytes, Duration patience) {
+    return caller.capacity().line.enter(caller.charge(), bytes, caller, patience);
   }
 
   /** Runs an action if the client hangs up before it has its reply. */

@@ -2,6 +2,8 @@ package blackboard.web;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import blackboard.wire.memory.Charge;
+import blackboard.wire.memory.Use;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelFutureListener;
@@ -35,14 +37,40 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   private static final byte[] EMPTY = {};
   private static final int LINGER_SECONDS = 30;
 
-  private record Exchange(
-      HttpRequest request,
-      CompletableFuture<Response> reply,
-      CompletableFuture<Void> abandoned,
-      boolean keepAlive) {}
+  /** A smaller reply fits the socket's buffer, or else stops the connection from being read. */
+  private static final int CHARGED_BYTES = 16 << 10;
+
+  private static final Response NO_MEMORY =
+      HttpError.unavailable("the server ran out of memory; retry soon").response();
+
+  private static final class Exchange {
+    final HttpRequest request;
+    final CompletableFuture<Response> reply;
+    final Call.Caller caller;
+    final boolean keepAlive;
+    boolean settled;
+
+    Exchange(
+        HttpRequest request,
+        CompletableFuture<Response> reply,
+        Call.Caller caller,
+        boolean keepAlive) {
+      this.request = request;
+      this.reply = reply;
+      this.caller = caller;
+      this.keepAlive = keepAlive;
+    }
+
+    /** Routes turns failures into replies, unless even that fails, for want of memory. */
+    Response response() {
+      return reply.isCompletedExceptionally() ? NO_MEMORY : reply.join();
+    }
+  }
 
   private final Routes routes;
   private final Guard guard;
+  private final Capacity capacity;
+  private final Door.Guest guest;
   private final boolean secure;
   private final int maxBodyBytes;
 
@@ -64,7 +92,17 @@ final class Conversation extends ChannelInboundHandlerAdapter {
    */
   private boolean closing;
 
-  Conversation(Routes routes, WebServer.Options options, AtomicLong room) {
+  /** The charged replies that the client has not yet read. */
+  private int unsent;
+
+  Conversation(
+      Routes routes,
+      WebServer.Options options,
+      AtomicLong room,
+      Capacity capacity,
+      Door.Guest guest) {
+    this.capacity = capacity;
+    this.guest = guest;
     this.routes = routes;
     this.guard = new Guard(options.security());
     this.maxBodyBytes = options.maxBodyBytes();
@@ -86,6 +124,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   }
 
   private void begin(ChannelHandlerContext context, HttpRequest head) {
+    guest.busy();
     HttpError fault = Protocol.fault(head);
     if (fault != null) {
       refuse(context, head, fault, false);
@@ -133,22 +172,30 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     }
     if (!(content instanceof LastHttpContent)) return;
     byte[] whole = takeBody();
-    var abandoned = new CompletableFuture<Void>();
-    var caller = new Call.Caller(secure, context.executor(), abandoned);
+    Call.Caller caller = caller(context);
     CompletableFuture<Response> reply =
         exchanges.isEmpty() ? routes.answer(head, whole, caller) : inTurn(head, whole, caller);
     int held = whole.length;
     if (held > 0) {
       var _ = reply.thenRun(() -> room.addAndGet(held));
     }
-    enqueue(context, new Exchange(head, reply, abandoned, HttpUtil.isKeepAlive(head)));
+    enqueue(context, new Exchange(head, reply, caller, HttpUtil.isKeepAlive(head)));
+  }
+
+  private Call.Caller caller(ChannelHandlerContext context) {
+    return new Call.Caller(
+        secure,
+        context.executor(),
+        new CompletableFuture<>(),
+        capacity,
+        capacity.memory.open(Use.REPLIES));
   }
 
   private CompletableFuture<Response> inTurn(HttpRequest head, byte[] whole, Call.Caller caller) {
     CompletableFuture<?>[] earlier =
         exchanges.stream()
-            .filter(other -> !(onlyReads(head) && onlyReads(other.request())))
-            .map(Exchange::reply)
+            .filter(other -> !(onlyReads(head) && onlyReads(other.request)))
+            .map(other -> other.reply)
             .toArray(CompletableFuture<?>[]::new);
     if (earlier.length == 0) return routes.answer(head, whole, caller);
     return CompletableFuture.allOf(earlier)
@@ -182,41 +229,66 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     room.addAndGet(takeBody().length);
     boolean keepAlive = canSkipBody && HttpUtil.isKeepAlive(head);
     enqueue(
-        context, new Exchange(head, error.response().now(), new CompletableFuture<>(), keepAlive));
+        context, new Exchange(head, error.response(capacity).now(), caller(context), keepAlive));
   }
 
   private void enqueue(ChannelHandlerContext context, Exchange exchange) {
     exchanges.add(exchange);
-    closing |= !exchange.keepAlive();
-    if (!exchange.reply().isDone()) {
+    closing |= !exchange.keepAlive;
+    if (exchange.reply.isDone()) {
+      settle(exchange);
+    } else {
       var _ =
-          exchange
-              .reply()
-              .thenRunAsync(
-                  () -> {
-                    writeReady(context);
-                    context.flush();
-                  },
-                  context.executor());
+          exchange.reply.whenCompleteAsync(
+              (_, _) -> {
+                settle(exchange);
+                writeReady(context);
+                context.flush();
+              },
+              context.executor());
     }
     writeReady(context);
   }
 
+  /** Charges for a reply that is built, in place of all that building it took. */
+  private static void settle(Exchange exchange) {
+    if (exchange.settled) return;
+    exchange.settled = true;
+    int bytes = exchange.caller.abandoned().isDone() ? 0 : exchange.response().body().length;
+    exchange.caller.charge().set(bytes < CHARGED_BYTES ? 0 : bytes);
+  }
+
   private void writeReady(ChannelHandlerContext context) {
-    while (!exchanges.isEmpty() && exchanges.getFirst().reply().isDone()) {
+    while (!exchanges.isEmpty() && exchanges.getFirst().reply.isDone()) {
       write(context, exchanges.removeFirst());
     }
+    noteIfIdle();
     sayContinue(context);
     pushBack(context);
   }
 
-  private static void write(ChannelHandlerContext context, Exchange exchange) {
-    var response =
-        Protocol.reply(exchange.request(), exchange.reply().join(), exchange.keepAlive());
+  private void noteIfIdle() {
+    if (exchanges.isEmpty() && request == null && unsent == 0) guest.idle();
+  }
+
+  private void write(ChannelHandlerContext context, Exchange exchange) {
+    settle(exchange);
+    var response = Protocol.reply(exchange.request, exchange.response(), exchange.keepAlive);
+    Charge charge = exchange.caller.charge();
+    if (exchange.keepAlive && charge.bytes() == 0) {
+      var _ = context.write(response, context.voidPromise());
+      return;
+    }
+    unsent++;
     var _ =
-        exchange.keepAlive()
-            ? context.write(response, context.voidPromise())
-            : context.write(response).addListener(_ -> closeInStages(context));
+        context
+            .write(response)
+            .addListener(_ -> {
+              charge.close();
+              unsent--;
+              noteIfIdle();
+              if (!exchange.keepAlive) closeInStages(context);
+            });
   }
 
   /**
@@ -262,8 +334,16 @@ final class Conversation extends ChannelInboundHandlerAdapter {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (!(event instanceof IdleStateEvent idle) || !exchanges.isEmpty()) return;
-    if (idle.state() == IdleState.ALL_IDLE) {
+    if (!(event instanceof IdleStateEvent idle)) return;
+    if (idle.state() == IdleState.WRITER_IDLE) {
+      // A client that has stopped reading would keep its reply's memory. Only later events say
+      // that not a byte has moved.
+      if (unsent > 0 && !idle.isFirst()) {
+        var _ = context.close();
+      }
+    } else if (!exchanges.isEmpty()) {
+      return;
+    } else if (idle.state() == IdleState.ALL_IDLE) {
       var _ = context.close();
     } else if (request != null && body.size() > 0) {
       // A few clients that died in mid-body would hold the room of all others.
@@ -275,7 +355,11 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     room.addAndGet(takeBody().length);
-    while (!exchanges.isEmpty()) exchanges.removeFirst().abandoned().complete(null);
+    while (!exchanges.isEmpty()) {
+      Exchange exchange = exchanges.removeFirst();
+      exchange.caller.abandoned().complete(null);
+      if (exchange.settled) exchange.caller.charge().close();
+    }
   }
 
   /** Handlers' failures become replies, so this is a broken connection or a failed handshake. */

@@ -36,6 +36,12 @@ public final class HttpError extends RuntimeException {
     return new HttpError(503, "unavailable", message);
   }
 
+  /** The reply, noted as overload if it is that. */
+  Response response(Capacity capacity) {
+    if (status == 429) capacity.refused(this);
+    return response();
+  }
+
   Response response() {
     Response response =
         Response.json(status, new TreeMap<>(Map.of("error", code, "message", advice)));

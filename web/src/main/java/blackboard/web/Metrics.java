@@ -45,10 +45,20 @@ public final class Metrics {
   }
 
   public Response response() {
+    return after(new byte[0]);
+  }
+
+  /** Adds these figures to a reply that has others. */
+  public Response after(Response others) {
+    return after(others.body());
+  }
+
+  private Response after(byte[] others) {
     List<MetricSnapshot> all = new ArrayList<>();
     gauges.values().forEach(gauge -> all.add(gauge.build()));
     counters.values().forEach(counter -> all.add(counter.build()));
     var text = new ByteArrayOutputStream();
+    text.writeBytes(others);
     try {
       PrometheusTextFormatWriter.create().write(text, new MetricSnapshots(all));
     } catch (IOException e) {

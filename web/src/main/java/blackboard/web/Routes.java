@@ -95,9 +95,9 @@ public final class Routes {
 
   CompletableFuture<Response> answer(HttpRequest request, byte[] body, Call.Caller caller) {
     try {
-      return dispatch(request, body, caller).exceptionally(this::failure);
+      return dispatch(request, body, caller).exceptionally(e -> failure(e, caller));
     } catch (RuntimeException e) {
-      return failure(e).now();
+      return failure(e, caller).now();
     }
   }
 
@@ -158,13 +158,13 @@ public final class Routes {
     }
   }
 
-  private Response failure(Throwable thrown) {
+  private Response failure(Throwable thrown, Call.Caller caller) {
     Throwable cause =
         thrown instanceof CompletionException && thrown.getCause() != null
             ? thrown.getCause()
             : thrown;
     HttpError error = cause instanceof HttpError known ? known : translation.apply(cause);
-    if (error != null) return error.response();
+    if (error != null) return error.response(caller.capacity());
     LOG.log(System.Logger.Level.ERROR, "a request failed unexpectedly", cause);
     return new HttpError(500, "internal", "the server failed; its log has the details: " + cause)
         .response();

@@ -1,6 +1,7 @@
 package blackboard.web;
 
 import blackboard.net.Credentials;
+import blackboard.net.Fatal;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -8,6 +9,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
@@ -21,8 +23,10 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 
@@ -30,6 +34,9 @@ import javax.net.ssl.SSLEngine;
 public final class WebServer implements AutoCloseable {
   private static final int IDLE_SECONDS = 600;
   private static final int STALL_SECONDS = 30;
+
+  /** Linux cuts it to {@code net.core.somaxconn}. */
+  private static final int BACKLOG = 65_535;
 
   /** How many bodies of the largest size may be held at once; past that a request gets 429. */
   private static final int BODIES_HELD = 8;
@@ -51,26 +58,42 @@ public final class WebServer implements AutoCloseable {
   public record Options(
       String host, int port, int threads, int maxBodyBytes, Optional<Security> security) {}
 
-  /** The threads of one or more servers. */
+  /** The threads of one or more servers, and what those may use together. */
   public static final class Threads implements AutoCloseable {
+    private final Capacity capacity;
     private final EventLoopGroup workers;
 
-    /** A busy worker would take in only a few connections between its rounds of requests. */
-    private final EventLoopGroup acceptor;
+    /**
+     * They accept connections and shake hands. One thread does both, so connections are accepted no
+     * faster than their handshakes can be done, and the rest wait where they cost nothing.
+     */
+    private final EventLoopGroup greeters;
 
-    public Threads(int workerCount) {
+    private volatile boolean closed;
+
+    public Threads(int workerCount, Capacity capacity) {
+      this.capacity = capacity;
       workers = group(workerCount, "http");
-      acceptor = workerCount > 1 ? group(1, "http-accept") : workers;
+      greeters = group(Math.max(1, workerCount / 2), "http-accept");
     }
 
-    private static EventLoopGroup group(int count, String name) {
-      return new MultiThreadIoEventLoopGroup(
-          count, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
+    /** Netty only logs the death of a thread, whose connections would then hang for good. */
+    private EventLoopGroup group(int count, String name) {
+      var threads = new DefaultThreadFactory(name, true);
+      var ended = new IllegalStateException("an HTTP thread has ended");
+      ThreadFactory watched =
+          loop ->
+              threads.newThread(() -> {
+                loop.run();
+                if (!closed) Fatal.failed(ended);
+              });
+      return new MultiThreadIoEventLoopGroup(count, watched, NioIoHandler.newFactory());
     }
 
     @Override
     public void close() {
-      for (EventLoopGroup group : List.of(acceptor, workers)) {
+      closed = true;
+      for (EventLoopGroup group : List.of(greeters, workers)) {
         var _ = group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
       }
     }
@@ -87,7 +110,12 @@ public final class WebServer implements AutoCloseable {
   }
 
   public static WebServer start(Options options, Routes routes) throws IOException {
-    var threads = new Threads(options.threads());
+    return start(options, routes, Capacity.alone());
+  }
+
+  public static WebServer start(Options options, Routes routes, Capacity capacity)
+      throws IOException {
+    var threads = new Threads(options.threads(), capacity);
     try {
       return new WebServer(bind(options, routes, threads), options, Optional.of(threads));
     } catch (IOException e) {
@@ -111,11 +139,18 @@ public final class WebServer implements AutoCloseable {
     }
     ChannelFuture bound =
         new ServerBootstrap()
-            .group(threads.acceptor, threads.workers)
+            .group(
+                threads.greeters,
+                options.security().isPresent() ? threads.greeters : threads.workers)
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
-            .option(ChannelOption.SO_BACKLOG, 4096)
-            .childHandler(pipeline(options, routes))
+            .option(ChannelOption.SO_BACKLOG, BACKLOG)
+            // One at a time, so that the door can close after any.
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(1))
+            .handler(new Door(threads.capacity))
+            .childHandler(pipeline(options, routes, threads))
             .bind(address)
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
@@ -127,28 +162,35 @@ public final class WebServer implements AutoCloseable {
     return bound.channel();
   }
 
-  private static ChannelInitializer<SocketChannel> pipeline(Options options, Routes routes) {
+  private static ChannelInitializer<SocketChannel> pipeline(
+      Options options, Routes routes, Threads threads) {
     var room = new AtomicLong((long) BODIES_HELD * options.maxBodyBytes());
     var decoding =
         new HttpDecoderConfig()
             .setMaxInitialLineLength(Protocol.MAX_HEAD_BYTES)
             .setMaxHeaderSize(Protocol.MAX_HEAD_BYTES)
             .setMaxChunkSize(1 << 20);
+    Consumer<Channel> serve =
+        channel ->
+            channel
+                .pipeline()
+                .addLast(
+                    new IdleStateHandler(
+                        true, STALL_SECONDS, STALL_SECONDS, IDLE_SECONDS, TimeUnit.SECONDS),
+                    new HttpRequestDecoder(decoding),
+                    new HttpResponseEncoder(),
+                    new Conversation(
+                        routes, options, room, threads.capacity, channel.attr(Door.GUEST).get()));
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(SocketChannel channel) {
         if (options.security().isPresent()) {
           SSLEngine engine = options.security().get().tls().createSSLEngine();
           engine.setUseClientMode(false);
-          channel.pipeline().addLast(new SslHandler(engine));
+          channel.pipeline().addLast(new SslHandler(engine), new Handover(threads.workers, serve));
+        } else {
+          serve.accept(channel);
         }
-        channel
-            .pipeline()
-            .addLast(
-                new IdleStateHandler(STALL_SECONDS, 0, IDLE_SECONDS),
-                new HttpRequestDecoder(decoding),
-                new HttpResponseEncoder(),
-                new Conversation(routes, options, room));
       }
     };
   }

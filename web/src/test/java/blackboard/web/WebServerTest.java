@@ -270,7 +270,9 @@ class WebServerTest {
     var room = new AtomicLong(MAX_BODY);
     var options = new WebServer.Options("127.0.0.1", 0, 1, MAX_BODY, Optional.empty());
     var channel =
-        new EmbeddedChannel(new HttpRequestDecoder(), new Conversation(routes, options, room));
+        new EmbeddedChannel(
+            new HttpRequestDecoder(),
+            new Conversation(routes, options, room, Capacity.alone(), new Door.Guest()));
     String cut = request("POST /write", "xxx?").replace("?", "");
     channel.writeInbound(Unpooled.copiedBuffer(cut, UTF_8));
     assertThat(room).hasValue(MAX_BODY - 3);

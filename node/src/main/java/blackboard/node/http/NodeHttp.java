@@ -8,12 +8,15 @@ import blackboard.client.Client;
 import blackboard.net.Address;
 import blackboard.net.Credentials;
 import blackboard.node.data.Documents;
+import blackboard.web.Capacity;
 import blackboard.web.HttpError;
+import blackboard.web.Metrics;
 import blackboard.web.Response;
 import blackboard.web.Routes;
 import blackboard.web.Takes;
 import blackboard.web.WebServer;
 import blackboard.wire.control.ClusterMap;
+import blackboard.wire.memory.Account;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -22,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -49,13 +53,16 @@ public final class NodeHttp implements AutoCloseable {
   private final ExecutorService workers = pool("http-json", threads);
   private final ExecutorService mayBlock = pool("http-wait", BLOCKING_THREADS);
   private final Semaphore openRequests = new Semaphore(MAX_OPEN_REQUESTS);
+  private final Capacity capacity;
   private final Blackboard cluster;
   private final OpenSpaces spaces;
   private final WebServer server;
   private volatile boolean nodeServes;
 
-  private NodeHttp(Address listen, String node, Optional<Credentials> credentials)
+  private NodeHttp(
+      Address listen, String node, Optional<Credentials> credentials, Capacity capacity)
       throws IOException {
+    this.capacity = capacity;
     var usual = Client.Settings.DEFAULT;
     var settings =
         new Client.Settings(
@@ -70,7 +77,8 @@ public final class NodeHttp implements AutoCloseable {
           WebServer.start(
               new WebServer.Options(
                   listen.host(), listen.port(), threads, MAX_BODY_BYTES, security),
-              routes(node));
+              routes(node),
+              capacity);
     } catch (IOException e) {
       cluster.close();
       throw e;
@@ -79,8 +87,14 @@ public final class NodeHttp implements AutoCloseable {
 
   /** Starts to serve, as a client of the node at {@code nodeAddress}, which need not be up yet. */
   public static NodeHttp start(
-      Address listen, String nodeAddress, Optional<Credentials> credentials) throws IOException {
-    return new NodeHttp(listen, nodeAddress, credentials);
+      Address listen,
+      String nodeAddress,
+      Optional<Credentials> credentials,
+      Account memory,
+      Consumer<String> log)
+      throws IOException {
+    // The node's own port has a quarter of the connections too.
+    return new NodeHttp(listen, nodeAddress, credentials, new Capacity(memory, 2, log));
   }
 
   private static ExecutorService pool(String name, int threads) {
@@ -127,12 +141,18 @@ public final class NodeHttp implements AutoCloseable {
         .get("/v1/cluster/map", survey::map)
         .get("/health", monitoring::health)
         .get("/ready", monitoring::readiness)
-        .get("/metrics", monitoring::metrics)
+        .get("/metrics", call -> monitoring.metrics(call).thenApply(this::withHttpMetrics))
         .get("/", Takes.ANY_PARAMETERS, asset("dashboard.html"))
         .get("/dashboard.css", asset("dashboard.css"))
         .get("/dashboard.js", asset("dashboard.js"))
         .get("/graph.js", asset("graph.js"))
         .get("/page.js", asset("page.js"));
+  }
+
+  private Response withHttpMetrics(Response others) {
+    var metrics = new Metrics();
+    capacity.addTo(metrics, "blackboard_");
+    return metrics.after(others);
   }
 
   private static Routes.Handler asset(String file) {

@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
+import blackboard.net.Fatal;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
@@ -29,7 +30,7 @@ public final class NodeLog implements Consumer<String> {
 
   private final PrintStream out;
   private final Optional<Path> file;
-  private final Pool writer = new Pool("log", 1, Throwable::printStackTrace);
+  private final Pool writer = new Pool("log", 1, Fatal::failed);
   private final Semaphore room = new Semaphore(MAX_WAITING);
   private final AtomicInteger dropped = new AtomicInteger();
 

@@ -8,6 +8,7 @@ import blackboard.core.log.Recovery;
 import blackboard.core.log.Storage;
 import blackboard.net.Address;
 import blackboard.net.Credentials;
+import blackboard.net.Fatal;
 import blackboard.net.Listener;
 import blackboard.net.NioNetwork;
 import blackboard.wire.control.ClusterMap;
@@ -98,7 +99,10 @@ public final class RunningNode implements AutoCloseable {
   private boolean closed;
 
   private RunningNode(
-      Settings settings, BiFunction<byte[], Layout, Schema> loader, Consumer<String> log)
+      Settings settings,
+      Account memory,
+      BiFunction<byte[], Layout, Schema> loader,
+      Consumer<String> log)
       throws IOException {
     this.settings = settings;
     this.loader = loader;
@@ -109,7 +113,7 @@ public final class RunningNode implements AutoCloseable {
     this.syncer = new Pool("syncer", 1, this::fail);
     this.checkpointer = new Pool("checkpointer", 1, this::fail);
     this.background = new Pool("background", Math.max(2, settings.cores() / 2), this::fail);
-    this.memory = Account.forHeap(settings.heapBytes());
+    this.memory = memory;
     this.heap = new HeapBudget(background);
     this.network = NioNetwork.start("loop", settings.credentials(), this::fail);
   }
@@ -123,7 +127,17 @@ public final class RunningNode implements AutoCloseable {
   public static RunningNode start(
       Settings settings, BiFunction<byte[], Layout, Schema> loader, Consumer<String> log)
       throws IOException {
-    RunningNode running = new RunningNode(settings, loader, log);
+    return start(settings, Account.forHeap(settings.heapBytes()), loader, log);
+  }
+
+  /** The same, for a process in which others charge the account too. */
+  public static RunningNode start(
+      Settings settings,
+      Account memory,
+      BiFunction<byte[], Layout, Schema> loader,
+      Consumer<String> log)
+      throws IOException {
+    RunningNode running = new RunningNode(settings, memory, loader, log);
     running.network.execute(running::open);
     return running;
   }
@@ -198,7 +212,7 @@ public final class RunningNode implements AutoCloseable {
             RunningNode::cpuNanos,
             events(bound.address()));
     node = new Node(config(settings.advertise().orElse(bound.address()), heapBytes), parts);
-    bound.accept(node);
+    bound.accept(node, log);
     watchHeap();
   }
 
@@ -304,6 +318,8 @@ public final class RunningNode implements AutoCloseable {
   }
 
   private void fail(Throwable failure) {
+    // First, since what follows needs memory.
+    Fatal.endSoon();
     ended.completeExceptionally(failure);
     serving.completeExceptionally(failure);
   }

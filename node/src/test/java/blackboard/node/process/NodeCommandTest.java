@@ -1,5 +1,6 @@
 package blackboard.node.process;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.client.Blackboard;
@@ -19,6 +20,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Scanner;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
@@ -91,11 +93,45 @@ class NodeCommandTest {
     assertThat(refusal(open + " --advertise localhost:1")).contains("blackboard credentials");
   }
 
+  /** Runs a node beside a thread that, at a byte on stdin, fills the heap and keeps it full. */
+  static final class BesideAHoarder {
+    private static Object[] hoard = {};
+
+    public static void main(String[] args) {
+      Thread.ofPlatform().daemon().start(BesideAHoarder::fillHeap);
+      Main.main(args);
+    }
+
+    private static void fillHeap() {
+      new Scanner(System.in, UTF_8).nextLine();
+      int size = 1 << 20;
+      while (true) {
+        try {
+          hoard = new Object[] {hoard, new byte[size]};
+        } catch (OutOfMemoryError _) {
+          size /= 2;
+        }
+      }
+    }
+  }
+
+  @Test
+  void aNodeWhoseHeapStaysFullExits() throws Exception {
+    Process node = start(BesideAHoarder.class, NODE + "one --create");
+    awaitServing(node);
+    node.outputWriter().append('\n').flush();
+    assertThat(node.waitFor()).isEqualTo(1);
+  }
+
   private Process start(String words) throws IOException {
+    return start(Main.class, words);
+  }
+
+  private Process start(Class<?> main, String words) throws IOException {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of("-Xmx256m", "-cp", System.getProperty("java.class.path")));
-    command.add(Main.class.getName());
+    command.add(main.getName());
     command.addAll(List.of(words.split(" ", -1)));
     var builder = new ProcessBuilder(command).directory(folder.toFile()).redirectErrorStream(true);
     builder.environment().remove(Credentials.VARIABLE);
