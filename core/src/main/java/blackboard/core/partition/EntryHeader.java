@@ -1,5 +1,6 @@
 package blackboard.core.partition;
 
+import blackboard.core.progress.Phase;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.codec.Output;

@@ -6,6 +6,7 @@ import blackboard.core.engine.Failure;
 import blackboard.core.engine.Parcel;
 import blackboard.core.engine.Trees;
 import blackboard.core.engine.Tuples;
+import blackboard.core.progress.Phase;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.wire.program.TupleType;

@@ -7,8 +7,11 @@ import blackboard.core.engine.Tuples;
 import blackboard.core.engine.Weights;
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Leadership;
-import blackboard.core.partition.Message.Report;
 import blackboard.core.partition.Surroundings.Loaded;
+import blackboard.core.progress.Balance;
+import blackboard.core.progress.Phase;
+import blackboard.core.progress.Report;
+import blackboard.core.progress.Signal;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.wire.Group;
@@ -53,12 +56,10 @@ final class Leader {
   private final Senders senders;
   private final Receivers receivers;
   private final Calls calls;
-  private final Reporter reporter;
-  private final @Nullable Coordinator coordinator;
+  private final Tracker tracker;
   private final long zeroNanos;
   private @Nullable Engine engine;
   private int engineRevision;
-  private Phase heard;
   private long loggedMillis;
   private long busyNanos;
 
@@ -77,7 +78,6 @@ final class Leader {
     ledger = new Ledger(context, Meta.of(store, spec.firstVersion()));
     zeroNanos = surroundings.nanos() - context.clockMillis * 1_000_000;
     loggedMillis = context.clockMillis;
-    heard = ledger.phase();
     outgoing = new Outgoing(leadership, group.space());
     long channelBytes = surroundings.queueBytes() / 2;
     pace = new Pace(surroundings.queueBytes());
@@ -85,15 +85,11 @@ final class Leader {
     senders = new Senders(context, ledger, outgoing, receivers, channelBytes);
     calls =
         new Calls(context, ledger, outgoing, surroundings, this::isBacklogged, this::inspection);
-    reporter = new Reporter(context, outgoing);
-    coordinator =
-        group.partition() == 0
-            ? new Coordinator(context, outgoing, reporter, heard, spec.firstVersion(), term)
-            : null;
+    tracker = new Tracker(context, ledger, outgoing, term);
   }
 
   void receive(int from, Message.Mail mail) {
-    heard = heard.orLater(mail.phase());
+    tracker.hear(mail.phase());
     switch (mail.message()) {
       case Message.Data data -> {
         receivers.arrived(from, data);
@@ -101,9 +97,7 @@ final class Leader {
       }
       case Message.Poke poke -> receivers.poked(from, poke);
       case Message.Ack ack -> senders.acknowledged(from, ack);
-      case Message.Probe probe -> reporter.probed(probe);
-      case Message.Answer(long question, Report report) ->
-          reporter.heard(from, mail.phase(), question, report, heard);
+      case Message.Progress(Signal signal) -> tracker.receive(from, mail.phase(), signal);
     }
   }
 
@@ -119,9 +113,10 @@ final class Leader {
       case Request.Change _ -> calls.add(caller, request, sizeBytes, 0);
       case Request.Peek peek -> calls.add(caller, peek, sizeBytes, peek.waitMillis());
       case Request.PollWatch poll -> calls.add(caller, poll, sizeBytes, poll.waitMillis());
-      case Request.LatestVersion latest -> coordinator().waitFor(caller, latest);
-      case Request.FreshVersion(long waitMillis) -> waitForVersion(caller, request, waitMillis);
-      case Request.Await(long waitMillis) -> waitForVersion(caller, request, waitMillis);
+      case Request.LatestVersion latest -> tracker.waitFor(caller, latest, loaded());
+      case Request.FreshVersion(long waitMillis) ->
+          tracker.waitFor(caller, request, waitMillis, loaded());
+      case Request.Await(long waitMillis) -> tracker.waitFor(caller, request, waitMillis, loaded());
       case Request.Explain _ when currentEngine() == null -> throw noProgram();
       case Request.Explain _ -> calls.add(caller, request, sizeBytes, 0);
       case Request.ListParked(int most) ->
@@ -138,7 +133,7 @@ final class Leader {
     }
     long startNanos = readClock();
     Phase before = ledger.phase();
-    boolean admits = !heard.equals(before) && ledger.enter(heard);
+    boolean admits = !tracker.heard().equals(before) && ledger.enter(tracker.heard());
     Phase phase = ledger.phase();
     Optional<Loaded> loaded = surroundings.program();
     loaded.ifPresent(this::follow);
@@ -154,12 +149,12 @@ final class Leader {
       dueMillis = Math.min(dueMillis, receivers.nextIntakeMillis());
     }
     dueMillis = Math.min(dueMillis, Math.min(senders.poke(), receivers.acknowledge()));
-    dueMillis = Math.min(dueMillis, report(phase, loaded));
+    dueMillis = Math.min(dueMillis, tracker.report(ownReport(phase, loaded), loaded));
     boolean hasWork = current != null && hasWork(current);
     dueMillis = Math.min(dueMillis, write(before.mustLog(phase), hasWork));
     outgoing.flush(phase, pace.lingerMillis());
     busyNanos += surroundings.nanos() - startNanos;
-    if (hasWork || !heard.equals(phase)) {
+    if (hasWork || !tracker.heard().equals(phase)) {
       return 0;
     }
     dueMillis = Math.min(dueMillis, nextTimeToAct());
@@ -271,49 +266,33 @@ final class Leader {
     return backlog() * TASK_BYTES > surroundings.queueBytes();
   }
 
-  /** Reports up the tree or, at its root, acts on the reports. Returns when to do so again. */
-  private long report(Phase phase, Optional<Loaded> loaded) {
+  private Report ownReport(Phase phase, Optional<Loaded> loaded) {
     boolean inRuns = loaded.isPresent() && loaded.get().schema().inRuns();
-    Report report = reporter.gather(phase, ownReport(phase, inRuns));
-    long dueMillis;
-    if (coordinator == null) {
-      dueMillis = reporter.reportUp(phase, report, inRuns);
-    } else if (loaded.isEmpty()) {
-      dueMillis = Long.MAX_VALUE;
-    } else {
-      heard =
-          heard.orLater(
-              coordinator.consider(phase, report, inRuns, loaded.get().spec().revision()));
-      dueMillis = coordinator.nextMillis(phase, report, inRuns);
-    }
-    reporter.probeChildren(phase);
-    return dueMillis;
-  }
-
-  private Report ownReport(Phase phase, boolean inRuns) {
     Engine current = currentEngine();
-    boolean asked = inRuns || phase.paused() || reporter.wantsQuiet() || coordinator != null;
+    boolean asked = inRuns || tracker.isAskedIfQuiet();
     String waitsFor = asked ? waitsFor() : "";
     boolean quiet = asked && waitsFor.isEmpty();
-    int nextStage = current == null ? Engine.NO_STAGE : current.nextStage();
+    int nextStage = current == null ? Report.NO_STAGE : current.nextStage();
     // Only a restore creates a space with paused rules, and it needs runs to bring its tuples in.
-    if (current != null && engineRevision > 1 && current.holdsTriggerOfPausedRule()) {
-      nextStage = Report.RULE_PAUSED;
-    }
+    boolean rulePaused =
+        current != null && engineRevision > 1 && current.holdsTriggerOfPausedRule();
     boolean wantsRun =
         inRuns
             && (!context.store.isEmpty(Trees.INBOX)
                 || calls.wantsRun()
                 || nextTimerMillis() <= context.clockMillis
-                || (!phase.isAdmitted() && (nextStage != Engine.NO_STAGE || backlog() > 0)));
+                || (!phase.isAdmitted()
+                    && (nextStage != Report.NO_STAGE || rulePaused || backlog() > 0)));
     return new Report(
         true,
         inRuns ? Balance.ZERO : ledger.late(),
         quiet,
         quiet ? ledger.unsettled() : Balance.ZERO,
         nextStage,
+        rulePaused,
         wantsRun,
         Tuples.parkedCount(context.store),
+        ledger.parkedBefore(),
         waitsFor);
   }
 
@@ -378,16 +357,8 @@ final class Leader {
     return timer > context.clockMillis ? timer : Long.MAX_VALUE;
   }
 
-  private void waitForVersion(Caller caller, Request request, long waitMillis) {
-    boolean inRuns = surroundings.program().orElseThrow(Leader::noProgram).schema().inRuns();
-    coordinator().waitFor(caller, request, waitMillis, ledger.phase(), inRuns);
-  }
-
-  private Coordinator coordinator() {
-    if (coordinator == null) {
-      throw Refusal.invalid("only partition 0 knows the versions of a space");
-    }
-    return coordinator;
+  private Loaded loaded() {
+    return surroundings.program().orElseThrow(Leader::noProgram);
   }
 
   private Inspection inspection() {

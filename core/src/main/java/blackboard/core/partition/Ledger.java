@@ -2,7 +2,12 @@ package blackboard.core.partition;
 
 import blackboard.core.engine.Context;
 import blackboard.core.engine.Trees;
+import blackboard.core.engine.Tuples;
+import blackboard.core.progress.Balance;
+import blackboard.core.progress.Ending;
+import blackboard.core.progress.Phase;
 import blackboard.wire.codec.Codec;
+import java.util.List;
 import java.util.function.IntConsumer;
 
 /** A leader's place in the life of its space: its phase, and what it has sent and accepted. */
@@ -20,6 +25,8 @@ final class Ledger {
   private long admitBelow;
   private Balance unsettled;
   private Balance late;
+  private Past past;
+  private Past savedPast;
 
   Ledger(Context context, Meta meta) {
     this.context = context;
@@ -28,6 +35,8 @@ final class Ledger {
     admitBelow = meta.admitBelow();
     unsettled = meta.unsettled();
     late = meta.late();
+    past = Past.of(context.store);
+    savedPast = past;
     context.clockMillis = meta.clockMillis();
     context.nextNumber = meta.nextNumber();
     context.logicalTime = meta.logicalTime();
@@ -44,6 +53,10 @@ final class Ledger {
             unsettled,
             late)
         .save(context.store);
+    if (!past.equals(savedPast)) {
+      past.save(context.store);
+      savedPast = past;
+    }
   }
 
   /** Enters a later phase, at the start of a batch; returns whether that admits a run. */
@@ -53,6 +66,7 @@ final class Ledger {
     }
     if (next.version() > phase.version()) {
       late = unsettled;
+      past = new Past(Tuples.parkedCount(context.store), past.endings());
     }
     // A new revision may test for absence where the last did not, or the other way round, so no
     // message orders their tasks. The trace must still put all of the last one's first.
@@ -88,6 +102,21 @@ final class Ledger {
 
   Balance late() {
     return late;
+  }
+
+  long parkedBefore() {
+    return past.parkedBefore();
+  }
+
+  List<Ending> endings() {
+    return past.endings();
+  }
+
+  /** They are stored with the next entry. */
+  void keep(List<Ending> endings) {
+    if (endings != past.endings()) {
+      past = new Past(past.parkedBefore(), endings);
+    }
   }
 
   long sent(int to) {

@@ -1,6 +1,7 @@
 package blackboard.core.partition;
 
 import blackboard.core.machine.Leadership;
+import blackboard.core.progress.Phase;
 import blackboard.core.store.Delta;
 import blackboard.core.store.Store;
 import blackboard.wire.codec.Output;

@@ -1,5 +1,8 @@
 package blackboard.core.partition;
 
+import blackboard.core.progress.Phase;
+import blackboard.core.progress.Signal;
+
 /** What the leaders of a space's partitions tell each other. Any may be lost, late or repeated. */
 sealed interface Message {
   /** A message as it travels, with its sender's phase. */
@@ -22,37 +25,5 @@ sealed interface Message {
   /** Asks for an {@link Ack}, having sent this many chunks. */
   record Poke(long sent) implements Message {}
 
-  /**
-   * Goes down the tree of partitions with a new phase or question.
-   *
-   * @param question while somebody waits for a free-running space to finish, a number that the
-   *     space has never used for an earlier question; otherwise {@link Reporter#NO_QUESTION}
-   * @param again whether to report even if nothing has changed
-   */
-  record Probe(long question, boolean again) implements Message {}
-
-  /** Goes up. If the report is current, it is only of states from after the question was asked. */
-  record Answer(long question, Report report) implements Message {}
-
-  /**
-   * Committed facts about a partition and all below it.
-   *
-   * @param current whether all of them have reported the sender's phase
-   * @param quiet whether none of them had anything to do when it reported
-   * @param nextStage the lowest stage that is not open and has tasks, or {@link #RULE_PAUSED}
-   * @param wantsRun whether something waits for the next run
-   * @param waitsFor why they are not current or not quiet, in words for a user
-   */
-  record Report(
-      boolean current,
-      Balance late,
-      boolean quiet,
-      Balance unsettled,
-      int nextStage,
-      boolean wantsRun,
-      long parked,
-      String waitsFor) {
-    /** Comes before every stage: a paused rule has a trigger, so nothing may open or end. */
-    static final int RULE_PAUSED = Integer.MIN_VALUE;
-  }
+  record Progress(Signal signal) implements Message {}
 }

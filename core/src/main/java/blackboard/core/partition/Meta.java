@@ -1,6 +1,8 @@
 package blackboard.core.partition;
 
 import blackboard.core.engine.Trees;
+import blackboard.core.progress.Balance;
+import blackboard.core.progress.Phase;
 import blackboard.core.store.Store;
 import blackboard.wire.codec.Codec;
 

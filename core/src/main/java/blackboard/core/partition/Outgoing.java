@@ -2,6 +2,9 @@ package blackboard.core.partition;
 
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Leadership;
+import blackboard.core.progress.Peers;
+import blackboard.core.progress.Phase;
+import blackboard.core.progress.Signal;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Reply;
@@ -12,7 +15,7 @@ import java.util.List;
  * All that a batch says to others. It is kept until the batch's entry is proposed, and the host
  * then keeps it until that entry commits: nothing uncommitted leaves a leader.
  */
-final class Outgoing {
+final class Outgoing implements Peers {
   static final Codec<Message.Mail> MAIL = Codec.of(Message.Mail.class);
   static final Codec<Reply> REPLIES = Codec.of(Reply.class);
 
@@ -48,8 +51,13 @@ final class Outgoing {
     answers.add(new Answer(caller, REPLIES.encode(reply), true));
   }
 
-  /** Runs a job before some later batch, once a quorum has said that this replica still leads. */
-  void whenConfirmed(Runnable job) {
+  @Override
+  public void signal(int partition, Signal signal) {
+    send(partition, new Message.Progress(signal));
+  }
+
+  @Override
+  public void whenConfirmed(Runnable job) {
     leadership.whenConfirmed(job);
   }
 
@@ -59,7 +67,7 @@ final class Outgoing {
       boolean prompt =
           switch (addressed.message) {
             case Message.Data _, Message.Ack _, Message.Poke _ -> false;
-            case Message.Probe _, Message.Answer _ -> true;
+            case Message.Progress _ -> true;
           };
       leadership.sendAfterCommit(
           new Group(space, addressed.partition),

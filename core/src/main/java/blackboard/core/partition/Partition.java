@@ -7,6 +7,7 @@ import blackboard.core.machine.Caller;
 import blackboard.core.machine.Image;
 import blackboard.core.machine.Leadership;
 import blackboard.core.machine.Machine;
+import blackboard.core.progress.Phase;
 import blackboard.core.store.Delta;
 import blackboard.core.store.Pieces;
 import blackboard.core.store.Store;

@@ -2,6 +2,8 @@ package blackboard.core.partition;
 
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Leadership;
+import blackboard.core.progress.Phase;
+import blackboard.core.progress.Signal;
 import blackboard.core.store.Store;
 import blackboard.wire.Group;
 import blackboard.wire.memory.Account;
@@ -76,8 +78,9 @@ final class Practice {
       var unbounded = new Footprint(new Quota(Account.forHeap(1L << 40)));
       var room = new LeadersRoom(surroundings, this, unbounded);
       leader = new Leader(group, spec, new LeadersSurroundings(surroundings, room), this, log);
-      var opening = new Message.Probe(Reporter.NO_QUESTION, false);
-      leader.receive(0, new Message.Mail(phase.nextVersion(LAST_STAGE), opening));
+      var opening = new Message.Progress(new Signal.Probe(Signal.NO_QUESTION, false));
+      leader.receive(
+          0, new Message.Mail(phase.closing(phase.version()).nextVersion(LAST_STAGE), opening));
     }
 
     /** Says whether there is more to do. */

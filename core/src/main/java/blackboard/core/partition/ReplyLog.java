@@ -1,6 +1,7 @@
 package blackboard.core.partition;
 
 import blackboard.core.engine.Trees;
+import blackboard.core.progress.Balance;
 import blackboard.core.store.Store;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.Output;

@@ -1,5 +1,6 @@
 package blackboard.core.partition;
 
+import blackboard.core.progress.Phase;
 import blackboard.core.store.Store;
 import blackboard.wire.space.Reply;
 import java.util.HashMap;

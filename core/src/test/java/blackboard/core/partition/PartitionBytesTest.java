@@ -6,6 +6,7 @@ import blackboard.api.Program;
 import blackboard.core.Damage;
 import blackboard.core.engine.Parcel;
 import blackboard.core.engine.ParcelView;
+import blackboard.core.progress.Phase;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Output;

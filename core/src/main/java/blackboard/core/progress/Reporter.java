@@ -1,9 +1,8 @@
-package blackboard.core.partition;
+package blackboard.core.progress;
 
-import blackboard.core.engine.Context;
-import blackboard.core.engine.Engine;
-import blackboard.core.partition.Message.Probe;
-import blackboard.core.partition.Message.Report;
+import static blackboard.core.progress.Signal.NO_QUESTION;
+
+import blackboard.core.progress.Signal.Probe;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +23,8 @@ import org.jspecify.annotations.Nullable;
  * question, and counts only reports from leaders that a quorum has confirmed since they heard it.
  * Those hold every write that was acknowledged before, and nothing need be logged.
  */
-final class Reporter {
+public final class Reporter {
   static final long REPEAT_MILLIS = 200;
-  static final long NO_QUESTION = 0;
 
   private static final int FAN_OUT = 32;
 
@@ -40,12 +38,15 @@ final class Reporter {
 
     boolean holdsFor(Phase present) {
       return phase.equals(present)
-          || (!phase.mustLog(present) && report.quiet() && report.nextStage() > present.stage());
+          || (!phase.mustLog(present)
+              && report.quiet()
+              && !report.rulePaused()
+              && report.nextStage() > present.stage());
     }
   }
 
-  private final Context context;
-  private final Outgoing outgoing;
+  private final int partition;
+  private final Peers peers;
   private final int firstChild;
   private final @Nullable Heard[] children;
   private final @Nullable Phase[] probedPhases;
@@ -56,31 +57,31 @@ final class Reporter {
   private @Nullable Heard reported;
   private long reportedMillis;
 
-  Reporter(Context context, Outgoing outgoing) {
-    this.context = context;
-    this.outgoing = outgoing;
-    firstChild = context.partition * FAN_OUT + 1;
-    children = new Heard[Math.clamp(context.partitions - firstChild, 0, FAN_OUT)];
+  public Reporter(int partition, int partitions, Peers peers) {
+    this.partition = partition;
+    this.peers = peers;
+    firstChild = partition * FAN_OUT + 1;
+    children = new Heard[Math.clamp(partitions - firstChild, 0, FAN_OUT)];
     probedPhases = new Phase[children.length];
   }
 
-  void probed(Probe probe) {
+  public void probed(Probe probe) {
     if (probe.question() != question) {
       question = probe.question();
       Arrays.fill(probedPhases, null);
       if (wantsQuiet()) {
-        outgoing.whenConfirmed(() -> confirmedQuestion = probe.question());
+        peers.whenConfirmed(() -> confirmedQuestion = probe.question());
       }
     }
     reportAgain |= probe.again();
     probeAgain |= probe.again();
   }
 
-  boolean wantsQuiet() {
+  public boolean wantsQuiet() {
     return question != NO_QUESTION;
   }
 
-  void heard(int from, Phase theirs, long answered, Report report, Phase ours) {
+  public void heard(int from, Phase theirs, long answered, Report report, Phase ours) {
     if (from < firstChild || from >= firstChild + children.length) {
       return;
     }
@@ -89,61 +90,43 @@ final class Reporter {
       children[from - firstChild] = new Heard(theirs, answered, report);
     } else {
       // Perhaps a new leader, which does not know the stages that its partition passed unwritten.
-      outgoing.send(from, new Probe(question, ours.equals(last.phase)));
+      peers.signal(from, new Probe(question, ours.equals(last.phase)));
     }
   }
 
   /** Adds the children's reports to this partition's own. */
-  Report gather(Phase phase, Report own) {
+  public Report gather(Phase phase, Report own) {
     boolean unconfirmed = wantsQuiet() && question != confirmedQuestion;
-    Report sum = unconfirmed ? behind(own.wantsRun(), silence(context.partition)) : own;
+    Report sum = unconfirmed ? Report.behind(own.wantsRun(), silence(partition)) : own;
     for (int i = 0; i < children.length; i++) {
-      sum = plus(sum, children[i], phase, firstChild + i);
+      Heard heard = children[i];
+      // Once the sum is behind, only a wish for a run can add to it.
+      if (sum.current() || (heard != null && heard.report.wantsRun())) {
+        sum = sum.plus(latest(heard, phase, firstChild + i));
+      }
     }
     return sum;
   }
 
-  private Report plus(Report sum, @Nullable Heard heard, Phase phase, int child) {
-    boolean wantsRun = sum.wantsRun() || (heard != null && heard.report.wantsRun());
-    if (!sum.current()) {
-      return wantsRun == sum.wantsRun() ? sum : behind(wantsRun, sum.waitsFor());
-    }
-    if (heard == null || !heard.holdsFor(phase) || !heard.answers(question)) {
-      return behind(wantsRun, silence(child));
-    }
-    Report other = heard.report;
-    if (!other.current()) {
-      return behind(wantsRun, other.waitsFor());
-    }
-    return new Report(
-        true,
-        sum.late().plus(other.late()),
-        sum.quiet() && other.quiet(),
-        sum.unsettled().plus(other.unsettled()),
-        Math.min(sum.nextStage(), other.nextStage()),
-        wantsRun,
-        sum.parked() + other.parked(),
-        sum.quiet() ? other.waitsFor() : sum.waitsFor());
+  private Report latest(@Nullable Heard heard, Phase phase, int child) {
+    return heard != null && heard.holdsFor(phase) && heard.answers(question)
+        ? heard.report
+        : Report.behind(heard != null && heard.report.wantsRun(), silence(child));
   }
 
   private static String silence(int partition) {
     return "partition " + partition + " has not answered; it may lack a majority";
   }
 
-  private static Report behind(boolean wantsRun, String waitsFor) {
-    return new Report(
-        false, Balance.ZERO, false, Balance.ZERO, Engine.NO_STAGE, wantsRun, 0, waitsFor);
-  }
-
   /** Passes on what the children need and have not been told. */
-  void probeChildren(Phase phase) {
+  public void probeChildren(Phase phase) {
     for (int i = 0; i < children.length; i++) {
       Heard heard = children[i];
       boolean unconcerned = heard != null && !heard.phase.equals(phase) && heard.holdsFor(phase);
       if (probeAgain
           || probedPhases[i] == null
           || (!unconcerned && !phase.equals(probedPhases[i]))) {
-        outgoing.send(firstChild + i, new Probe(question, probeAgain));
+        peers.signal(firstChild + i, new Probe(question, probeAgain));
         probedPhases[i] = phase;
       }
     }
@@ -151,7 +134,7 @@ final class Reporter {
   }
 
   /** Sends a report to the parent if it needs it, and returns when to think about that again. */
-  long reportUp(Phase phase, Report report, boolean inRuns) {
+  public long reportUp(Phase phase, Report report, long nowMillis) {
     Report last =
         reported != null && reported.phase.equals(phase) && reported.answers(question)
             ? reported.report
@@ -164,17 +147,17 @@ final class Reporter {
         || (report.wantsRun() && !phase.isAdmitted() && (last == null || !last.wantsRun()))) {
       dueMillis = 0;
     } else if (report.quiet() && !report.equals(last)) {
-      dueMillis = inRuns ? 0 : reportedMillis + FREE_RUNNING_GAP_MILLIS;
+      dueMillis = wantsQuiet() ? reportedMillis + FREE_RUNNING_GAP_MILLIS : 0;
     } else if (report.wantsRun() && !phase.isAdmitted()) {
       // Between runs nobody asks, so a lost wish for one must be repeated from here.
       dueMillis = reportedMillis + REPEAT_MILLIS;
     }
-    if (dueMillis > context.clockMillis) {
+    if (dueMillis > nowMillis) {
       return dueMillis;
     }
-    outgoing.send((context.partition - 1) / FAN_OUT, new Message.Answer(question, report));
+    peers.signal((partition - 1) / FAN_OUT, new Signal.Answer(question, report));
     reported = new Heard(phase, question, report);
-    reportedMillis = context.clockMillis;
+    reportedMillis = nowMillis;
     reportAgain = false;
     return report.wantsRun() && !phase.isAdmitted()
         ? reportedMillis + REPEAT_MILLIS

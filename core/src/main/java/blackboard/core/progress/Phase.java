@@ -1,4 +1,4 @@
-package blackboard.core.partition;
+package blackboard.core.progress;
 
 /**
  * How far a space has come. Partition 0 moves it on, and only once every partition has reported the
@@ -11,15 +11,15 @@ package blackboard.core.partition;
  * @param revision the revision of the program whose tasks may run, or 0 at first
  * @param paused whether no task may start, so that the space can drain and change its revision
  */
-record Phase(long version, int stage, long closed, int revision, boolean paused) {
+public record Phase(long version, int stage, long closed, int revision, boolean paused) {
   /** The run has not been admitted: writes still join it, and no task runs. */
-  static final int BETWEEN_RUNS = -1;
+  public static final int BETWEEN_RUNS = -1;
 
-  static Phase first(long version) {
+  public static Phase first(long version) {
     return new Phase(version, BETWEEN_RUNS, version - 1, 0, false);
   }
 
-  Phase orLater(Phase other) {
+  public Phase orLater(Phase other) {
     if (equals(other)) {
       return this;
     }
@@ -35,12 +35,12 @@ record Phase(long version, int stage, long closed, int revision, boolean paused)
     return !orLater(other).equals(this);
   }
 
-  boolean isAdmitted() {
+  public boolean isAdmitted() {
     return stage != BETWEEN_RUNS;
   }
 
   /** The run that a write saved in this phase belongs to. */
-  long nextRun() {
+  public long nextRun() {
     return isAdmitted() ? version + 1 : version;
   }
 
@@ -48,11 +48,11 @@ record Phase(long version, int stage, long closed, int revision, boolean paused)
     return new Phase(version, newStage, closed, revision, paused);
   }
 
-  Phase nextVersion(int newStage) {
+  public Phase nextVersion(int newStage) {
     return new Phase(version + 1, newStage, closed, revision, paused);
   }
 
-  Phase closing(long newClosed) {
+  public Phase closing(long newClosed) {
     return new Phase(version, stage, newClosed, revision, paused);
   }
 
@@ -64,7 +64,7 @@ record Phase(long version, int stage, long closed, int revision, boolean paused)
    * Whether a partition must log the step to another phase. A later stage need not be: whatever
    * gives the partition work in it says again that it is open.
    */
-  boolean mustLog(Phase next) {
+  public boolean mustLog(Phase next) {
     return isAdmitted() != next.isAdmitted() || !atStage(next.stage).equals(next);
   }
 }

@@ -1,4 +1,4 @@
-package blackboard.core.partition;
+package blackboard.core.progress;
 
 /**
  * The chunks that some partitions sent, less those that they accepted, as a sum of 128-bit hashes
@@ -6,21 +6,21 @@ package blackboard.core.partition;
  * agree, and otherwise with a chance of 2^-128. Plain counts could cancel between channels; these
  * do not, and still add up a tree in constant space.
  */
-record Balance(long high, long low) {
-  static final Balance ZERO = new Balance(0, 0);
+public record Balance(long high, long low) {
+  public static final Balance ZERO = new Balance(0, 0);
 
-  static Balance ofChunk(int from, int to, long sequence) {
+  public static Balance ofChunk(int from, int to, long sequence) {
     long channel = (long) from << Integer.SIZE | to;
     return new Balance(
         mix(mix(channel + 0x9E3779B97F4A7C15L) + sequence),
         mix(mix(sequence + 0xD1B54A32D192ED03L) ^ channel));
   }
 
-  Balance plus(Balance other) {
+  public Balance plus(Balance other) {
     return new Balance(high + other.high, low + other.low);
   }
 
-  Balance minus(Balance other) {
+  public Balance minus(Balance other) {
     return new Balance(high - other.high, low - other.low);
   }
 
@@ -28,7 +28,7 @@ record Balance(long high, long low) {
     return high == 0 && low == 0;
   }
 
-  static long mix(long x) {
+  public static long mix(long x) {
     x = (x ^ x >>> 30) * 0xBF58476D1CE4E5B9L;
     x = (x ^ x >>> 27) * 0x94D049BB133111EBL;
     return x ^ x >>> 31;

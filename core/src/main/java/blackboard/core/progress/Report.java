@@ -1,0 +1,58 @@
+package blackboard.core.progress;
+
+/**
+ * Committed facts about a partition and all below it in the tree.
+ *
+ * @param current whether all of them have reported the sender's phase; if not, only {@code
+ *     wantsRun} and {@code waitsFor} mean anything
+ * @param late the balance of the chunks that were sent in earlier versions
+ * @param quiet whether none of them had anything to do when it reported
+ * @param unsettled the balance of all chunks, if they are quiet
+ * @param nextStage the lowest stage that is not open and has tasks, or {@link #NO_STAGE}
+ * @param rulePaused whether a paused rule has a trigger, so that nothing may open or end
+ * @param wantsRun whether something waits for the next run
+ * @param parked their failed tasks
+ * @param parkedBefore their failed tasks when they left the version before
+ * @param waitsFor why they are not current or not quiet, in words for a user
+ */
+public record Report(
+    boolean current,
+    Balance late,
+    boolean quiet,
+    Balance unsettled,
+    int nextStage,
+    boolean rulePaused,
+    boolean wantsRun,
+    long parked,
+    long parkedBefore,
+    String waitsFor) {
+  public static final int NO_STAGE = Integer.MAX_VALUE;
+
+  static Report behind(boolean wantsRun, String waitsFor) {
+    return new Report(
+        false, Balance.ZERO, false, Balance.ZERO, NO_STAGE, false, wantsRun, 0, 0, waitsFor);
+  }
+
+  /** Whether nothing can happen until the phase moves on: no task, and no chunk on its way. */
+  boolean isSettled() {
+    return quiet && unsettled.isZero();
+  }
+
+  Report plus(Report other) {
+    boolean wanted = wantsRun || other.wantsRun;
+    if (!current || !other.current) {
+      return behind(wanted, current ? other.waitsFor : waitsFor);
+    }
+    return new Report(
+        true,
+        late.plus(other.late),
+        quiet && other.quiet,
+        unsettled.plus(other.unsettled),
+        Math.min(nextStage, other.nextStage),
+        rulePaused || other.rulePaused,
+        wanted,
+        parked + other.parked,
+        parkedBefore + other.parkedBefore,
+        quiet ? other.waitsFor : waitsFor);
+  }
+}

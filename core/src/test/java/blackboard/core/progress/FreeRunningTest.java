@@ -1,0 +1,60 @@
+package blackboard.core.progress;
+
+import static blackboard.core.progress.Conversation.busy;
+import static blackboard.core.progress.Conversation.quiet;
+import static blackboard.core.progress.Conversation.silent;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class FreeRunningTest {
+  private final Conversation talk = new Conversation(false);
+
+  @Test
+  void aVersionIsLeftWhenWantedAndClosedWhenItsChunksHaveArrived() {
+    assertThat(talk.hears(busy())).isEqualTo("version 0, closed -1");
+    Goal goal = talk.coordinator.fresh(talk.phase);
+
+    assertThat(talk.hears(busy())).isEqualTo("version 1, closed -1");
+    assertThat(talk.hears(busy().withLateChunk())).isEqualTo("version 1, closed -1");
+    assertThat(talk.hears(busy().withParked(3, 5))).isEqualTo("version 1, closed 0");
+    talk.hears(silent());
+    assertThat(talk.frontier.hasReached(goal)).isFalse();
+    talk.hears(busy().withParked(3, 7));
+    assertThat(talk.frontier.readable()).isEqualTo(new Ending(0, 3));
+  }
+
+  @Test
+  void onlyAnswersToALaterQuestionEndAnAwait() {
+    Goal first = talk.coordinator.end(talk.phase);
+    talk.endAwaited = true;
+    talk.hears(quiet());
+    assertThat(talk.frontier.hasReached(first)).isFalse();
+
+    Goal second = talk.coordinator.end(talk.phase);
+    talk.hears(silent());
+    talk.hears(quiet());
+    assertThat(talk.frontier.hasReached(first)).isTrue();
+    assertThat(talk.frontier.hasReached(second)).isFalse();
+
+    talk.hears(quiet().withChunkInFlight());
+    assertThat(talk.frontier.hasReached(second)).isFalse();
+    talk.hears(quiet().withPausedRule());
+    assertThat(talk.frontier.hasReached(second)).isFalse();
+    talk.hears(quiet());
+    assertThat(talk.frontier.hasReached(second)).isTrue();
+  }
+
+  @Test
+  void aNewLeaderNeverRepeatsAQuestion() {
+    talk.endAwaited = true;
+    talk.coordinator.end(talk.phase);
+    talk.hears(silent());
+    long asked = talk.probe.question();
+
+    talk.failOver();
+    talk.coordinator.end(talk.phase);
+    talk.hears(silent());
+    assertThat(talk.probe.question()).isGreaterThan(asked);
+  }
+}

@@ -1,0 +1,76 @@
+package blackboard.core.progress;
+
+import static blackboard.core.progress.Conversation.busy;
+import static blackboard.core.progress.Conversation.quiet;
+import static blackboard.core.progress.Conversation.silent;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class InRunsTest {
+  private final Conversation talk = new Conversation(true);
+
+  @BeforeEach
+  void theFirstRunNeedsNoAsking() {
+    assertThat(talk.hears(quiet())).isEqualTo("run 0, stage 0");
+  }
+
+  @Test
+  void aRunOpensEachStageThatHasTasksAndThenEnds() {
+    assertThat(talk.hears(busy())).isEqualTo("run 0, stage 0");
+    assertThat(talk.hears(quiet().withChunkInFlight())).isEqualTo("run 0, stage 0");
+    assertThat(talk.hears(quiet().withTasksOfStage(3))).isEqualTo("run 0, stage 3");
+    assertThat(talk.hears(silent())).isEqualTo("run 0, stage 3");
+    assertThat(talk.hears(quiet())).isEqualTo("before run 1");
+    assertThat(talk.hears(quiet())).isEqualTo("before run 1");
+    assertThat(talk.hears(quiet().withWaitingWrites())).isEqualTo("run 1, stage 0");
+    assertThat(talk.hears(quiet().withWaitingWrites())).isEqualTo("run 2, stage 0");
+  }
+
+  @Test
+  void aFreshReadWaitsForARunThatBeginsAfterIt() {
+    Goal goal = talk.coordinator.fresh(talk.phase);
+
+    assertThat(talk.hears(quiet())).isEqualTo("run 1, stage 0");
+    assertThat(talk.hears(quiet())).isEqualTo("before run 2");
+    assertThat(talk.frontier.hasReached(goal)).isFalse();
+    talk.hears(quiet());
+    assertThat(talk.frontier.hasReached(goal)).isTrue();
+  }
+
+  @Test
+  void aRunKeepsItsCountOfParkedTasksThroughTheNextRunAndAFailover() {
+    assertThat(talk.hears(quiet().withParked(0, 2).withWaitingWrites()))
+        .isEqualTo("run 1, stage 0");
+    talk.failOver();
+
+    talk.hears(busy().withParked(2, 0));
+    assertThat(talk.frontier.readable()).isEqualTo(new Ending(0, 2));
+  }
+
+  @Test
+  void resumingAPausedRuleIsARevisionInTheMiddleOfARun() {
+    assertThat(talk.hears(quiet().withPausedRule())).isEqualTo("run 0, stage 0");
+    talk.newestRevision = 2;
+
+    assertThat(talk.hears(quiet().withPausedRule())).isEqualTo("run 0, stage 0, draining");
+    assertThat(talk.hears(quiet().withChunkInFlight())).isEqualTo("run 0, stage 0, draining");
+    assertThat(talk.hears(quiet().withPausedRule())).isEqualTo("run 0, stage 0");
+    assertThat(talk.phase.revision()).isEqualTo(2);
+  }
+
+  @Test
+  void silentPartitionsAreAskedAgainButAnIdleSpaceIsNot() {
+    talk.hears(silent());
+    talk.nowMillis += 1000;
+    talk.hears(silent());
+    assertThat(talk.probe.again()).isTrue();
+
+    assertThat(talk.hears(quiet())).isEqualTo("before run 1");
+    talk.hears(quiet());
+    talk.nowMillis += 1000;
+    talk.hears(quiet());
+    assertThat(talk.probe.again()).isFalse();
+  }
+}
