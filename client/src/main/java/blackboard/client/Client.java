@@ -181,7 +181,7 @@ public final class Client implements AutoCloseable {
   static SpaceSpec specIn(ClusterMap map, String name) {
     return map.space(name)
         .orElseThrow(() -> {
-          List<String> names = map.spaces().stream().map(space -> space.spec().name()).toList();
+          List<String> names = map.specs().stream().map(SpaceSpec::name).toList();
           String others =
               names.isEmpty()
                   ? "deploy a program first"

@@ -35,7 +35,9 @@ final class Changes {
 
   static Outcome decide(ControlRequest.Change change, Draft draft) throws Refusal {
     return switch (change) {
-      case ControlRequest.CreateSpace create -> create(create, draft);
+      case ControlRequest.CreateSpace create -> create(create, create.name(), draft);
+      case ControlRequest.StartRestore(var create) -> startRestore(create, draft);
+      case ControlRequest.FinishRestore finish -> finishRestore(finish, draft);
       case ControlRequest.UpgradeSpace upgrade -> upgrade(upgrade, draft);
       case ControlRequest.PauseRule pause -> pause(pause, draft);
       case ControlRequest.DropSpace drop -> {
@@ -55,7 +57,8 @@ final class Changes {
     };
   }
 
-  private static Outcome create(ControlRequest.CreateSpace create, Draft draft) throws Refusal {
+  private static Outcome create(ControlRequest.CreateSpace create, String name, Draft draft)
+      throws Refusal {
     ClusterMap map = draft.map();
     if (!NAME.matcher(create.name()).matches()) {
       throw new Refusal(
@@ -89,7 +92,7 @@ final class Changes {
     var spec =
         new SpaceSpec(
             map.lastSpace() + 1,
-            create.name(),
+            name,
             partitions,
             create.traced(),
             create.firstVersion(),
@@ -131,6 +134,45 @@ final class Changes {
     return at.replicas().size() > 1 && (steady || at.holders().size() > 3) ? 1 : 0;
   }
 
+  private static Outcome startRestore(ControlRequest.CreateSpace create, Draft draft)
+      throws Refusal {
+    refuseIfTaken(create.name(), draft.map());
+    String name = create.name() + SpaceSpec.RESTORING;
+    // A restore that was killed must not keep the next from the room that it needs.
+    for (ClusterMap.Space space : draft.map().spaces()) {
+      if (space.spec().name().equals(name)) {
+        undo(space.spec(), draft);
+      }
+    }
+    return create(create, name, draft);
+  }
+
+  private static Outcome finishRestore(ControlRequest.FinishRestore finish, Draft draft)
+      throws Refusal {
+    SpaceSpec old = spec(draft.map(), finish.space());
+    String name = old.name().replace(SpaceSpec.RESTORING, "");
+    refuseIfTaken(name, draft.map());
+    return new Outcome(
+        revise(draft, old, name, old.program(), old.layout(), old.pausedRules()), Optional.empty());
+  }
+
+  private static void refuseIfTaken(String name, ClusterMap map) throws Refusal {
+    if (map.space(name).isPresent()) {
+      throw new Refusal(
+          Why.INVALID, "the space " + name + " exists; drop it, or restore under another name");
+    }
+    requireFree(map, name);
+  }
+
+  /** Drops a space that is being restored, or lets one go on that a deploy holds. */
+  static void undo(SpaceSpec spec, Draft draft) {
+    if (spec.isRestoring()) {
+      draft.edit(new MapDelta.DropSpace(spec.id()));
+    } else {
+      revise(draft, spec, spec.name(), spec.program(), spec.layout(), spec.rulesPausedByName());
+    }
+  }
+
   private static Outcome upgrade(ControlRequest.UpgradeSpace upgrade, Draft draft) throws Refusal {
     SpaceSpec old = spec(draft.map(), upgrade.space());
     if (old.revision() != upgrade.revision()) {
@@ -141,7 +183,8 @@ final class Changes {
     }
     Jar jar = jar(upgrade.jar());
     return new Outcome(
-        revise(draft, old, jar.program(), upgrade.layout(), old.pausedRules()), Optional.of(jar));
+        revise(draft, old, jar.program(), upgrade.layout(), old.rulesPausedByName()),
+        Optional.of(jar));
   }
 
   private static Outcome pause(ControlRequest.PauseRule pause, Draft draft) throws Refusal {
@@ -159,10 +202,20 @@ final class Changes {
       Draft draft, SpaceSpec old, String program, byte[] layout, List<String> pausedRules)
       throws Refusal {
     checkSize(layout, pausedRules);
+    return revise(draft, old, old.name(), program, layout, pausedRules);
+  }
+
+  private static ControlReply revise(
+      Draft draft,
+      SpaceSpec old,
+      String name,
+      String program,
+      byte[] layout,
+      List<String> pausedRules) {
     var spec =
         new SpaceSpec(
             old.id(),
-            old.name(),
+            name,
             old.partitions(),
             old.traced(),
             old.firstVersion(),

@@ -45,6 +45,7 @@ final class ControlLeader {
   private final LongSupplier nanos;
   private final Membership membership;
   private final Loads loads;
+  private final Unattended unattended = new Unattended();
   private final MapHistory published;
   private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
   private final List<Follower> followers = new ArrayList<>();
@@ -137,6 +138,10 @@ final class ControlLeader {
                 .orElseThrow(() -> new Refusal(Why.NOT_FOUND, "no space has program " + program));
         answer(caller, new ControlReply.Jar(jar.bytes()));
       }
+      case ControlRequest.Attend(int space) -> {
+        unattended.heard(space);
+        acknowledge(caller);
+      }
       case ControlRequest.GetMoves _ ->
           confirm(caller, new ControlReply.Moves(latest.map(), !mustPlan && balanced, homeless));
       case ControlRequest.GetLoads _ ->
@@ -195,6 +200,7 @@ final class ControlLeader {
     if (now >= nextBeatMillis) {
       nextBeatMillis = now + tuning.beatMillis();
       answerFollowers();
+      undoUnattended();
       mustPlan |= membership.beat(latest.map());
       mustPlan |= loads.beat(latest.map()) || !balanced;
     }
@@ -205,6 +211,15 @@ final class ControlLeader {
       due = mustPlan;
     }
     return Math.max(1, (due ? Math.min(nextRoundMillis, nextBeatMillis) : nextBeatMillis) - now);
+  }
+
+  private void undoUnattended() {
+    Draft draft = new Draft(latest.map());
+    unattended.beat(draft, tuning.beatMillis());
+    if (!draft.isEmpty()) {
+      propose(draft, Optional.empty(), Optional.empty());
+      mustPlan = true;
+    }
   }
 
   /** Turns what nodes have reported, and the moves that follow from it, into one entry. */

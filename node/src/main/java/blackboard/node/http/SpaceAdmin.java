@@ -31,10 +31,7 @@ record SpaceAdmin(Blackboard cluster, Executor mayBlock) {
         .client()
         .map()
         .thenApply(map ->
-            Response.json(
-                Map.of(
-                    "spaces",
-                    map.spaces().stream().map(space -> Documents.spec(space.spec())).toList())));
+            Response.json(Map.of("spaces", map.specs().stream().map(Documents::spec).toList())));
   }
 
   CompletableFuture<Response> deploy(Call call) {

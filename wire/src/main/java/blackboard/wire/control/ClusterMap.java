@@ -41,8 +41,15 @@ public record ClusterMap(
     return index >= 0 && members.get(index).up();
   }
 
+  /** The spaces that clients can use: all but those that are being restored. */
+  public List<SpaceSpec> specs() {
+    return spaces.stream().map(Space::spec).filter(spec -> !spec.isRestoring()).toList();
+  }
+
   public Optional<Space> space(String name) {
-    return spaces.stream().filter(space -> space.spec().name().equals(name)).findFirst();
+    return spaces.stream()
+        .filter(space -> space.spec().name().equals(name) && !space.spec().isRestoring())
+        .findFirst();
   }
 
   public Optional<Space> space(int id) {

@@ -70,6 +70,26 @@ public sealed interface ControlRequest {
    */
   record DropSpace(long token, int space) implements Change {}
 
+  /**
+   * Creates a space that cannot be found by its name and starts no task, in place of any earlier
+   * such one. Gets {@link ControlReply.Deployed}.
+   */
+  record StartRestore(CreateSpace space) implements Change {
+    @Override
+    public long token() {
+      return space.token();
+    }
+  }
+
+  /** Gives a restored space its name, in a new revision. Gets {@link ControlReply.Deployed}. */
+  record FinishRestore(long token, int space) implements Change {}
+
+  /**
+   * Says that the client which restores or holds a space is still at work. Gets {@link
+   * ControlReply.Done}.
+   */
+  record Attend(int space) implements ControlRequest {}
+
   /** Gets {@link ControlReply.History}. */
   record GetHistory(int space) implements ControlRequest {}
 

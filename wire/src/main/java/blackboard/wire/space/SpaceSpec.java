@@ -19,4 +19,26 @@ public record SpaceSpec(
     int revision,
     String program,
     byte[] layout,
-    List<String> pausedRules) {}
+    List<String> pausedRules) {
+  /**
+   * Among the paused rules, this says that a deploy holds the space: no task starts and no write is
+   * taken.
+   */
+  public static final String HOLD = "(all, while a deploy checks the stored tuples)";
+
+  /** Ends the name of a space that is not whole yet. No user can choose such a name. */
+  public static final String RESTORING = " (being restored)";
+
+  public boolean isRestoring() {
+    return name.endsWith(RESTORING);
+  }
+
+  public boolean isHeld() {
+    return pausedRules.contains(HOLD);
+  }
+
+  /** The paused rules without a {@link #HOLD}. */
+  public List<String> rulesPausedByName() {
+    return pausedRules.stream().filter(rule -> !rule.equals(HOLD)).toList();
+  }
+}
