@@ -4,8 +4,11 @@ import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
 import java.util.PriorityQueue;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import meridian.graph.Copy;
 import meridian.graph.Graph;
+import meridian.graph.SplitMap;
 
 /** The textbook search, which shares no code with the index that it is used to check. */
 public final class Dijkstra {
@@ -21,7 +24,7 @@ public final class Dijkstra {
   private final int[] firstArc;
   private final int[] ends;
 
-  /** Each arc's edge in the graph. */
+  /** Each arc's edge in the graph, or -1 for one that is always free. */
   private final int[] edges;
 
   private final long[] times;
@@ -61,6 +64,20 @@ public final class Dijkstra {
     return new Dijkstra(first, ends, edges);
   }
 
+  /** The same over the vertices of a split map, with the weights of the map's own segments. */
+  public static Dijkstra backward(Graph map, SplitMap split) {
+    Graph drivable = split.graph();
+    Dijkstra search = backward(drivable);
+    IntUnaryOperator node = vertex -> map.vertexOf(Copy.id(drivable.ids()[vertex]));
+    Arrays.setAll(
+        search.edges,
+        arc ->
+            map.edge(
+                node.applyAsInt(search.ends[arc]),
+                node.applyAsInt(drivable.heads()[search.edges[arc]])));
+    return search;
+  }
+
   /** The same search for another thread. */
   public Dijkstra fork() {
     return new Dijkstra(firstArc, ends, edges);
@@ -88,7 +105,7 @@ public final class Dijkstra {
         return vertex;
       }
       for (int arc = firstArc[vertex]; arc < firstArc[vertex + 1]; arc++) {
-        int weight = weights[edges[arc]];
+        int weight = edges[arc] < 0 ? 0 : weights[edges[arc]];
         if (weight >= 0 && next.time() + weight < times[ends[arc]]) {
           reach(ends[arc], next.time() + weight, vertex, queue);
         }

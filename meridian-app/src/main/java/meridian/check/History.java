@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import meridian.graph.Graph;
 import meridian.graph.Origin;
+import meridian.graph.SplitMap;
 import meridian.graph.TrafficRow;
 
 /**
@@ -56,7 +57,8 @@ public final class History {
   /** Describes each answer that is wrong for its run. */
   public List<String> faults(List<Answer> answers) {
     List<Answer> byRun = answers.stream().sorted((a, b) -> Long.compare(a.run(), b.run())).toList();
-    Dijkstra backward = Dijkstra.backward(graph);
+    SplitMap split = graph.split();
+    Dijkstra backward = split == null ? Dijkstra.backward(graph) : Dijkstra.backward(graph, split);
     long threadBytes = 4L * graph.edgeCount() + 24L * graph.vertexCount();
     long threads = Runtime.getRuntime().maxMemory() / 4 / threadBytes;
     var next = new AtomicInteger();
@@ -99,12 +101,15 @@ public final class History {
       Origin origin = answer.origin();
       long[] starts = origin == null ? new long[] {answer.from()} : origin.vertices();
       int[] sources = Arrays.stream(starts).mapToInt(graph::vertexOf).sorted().toArray();
+      SplitMap split = graph.split();
+      int[] goals = split == null ? sources : Arrays.stream(sources).map(split::start).toArray();
+      int end = graph.vertexOf(answer.to());
       long limit = origin == null ? Long.MAX_VALUE : origin.limit().orElse(Long.MAX_VALUE);
       int found =
           backward.search(
-              graph.vertexOf(answer.to()),
+              split == null ? end : split.end(end),
               weights,
-              v -> backward.time(v) > limit || Arrays.binarySearch(sources, v) >= 0);
+              v -> backward.time(v) > limit || Arrays.binarySearch(goals, v) >= 0);
       long time = found < 0 || backward.time(found) > limit ? -1 : backward.time(found);
       if (time != answer.time()) {
         return "the time is %s, not %s".formatted(shown(time), shown(answer.time()));
@@ -121,10 +126,19 @@ public final class History {
         return "the path does not lead from the start to the end";
       }
       long time = 0;
+      SplitMap split = graph.split();
+      int copy = split == null ? -1 : split.start(vertices.get(0));
       for (int i = 1; i < path.length; i++) {
         int edge = graph.edge(vertices.get(i - 1), vertices.get(i));
         if (edge < 0 || weights[edge] < 0) {
           return "the path uses %d->%d, which is not open".formatted(path[i - 1], path[i]);
+        }
+        if (split != null) {
+          int move = split.edge(copy, vertices.get(i));
+          if (move < 0) {
+            return "the path takes %d->%d where a car may not".formatted(path[i - 1], path[i]);
+          }
+          copy = split.graph().heads()[move];
         }
         time += weights[edge];
       }

@@ -21,7 +21,7 @@ public final class Copy {
 
   private Copy() {}
 
-  static long label(long id, int flags) {
+  public static long label(long id, int flags) {
     return ~((id << FLAG_BITS) | flags);
   }
 

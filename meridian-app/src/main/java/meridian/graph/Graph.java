@@ -84,7 +84,7 @@ public record Graph(
     return new Graph(ids, firstEdge, heads, weights, positions, split);
   }
 
-  Graph withSplit(SplitMap drivable) {
+  public Graph withSplit(SplitMap drivable) {
     return new Graph(ids, firstEdge, heads, weights, coordinates, drivable);
   }
 }

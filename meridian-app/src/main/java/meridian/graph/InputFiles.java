@@ -9,19 +9,26 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /** Opens users' files, and words the reasons why one could not be read. */
 public final class InputFiles {
   private InputFiles() {}
 
-  /** A file's bytes, unzipped if it is gzipped. */
+  /** A file's bytes, unpacked if it is in gzip or bzip2. */
   public static InputStream open(Path file) throws IOException {
     var in = new BufferedInputStream(Files.newInputStream(file));
     try {
-      in.mark(2);
-      boolean gzipped = (in.read() | in.read() << 8) == GZIPInputStream.GZIP_MAGIC;
+      in.mark(3);
+      byte[] start = in.readNBytes(3);
       in.reset();
-      return gzipped ? new GZIPInputStream(in, 1 << 16) : in;
+      if (GzipCompressorInputStream.matches(start, start.length)) {
+        return new GZIPInputStream(in, 1 << 16);
+      }
+      return BZip2CompressorInputStream.matches(start, start.length)
+          ? new BZip2CompressorInputStream(in, /* decompressConcatenated= */ true)
+          : in;
     } catch (IOException e) {
       in.close();
       throw e;

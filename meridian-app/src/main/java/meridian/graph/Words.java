@@ -27,11 +27,16 @@ final class Words {
   boolean nextLine() throws IOException {
     do {
       at = lineEnd + 1;
-      line++;
+      boolean first = ++line == 1;
+      boolean afterReturn = lineEnd >= 0 && lineEnd < filled && buffer[lineEnd] == '\r';
       if (!findLineEnd()) {
         return false;
       }
-      if (line == 1 && new String(buffer, 0, 3, UTF_8).equals("\uFEFF")) {
+      // The LF of a CR LF looks like an empty line, and is not counted as one.
+      if (afterReturn && at == lineEnd && buffer[at] == '\n') {
+        line--;
+      }
+      if (first && new String(buffer, 0, 3, UTF_8).equals("\uFEFF")) {
         at = 3;
       }
     } while (!hasWord());
@@ -41,7 +46,7 @@ final class Words {
   private boolean findLineEnd() throws IOException {
     int end = at;
     while (true) {
-      while (end < filled && buffer[end] != '\n') {
+      while (end < filled && !isLineEnd(buffer[end])) {
         end++;
       }
       if (end < filled || exhausted) {
@@ -116,7 +121,7 @@ final class Words {
 
   BadInputException unknownLine(String expected) {
     int start = at;
-    while (start > 0 && buffer[start - 1] != '\n') {
+    while (start > 0 && !isLineEnd(buffer[start - 1])) {
       start--;
     }
     String found = new String(buffer, start, lineEnd - start, UTF_8);
@@ -125,7 +130,7 @@ final class Words {
           "this is not UTF-8 text; unpack it unless it is gzipped, or if it is a map, name it *.pbf");
     }
     if (found.startsWith("<?xml")) {
-      return error("this is XML; convert a map first, as with 'osmium cat MAP.osm -o MAP.osm.pbf'");
+      return error("this is XML; if it is a map, name it *.osm");
     }
     return error("expected " + expected + ", but found \"" + Numbers.shown(found) + "\"");
   }
@@ -143,6 +148,11 @@ final class Words {
   }
 
   private static boolean isBlank(byte b) {
-    return b == ' ' || b == '\t' || b == '\r';
+    return b == ' ' || b == '\t';
+  }
+
+  /** The first test alone settles nearly every byte. */
+  private static boolean isLineEnd(byte b) {
+    return b <= '\r' && (b == '\n' || b == '\r');
   }
 }

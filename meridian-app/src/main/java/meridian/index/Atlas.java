@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.function.ToDoubleFunction;
 import meridian.graph.Copy;
 import meridian.graph.Earth;
 import meridian.rules.Names;
@@ -62,26 +63,50 @@ final class Atlas {
   }
 
   Spot nearest(int longitude, int latitude) {
+    var finder =
+        new ToDoubleFunction<Shape>() {
+          Spot nearest = new Spot(0, 0, 0);
+          double least = Double.POSITIVE_INFINITY;
+
+          @Override
+          public double applyAsDouble(Shape cell) {
+            Places places = tables.places(cell.cell());
+            for (int i = 0; i < places.ids().length; i++) {
+              double metres = spot(places, i).metresTo(longitude, latitude);
+              if (metres < least) {
+                least = metres;
+                nearest = spot(places, i);
+              }
+            }
+            return least;
+          }
+        };
+    outwardFrom(longitude, latitude, finder);
+    return finder.nearest;
+  }
+
+  /** The nearest point of a map's open roads, or of those in a connected network. */
+  Optional<Snap> snap(
+      int longitude, int latitude, Snap.End end, boolean onlyConnected, double withinMetres) {
+    var snapper = new Snapper(tables, this, longitude, latitude, end, onlyConnected, withinMetres);
+    outwardFrom(longitude, latitude, snapper::search);
+    return Optional.ofNullable(snapper.best());
+  }
+
+  /** Shows the cells, nearest first, until the rest are farther than the search last returned. */
+  private void outwardFrom(int longitude, int latitude, ToDoubleFunction<Shape> search) {
     var queue = new PriorityQueue<>(Comparator.comparingDouble(Subtree::rank));
     queue.add(new Subtree(root, 0));
-    Spot nearest = new Spot(0, 0, 0);
     double least = Double.POSITIVE_INFINITY;
-    while (!queue.isEmpty() && queue.element().rank() < least) {
-      Places places = tables.places(queue.remove().cell());
-      for (int i = 0; i < places.ids().length; i++) {
-        double metres = spot(places, i).metresTo(longitude, latitude);
-        if (metres < least) {
-          least = metres;
-          nearest = spot(places, i);
-        }
-      }
-      long[] children = tables.shape(places.cell()).children().cells();
+    while (!queue.isEmpty() && queue.element().rank() <= least) {
+      Shape cell = tables.shape(queue.remove().cell());
+      least = search.applyAsDouble(cell);
+      int[] boxes = tables.places(cell.cell()).boxes();
+      long[] children = cell.children().cells();
       for (int c = 0; c < children.length; c++) {
-        queue.add(
-            new Subtree(children[c], leastMetres(Box.at(places.boxes(), c), longitude, latitude)));
+        queue.add(new Subtree(children[c], leastMetres(Box.at(boxes, c), longitude, latitude)));
       }
     }
-    return nearest;
   }
 
   /** No point of the box is nearer. Degrees of longitude are shortest at its end nearest a pole. */

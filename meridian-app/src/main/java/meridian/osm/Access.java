@@ -1,0 +1,49 @@
+package meridian.osm;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** Who may drive somewhere, from the most to the least. */
+enum Access {
+  OPEN,
+
+  /** Only on the way from a start, or to an end, that needs it. */
+  LOCAL,
+  CLOSED;
+
+  /** The keys that cover a car, from the most specific to the most general. */
+  static final List<String> KEYS = List.of("motorcar", "motor_vehicle", "vehicle", "access");
+
+  private static final Set<String> OPENING =
+      Set.of("yes", "permissive", "designated", "official", "public");
+  private static final Set<String> LIMITING =
+      Set.of("destination", "customers", "customer", "discouraged");
+
+  /** A list admits whoever one of its values admits. An unknown value admits nobody. */
+  static Access of(String values) {
+    return Arrays.stream(values.split("[;|]", -1))
+        .map(String::strip)
+        .map(value -> OPENING.contains(value) ? OPEN : LIMITING.contains(value) ? LOCAL : CLOSED)
+        .min(Comparator.naturalOrder())
+        .orElse(CLOSED);
+  }
+
+  /** The key that decides for a car going forward or backward, if the tags have any. */
+  static Optional<String> decidingKey(Map<String, String> tags, String direction) {
+    for (String mode : KEYS) {
+      String directed = mode + ":" + direction;
+      if (tags.containsKey(directed) || tags.containsKey(mode)) {
+        return Optional.of(tags.containsKey(directed) ? directed : mode);
+      }
+    }
+    return Optional.empty();
+  }
+
+  Access atMost(Access other) {
+    return compareTo(other) >= 0 ? this : other;
+  }
+}

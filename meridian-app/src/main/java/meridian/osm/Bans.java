@@ -1,0 +1,192 @@
+package meridian.osm;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import meridian.graph.Graph;
+
+/** Turns restrictions of every form into one: the sequences of segments that no car may drive. */
+final class Bans {
+  /** The nodes of a restricted movement; the last is -1 if it leads off the roads for cars. */
+  private record Movement(int from, List<Integer> via, int to) {}
+
+  private final Extract extract;
+  private final Network network;
+  private final Graph graph;
+  private final Set<List<Integer>> banned = new HashSet<>();
+
+  private Bans(Extract extract, Network network) {
+    this.extract = extract;
+    this.network = network;
+    this.graph = network.graph();
+  }
+
+  static Set<List<Integer>> of(Extract extract, Network network, Report report) {
+    var bans = new Bans(extract, network);
+    extract.restrictions.forEach((id, kept) -> {
+      Restriction rule = kept.value();
+      List<Movement> movements = bans.movements(rule);
+      if (movements.isEmpty()) {
+        report.leftOut(
+            "turn restrictions whose members are no route that a car could take", "relation " + id);
+      }
+      movements.forEach(movement -> bans.ban(movement, rule.isOnly(), movements));
+    });
+    return bans.banned;
+  }
+
+  private List<Movement> movements(Restriction rule) {
+    List<Movement> all = new ArrayList<>();
+    // Where the only way on is beyond the extract, the others are still forbidden.
+    boolean leadsOff =
+        rule.isOnly()
+            && rule.to().length > 0
+            && Arrays.stream(rule.to()).noneMatch(extract.ways::containsKey);
+    for (long fromWay : rule.from()) {
+      for (List<Integer> via : vias(rule, fromWay)) {
+        List<Movement> found = new ArrayList<>();
+        for (int from : neighbours(fromWay, via.getFirst())) {
+          if (leadsOff) {
+            found.add(new Movement(from, via, -1));
+          }
+          for (long toWay : rule.to()) {
+            for (int to : neighbours(toWay, via.getLast())) {
+              found.add(new Movement(from, via, to));
+            }
+          }
+        }
+        found.removeIf(movement -> segments(movement).contains(-1));
+        // Ways should end at the junction. If one runs through it, the kind says which part counts.
+        boolean whole = rule.from().length > 1 || rule.to().length > 1;
+        List<Movement> fitting = found.stream().filter(m -> fits(m, rule.kind())).toList();
+        all.addAll(whole || fitting.isEmpty() ? found : fitting);
+      }
+    }
+    return all;
+  }
+
+  /** The vertices of a way, with -1 for a node that is none; empty if it is no road. */
+  private List<Integer> vertices(long way) {
+    Extract.Kept<Extract.Way> kept = extract.ways.get(way);
+    return kept == null
+        ? List.of()
+        : Arrays.stream(kept.value().nodes()).mapToObj(network::vertexOf).toList();
+  }
+
+  private List<Integer> neighbours(long way, int vertex) {
+    List<Integer> line = vertices(way);
+    return IntStream.range(0, line.size())
+        .filter(i -> line.get(i) == vertex)
+        .flatMap(i -> IntStream.of(i - 1, i + 1))
+        .filter(i -> i >= 0 && i < line.size())
+        .mapToObj(line::get)
+        .filter(other -> other >= 0 && other != vertex)
+        .distinct()
+        .toList();
+  }
+
+  /** Each way in which the via members could be driven, as vertices. */
+  private List<List<Integer>> vias(Restriction rule, long fromWay) {
+    Stream<List<Integer>> vias;
+    if (rule.viaWays().length > 0) {
+      vias = vertices(fromWay).stream().distinct().map(start -> chain(start, rule.viaWays()));
+    } else if (rule.viaNodes().length > 0) {
+      vias = Stream.of(Arrays.stream(rule.viaNodes()).mapToObj(network::vertexOf).toList());
+    } else {
+      List<Integer> shared = new ArrayList<>(vertices(fromWay));
+      shared.retainAll(rule.to().length == 1 ? vertices(rule.to()[0]) : List.of());
+      vias = shared.size() == 1 ? Stream.of(shared) : Stream.empty();
+    }
+    return vias.filter(via -> !via.isEmpty() && !via.contains(-1)).toList();
+  }
+
+  /** Joins ways end to end, whatever their order and direction; empty if they do not join. */
+  private List<Integer> chain(int start, long[] ways) {
+    List<Integer> chain = new ArrayList<>(List.of(start));
+    List<List<Integer>> left =
+        new ArrayList<>(Arrays.stream(ways).mapToObj(this::vertices).toList());
+    while (!left.isEmpty()) {
+      int end = chain.getLast();
+      List<Integer> next =
+          left.stream()
+              .filter(way -> !way.isEmpty() && (way.getFirst() == end || way.getLast() == end))
+              .findFirst()
+              .orElse(List.of());
+      if (next.isEmpty()) {
+        return next;
+      }
+      left.remove(next);
+      for (int vertex : next.getFirst() == end ? next : next.reversed()) {
+        if (vertex != chain.getLast()) {
+          chain.add(vertex);
+        }
+      }
+    }
+    return chain;
+  }
+
+  /** The segments of a movement, with -1 for one that may not be driven. */
+  private List<Integer> segments(Movement movement) {
+    List<Integer> nodes = new ArrayList<>(movement.via());
+    nodes.addFirst(movement.from());
+    if (movement.to() >= 0) {
+      nodes.add(movement.to());
+    }
+    return IntStream.range(1, nodes.size())
+        .mapToObj(i -> graph.edge(nodes.get(i - 1), nodes.get(i)))
+        .toList();
+  }
+
+  private boolean fits(Movement movement, String kind) {
+    if (movement.to() < 0) {
+      return true;
+    }
+    double turn =
+        heading(movement.via().getLast(), movement.to())
+            - heading(movement.from(), movement.via().getFirst());
+    double leftward = Math.toDegrees(Math.IEEEremainder(turn, 2 * Math.PI));
+    return switch (kind.substring(kind.indexOf('_') + 1)) {
+      case "left_turn" -> leftward > 0 && movement.from() != movement.to();
+      case "right_turn" -> leftward < 0 && movement.from() != movement.to();
+      case "u_turn" -> Math.abs(leftward) > 135;
+      case "straight_on" -> Math.abs(leftward) < 90;
+      default -> true;
+    };
+  }
+
+  private double heading(int from, int to) {
+    Graph.Coordinates at = Objects.requireNonNull(graph.coordinates());
+    double east =
+        (at.longitudes()[to] - at.longitudes()[from])
+            * Math.cos(Math.toRadians(at.latitudes()[from] / 1e6));
+    return Math.atan2(at.latitudes()[to] - at.latitudes()[from], east);
+  }
+
+  /** An "only" bans each way of straying from all of its movements. */
+  private void ban(Movement movement, boolean only, List<Movement> all) {
+    List<Integer> segments = segments(movement);
+    if (!only) {
+      banned.add(segments);
+      return;
+    }
+    for (int driven = 1; driven <= movement.via().size(); driven++) {
+      int node = movement.via().get(driven - 1);
+      for (int edge = graph.firstEdge()[node]; edge < graph.firstEdge()[node + 1]; edge++) {
+        List<Integer> tried = new ArrayList<>(segments.subList(0, driven));
+        tried.add(edge);
+        if (all.stream().map(this::segments).noneMatch(allowed -> begins(allowed, tried))) {
+          banned.add(tried);
+        }
+      }
+    }
+  }
+
+  private static boolean begins(List<Integer> whole, List<Integer> start) {
+    return whole.size() >= start.size() && whole.subList(0, start.size()).equals(start);
+  }
+}

@@ -1,0 +1,141 @@
+package meridian.osm;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import meridian.graph.BadInputException;
+import meridian.graph.Earth;
+import meridian.graph.EdgeList;
+import meridian.graph.Graph;
+
+/**
+ * A map's nodes and directed segments. Every node of a road is a vertex, so that segment speeds can
+ * name it.
+ *
+ * @param local the segments that are only for local traffic
+ * @param ferries the segments of ferries
+ * @param barriers the nodes that a car may reach but not pass
+ */
+record Network(Graph graph, BitSet local, BitSet ferries, BitSet barriers) {
+  /** An editor's new node -n gets this id plus n, far above real ids and exact in JavaScript. */
+  static final long NEW_IDS = 1_000_000_000_000_000L;
+
+  /** One direction of a segment, between places in the extract. */
+  private record Step(int from, int to, int weight, Access access, boolean ferry) {}
+
+  static long vertexId(long node) {
+    if (node <= -NEW_IDS || node > NEW_IDS) {
+      throw new BadInputException(
+          "node " + node + " has an id beyond 10^15; use 'osmium renumber'");
+    }
+    return node < 0 ? NEW_IDS - node : node;
+  }
+
+  static Network of(Extract extract, Report report) {
+    var edges = new EdgeList(2 * extract.ids.length);
+    var used = new BitSet();
+    extract.ways.forEach((id, way) -> {
+      noteGaps(extract, id, way.value().nodes(), report);
+      steps(
+          extract,
+          way.value(),
+          step -> {
+            edges.add(step.from(), step.to(), step.weight());
+            used.set(step.from());
+            used.set(step.to());
+          });
+    });
+    long[] ids = used.stream().mapToLong(place -> vertexId(extract.ids[place])).sorted().toArray();
+    int[] vertices = new int[extract.ids.length];
+    var at = new Graph.Coordinates(new int[ids.length], new int[ids.length]);
+    used.stream()
+        .forEach(place -> {
+          vertices[place] = Arrays.binarySearch(ids, vertexId(extract.ids[place]));
+          at.longitudes()[vertices[place]] = extract.positions.longitudes()[place];
+          at.latitudes()[vertices[place]] = extract.positions.latitudes()[place];
+        });
+    edges.renumber(place -> vertices[place]);
+    var network =
+        new Network(
+            edges.toGraph(ids).withCoordinates(at), new BitSet(), new BitSet(), new BitSet());
+    network.markSegments(extract, vertices);
+    extract.barriers.forEach((place, verdict) -> {
+      if (verdict.isClosed() && used.get(place)) {
+        network.barriers.set(vertices[place]);
+        report.leftOut(
+            "passages through nodes " + verdict.why(),
+            "node %d (%s)".formatted(extract.ids[place], verdict.tag()));
+      }
+    });
+    return network;
+  }
+
+  /** Ways may share a segment, which is open if one of them is. */
+  private void markSegments(Extract extract, int[] vertices) {
+    local.set(0, graph.edgeCount());
+    for (Extract.Kept<Extract.Way> way : extract.ways.values()) {
+      steps(
+          extract,
+          way.value(),
+          step -> {
+            int edge = graph.edge(vertices[step.from()], vertices[step.to()]);
+            Access gate = extract.barriers.getOrDefault(step.to(), Verdict.OPEN).access();
+            if (step.access() == Access.OPEN && gate != Access.LOCAL) {
+              local.clear(edge);
+            }
+            if (step.ferry()) {
+              ferries.set(edge);
+            }
+          });
+    }
+  }
+
+  /** An extract's ways may run past its border, to nodes that it lacks. */
+  private static void noteGaps(Extract extract, long way, long[] nodes, Report report) {
+    for (int i = 1; i < nodes.length; i++) {
+      long missing = extract.placeOf(nodes[i]) < 0 ? nodes[i] : nodes[i - 1];
+      if (extract.placeOf(missing) < 0) {
+        report.leftOut(
+            "segments with a node that the file lacks", "node " + missing + " of way " + way);
+      }
+    }
+  }
+
+  private static void steps(Extract extract, Extract.Way way, Consumer<Step> out) {
+    int[] places = Arrays.stream(way.nodes()).mapToInt(extract::placeOf).toArray();
+    List<int[]> segments = new ArrayList<>();
+    double wholeMetres = 0;
+    for (int i = 1; i < places.length; i++) {
+      if (places[i - 1] >= 0 && places[i] >= 0 && places[i - 1] != places[i]) {
+        segments.add(new int[] {places[i - 1], places[i]});
+        wholeMetres += Earth.metres(extract.positions, places[i - 1], places[i]);
+      }
+    }
+    CarProfile profile = way.profile();
+    boolean timed = profile.crossingSeconds() > 0 && wholeMetres > 0;
+    for (int[] ends : segments) {
+      double metres = Earth.metres(extract.positions, ends[0], ends[1]);
+      for (int side = 0; side < 2; side++) {
+        CarProfile.Direction direction = side == 0 ? profile.forward() : profile.backward();
+        double speed =
+            timed ? wholeMetres * 3.6 / profile.crossingSeconds() : direction.kilometresPerHour();
+        if (!direction.verdict().isClosed()) {
+          out.accept(
+              new Step(
+                  ends[side],
+                  ends[1 - side],
+                  Earth.millis(metres, speed),
+                  direction.verdict().access(),
+                  profile.ferry()));
+        }
+      }
+    }
+  }
+
+  /** The vertex of a node, or -1. */
+  int vertexOf(long node) {
+    return graph.vertexOf(vertexId(node));
+  }
+}

@@ -1,0 +1,223 @@
+package meridian.osm;
+
+import crosby.binary.BinaryParser;
+import crosby.binary.Fileformat;
+import crosby.binary.Osmformat;
+import crosby.binary.file.BlockInputStream;
+import crosby.binary.file.FileBlock;
+import crosby.binary.file.FileBlockPosition;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import meridian.graph.BadInputException;
+import meridian.graph.InputFiles;
+import meridian.graph.Numbers;
+
+/** One pass over a PBF file. */
+final class PbfFile {
+  private static final Set<String> KNOWN_FEATURES =
+      Set.of("OsmSchema-V0.6", "DenseNodes", "LocationsOnWays", "HistoricalInformation");
+
+  private static final Set<String> KNOWN_BLOCKS = Set.of("OSMHeader", "OSMData");
+
+  /** The format's own limit. */
+  private static final int MAX_BLOCK_BYTES = 32 << 20;
+
+  private final Path file;
+  private final Elements out;
+
+  private PbfFile(Path file, Elements out) {
+    this.file = file;
+    this.out = out;
+  }
+
+  static void scan(Path file, Elements out) {
+    new PbfFile(file, out).scan();
+  }
+
+  private void scan() {
+    try (FileChannel channel = FileChannel.open(file)) {
+      var pass = new Pass(channel);
+      new BlockInputStream(Channels.newInputStream(channel), pass).process();
+      // The library takes the end of the file for the end of the map, even within a block.
+      if (pass.wholeBytes < channel.size()) {
+        throw new BadInputException(
+            "%s: cut short or damaged after byte %d; copy or download it again"
+                .formatted(file, pass.wholeBytes));
+      }
+    } catch (IOException e) {
+      throw InputFiles.unreadable(file, e);
+    } catch (BadInputException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      throw new BadInputException(file + ": not a readable OpenStreetMap PBF file (" + e + ")");
+    }
+  }
+
+  private final class Pass extends BinaryParser {
+    private final FileChannel channel;
+    private long wholeBytes;
+
+    Pass(FileChannel channel) {
+      this.channel = channel;
+    }
+
+    /** The format allows other kinds, but a damaged name looks the same and would lose roads. */
+    @Override
+    public boolean skipBlock(FileBlockPosition block) {
+      if (!KNOWN_BLOCKS.contains(block.getType())) {
+        throw new BadInputException(
+            "%s: damaged after byte %d, or it has blocks of the unknown kind \"%s\""
+                .formatted(file, wholeBytes, Numbers.shown(block.getType())));
+      }
+      checkSize(block);
+      return false;
+    }
+
+    /** The library checks a block's size in the file, but allocates any that it claims unpacked. */
+    private void checkSize(FileBlockPosition block) {
+      try {
+        long start = channel.position();
+        byte[] packed = Channels.newInputStream(channel).readNBytes(block.getDatasize());
+        channel.position(start);
+        if (packed.length == block.getDatasize()
+            && Fileformat.Blob.parseFrom(packed).getRawSize() > MAX_BLOCK_BYTES) {
+          throw new BadInputException(
+              "%s: damaged after byte %d: a block claims more than 32 MiB"
+                  .formatted(file, wholeBytes));
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    @Override
+    public void handleBlock(FileBlock block) {
+      if (block.getData() == null) {
+        throw new BadInputException(
+            file
+                + ": only zlib compression is supported; write the file again, as with osmium cat");
+      }
+      super.handleBlock(block);
+      try {
+        wholeBytes = channel.position();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    @Override
+    protected void parse(Osmformat.HeaderBlock header) {
+      for (String feature : header.getRequiredFeaturesList()) {
+        if (!KNOWN_FEATURES.contains(feature)) {
+          throw new BadInputException(
+              file + ": files with " + Numbers.shown(feature) + " are not supported");
+        }
+      }
+    }
+
+    private Elements.Head head(
+        long id, Osmformat.Info info, List<Integer> keys, List<Integer> values) {
+      Map<String, String> tags = new HashMap<>();
+      for (int i = 0; i < keys.size(); i++) {
+        tags.put(getStringById(keys.get(i)), getStringById(values.get(i)));
+      }
+      return new Elements.Head(
+          id, Math.max(0, info.getVersion()), info.hasVisible() && !info.getVisible(), tags);
+    }
+
+    @Override
+    protected void parseWays(List<Osmformat.Way> block) {
+      for (Osmformat.Way way : block) {
+        Elements.Head head = head(way.getId(), way.getInfo(), way.getKeysList(), way.getValsList());
+        long[] nodes = new long[way.getRefsCount()];
+        long longitude = 0;
+        long latitude = 0;
+        for (int i = 0; i < nodes.length; i++) {
+          nodes[i] = way.getRefs(i) + (i == 0 ? 0 : nodes[i - 1]);
+          if (way.getLonCount() > 0) {
+            longitude += way.getLon(i);
+            latitude += way.getLat(i);
+            out.positionOnWay(head, nodes[i], parseLon(longitude), parseLat(latitude));
+          }
+        }
+        out.way(head, nodes);
+      }
+    }
+
+    /** The tags of all the nodes share one list, in which a 0 ends each node's. */
+    @Override
+    protected void parseDense(Osmformat.DenseNodes nodes) {
+      Osmformat.DenseInfo info = nodes.getDenseinfo();
+      long id = 0;
+      long longitude = 0;
+      long latitude = 0;
+      int at = 0;
+      for (int i = 0; i < nodes.getIdCount(); i++, at++) {
+        id += nodes.getId(i);
+        longitude += nodes.getLon(i);
+        latitude += nodes.getLat(i);
+        int firstTag = at;
+        while (at < nodes.getKeysValsCount() && nodes.getKeysVals(at) != 0) {
+          at += 2;
+        }
+        if (out.wants(id)) {
+          Map<String, String> tags = new HashMap<>();
+          for (int tag = firstTag; tag < at; tag += 2) {
+            tags.put(
+                getStringById(nodes.getKeysVals(tag)), getStringById(nodes.getKeysVals(tag + 1)));
+          }
+          int version = i < info.getVersionCount() ? Math.max(0, info.getVersion(i)) : 0;
+          boolean deleted = i < info.getVisibleCount() && !info.getVisible(i);
+          out.node(
+              new Elements.Head(id, version, deleted, tags),
+              parseLon(longitude),
+              parseLat(latitude));
+        }
+      }
+    }
+
+    @Override
+    protected void parseNodes(List<Osmformat.Node> nodes) {
+      for (Osmformat.Node node : nodes) {
+        if (out.wants(node.getId())) {
+          out.node(
+              head(node.getId(), node.getInfo(), node.getKeysList(), node.getValsList()),
+              parseLon(node.getLon()),
+              parseLat(node.getLat()));
+        }
+      }
+    }
+
+    @Override
+    protected void parseRelations(List<Osmformat.Relation> relations) {
+      for (Osmformat.Relation relation : relations) {
+        List<Elements.Member> members = new ArrayList<>();
+        long id = 0;
+        for (int i = 0; i < relation.getMemidsCount(); i++) {
+          id += relation.getMemids(i);
+          String type = relation.getTypes(i).name().toLowerCase(Locale.ROOT);
+          members.add(new Elements.Member(type, id, getStringById(relation.getRolesSid(i))));
+        }
+        out.relation(
+            head(
+                relation.getId(),
+                relation.getInfo(),
+                relation.getKeysList(),
+                relation.getValsList()),
+            members);
+      }
+    }
+
+    @Override
+    public void complete() {}
+  }
+}

@@ -1,0 +1,63 @@
+package meridian.osm;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import meridian.graph.Numbers;
+
+/**
+ * A turn restriction that binds a car, as its relation gives it.
+ *
+ * @param kind such as no_left_turn or only_straight_on
+ */
+record Restriction(String kind, long[] from, long[] viaNodes, long[] viaWays, long[] to) {
+  private static final List<String> KEYS =
+      List.of(
+          "restriction:motorcar",
+          "restriction:motor_vehicle",
+          "restriction:vehicle",
+          "restriction");
+  private static final Set<String> CARS = Set.of("motorcar", "motor_vehicle", "vehicle", "car");
+
+  /** Empty if the relation is for other vehicles, or only for some times. */
+  static Optional<Restriction> of(
+      Elements.Head head, List<Elements.Member> members, Report report) {
+    Map<String, String> tags = head.tags();
+    String kind = KEYS.stream().filter(tags::containsKey).map(tags::get).findFirst().orElse("none");
+    boolean exempt =
+        Arrays.stream(tags.getOrDefault("except", "").split("[;,]", -1))
+            .anyMatch(mode -> CARS.contains(mode.strip()));
+    if (exempt
+        || !KEYS.contains(tags.getOrDefault("type", ""))
+        || kind.equals("none")
+        || kind.endsWith("_on_red")) {
+      return Optional.empty();
+    }
+    if (!kind.startsWith("no_") && !kind.startsWith("only_")) {
+      report.leftOut(
+          "turn restrictions of an unknown kind",
+          "relation %d (%s)".formatted(head.id(), Numbers.shown(kind)));
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Restriction(
+            kind,
+            ids(members, "way", "from"),
+            ids(members, "node", "via"),
+            ids(members, "way", "via"),
+            ids(members, "way", "to")));
+  }
+
+  private static long[] ids(List<Elements.Member> members, String type, String role) {
+    return members.stream()
+        .filter(member -> member.type().equals(type) && member.role().equals(role))
+        .mapToLong(Elements.Member::id)
+        .toArray();
+  }
+
+  boolean isOnly() {
+    return kind.startsWith("only_");
+  }
+}

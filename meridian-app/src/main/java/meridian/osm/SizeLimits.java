@@ -1,0 +1,69 @@
+package meridian.osm;
+
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Whether a large family car fits. A limit that is no number, such as "default", admits it. */
+final class SizeLimits {
+  static final double WIDTH_METRES = 1.9;
+
+  /** In metres or tonnes. */
+  private record Size(String key, double car) {}
+
+  private static final List<Size> SIZES =
+      List.of(
+          new Size("maxwidth", WIDTH_METRES),
+          new Size("maxwidth:physical", WIDTH_METRES),
+          new Size("maxheight", 2),
+          new Size("maxheight:physical", 2),
+          new Size("maxlength", 4.8),
+          new Size("maxweight", 2),
+          new Size("maxweightrating", 2.5),
+          new Size("maxaxleload", 1.1));
+
+  private static final Pattern FEET = Pattern.compile("(\\d+) ?' ?(?:(\\d+(?:\\.\\d+)?) ?\")?");
+  private static final Pattern AMOUNT = Pattern.compile("(\\d+(?:[.,]\\d+)?) ?([a-z]*)");
+  private static final Map<String, Double> UNITS =
+      Map.of(
+          "", 1.0, "m", 1.0, "cm", 0.01, "ft", 0.3048, "t", 1.0, "kg", 0.001, "lbs", 0.0004536,
+          "st", 0.9072, "lt", 1.016);
+
+  private SizeLimits() {}
+
+  static Verdict judge(Map<String, String> tags, String direction) {
+    Verdict verdict = Verdict.OPEN;
+    for (Size size : SIZES) {
+      String directed = size.key() + ":" + direction;
+      verdict =
+          verdict.and(judge(tags, tags.containsKey(directed) ? directed : size.key(), size.car()));
+    }
+    return verdict;
+  }
+
+  static Verdict judge(Map<String, String> tags, String key, double car) {
+    String limits = tags.get(key);
+    for (String limit : limits == null ? new String[0] : limits.split(";", -1)) {
+      double amount = amount(limit.strip());
+      if (amount > 0 && amount < car) {
+        return Verdict.closed("that a car is too large or heavy for", tags, key);
+      }
+    }
+    return Verdict.OPEN;
+  }
+
+  /** In metres or tonnes; 0 if it is unreadable. */
+  private static double amount(String text) {
+    Matcher feet = FEET.matcher(text);
+    if (feet.matches()) {
+      double inches = feet.group(2) == null ? 0 : Double.parseDouble(feet.group(2));
+      return (Double.parseDouble(feet.group(1)) * 12 + inches) * 0.0254;
+    }
+    Matcher amount = AMOUNT.matcher(text);
+    return amount.matches()
+        ? Double.parseDouble(amount.group(1).replace(',', '.'))
+            * UNITS.getOrDefault(amount.group(2), 0.0)
+        : 0;
+  }
+}
