@@ -124,7 +124,7 @@ final class NodeCommand implements Callable<Integer> {
     RunningNode node = RunningNode.start(settings(credentials), memory, Programs::load, log);
     if (service != null) {
       service.useMapOf(node::map);
-      var _ = node.serving().thenRun(service::nodeServes);
+      service.useStatusOf(node::status);
     }
     // The process ends without closing the node, as in a crash: nothing acknowledged is at risk.
     Runtime.getRuntime().addShutdownHook(new Thread(() -> onShutdown(node, log)));

@@ -142,6 +142,9 @@ public final class Agent implements Owner {
     replicas.beat();
     meter.beat(map().term());
     joinIfNeeded();
+    if (saved.control().replicas().size() == 1) {
+      parts.storage().syncMark();
+    }
     if (saved.version() < map().version() && ++beatsUnsaved >= BEATS_PER_SAVE) {
       save();
     }
@@ -289,6 +292,8 @@ public final class Agent implements Owner {
       problems.add("it has lost its map, and waits for another from a node that --join names");
     } else if (!joinProblem.isEmpty()) {
       problems.add(joinProblem);
+    } else {
+      feed.problem().ifPresent(problems::add);
     }
     return new NodeStatus(
         map().cluster(),

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -28,6 +29,9 @@ import java.util.function.Supplier;
  */
 final class MapFeed {
   private static final int ASKED_AT_ONCE = 8;
+
+  /** Longer than it takes to try the parent, the control group and any other node in turn. */
+  private static final int MOST_BEATS_WITHOUT_WORD = 12;
 
   private record Child(Caller caller, long have) {}
 
@@ -43,6 +47,7 @@ final class MapFeed {
   private final List<Child> waiting = new ArrayList<>();
   private int parent;
   private boolean inTouch;
+  private int beatsWithoutWord;
   private boolean closed;
 
   /**
@@ -214,6 +219,7 @@ final class MapFeed {
       }
       return;
     }
+    beatsWithoutWord = 0;
     boolean news = history.learn(reply);
     if (news) {
       findPlace();
@@ -237,7 +243,16 @@ final class MapFeed {
     }
   }
 
+  /** Why the node's map may be far behind, if so. */
+  Optional<String> problem() {
+    return inTouch && beatsWithoutWord <= MOST_BEATS_WITHOUT_WORD
+        ? Optional.empty()
+        : Optional.of(
+            "it has had no news of the cluster " + (inTouch ? "lately" : "since it started"));
+  }
+
   void beat() {
+    beatsWithoutWord++;
     answerChildren();
     List<Integer> silent = silence.beat(config.tuning().silentBeats(history.map()));
     if (!silent.isEmpty()) {

@@ -65,12 +65,17 @@ final class Blobs {
   }
 
   static Optional<byte[]> read(Disk disk, String name) {
-    try (Disk.File file = disk.open(fileName(name))) {
-      if (!Frames.salt(fileName(name), file).equals(OptionalLong.of(salt(name)))) {
+    return readFile(disk, fileName(name), salt(name));
+  }
+
+  /** The payload of a file of one frame, unless it is damaged. */
+  static Optional<byte[]> readFile(Disk disk, String fileName, long salt) {
+    try (Disk.File file = disk.open(fileName)) {
+      if (!Frames.salt(fileName, file).equals(OptionalLong.of(salt))) {
         return Optional.empty();
       }
       return Optional.ofNullable(
-          new FrameReader(file, salt(name), Frames.PROLOGUE_BYTES, file.size(), 0).next());
+          new FrameReader(file, salt, Frames.PROLOGUE_BYTES, file.size(), 0).next());
     }
   }
 

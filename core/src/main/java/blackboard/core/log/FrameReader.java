@@ -5,6 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a run of {@link Frames} from a file, and stops at the first that is not whole. */
 final class FrameReader {
+  private static final int SEARCH_BYTES = 64 << 10;
+
   private final Disk.File file;
   private final long salt;
   private final long endOffset;
@@ -46,6 +48,22 @@ final class FrameReader {
     }
     offset = payloadOffset + length;
     return payload;
+  }
+
+  /** Whether a whole frame lies anywhere after the one at which reading has stopped. */
+  boolean hasFrameFurtherOn() {
+    ByteBuffer window = ByteBuffer.allocate(SEARCH_BYTES + Frames.HEAD_BYTES);
+    for (long from = offset + 1; from < endOffset; from += SEARCH_BYTES) {
+      file.read(from, window.clear());
+      for (int at = 0; at + Frames.HEAD_BYTES <= window.position(); at++) {
+        int seal = Frames.seal(salt, from + at, window.getInt(at), window.getInt(at + 4));
+        if (window.getInt(at + 8) == seal
+            && new FrameReader(file, salt, from + at, endOffset, 0).next() != null) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private boolean fill(long from, ByteBuffer into) {

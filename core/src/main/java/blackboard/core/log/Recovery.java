@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Whatever has happened to the files, each group comes back as a prefix of a log that it once
  * had. The folder is trusted only if nothing that a group needs is missing, and the log reaches the
- * witness. Nothing past the witness was acknowledged, so a torn tail there does no harm.
+ * witness. Nothing past the witness was acknowledged, so a torn tail there does no harm. Where
+ * there is no witness, the {@link SyncedMark} tells such a tail from damage.
  */
 public final class Recovery {
   private static final int READ_AHEAD_BYTES = 64 << 10;
@@ -47,6 +48,12 @@ public final class Recovery {
   private Mark end = Mark.START;
   private boolean witnessed;
 
+  /** The position after the last good frame. */
+  private long endPosition;
+
+  /** Why the log last had a gap between two segments, as the end of a sentence. */
+  private String gap = "";
+
   /** Reads and checks the whole folder, blocking meanwhile. It changes nothing. */
   public Recovery(Disk disk) {
     this.disk = disk;
@@ -55,7 +62,37 @@ public final class Recovery {
     for (String name : names) {
       Segment.numberIn(name).ifPresent(number -> scan(name, number));
     }
+    checkEnd();
     groups.values().forEach(this::checkWhole);
+  }
+
+  private void checkEnd() {
+    Optional<Long> synced =
+        names.contains(SyncedMark.NAME) ? SyncedMark.read(disk) : Optional.empty();
+    if (synced.filter(position -> position > endPosition).isPresent()) {
+      damage.add(describeGapBefore(Segment.numberAt(synced.get())));
+    } else if (synced.isEmpty() && !witnessed && goesOnAfterItsEnd()) {
+      // This may be a torn tail, but nothing shows that it is one.
+      damage.add(describeGapBefore(Segment.numberAt(endPosition)));
+    }
+  }
+
+  private boolean goesOnAfterItsEnd() {
+    if (endPosition == 0) {
+      return false;
+    }
+    try (Disk.File file = disk.open(new Segment(Segment.numberAt(endPosition), 0).name())) {
+      return new FrameReader(file, end.salt(), end.offset(), file.size(), 0).hasFrameFurtherOn();
+    }
+  }
+
+  /** Names the fault, given a segment that the good part of the log fails to get through. */
+  private String describeGapBefore(long segment) {
+    String name = new Segment(segment, 0).name();
+    if (segment == Segment.numberAt(endPosition)) {
+      return name + " is damaged or cut short at byte " + end.offset();
+    }
+    return name + (names.contains(name) ? " is damaged at its start" : " is missing");
   }
 
   /** What the folder is known to have lost, as against what it merely may have. */
@@ -74,6 +111,10 @@ public final class Recovery {
 
   /** Makes what was found the state to go on from. */
   void accept() {
+    if (!damage.isEmpty()) {
+      // It may be ahead of the log that now goes on.
+      disk.delete(SyncedMark.NAME);
+    }
     disk.syncNames();
     // The groups may acknowledge any entry found here, so the witness must cover them all.
     disk.writeWitness(doubt().isEmpty() ? end.toWitness() : Frames.NO_BYTES);
@@ -103,7 +144,7 @@ public final class Recovery {
     return groups.values();
   }
 
-  Optional<Identity> identity() {
+  public Optional<Identity> identity() {
     return identity;
   }
 
@@ -157,6 +198,7 @@ public final class Recovery {
       }
       segments.put(segment, offset);
       end = new Mark(segment.salt(), offset);
+      endPosition = segment.position(offset);
       witnessed |=
           witness.filter(w -> w.salt() == end.salt() && w.offset() <= end.offset()).isPresent();
       // A killed process leaves writes that can be read but that a power cut would still lose.
@@ -167,6 +209,7 @@ public final class Recovery {
   private void open(LogRecord.Opening opening) {
     if (!opening.previous().equals(end)) {
       // The entries so far may have been replaced in the part that is missing.
+      gap = endPosition == 0 ? "" : ", as " + describeGapBefore(opening.segment() - 1);
       groups.clear();
       segments.clear();
       witnessed = false;
@@ -248,8 +291,8 @@ public final class Recovery {
     for (long index = entries.first(); index <= entries.last(); index++) {
       if (entries.position(index) == EntryIndex.MISSING) {
         damage.add(
-            "the log has lost entry %d of partition %d of space %d"
-                .formatted(index, replica.group().partition(), replica.group().space()));
+            "the log has lost entry %d of partition %d of space %d%s"
+                .formatted(index, replica.group().partition(), replica.group().space(), gap));
         entries.endAt(index - 1);
       }
     }

@@ -101,6 +101,10 @@ final class SharedLog {
     return position < durablePosition;
   }
 
+  long durablePosition() {
+    return durablePosition;
+  }
+
   long unsyncedBytes() {
     return unsyncedBytes;
   }

@@ -66,6 +66,8 @@ public final class Storage implements AutoCloseable {
 
   private long nextFreeSpaceNanos;
   private boolean measuring;
+  private boolean syncingMark;
+  private long markedPosition;
   private long nextCheckpointNanos;
   private volatile Optional<String> full = Optional.empty();
 
@@ -180,6 +182,18 @@ public final class Storage implements AutoCloseable {
   /** Runs a job once every change so far is durable and witnessed. Jobs run in order. */
   public void sync(Runnable then) {
     log.sync(then);
+  }
+
+  /**
+   * Has the {@link SyncedMark} outlast a power cut. That costs a sync, so it is for a node that no
+   * peer could repair.
+   */
+  public void syncMark() {
+    if (!syncingMark && markedPosition != log.durablePosition()) {
+      syncingMark = true;
+      markedPosition = log.durablePosition();
+      chores.run(() -> SyncedMark.sync(disk), _ -> syncingMark = false);
+    }
   }
 
   public long unsyncedBytes() {

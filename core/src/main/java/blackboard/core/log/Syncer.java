@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The side of the log that waits for the disk. It checksums and writes every batch that is queued,
- * syncs once for all of them, and then moves the witness.
+ * syncs once for all of them, and then moves the witness and the {@link SyncedMark}.
  *
  * <p>A segment is synced before the next is begun, so a power cut leaves a prefix of the log.
  */
@@ -33,6 +33,7 @@ final class Syncer {
   }
 
   private final Disk disk;
+  private final SyncedMark mark;
   private final int segmentBytes;
   private final ByteBuffer scratch;
   private final Queue<Batch> queue = new ConcurrentLinkedQueue<>();
@@ -49,6 +50,7 @@ final class Syncer {
 
   Syncer(Disk disk, int segmentBytes) {
     this.disk = disk;
+    this.mark = new SyncedMark(disk);
     this.segmentBytes = segmentBytes;
     this.scratch = ByteBuffer.allocate(Math.clamp(segmentBytes / 64, 256, 256 << 10));
   }
@@ -88,6 +90,7 @@ final class Syncer {
 
   synchronized void close() {
     stopped = true;
+    mark.close();
     if (file != null) {
       file.close();
     }
@@ -162,5 +165,6 @@ final class Syncer {
     }
     disk.writeWitness(new Mark(segment.salt(), writtenOffset).toWitness());
     durablePosition = segment.position(writtenOffset);
+    mark.write(durablePosition);
   }
 }

@@ -29,7 +29,7 @@ record StatusReport(
   private static final int PROBLEMS_SHOWN = 20;
 
   /**
-   * One node.
+   * One node. Its figures are null unless it has answered.
    *
    * @param state "up"; "unreachable" if its process runs here and does not answer; else "down"
    * @param busyCores what its process has lately used
@@ -46,15 +46,33 @@ record StatusReport(
       @Nullable String host,
       @Nullable String zone,
       boolean draining,
-      long replicas,
-      long leaders,
-      double busyCores,
-      long backlog,
-      long sizeBytes,
-      long capacityBytes) {}
+      @Nullable Long replicas,
+      @Nullable Long leaders,
+      @Nullable Double busyCores,
+      @Nullable Long backlog,
+      @Nullable Long sizeBytes,
+      @Nullable Long capacityBytes) {}
 
+  /**
+   * One space.
+   *
+   * @param failedTasks null unless every partition has a leader to count them
+   */
   record SpaceLine(
-      String name, int revision, int partitions, long healthyPartitions, long failedTasks) {}
+      String name,
+      int revision,
+      int partitions,
+      long healthyPartitions,
+      @Nullable Long failedTasks) {
+    String failures() {
+      if (failedTasks == null) {
+        return "; failed tasks: unknown";
+      }
+      return failedTasks == 0
+          ? ""
+          : "; failed tasks: " + failedTasks + ", which 'blackboard parked' lists";
+    }
+  }
 
   static StatusReport of(Optional<Health> health, Optional<LocalCluster> local) {
     TreeSet<Integer> localIds = new TreeSet<>(local.map(LocalCluster::nodes).orElse(List.of()));
@@ -87,7 +105,10 @@ record StatusReport(
   }
 
   /** A deposed leader may not know it yet, so each partition is counted once. */
-  private static long failedTasks(Health health, int space) {
+  private static @Nullable Long failedTasks(Health health, int space) {
+    if (health.groups().stream().anyMatch(g -> g.group().space() == space && g.leader() == 0)) {
+      return null;
+    }
     return health.nodes().values().stream()
         .flatMap(node -> node.replicas().stream())
         .filter(replica -> replica.group().space() == space)
@@ -102,10 +123,8 @@ record StatusReport(
     Optional<Member.Profile> profile = member.map(Member::profile);
     Optional<NodeStatus> status = health.map(each -> each.nodes().get(id));
     Optional<Long> pid = local.flatMap(each -> each.pid(id).stream().boxed().findFirst());
-    List<NodeStatus.Replica> partitions =
-        status.map(NodeStatus::replicas).orElse(List.of()).stream()
-            .filter(replica -> replica.group().space() != 0)
-            .toList();
+    Optional<List<NodeStatus.Replica>> partitions =
+        status.map(each -> each.replicas().stream().filter(it -> it.group().space() != 0).toList());
     return new NodeLine(
         id,
         pid.orElse(null),
@@ -120,12 +139,20 @@ record StatusReport(
         profile.map(Member.Profile::host).orElse(null),
         profile.map(Member.Profile::zone).filter(zone -> !zone.isEmpty()).orElse(null),
         member.map(Member::draining).orElse(false),
-        partitions.size(),
-        partitions.stream().filter(replica -> !replica.current().isEmpty()).count(),
-        status.map(each -> each.load().work() / 1000.0).orElse(0.0),
-        status.map(each -> each.load().backlog()).orElse(0L),
-        partitions.stream().mapToLong(NodeStatus.Replica::sizeBytes).sum(),
-        status.map(each -> each.load().holdings().capacityBytes()).orElse(0L));
+        partitions.map(all -> (long) all.size()).orElse(null),
+        partitions
+            .map(all -> all.stream().filter(it -> !it.current().isEmpty()).count())
+            .orElse(null),
+        status.map(each -> each.load().work() / 1000.0).orElse(null),
+        status.map(each -> each.load().backlog()).orElse(null),
+        partitions
+            .map(all -> all.stream().mapToLong(NodeStatus.Replica::sizeBytes).sum())
+            .orElse(null),
+        status.map(each -> each.load().holdings().capacityBytes()).orElse(null));
+  }
+
+  private static String megabytes(@Nullable Long bytes) {
+    return bytes == null ? "-" : Long.toString(bytes >> 20);
   }
 
   void print(PrintWriter out) {
@@ -149,11 +176,11 @@ record StatusReport(
           node.draining() && node.state().equals("up") ? "draining" : node.state(),
           node.address(),
           Objects.toString(node.pid(), "-"),
-          node.replicas(),
-          node.leaders(),
-          "%.1f".formatted(node.busyCores()),
-          node.sizeBytes() >> 20,
-          node.capacityBytes() >> 20,
+          Objects.toString(node.replicas(), "-"),
+          Objects.toString(node.leaders(), "-"),
+          node.busyCores() == null ? "-" : "%.1f".formatted(node.busyCores()),
+          megabytes(node.sizeBytes()),
+          megabytes(node.capacityBytes()),
           Objects.toString(node.http(), "-"));
     }
     out.println();
@@ -164,9 +191,7 @@ record StatusReport(
           space.revision(),
           space.healthyPartitions(),
           space.partitions(),
-          space.failedTasks() == 0
-              ? ""
-              : "; failed tasks: " + space.failedTasks() + ", which 'blackboard parked' lists");
+          space.failures());
     }
     problems.stream().limit(PROBLEMS_SHOWN).forEach(out::println);
     if (problems.size() > PROBLEMS_SHOWN) {

@@ -2,6 +2,7 @@ package blackboard.node.http;
 
 import static blackboard.node.data.Documents.object;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toSet;
 
 import blackboard.client.Client;
 import blackboard.node.data.SpaceFigures;
@@ -20,10 +21,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
@@ -43,18 +45,22 @@ final class Monitoring {
           0,
           0,
           new NodeLoad(0, 0, 0, 0, List.of(), new NodeLoad.Holdings(0, false, false, List.of())),
-          List.of("it is reading its data folder, or waiting to join; its log says for what"),
+          List.of(
+              "it is reading its data folder, asking whether it is still a member, or waiting to join"),
           List.of());
 
   private final Client client;
-  private final String nodeAddress;
-  private final BooleanSupplier nodeServes;
+  private final Supplier<CompletableFuture<Optional<NodeStatus>>> own;
   private final Executor workers;
 
-  Monitoring(Client client, String nodeAddress, BooleanSupplier nodeServes, Executor workers) {
-    this.nodeServes = nodeServes;
+  /** Asked only until it is true: a busy follower is often a little behind, and none the worse. */
+  private volatile boolean hasCaughtUp;
+
+  /** The node's own status comes from within the process, so no connection's state colours it. */
+  Monitoring(
+      Client client, Supplier<CompletableFuture<Optional<NodeStatus>>> own, Executor workers) {
     this.client = client;
-    this.nodeAddress = nodeAddress;
+    this.own = own;
     this.workers = workers;
   }
 
@@ -66,25 +72,61 @@ final class Monitoring {
   /** Whether the node has caught up, so that the next one can be restarted. */
   CompletableFuture<Response> readiness(Call call) {
     return ownStatus()
-        .thenApply(status -> {
-          long behind =
+        .thenCompose(status -> {
+          requireReady(
+              status.problems(),
               status.replicas().stream()
                   .filter(replica -> !replica.sure() || !replica.ready() || replica.leader() == 0)
-                  .count();
-          List<String> problems = new ArrayList<>(status.problems());
-          if (behind > 0)
-            problems.add(behind + " of its replicas are catching up or have no leader");
-          if (!problems.isEmpty())
-            throw new HttpError(503, "not_ready", String.join("; ", problems));
-          return Response.json(object("node", status.node()));
+                  .count());
+          return countBehind(status)
+              .thenApply(behind -> {
+                requireReady(List.of(), behind);
+                hasCaughtUp = true;
+                return Response.json(object("node", status.node()));
+              });
+        });
+  }
+
+  private static void requireReady(List<String> known, long behind) {
+    List<String> problems = new ArrayList<>(known);
+    if (behind > 0) problems.add(behind + " of its replicas are catching up or have no leader");
+    if (!problems.isEmpty()) throw new HttpError(503, "not_ready", String.join("; ", problems));
+  }
+
+  /** A follower cannot tell how much it has missed, so its leaders are asked. */
+  private CompletableFuture<Long> countBehind(NodeStatus status) {
+    if (hasCaughtUp) return completedFuture(0L);
+    return client
+        .map()
+        .thenCompose(map ->
+            all(
+                status.replicas().stream()
+                    .map(NodeStatus.Replica::leader)
+                    .distinct()
+                    .flatMap(leader -> map.member(leader).stream())
+                    .map(leader -> status(client, leader.address()))
+                    .toList()))
+        .thenApply(leaders -> {
+          Set<Group> current =
+              leaders.stream()
+                  .flatMap(Optional::stream)
+                  .flatMap(leader -> leader.replicas().stream())
+                  .filter(replica -> replica.current().contains(status.node()))
+                  .map(NodeStatus.Replica::group)
+                  .collect(toSet());
+          return status.replicas().stream().filter(it -> !current.contains(it.group())).count();
         });
   }
 
   private CompletableFuture<NodeStatus> ownStatus() {
-    if (!nodeServes.getAsBoolean()) return completedFuture(STARTING);
-    return status(client, nodeAddress)
-        .thenApply(
-            status -> status.orElseThrow(() -> HttpError.unavailable("the node does not answer")));
+    return own.get()
+        .orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+        .handleAsync(
+            (status, failure) -> {
+              if (failure != null) throw HttpError.unavailable("the node does not answer");
+              return status.orElse(STARTING);
+            },
+            workers);
   }
 
   static CompletableFuture<Optional<NodeStatus>> status(Client client, String address) {

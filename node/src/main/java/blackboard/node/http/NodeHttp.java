@@ -16,6 +16,7 @@ import blackboard.web.Routes;
 import blackboard.web.Takes;
 import blackboard.web.WebServer;
 import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.NodeStatus;
 import blackboard.wire.memory.Account;
 import java.io.IOException;
 import java.time.Duration;
@@ -57,7 +58,8 @@ public final class NodeHttp implements AutoCloseable {
   private final Blackboard cluster;
   private final OpenSpaces spaces;
   private final WebServer server;
-  private volatile boolean nodeServes;
+  private volatile Supplier<CompletableFuture<Optional<NodeStatus>>> status =
+      () -> CompletableFuture.completedFuture(Optional.empty());
 
   private NodeHttp(
       Address listen, String node, Optional<Credentials> credentials, Capacity capacity)
@@ -77,7 +79,7 @@ public final class NodeHttp implements AutoCloseable {
           WebServer.start(
               new WebServer.Options(
                   listen.host(), listen.port(), threads, MAX_BODY_BYTES, security),
-              routes(node),
+              routes(),
               capacity);
     } catch (IOException e) {
       cluster.close();
@@ -102,8 +104,8 @@ public final class NodeHttp implements AutoCloseable {
         threads, Thread.ofPlatform().name(name + "-", 0).daemon().factory());
   }
 
-  private Routes routes(String node) {
-    var monitoring = new Monitoring(cluster.client(), node, () -> nodeServes, workers);
+  private Routes routes() {
+    var monitoring = new Monitoring(cluster.client(), () -> status.get(), workers);
     var survey = new Survey(cluster.client(), workers);
     var admin = new SpaceAdmin(cluster, mayBlock);
     return new Routes()
@@ -203,8 +205,8 @@ public final class NodeHttp implements AutoCloseable {
   }
 
   /** Until this is called, the node is reported as alive but not ready. */
-  public void nodeServes() {
-    nodeServes = true;
+  public void useStatusOf(Supplier<CompletableFuture<Optional<NodeStatus>>> node) {
+    status = node;
   }
 
   public String url() {

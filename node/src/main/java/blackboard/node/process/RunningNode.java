@@ -12,6 +12,7 @@ import blackboard.net.Fatal;
 import blackboard.net.Listener;
 import blackboard.net.NioNetwork;
 import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.NodeStatus;
 import blackboard.wire.memory.Account;
 import blackboard.wire.program.Layout;
 import blackboard.wire.program.Schema;
@@ -162,6 +163,14 @@ public final class RunningNode implements AutoCloseable {
     return Optional.ofNullable(node).flatMap(Node::map);
   }
 
+  /** What it sees, or nothing while it reads its data folder or waits to join. */
+  public CompletableFuture<Optional<NodeStatus>> status() {
+    Node started = node;
+    return started == null
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : CompletableFuture.supplyAsync(started::status, network);
+  }
+
   /** Stops every thread and frees the data folder. All that was acknowledged is on disk already. */
   @Override
   public synchronized void close() throws IOException {
@@ -228,7 +237,11 @@ public final class RunningNode implements AutoCloseable {
   /** With peers, a damaged folder is repaired. With none, going on would hide the loss. */
   private Recovery recover() {
     Recovery found = new Recovery(disk);
-    if (found.loss().isPresent() && !settings.acceptLoss() && SavedMap.showsLoneNode(found)) {
+    Address own = settings.advertise().orElse(settings.listen());
+    boolean hasSeeds = !settings.join().stream().allMatch(own::equals);
+    if (found.loss().isPresent()
+        && !settings.acceptLoss()
+        && SavedMap.showsLoneNode(found, hasSeeds)) {
       throw new StoppedException(
           settings.data()
               + " has lost data, and there is no other node to repair it from: "
