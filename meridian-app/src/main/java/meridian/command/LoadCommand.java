@@ -33,8 +33,17 @@ public final class LoadCommand implements Runnable {
   @Option(names = "--partitions", paramLabel = "N", description = "Default: to suit the cluster.")
   private @Nullable Integer partitions;
 
-  @Option(names = "--replace", description = "Drop the graph that is loaded, with its traffic.")
+  @Option(
+      names = "--replace",
+      description =
+          "Build beside the loaded graph, carry its traffic and origins over, and switch.")
   private boolean replace;
+
+  @Option(
+      names = "--leftovers",
+      paramLabel = "FILE.csv",
+      description = "Where to list all the traffic that does not fit the new graph.")
+  private @Nullable Path leftoversFile;
 
   @Override
   public void run() {
@@ -48,7 +57,10 @@ public final class LoadCommand implements Runnable {
       Graph graph = graphs.read(file, progress);
       List<Origin> origins = originsFile == null ? List.of() : OriginsCsv.read(originsFile, graph);
       OriginsCsv.warnings(origins).forEach(progress);
-      new Loader(connected, cluster.space, deployment, progress).load(graph, origins, replace);
+      try (var leftovers = new LeftoverReport(leftoversFile)) {
+        new Loader(connected, cluster.space, deployment, progress)
+            .load(graph, origins, replace, leftovers);
+      }
       System.out.printf(
           "Loaded %,d vertices, %,d edges and %,d origins in %.1f s%n",
           graph.vertexCount(), graph.edgeCount(), origins.size(), progress.seconds());

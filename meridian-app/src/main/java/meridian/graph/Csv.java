@@ -1,7 +1,5 @@
 package meridian.graph;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
@@ -10,8 +8,10 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -26,23 +26,44 @@ final class Csv {
 
   private static final int SNIFFED_BYTES = 4096;
 
+  private final List<List<String>> spellings;
   private final List<String> columns;
   private final boolean extrasAllowed;
+  private final Consumer<String> ignored;
   private int[] places;
   private int width;
   private boolean headed;
+  private boolean extras;
   private long rowsRead;
 
-  private Csv(List<String> columns, boolean extrasAllowed) {
-    this.columns = columns;
+  /**
+   * A reader for one table.
+   *
+   * @param spellings the names that each column may have, the usual one first
+   * @param ignored told of each other name in the header
+   */
+  Csv(List<List<String>> spellings, boolean extrasAllowed, Consumer<String> ignored) {
+    this.spellings = spellings;
+    this.columns = spellings.stream().map(List::getFirst).toList();
     this.extrasAllowed = extrasAllowed;
+    this.ignored = ignored;
     places = IntStream.range(0, columns.size()).toArray();
     width = columns.size();
   }
 
   static void read(
       InputStream bytes, String source, List<String> columns, boolean extrasAllowed, Rows rows) {
-    var table = new Csv(columns, extrasAllowed);
+    new Csv(columns.stream().map(List::of).toList(), extrasAllowed, _ -> {})
+        .read(bytes, source, rows);
+  }
+
+  /** Whether the row being handed over has further columns, with no header to say what they are. */
+  boolean hasUnnamedExtras() {
+    return extras && !headed;
+  }
+
+  /** Hands over each row as soon as its line has come. */
+  void read(InputStream bytes, String source, Rows rows) {
     var in = new BufferedInputStream(bytes);
     try (CsvReader<CsvRecord> reader =
         CsvReader.builder()
@@ -54,11 +75,11 @@ final class Csv {
             .ofCsvRecord(in)) {
       for (CsvRecord record : reader) {
         try {
-          table.accept(record, rows);
+          accept(record, rows);
         } catch (BadInputException e) {
           String hint =
-              table.rowsRead > 0
-                      || table.headed
+              rowsRead > 0
+                      || headed
                       || record.getFields().stream().anyMatch(f -> f.strip().matches("\\d+"))
                   ? ""
                   : "; only the header " + String.join(",", columns) + " may come before the rows";
@@ -74,12 +95,22 @@ final class Csv {
     }
   }
 
-  /** Whichever of comma, semicolon and tab comes first. */
+  /**
+   * Whichever of comma, semicolon and tab comes first. It reads no further, as a feed may pause.
+   */
   private static char separator(InputStream in) throws IOException {
     in.mark(SNIFFED_BYTES);
-    String start = new String(in.readNBytes(SNIFFED_BYTES), UTF_8);
+    char found = ',';
+    boolean begun = false;
+    for (int i = 0, next; i < SNIFFED_BYTES && (next = in.read()) >= 0; i++) {
+      begun |= !Character.isWhitespace(next);
+      if (begun && ",;\t".indexOf(next) >= 0) {
+        found = (char) next;
+        break;
+      }
+    }
     in.reset();
-    return (char) start.strip().chars().filter(c -> ",;\t".indexOf(c) >= 0).findFirst().orElse(',');
+    return found;
   }
 
   private void accept(CsvRecord record, Rows rows) {
@@ -92,7 +123,8 @@ final class Csv {
     if (used == 0 || (!headed && rowsRead == 0 && takeHeader(fields))) {
       return;
     }
-    if (used > width && !extrasAllowed) {
+    extras = used > width;
+    if (extras && !extrasAllowed) {
       throw new BadInputException(
           "expected %d columns (%s), but found %d"
               .formatted(width, String.join(",", columns), used));
@@ -113,7 +145,8 @@ final class Csv {
   private boolean takeHeader(List<String> fields) {
     List<String> names =
         fields.stream().map(name -> name.toLowerCase(Locale.ROOT).replace(' ', '_')).toList();
-    long known = columns.stream().filter(names::contains).count();
+    int[] found = spellings.stream().mapToInt(column -> place(column, names)).toArray();
+    long known = Arrays.stream(found).filter(place -> place >= 0).count();
     if (known < 2) {
       return false;
     }
@@ -121,8 +154,17 @@ final class Csv {
     if (known < columns.size()) {
       throw new BadInputException("the header must name the columns " + String.join(",", columns));
     }
-    places = columns.stream().mapToInt(names::indexOf).toArray();
+    places = found;
     width = names.size();
+    IntStream.range(0, width)
+        .filter(i -> !names.get(i).isEmpty() && Arrays.stream(found).noneMatch(place -> place == i))
+        .mapToObj(names::get)
+        .forEach(ignored);
     return true;
+  }
+
+  /** Where the most usual of a column's names is in a header, or -1. */
+  private static int place(List<String> column, List<String> names) {
+    return column.stream().mapToInt(names::indexOf).filter(i -> i >= 0).findFirst().orElse(-1);
   }
 }

@@ -11,6 +11,9 @@ public final class Numbers {
 
   private static final Pattern DECIMAL_COMMA = Pattern.compile("\\d+,(?!000$)\\d+");
 
+  /** Java also reads "50d", "50f" and hexadecimal as numbers. */
+  private static final Pattern DECIMAL = Pattern.compile("[-+]?[0-9.,]+([eE][-+]?\\d+)?");
+
   private Numbers() {}
 
   public static long vertexId(String text) {
@@ -36,7 +39,7 @@ public final class Numbers {
     try {
       boolean comma = text.contains(",") && DECIMAL_COMMA.matcher(text).matches();
       double value = Double.parseDouble(comma ? text.replace(',', '.') : text);
-      if (value >= least && value <= most) {
+      if (value >= least && value <= most && DECIMAL.matcher(text).matches()) {
         return value;
       }
     } catch (NumberFormatException _) {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import meridian.graph.BadInputException;
 import meridian.graph.Earth;
 import meridian.graph.Graph;
@@ -40,6 +41,7 @@ final class Builder implements Segment.Finder {
 
   private final CellTree root;
   private final int widestBoundary;
+  private final long map;
   private final long[] names;
   private final List<Standing> origins;
   private final Map<Long, List<Edit.Members>> membersByCell = new HashMap<>();
@@ -48,6 +50,12 @@ final class Builder implements Segment.Finder {
   private final Map<Long, LongArrayList> incomingByCell = new HashMap<>();
 
   Builder(Graph input, List<Origin> origins, CellTree cells, int widestBoundary) {
+    this(input, origins, cells, widestBoundary, 0);
+  }
+
+  /** {@code map} is its number among the space's maps. */
+  Builder(Graph input, List<Origin> origins, CellTree cells, int widestBoundary, long map) {
+    this.map = map;
     SplitMap split = input.split();
     this.input = input;
     this.graph = split == null ? input : split.graph();
@@ -55,8 +63,7 @@ final class Builder implements Segment.Finder {
     this.widestBoundary = widestBoundary;
     this.names = new long[graph.vertexCount()];
     name(root);
-    this.origins =
-        origins.stream().map(origin -> RoadIndex.standing(origin, this::startOf)).toList();
+    this.origins = origins.stream().map(this::standing).toList();
     for (Standing origin : this.origins) {
       origin
           .membersByCell()
@@ -96,7 +103,31 @@ final class Builder implements Segment.Finder {
 
   /** Refuses origins that could not be built. */
   static void check(Graph graph, List<Origin> origins) {
-    origins.forEach(origin -> RoadIndex.standing(origin, id -> vertexOf(graph, id)));
+    origins.forEach(origin -> RoadIndex.standing(origin, id -> vertexOf(graph, id), 0));
+  }
+
+  long map() {
+    return map;
+  }
+
+  Standing standing(Origin origin) {
+    return RoadIndex.standing(origin, this::startOf, map);
+  }
+
+  /** The keys of all that it makes outside the cells, and of a spare catalog. */
+  long[] keys() {
+    return keys(map, pageCount(), origins);
+  }
+
+  static long[] keys(long map, int pages, List<Standing> origins) {
+    LongStream.Builder keys = LongStream.builder().add(Catalog.spareKey(map));
+    IntStream.range(0, pages).forEach(page -> keys.add(Catalog.pageKey(map, page)));
+    origins.forEach(origin -> keys.add(origin.source()));
+    return keys.build().toArray();
+  }
+
+  private int pageCount() {
+    return (input.isMap() ? 1 : 0) + Math.ceilDiv(input.vertexCount(), IDS_PER_PAGE);
   }
 
   long nameOfId(long id) {
@@ -155,10 +186,10 @@ final class Builder implements Segment.Finder {
     build(root, Names.NO_CELL, out, built);
     origins.forEach(out);
     int marks = input.isMap() ? 1 : 0;
-    long[] firstIds = new long[marks + Math.ceilDiv(input.vertexCount(), IDS_PER_PAGE)];
+    long[] firstIds = new long[pageCount()];
     if (input.isMap()) {
       firstIds[0] = Nodes.MAP_MARK;
-      out.accept(new IdPage(0, new long[0], new long[0]));
+      out.accept(new IdPage(Catalog.pageKey(map, 0), new long[0], new long[0]));
     }
     IntStream.range(marks, firstIds.length)
         .parallel()
@@ -167,14 +198,24 @@ final class Builder implements Segment.Finder {
           firstIds[page] = input.ids()[from];
           out.accept(idPage(page, from));
         });
-    return new Catalog(Catalog.KEY, input.vertexCount(), input.edgeCount(), root.cell(), firstIds);
+    return new Catalog(
+        Catalog.KEY,
+        input.vertexCount(),
+        input.edgeCount(),
+        root.cell(),
+        firstIds,
+        map,
+        Names.number(root.firstCell()));
   }
 
   private IdPage idPage(int page, int from) {
     int to = Math.min(input.vertexCount(), from + IDS_PER_PAGE);
     boolean gapless = input.ids()[to - 1] - input.ids()[from] == to - 1 - from;
     long[] ids = gapless ? new long[0] : Arrays.copyOfRange(input.ids(), from, to);
-    return new IdPage(page, ids, IntStream.range(from, to).mapToLong(this::nameOfNode).toArray());
+    return new IdPage(
+        Catalog.pageKey(map, page),
+        ids,
+        IntStream.range(from, to).mapToLong(this::nameOfNode).toArray());
   }
 
   private Finished build(CellTree tree, long parent, Consumer<Record> out, IntConsumer built) {

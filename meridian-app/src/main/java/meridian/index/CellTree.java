@@ -3,6 +3,7 @@ package meridian.index;
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import meridian.cut.Piece;
 import meridian.graph.BadInputException;
 import meridian.rules.Names;
@@ -42,6 +43,22 @@ record CellTree(long cell, long firstCell, int[] natives, List<CellTree> childre
   static CellTree of(long cell, int[] natives, List<CellTree> children) {
     long firstCell = children.isEmpty() ? cell : children.getFirst().firstCell();
     return new CellTree(cell, firstCell, natives, children);
+  }
+
+  /** The same tree, with this added to the number of each cell. */
+  CellTree numberedFrom(int first) {
+    return of(
+        cell + Names.cell(first, 0),
+        natives,
+        children.stream().map(child -> child.numberedFrom(first)).toList());
+  }
+
+  /** All the cells of the subtree. */
+  long[] cells() {
+    return LongStream.concat(
+            children.stream().flatMapToLong(child -> LongStream.of(child.cells())),
+            LongStream.of(cell))
+        .toArray();
   }
 
   private static final class Planner {

@@ -7,23 +7,21 @@ import blackboard.client.Space;
 import blackboard.wire.program.ProgramJar;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import java.util.stream.Stream;
 import meridian.cut.Dissection;
 import meridian.graph.BadInputException;
 import meridian.graph.Graph;
 import meridian.graph.Origin;
 import meridian.rules.Catalog;
-import meridian.rules.Change;
 import meridian.rules.Meridian;
-import meridian.rules.Shape;
 
 /**
  * Deploys Meridian's rules and loads a graph. The catalog is written only once all else is in a
- * finished run, so a load that is cut short leaves a space that answers nothing, and the next load
- * starts that space afresh.
+ * finished run, so a first load that is cut short leaves a space that answers nothing, and the next
+ * load starts that space afresh. A later one is a {@link Release}.
  */
 public final class Loader {
   /** A loading cluster is busy, and a load is long enough to be worth riding out a failover. */
@@ -37,11 +35,8 @@ public final class Loader {
 
   private static final int TRIAL_RUNS = 300;
 
-  private enum State {
-    ABSENT,
-    UNFINISHED,
-    LOADED
-  }
+  private static final String CUTTING = "cutting the graph into cells";
+  static final String BUILDING = "building and saving cells";
 
   private final Blackboard cluster;
   private final String name;
@@ -59,25 +54,45 @@ public final class Loader {
   /**
    * Returns when lookups can be answered.
    *
-   * @param replace whether a graph that is already loaded may be dropped, with its traffic
+   * @param replace whether it may take the place of a graph that is loaded
    */
   public void load(Graph graph, List<Origin> origins, boolean replace) {
-    load(graph, origins, replace, CellTree.Sizes.USUAL);
+    load(graph, origins, replace, Leftovers.IGNORED);
   }
 
-  void load(Graph graph, List<Origin> origins, boolean replace, CellTree.Sizes sizes) {
-    refuseIfLoaded(state(), replace);
+  /** The same, telling of the traffic and origins that do not fit the new graph. */
+  public void load(Graph graph, List<Origin> origins, boolean replace, Leftovers leftovers) {
+    load(graph, origins, replace, leftovers, CellTree.Sizes.USUAL);
+  }
+
+  void load(
+      Graph graph,
+      List<Origin> origins,
+      boolean replace,
+      Leftovers leftovers,
+      CellTree.Sizes sizes) {
+    var _ = loadedSpace(replace);
     Builder.check(graph, origins);
-    var dissection =
-        new Dissection(sizes.leaf(), percentages("cutting the graph into cells", graph));
+    progress.accept(CUTTING);
+    var dissection = new Dissection(sizes.leaf(), percentages(CUTTING, graph));
     CellTree cells = CellTree.of(dissection.of(graph), sizes);
 
-    Space space = freshSpace(replace);
-    var builder =
-        new Builder(
-            graph, origins, Dealer.deal(cells, space.spec().partitions()), sizes.widestBoundary());
+    Optional<Space> loaded = loadedSpace(replace);
+    Space space = loaded.orElseGet(this::freshSpace).within(PATIENCE);
+    CellTree dealt = Dealer.deal(cells, space.spec().partitions());
+    if (loaded.isPresent()) {
+      MeridianSpace.deployRules(cluster, space.spec());
+      var plan = new Release.Plan(graph, origins, dealt, sizes.widestBoundary());
+      Release.run(space, plan, progress, percentages(BUILDING, graph), leftovers);
+    } else {
+      loadFirst(space, graph, new Builder(graph, origins, dealt, sizes.widestBoundary()));
+    }
+  }
+
+  private void loadFirst(Space space, Graph graph, Builder builder) {
+    progress.accept(BUILDING);
     Upload upload = new Upload(space.async()::write);
-    Catalog catalog = builder.build(upload::add, percentages("building and saving cells", graph));
+    Catalog catalog = builder.build(upload::add, percentages(BUILDING, graph));
     upload.finish();
     space.freshVersion();
     if (graph.edgeCount() >= LEAST_EDGES_TO_TRY) {
@@ -88,42 +103,39 @@ public final class Loader {
     space.freshVersion();
   }
 
-  private Space freshSpace(boolean replace) {
-    State state = state();
-    refuseIfLoaded(state, replace);
-    if (state != State.ABSENT) {
-      progress.accept(
-          state == State.LOADED ? "dropping the loaded graph" : "dropping an unfinished load");
+  private Space freshSpace() {
+    if (cluster.find(name).isPresent()) {
+      progress.accept("dropping an unfinished load");
       cluster.drop(name);
     }
     cluster.deploy(name, ProgramJar.of(Meridian.class), deployment);
-    return cluster.space(name, new Meridian()).within(PATIENCE);
+    return cluster.space(name, new Meridian());
   }
 
-  private void refuseIfLoaded(State state, boolean replace) {
-    if (state == State.LOADED && !replace) {
+  /** The space, if it holds a whole graph and that may be replaced as asked. */
+  private Optional<Space> loadedSpace(boolean replace) {
+    Optional<Space> loaded =
+        cluster
+            .find(name)
+            .map(spec -> MeridianSpace.open(cluster, spec))
+            .filter(space -> space.within(PATIENCE).count(Match.of(Catalog.class)) > 0);
+    if (loaded.isEmpty()) {
+      return loaded;
+    }
+    if (!replace) {
       throw new BadInputException(
-          "the space " + name + " already holds a graph; add --replace to drop it and its traffic");
+          "the space " + name + " already holds a graph; add --replace to switch it to this one");
     }
-  }
-
-  private State state() {
-    if (cluster.find(name).isEmpty()) {
-      return State.ABSENT;
-    }
-    Space space = cluster.space(name);
-    if (Stream.of(Catalog.class, Shape.class, Change.class)
-        .anyMatch(type -> space.async().schema().type(type.getSimpleName()) == null)) {
+    int partitions = loaded.get().spec().partitions();
+    if (deployment.partitions().orElse(partitions) != partitions) {
       throw new BadInputException(
-          "the space " + name + " runs another program; choose another with --space");
+          "the space %s has %d partitions, and a release keeps them; leave out --partitions, or first back it up and restore it with another count"
+              .formatted(name, partitions));
     }
-    return space.count(Match.of(Catalog.class.getSimpleName())) > 0
-        ? State.LOADED
-        : State.UNFINISHED;
+    return loaded;
   }
 
   private IntConsumer percentages(String step, Graph graph) {
-    progress.accept(step);
     long total = graph.vertexCount();
     AtomicLong done = new AtomicLong();
     return count -> {

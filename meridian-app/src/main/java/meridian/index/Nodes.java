@@ -86,7 +86,7 @@ record Nodes(Tables tables, Catalog catalog) implements Segment.Finder {
     if (number < 0) {
       return UNKNOWN;
     }
-    IdPage page = tables.require(IdPage.class, number);
+    IdPage page = tables.require(IdPage.class, Catalog.pageKey(catalog.map(), number));
     long index =
         page.ids().length == 0
             ? id - catalog.firstIds()[number]

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.function.IntPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.random.RandomGenerator;
 import meridian.graph.BadInputException;
@@ -26,6 +27,7 @@ import meridian.rules.Define;
 import meridian.rules.IdPage;
 import meridian.rules.Names;
 import meridian.rules.Places;
+import meridian.rules.Releases;
 import meridian.rules.Shape;
 import meridian.rules.Standing;
 import meridian.rules.Times;
@@ -41,6 +43,7 @@ public final class RoadIndex {
   public static final List<Class<? extends Record>> TABLES =
       List.of(
           Catalog.class,
+          Releases.class,
           IdPage.class,
           Standing.class,
           Shape.class,
@@ -56,11 +59,11 @@ public final class RoadIndex {
   private final long mostWork;
 
   RoadIndex(Tables tables) {
-    this(tables, Long.MAX_VALUE);
+    this(tables, Catalog.KEY, Long.MAX_VALUE);
   }
 
-  private RoadIndex(Tables tables, long mostWork) {
-    Catalog loaded = tables.get(Catalog.class, Catalog.KEY);
+  private RoadIndex(Tables tables, long key, long mostWork) {
+    Catalog loaded = tables.get(Catalog.class, key);
     if (loaded == null) {
       throw new NotLoadedException();
     }
@@ -81,7 +84,24 @@ public final class RoadIndex {
 
   /** The same, but a route that would take long gets a {@link LongSearchException}. */
   public static RoadIndex brief(MirrorView view) {
-    return new RoadIndex(new Tables.Mirrored(view), Frontier.BRIEF_WORK);
+    return new RoadIndex(new Tables.Mirrored(view), Catalog.KEY, Frontier.BRIEF_WORK);
+  }
+
+  /**
+   * A map that has been built and is not served yet, or a retired one, which has no routes.
+   *
+   * @throws NotLoadedException if there is no such map
+   */
+  public static RoadIndex ofSpare(MirrorView view, long map) {
+    return new RoadIndex(new Tables.Mirrored(view), Catalog.spareKey(map), Long.MAX_VALUE);
+  }
+
+  public static Releases releases(MirrorView view) {
+    return Objects.requireNonNullElse(view.get(Releases.class, Catalog.KEY), Releases.NONE);
+  }
+
+  public Catalog catalog() {
+    return catalog;
   }
 
   /**
@@ -91,8 +111,18 @@ public final class RoadIndex {
    * @throws NotLoadedException unless a load has finished
    */
   public static List<String> warm(Space space, Mirror mirror, long maxBytes) {
-    new Warming(mirror, of(mirror.latest()).catalog, maxBytes).run();
-    long[] sources = space.scan(Match.of(Standing.class)).mapToLong(Standing::source).toArray();
+    return warm(space, mirror, maxBytes, of(mirror.latest()).catalog);
+  }
+
+  /** The same for any map that has been built. */
+  public static List<String> warm(Space space, Mirror mirror, long maxBytes, Catalog map) {
+    new Warming(mirror, map, maxBytes).run();
+    long[] sources =
+        space
+            .scan(Match.of(Standing.class))
+            .filter(one -> isOf(map.map(), one))
+            .mapToLong(Standing::source)
+            .toArray();
     return mirror.latest().compute(view -> of(view).originNames(sources)).join();
   }
 
@@ -181,7 +211,16 @@ public final class RoadIndex {
   }
 
   public TrafficBatch traffic(List<TrafficRow> rows) {
-    return TrafficBatch.of(rows, nodes);
+    return rows(_ -> true).weights(rows, true);
+  }
+
+  /** Turns those of a request's rows that are wanted, by their numbers from 0, into tuples. */
+  public TrafficRows rows(IntPredicate wanted) {
+    return new TrafficRows(nodes, wanted);
+  }
+
+  public boolean hasVertex(long id) {
+    return nodes.knows(id);
   }
 
   /**
@@ -195,21 +234,40 @@ public final class RoadIndex {
 
   /** The tuple that adds an origin, or replaces the one of that name. */
   public Record define(Origin origin) {
-    return new Define(standing(origin, nodes::start));
+    return new Define(standing(origin, nodes::start, catalog.map()));
   }
 
   /** The tuple that removes an origin, if there is one of this name when it is applied. */
   public Record remove(String origin) {
-    return new Define(new Standing(source(origin), origin, new long[0], new long[0], -1));
+    return removal(origin, catalog.map());
+  }
+
+  static Record removal(String origin, long map) {
+    return new Define(new Standing(source(origin, map), origin, new long[0], new long[0], -1));
   }
 
   /** Every origin, by name, from a fresh run. */
   public static List<Origin> origins(Space space) {
-    return space
-        .scan(Match.of(Standing.class))
-        .map(RoadIndex::origin)
-        .sorted(Comparator.comparing(Origin::name))
-        .toList();
+    while (true) {
+      long map = servedMap(space);
+      List<Standing> all = space.readAll(Match.of(Standing.class));
+      if (servedMap(space) == map) {
+        return all.stream()
+            .filter(standing -> isOf(map, standing))
+            .map(RoadIndex::origin)
+            .sorted(Comparator.comparing(Origin::name))
+            .toList();
+      }
+    }
+  }
+
+  private static long servedMap(Space space) {
+    return space.read(Match.of(Catalog.class).at(Catalog.KEY)).map(Catalog::map).orElse(0L);
+  }
+
+  /** Whether an origin belongs to this map. */
+  static boolean isOf(long map, Standing origin) {
+    return origin.source() == source(origin.name(), map);
   }
 
   /** The box around all vertices. This and the next four are empty without coordinates. */
@@ -253,7 +311,7 @@ public final class RoadIndex {
     return Optional.of(new Atlas(tables, catalog.root())).filter(Atlas::hasCoordinates);
   }
 
-  static Standing standing(Origin origin, LongUnaryOperator names) {
+  static Standing standing(Origin origin, LongUnaryOperator names, long map) {
     if (origin.vertices().length == 0 || origin.vertices().length > MAX_MEMBERS) {
       throw new BadInputException(
           "origin %s has %d vertices; it needs from 1 to %d"
@@ -261,22 +319,23 @@ public final class RoadIndex {
     }
     long[] members = Arrays.stream(origin.vertices()).map(names).distinct().sorted().toArray();
     return new Standing(
-        source(origin.name()),
+        source(origin.name(), map),
         origin.name(),
         origin.vertices(),
         members,
         origin.limit().orElse(-1));
   }
 
-  private static Origin origin(Standing standing) {
+  static Origin origin(Standing standing) {
     OptionalLong limit =
         standing.limit() < 0 ? OptionalLong.empty() : OptionalLong.of(standing.limit());
     return new Origin(standing.name(), standing.ids().clone(), limit);
   }
 
-  private static long source(String name) {
+  private static long source(String name, long map) {
     UUID digest = UUID.nameUUIDFromBytes(name.getBytes(UTF_8));
-    return Names.source(digest.getMostSignificantBits() ^ digest.getLeastSignificantBits());
+    return Names.source(
+        digest.getMostSignificantBits() ^ digest.getLeastSignificantBits() ^ (map << 2));
   }
 
   private static long bound(Standing origin) {
@@ -284,7 +343,7 @@ public final class RoadIndex {
   }
 
   private Standing standing(String name) {
-    return Optional.ofNullable(tables.get(Standing.class, source(name)))
+    return Optional.ofNullable(tables.get(Standing.class, source(name, catalog.map())))
         .filter(standing -> standing.name().equals(name))
         .orElseThrow(() -> NotFoundException.origin(name));
   }

@@ -2,6 +2,7 @@ package meridian.index;
 
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.Arrays;
+import meridian.rules.Names;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,11 @@ public record Segment(long[] tails, long[] heads, boolean loaded) {
 
   interface Edges {
     boolean isLoaded(long tail, long head);
+  }
+
+  /** The cell that holds its edges. */
+  long cell() {
+    return Names.entry(tails[0], heads[0]);
   }
 
   /** In a graph that is no map, any two vertices name one edge. */

@@ -24,7 +24,8 @@ final class Upload {
       CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS, Thread::startVirtualThread);
 
   private final Function<List<Record>, CompletableFuture<Saved>> writer;
-  private final Semaphore room = new Semaphore(BATCHES_IN_FLIGHT);
+  private final Semaphore room;
+  private final int batchesInFlight;
 
   /** Completes only with the first write that fails. */
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
@@ -32,7 +33,13 @@ final class Upload {
   private List<Record> batch = new ArrayList<>();
 
   Upload(Function<List<Record>, CompletableFuture<Saved>> writer) {
+    this(writer, BATCHES_IN_FLIGHT);
+  }
+
+  Upload(Function<List<Record>, CompletableFuture<Saved>> writer, int batchesInFlight) {
     this.writer = writer;
+    this.batchesInFlight = batchesInFlight;
+    room = new Semaphore(batchesInFlight);
   }
 
   void add(Record tuple) {
@@ -47,7 +54,7 @@ final class Upload {
   /** Returns once every tuple is saved. */
   void finish() {
     send(takeBatch());
-    room.acquireUninterruptibly(BATCHES_IN_FLIGHT);
+    room.acquireUninterruptibly(batchesInFlight);
     throwIfFailed();
   }
 

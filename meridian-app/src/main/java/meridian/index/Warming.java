@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 import meridian.rules.Catalog;
 import meridian.rules.IdPage;
 import meridian.rules.Shape;
@@ -37,7 +37,10 @@ final class Warming {
     for (int first = 0;
         first < pages && mirror.sizeBytes() < maxBytes / 2;
         first += PAGES_AT_ONCE) {
-      long[] keys = LongStream.range(first, Math.min(pages, first + PAGES_AT_ONCE)).toArray();
+      long[] keys =
+          IntStream.range(first, Math.min(pages, first + PAGES_AT_ONCE))
+              .mapToLong(page -> Catalog.pageKey(catalog.map(), page))
+              .toArray();
       start(tables -> readIds(tables, keys)).join();
     }
     LongArrayDeque waiting = LongArrayDeque.from(catalog.root());

@@ -1,11 +1,9 @@
 package meridian.service;
 
-import blackboard.client.AsyncSpace;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
-import blackboard.client.Saved;
 import blackboard.client.Space;
 import blackboard.web.Call;
 import blackboard.web.HttpError;
@@ -26,14 +24,15 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import meridian.graph.BadInputException;
+import meridian.index.MeridianSpace;
 import meridian.index.NotLoadedException;
 import meridian.index.RoadIndex;
-import meridian.index.TrafficBatch;
-import meridian.rules.Meridian;
+import meridian.rules.Catalog;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The service's hold on its space, which may not exist yet, and may be replaced by another load. It
+ * The service's hold on its space, which may not exist yet, and may be dropped and loaded again. It
  * gives each request the run that it asks for, and bounds how many requests may wait.
  */
 final class Link implements AutoCloseable {
@@ -44,7 +43,8 @@ final class Link implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(200);
   private static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
 
-  private record Open(Space space, Mirror mirror, Backlog backlog) {}
+  /** All that belongs to one space. A write keeps to the one whose names it has used. */
+  record Open(Space space, Mirror mirror, Backlog backlog, EdgeBudget edgeBudget) {}
 
   private final Blackboard cluster;
   private final String name;
@@ -65,6 +65,9 @@ final class Link implements AutoCloseable {
   private volatile String trouble = "the graph is being loaded";
   private volatile boolean warm;
   private volatile boolean closed;
+
+  /** The last map that was fetched before it was served. */
+  private volatile long warmedAhead;
 
   /** {@code rehearse} is given the origins' names each time that a cache has been filled. */
   Link(
@@ -92,6 +95,7 @@ final class Link implements AutoCloseable {
     try {
       while (!closed) {
         warmUp();
+        warmAhead();
         firstWarming.countDown();
         Thread.sleep(POLL);
         refresh();
@@ -110,14 +114,15 @@ final class Link implements AutoCloseable {
         report("no graph is loaded yet in the space " + name + "; run 'meridian load'");
       } else if (old == null || old.space().spec().id() != spec.get().id()) {
         forget();
-        Space space = cluster.space(name, new Meridian());
+        Space space = MeridianSpace.open(cluster, spec.get());
         open =
             new Open(
                 space,
                 space.mirror(options.cacheBytes(), RoadIndex.TABLES),
-                new Backlog(System::nanoTime, options.maxLag()));
+                new Backlog(System::nanoTime, options.maxLag()),
+                new EdgeBudget());
       }
-    } catch (BlackboardException e) {
+    } catch (BlackboardException | BadInputException e) {
       report(e.getMessage());
     }
   }
@@ -133,6 +138,7 @@ final class Link implements AutoCloseable {
     Open old = open;
     open = null;
     warm = false;
+    warmedAhead = 0;
     if (old != null) {
       old.mirror().close();
     }
@@ -157,6 +163,32 @@ final class Link implements AutoCloseable {
     } catch (NotLoadedException | BlackboardException | CompletionException _) {
       // Still loading, or the cluster did not answer; the next round goes on from what is cached.
     }
+  }
+
+  /** Fetches the next map while the old one is served, so that the switch slows no lookup. */
+  private void warmAhead() {
+    Open now = open;
+    if (!warm || now == null) {
+      return;
+    }
+    try {
+      Catalog next = now.mirror().latest().compute(Link::newestMap).join();
+      if (next.map() > warmedAhead) {
+        RoadIndex.warm(now.space(), now.mirror(), options.cacheBytes(), next);
+        warmedAhead = next.map();
+        log.accept("Cached the new map; the cache has %,d MiB".formatted(cachedBytes() >> 20));
+      }
+    } catch (NotLoadedException | BlackboardException | CompletionException _) {
+      // Not built yet, or abandoned; and a lookup fetches what it lacks.
+    }
+  }
+
+  private static Catalog newestMap(MirrorView view) {
+    return RoadIndex.releases(view)
+        .next()
+        .map(next -> RoadIndex.ofSpare(view, next.map()))
+        .orElseGet(() -> RoadIndex.of(view))
+        .catalog();
   }
 
   private Open opened() {
@@ -188,24 +220,19 @@ final class Link implements AutoCloseable {
     return opened().space();
   }
 
-  /** Writes traffic, unless too much of it is not in the answers yet. */
-  CompletableFuture<Saved> save(Call call, TrafficBatch batch) {
-    Open now = opened();
-    AsyncSpace writer = writer(call);
-    Backlog.Entry entry =
-        now.backlog().add(batch.tupleOfRow().length, now.mirror().latest().version());
-    if (entry == null) {
-      throw HttpError.busy("the cluster is seconds behind the traffic that it has; retry soon");
-    }
-    return CompletableFuture.completedFuture(batch.tuples())
-        .thenCompose(writer::write)
-        .whenComplete((saved, _) -> entry.shownIn(saved == null ? 0 : saved.version()));
+  /** Saves a request's rows. A {@code large} one is translated as a long job. */
+  CompletableFuture<Writer.Outcome> write(
+      Call call, boolean large, Writer.Translator translator, Writer.Saver saver) {
+    Writer.Runner runner = large ? this::longJobOn : MirrorView::compute;
+    return new Writer(opened(), call.idempotencyKey(), translator, runner, saver).write();
   }
 
-  /** The space, under the call's idempotency key if it has one. */
-  AsyncSpace writer(Call call) {
-    AsyncSpace space = space().async();
-    return call.idempotencyKey().map(space::once).orElse(space);
+  private <T> CompletableFuture<T> longJobOn(MirrorView view, Function<MirrorView, T> body) {
+    return longJob(CompletableFuture.completedFuture(view), body);
+  }
+
+  Mirror mirror() {
+    return opened().mirror();
   }
 
   MirrorView latest() {

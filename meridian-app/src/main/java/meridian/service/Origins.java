@@ -3,6 +3,7 @@ package meridian.service;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import blackboard.client.AsyncSpace;
+import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
 import blackboard.client.Space;
 import blackboard.web.Call;
@@ -10,6 +11,7 @@ import blackboard.web.HttpError;
 import blackboard.web.Response;
 import java.io.ByteArrayInputStream;
 import java.net.URLEncoder;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -18,13 +20,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import meridian.graph.Origin;
 import meridian.graph.OriginsCsv;
-import meridian.index.NotFoundException;
 import meridian.index.ReachPage;
 import meridian.index.RoadIndex;
+import meridian.index.TrafficBatch;
 
 /** Adds, removes and lists origins, and pages through what one reaches. */
 final class Origins {
@@ -35,6 +38,11 @@ final class Origins {
   private static final int SLAB_VERTICES = 1_000_000;
 
   private static final int SLABS_KEPT = 8;
+
+  private static final Duration FRESH_WAIT = Duration.ofSeconds(30);
+  private static final int MOST_PAUSES = 100;
+  private static final Executor AFTER_A_PAUSE =
+      CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS);
 
   private record Slab(int space, String origin, long run, ReachPage reach) {}
 
@@ -56,49 +64,58 @@ final class Origins {
   }
 
   CompletableFuture<Response> define(Call call) {
-    var warnings = new AtomicReference<List<String>>(List.of());
     return change(
-            call,
-            index -> {
-              var body = new ByteArrayInputStream(call.body());
-              List<Origin> origins =
-                  OriginsCsv.read(body, "the request's body", id -> isVertex(id, index));
-              if (origins.isEmpty()) {
-                throw HttpError.badRequest("the body must have rows of origin,vertex,limit");
-              }
-              warnings.set(OriginsCsv.warnings(origins));
-              return origins.stream().map(index::define).toList();
-            })
-        .thenApply(run ->
-            Response.json(
-                warnings.get().isEmpty()
-                    ? Map.of("run", run)
-                    : Map.of("run", run, "warnings", warnings.get())));
-  }
-
-  private static boolean isVertex(long id, RoadIndex index) {
-    try {
-      return index.route(id, id, false).reachable();
-    } catch (NotFoundException _) {
-      return false;
-    }
+        call,
+        (index, wanted) -> {
+          var body = new ByteArrayInputStream(call.body());
+          List<Origin> origins = OriginsCsv.read(body, "the request's body", index::hasVertex);
+          if (origins.isEmpty()) {
+            throw HttpError.badRequest("the body must have rows of origin,vertex,limit");
+          }
+          return TrafficBatch.ofTuples(origins.size(), wanted, i -> index.define(origins.get(i)))
+              .warnedOf(OriginsCsv.warnings(origins));
+        });
   }
 
   /** Removing an unknown origin succeeds, so that a repeated request gets the first one's reply. */
   CompletableFuture<Response> remove(Call call) {
     String name = call.path("name");
-    return change(call, index -> List.of(index.remove(name)))
-        .thenApply(run -> Response.json(Map.of("run", run)));
+    return change(
+        call, (index, wanted) -> TrafficBatch.ofTuples(1, wanted, _ -> index.remove(name)));
   }
 
-  /** Completes with the first run that includes the change. */
-  private CompletableFuture<Long> change(Call call, Function<RoadIndex, List<Record>> tuples) {
-    AsyncSpace space = link.writer(call);
-    return link.longJob(
-            CompletableFuture.completedFuture(link.latest()),
-            view -> tuples.apply(RoadIndex.of(view)))
-        .thenCompose(space::write)
-        .thenApply(saved -> saved.version());
+  /** It starts from a fresh run, so that it knows the vertices of a map that was just released. */
+  private CompletableFuture<Response> change(Call call, Writer.Translator translator) {
+    Mirror mirror = link.mirror();
+    return link.admit(
+        call,
+        () ->
+            mirror
+                .fresh(FRESH_WAIT)
+                .thenCompose(_ -> giveWay(mirror, MOST_PAUSES))
+                .thenCompose(_ -> link.write(call, true, translator, AsyncSpace::write))
+                .thenApply(Origins::receipt));
+  }
+
+  /** A change of an origin puts off a switch of maps, so it waits a little for one that is due. */
+  private static CompletableFuture<Void> giveWay(Mirror mirror, int pauses) {
+    return mirror
+        .latest()
+        .compute(view -> RoadIndex.releases(view).isSwitchDue(view.version()))
+        .thenCompose(due ->
+            due && pauses > 0
+                ? CompletableFuture.runAsync(() -> {}, AFTER_A_PAUSE)
+                    .thenCompose(_ -> giveWay(mirror, pauses - 1))
+                : CompletableFuture.completedFuture(null));
+  }
+
+  private static Response receipt(Writer.Outcome outcome) {
+    Map<String, Object> reply = new LinkedHashMap<>();
+    reply.put("run", Arrays.stream(outcome.runs()).max().orElseThrow());
+    if (!outcome.warnings().isEmpty()) {
+      reply.put("warnings", outcome.warnings().stream().map(TrafficBatch.Remark::reason).toList());
+    }
+    return Response.json(reply);
   }
 
   CompletableFuture<Response> reach(Call call) {

@@ -2,9 +2,9 @@ package meridian.service;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import blackboard.client.AsyncSpace;
 import blackboard.client.Saved;
 import blackboard.net.Credentials;
-import blackboard.web.Call;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -26,7 +26,6 @@ import javax.net.SocketFactory;
 import meridian.graph.TrafficCsv;
 import meridian.graph.TrafficRow;
 import meridian.index.RoadIndex;
-import meridian.index.TrafficBatch;
 
 /**
  * Sends made-up requests to a private copy of the service, which saves nothing, so that the JVM has
@@ -66,9 +65,9 @@ final class Rehearsal {
   }
 
   /** Replies later and from another thread, as the cluster would. */
-  static CompletableFuture<Saved> pretendToSave(Call call, TrafficBatch batch) {
-    long[] runs = new long[batch.tuples().size()];
-    Arrays.fill(runs, call.idempotencyKey().orElse("").hashCode() & 0xffff);
+  static CompletableFuture<Saved> pretendToSave(AsyncSpace space, List<Record> tuples) {
+    long[] runs = new long[tuples.size()];
+    Arrays.fill(runs, 1);
     return CompletableFuture.supplyAsync(
         () -> new Saved(runs), CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS));
   }

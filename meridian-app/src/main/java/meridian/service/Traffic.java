@@ -1,30 +1,27 @@
 package meridian.service;
 
-import blackboard.client.MirrorView;
-import blackboard.client.Saved;
+import blackboard.client.AsyncSpace;
 import blackboard.web.Call;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.ByteArrayInputStream;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BiFunction;
-import java.util.function.Function;
-import meridian.graph.Earth;
+import java.util.function.Consumer;
 import meridian.graph.TrafficCsv;
 import meridian.graph.TrafficRow;
 import meridian.index.ChangePage;
-import meridian.index.NotFoundException;
-import meridian.index.Road;
 import meridian.index.RoadIndex;
 import meridian.index.TrafficBatch;
-import meridian.index.TrafficBatch.Rejection;
+import meridian.index.TrafficBatch.Remark;
+import meridian.index.TrafficRows;
 import org.jspecify.annotations.Nullable;
 
 /** Takes traffic in, and lists what it has changed. */
@@ -34,43 +31,51 @@ final class Traffic {
   private static final int LARGE_BODY_BYTES = 32 << 10;
   private static final int CHANGES_PER_PAGE = 100_000;
 
-  private record Receipt(List<@Nullable Long> runs, List<Rejection> rejected) {}
+  private record Receipt(
+      List<@Nullable Long> runs,
+      List<Remark> rejected,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Remark> warnings) {}
 
-  /** Writes a request's tuples. */
-  interface Saver {
-    CompletableFuture<Saved> save(Call call, TrafficBatch batch);
+  /** Reads a body, and makes tuples of its rows. */
+  private interface Reader {
+    TrafficBatch read(
+        InputStream body, Consumer<String> warnings, RoadIndex index, TrafficRows rows);
   }
 
   private final Link link;
-  private final Saver saver;
+  private final Writer.Saver saver;
   final LongAdder savedRows = new LongAdder();
 
   Traffic(Link link) {
-    this(link, link::save);
+    this(link, AsyncSpace::write);
   }
 
-  Traffic(Link link, Saver saver) {
+  Traffic(Link link, Writer.Saver saver) {
     this.link = link;
     this.saver = saver;
   }
 
   CompletableFuture<Response> postWeights(Call call) {
+    boolean add = call.flag("add");
     return post(
         call,
-        (body, index) -> {
+        (body, warnings, _, wanted) -> {
           var rows = new ArrayList<TrafficRow>();
-          TrafficCsv.readWeights(body, SOURCE, (row, _) -> add(rows, row));
-          return index.traffic(rows);
+          TrafficCsv.readWeights(body, SOURCE, warnings, (row, _) -> add(rows, row));
+          return wanted.weights(rows, add);
         });
   }
 
   CompletableFuture<Response> postSpeeds(Call call) {
     return post(
         call,
-        (body, index) -> {
+        (body, warnings, index, wanted) -> {
           var speeds = new ArrayList<TrafficCsv.Speed>();
-          TrafficCsv.readSpeeds(body, SOURCE, (speed, _) -> add(speeds, speed));
-          return weigh(speeds, index);
+          TrafficCsv.readSpeeds(body, SOURCE, warnings, (speed, _) -> add(speeds, speed));
+          if (index.bounds().isEmpty()) {
+            throw Place.noCoordinates();
+          }
+          return wanted.speeds(speeds);
         });
   }
 
@@ -81,67 +86,27 @@ final class Traffic {
     rows.add(row);
   }
 
-  /** Unlike a weight, a speed adds no edge: feeds list both directions of one-way streets. */
-  private static TrafficBatch weigh(List<TrafficCsv.Speed> speeds, RoadIndex index) {
-    if (index.bounds().isEmpty()) {
-      throw Place.noCoordinates();
-    }
-    var rows = new ArrayList<TrafficRow>();
-    var rejections = new ArrayList<Rejection>();
-    int[] places = new int[speeds.size()];
-    for (int i = 0; i < speeds.size(); i++) {
-      TrafficCsv.Speed speed = speeds.get(i);
-      Optional<Road> road = loadedRoad(speed, index);
-      places[i] = road.isPresent() ? rows.size() : -1;
-      if (road.isEmpty()) {
-        rejections.add(new Rejection(i, "unknown segment " + speed.from() + " to " + speed.to()));
-        continue;
-      }
-      double metres =
-          road.get().from().metresTo(road.get().to().longitude(), road.get().to().latitude());
-      double rate = speed.kilometresPerHour();
-      rows.add(
-          new TrafficRow(
-              speed.from(),
-              speed.to(),
-              rate == 0 ? TrafficRow.CLOSED : Earth.millis(metres, rate)));
-    }
-    TrafficBatch batch = index.traffic(rows);
-    int[] tuples = Arrays.stream(places).map(at -> at < 0 ? -1 : batch.tupleOfRow()[at]).toArray();
-    return new TrafficBatch(batch.tuples(), tuples, rejections);
-  }
-
-  private static Optional<Road> loadedRoad(TrafficCsv.Speed speed, RoadIndex index) {
-    try {
-      return index.road(speed.from(), speed.to()).filter(road -> road.loaded() >= 0);
-    } catch (NotFoundException _) {
-      return Optional.empty();
-    }
-  }
-
-  private CompletableFuture<Response> post(
-      Call call, BiFunction<ByteArrayInputStream, RoadIndex, TrafficBatch> reader) {
-    MirrorView latest = link.latest();
-    Function<MirrorView, TrafficBatch> prepare =
-        view -> reader.apply(new ByteArrayInputStream(call.body()), RoadIndex.of(view));
+  private CompletableFuture<Response> post(Call call, Reader reader) {
+    Writer.Translator translator =
+        (index, wanted) -> {
+          var warnings = new ArrayList<String>();
+          var body = new ByteArrayInputStream(call.body());
+          return reader.read(body, warnings::add, index, index.rows(wanted)).warnedOf(warnings);
+        };
+    boolean large = call.body().length >= LARGE_BODY_BYTES;
     return link.admit(
-        call,
-        () ->
-            (call.body().length < LARGE_BODY_BYTES
-                    ? latest.compute(prepare)
-                    : link.longJob(CompletableFuture.completedFuture(latest), prepare))
-                .thenCompose(
-                    batch -> saver.save(call, batch).thenApply(saved -> receipt(batch, saved))));
+        call, () -> link.write(call, large, translator, saver).thenApply(this::receipt));
   }
 
-  private Response receipt(TrafficBatch batch, Saved saved) {
-    savedRows.add(batch.tupleOfRow().length - batch.rejections().size());
+  private Response receipt(Writer.Outcome outcome) {
+    savedRows.add(outcome.runs().length - outcome.rejections().size());
     return Response.json(
         new Receipt(
-            Arrays.stream(batch.tupleOfRow())
-                .<@Nullable Long>mapToObj(tuple -> tuple < 0 ? null : saved.versions()[tuple])
+            Arrays.stream(outcome.runs())
+                .<@Nullable Long>mapToObj(run -> run < 0 ? null : run)
                 .toList(),
-            batch.rejections().stream().map(r -> new Rejection(r.row() + 1, r.reason())).toList()));
+            outcome.rejections(),
+            outcome.warnings()));
   }
 
   CompletableFuture<Response> changes(Call call) {

@@ -20,7 +20,8 @@ class CsvTest {
 
   private static List<TrafficRow> traffic(byte[] bytes) {
     var rows = new ArrayList<TrafficRow>();
-    TrafficCsv.readWeights(new ByteArrayInputStream(bytes), "t.csv", (row, _) -> rows.add(row));
+    TrafficCsv.readWeights(
+        new ByteArrayInputStream(bytes), "t.csv", _ -> {}, (row, _) -> rows.add(row));
     return rows;
   }
 
@@ -71,8 +72,8 @@ class CsvTest {
   void readsSpeedsFromASpreadsheetWithDecimalCommas() {
     var rows = new ArrayList<TrafficCsv.Speed>();
     var in = new ByteArrayInputStream("From Node;To Node;km/h\n1;2;12,5".getBytes(UTF_8));
-    TrafficCsv.readSpeeds(in, "s.csv", (row, _) -> rows.add(row));
-    assertThat(rows).containsExactly(new TrafficCsv.Speed(1, 2, 12.5));
+    TrafficCsv.readSpeeds(in, "s.csv", _ -> {}, (row, _) -> rows.add(row));
+    assertThat(rows).containsExactly(new TrafficCsv.Speed(1, 2, 12.5, false));
   }
 
   @Test

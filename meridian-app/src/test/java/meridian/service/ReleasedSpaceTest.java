@@ -59,7 +59,10 @@ class ReleasedSpaceTest {
     return new Service(node.client(), SPACE, Service.Options.privately(false), _ -> {});
   }
 
-  /** A request is a method, a target and any rows of its body. Runs' numbers are left out. */
+  /**
+   * A request is a method, a target and any rows of its body. Runs' numbers are left out, and so
+   * are warnings, which 0.1.0 did not give.
+   */
   private String answer(Service service, String request) throws IOException, InterruptedException {
     String[] parts = (request + " ").split(" ", 3);
     var body = HttpRequest.BodyPublishers.ofString(parts[2].replace(' ', '\n'));
@@ -68,7 +71,10 @@ class ReleasedSpaceTest {
             HttpRequest.newBuilder(service.url().resolve(parts[1])).method(parts[0], body).build(),
             HttpResponse.BodyHandlers.ofString());
     assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
-    return response.body().replaceAll("\"run\":\\d+,?|\"runs\":\\[[^]]*],", "").strip();
+    return response
+        .body()
+        .replaceAll("\"run\":\\d+,?|\"runs\":\\[[^]]*],|,\"warnings\":\\[[^]]*]", "")
+        .strip();
   }
 
   @Test

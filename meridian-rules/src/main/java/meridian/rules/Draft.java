@@ -88,6 +88,10 @@ public final class Draft {
     return unused && !pair.isUnused();
   }
 
+  int weight(long from, long to) {
+    return pair(from, to).weights[from < to ? 0 : 1];
+  }
+
   void setChild(long cell, long[] boundary, boolean open) {
     children.put(cell, new Child(boundary, open));
   }

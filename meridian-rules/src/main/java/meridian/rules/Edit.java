@@ -6,6 +6,9 @@ public sealed interface Edit {
   record Traffic(long[] from, long[] to, int[] weights) implements Edit {
     public static final int CLOSED = -1;
     public static final int RESET = -2;
+
+    /** Lifts a {@link Closure}, and keeps the weight beneath it. */
+    public static final int OPEN = -3;
   }
 
   /** Some entries of a child's clique have new times: those whose bits are set, in order. */

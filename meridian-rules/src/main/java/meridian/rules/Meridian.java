@@ -27,13 +27,17 @@ public final class Meridian implements Program {
     var weights = rules.table(Weights.class, cells, row -> Names.key(row.cell()));
     var cliques = rules.table(Clique.class, cells, row -> Names.key(row.cell()), Clique::of);
     var changes = rules.bag(Change.class, cells, change -> Names.key(change.cell()));
-    rules.table(Places.class, cells, places -> Names.key(places.cell()));
+    var places = rules.table(Places.class, cells, row -> Names.key(row.cell()));
 
     Keys<Long> numbers = rules.hashed(Long.class);
     var origins = rules.table(Standing.class, numbers, Standing::source);
     var definitions = rules.bag(Define.class, numbers, define -> define.origin().source());
-    rules.table(Catalog.class, numbers, Catalog::key);
-    rules.table(IdPage.class, numbers, IdPage::page);
+    var catalogs = rules.table(Catalog.class, numbers, Catalog::key);
+    var pages = rules.table(IdPage.class, numbers, IdPage::page);
+
+    var index =
+        new Releasing.Index(shapes, weights, cliques, places, changes, origins, catalogs, pages);
+    var releasing = new Releasing(rules, cells, numbers, index);
 
     rules
         .rule("repair cell", changes)
@@ -43,14 +47,24 @@ public final class Meridian implements Program {
         .with(shapes.slot())
         .with(weights.slot())
         .with(cliques.rows())
-        .fire((_, waiting, shape, weight, clique, out) ->
-            new Repair(shape, weight, clique, change -> out.emit(changes, change)).run(waiting));
+        .fire((_, waiting, shape, weight, clique, out) -> {
+          int added =
+              Repair.run(waiting, shape, weight, clique, change -> out.emit(changes, change));
+          if (added > 0) {
+            out.emit(releasing.steps, new Steer(new Steer.Added(added)));
+          }
+        });
 
     rules
         .rule("define origin", definitions)
         .with(definitions.gather())
         .with(origins.slot())
-        .fire((_, waiting, slot, out) -> redefine(waiting.getLast().origin(), slot, changes, out));
+        .fire((_, waiting, slot, out) -> {
+          redefine(waiting.getLast().origin(), slot, changes, out);
+          out.emit(releasing.steps, new Steer(new Steer.Redefined()));
+        });
+
+    releasing.define(rules);
   }
 
   /** Replaces an origin, and its edges in every cell that has an old member or a new one. */

@@ -34,6 +34,10 @@ public final class Names {
     return (long) number << 16 | level;
   }
 
+  public static int number(long cell) {
+    return (int) (cell >>> 16);
+  }
+
   /** Completes a cell's name with where in the range of keys its tuples go. */
   public static long placed(long cell, int place) {
     return cell | (long) place << 4;

@@ -24,10 +24,33 @@ final class Repair {
   private final Weights weights;
   private final boolean[] stale;
   private final Map<Long, Times> changedCliques = new TreeMap<>();
+  private final Closures closures;
   private boolean retimed;
+  private int addedEdges;
   private @Nullable Draft draft;
 
-  Repair(Slot<Shape> shape, Slot<Weights> weights, Rows<Clique> cliques, Consumer<Change> out) {
+  /** Returns how many edges to other cells the changes have added. */
+  static int run(
+      List<Change> changes,
+      Slot<Shape> shape,
+      Slot<Weights> weights,
+      Rows<Clique> cliques,
+      Consumer<Change> out) {
+    // A service that has not heard of a release writes to the old map, which may even be deleted.
+    if (weights.exists() ? weights.get().retired() : changes.stream().allMatch(Repair::isWritten)) {
+      return 0;
+    }
+    var repair = new Repair(shape, weights, cliques, out);
+    repair.run(changes);
+    return repair.addedEdges;
+  }
+
+  private static boolean isWritten(Change change) {
+    return change.edit() instanceof Edit.Traffic || change.edit() instanceof Edit.Members;
+  }
+
+  private Repair(
+      Slot<Shape> shape, Slot<Weights> weights, Rows<Clique> cliques, Consumer<Change> out) {
     this.shapeSlot = shape;
     this.weightsSlot = weights;
     this.cliqueRows = cliques;
@@ -35,15 +58,17 @@ final class Repair {
     this.shape = shape.get();
     this.weights = weights.get();
     this.stale = new boolean[this.shape.vertices().length];
+    this.closures = new Closures(this.weights.closures());
   }
 
-  void run(List<Change> changes) {
+  private void run(List<Change> changes) {
     for (Change change : changes) {
       switch (change.edit()) {
         case Edit.Traffic rows -> {
           for (int i = 0; i < rows.weights().length; i++) {
-            setEdge(rows.from()[i], rows.to()[i], rows.weights()[i]);
+            applyRow(change, rows.from()[i], rows.to()[i], rows.weights()[i]);
           }
+          weights.successors().ifPresent(next -> Forwarding.rows(next, rows, change.feed(), out));
         }
         case Edit.Retimed entries -> retime(entries);
         case Edit.Reshaped child -> {
@@ -56,10 +81,10 @@ final class Repair {
     }
     if (draft != null) {
       rebuild(draft);
-    } else if (retimed && shape.open()) {
-      weightsSlot.set(weights);
-    } else if (retimed) {
+    } else if (retimed && !shape.open()) {
       tellTimes(eliminate(shape, weights, clique(shape.cell()), stale));
+    } else if (retimed || closures.changed()) {
+      store(weights);
     }
     changedCliques.forEach((of, times) -> cliqueRows.put(new Clique(shape.cell(), of, times)));
   }
@@ -71,10 +96,50 @@ final class Repair {
     return draft;
   }
 
-  private void setEdge(long from, long to, int weight) {
-    if (from == to) {
+  private void store(Weights times) {
+    List<Closure> closed = closures.changed() ? closures.toList() : weights.closures();
+    weightsSlot.set(
+        new Weights(
+            times.cell(),
+            times.edges(),
+            times.up(),
+            times.down(),
+            closed,
+            weights.successors(),
+            false));
+  }
+
+  private void applyRow(Change change, long from, long to, int weight) {
+    if (from == to || (change.carried() && shape.loaded(from, to) < 0)) {
       return;
     }
+    if (change.feed()) {
+      if (!closures.cover(from, to, weight)) {
+        setEdge(from, to, weight);
+      }
+    } else if (weight == Edit.Traffic.OPEN) {
+      setEdge(from, to, closures.lift(from, to, weightNow(from, to)));
+    } else if (weight == Edit.Traffic.CLOSED) {
+      int now = weightNow(from, to);
+      if (now >= 0 || shape.loaded(from, to) >= 0) {
+        closures.close(from, to, now);
+      }
+      setEdge(from, to, weight);
+    } else {
+      closures.lift(from, to, weight);
+      setEdge(from, to, weight);
+    }
+  }
+
+  private int weightNow(long from, long to) {
+    if (draft != null) {
+      return draft.weight(from, to);
+    }
+    int slot = shape.slot(from, to);
+    return slot < 0 ? -1 : weights.edges()[slot];
+  }
+
+  private void setEdge(long from, long to, int weight) {
     if (draft == null) {
       int tail = shape.local(from);
       int head = shape.local(to);
@@ -93,6 +158,7 @@ final class Repair {
     }
     long far = Names.home(from) == shape.cell() ? to : from;
     if (draft().set(from, to, weight) && Names.home(far) != shape.cell()) {
+      addedEdges++;
       out.accept(new Change(Names.home(far), new Edit.Lift(far, shape.cell())));
     }
   }
@@ -136,7 +202,7 @@ final class Repair {
         next.open() == shape.open() && Arrays.equals(next.boundary(), shape.boundary());
     Times clique = sameOutside ? clique(shape.cell()) : Cell.blankClique(next);
     if (next.open()) {
-      weightsSlot.set(built.weights());
+      store(built.weights());
     } else {
       Elimination elimination = eliminate(next, built.weights(), clique, Cell.allStale(next));
       clique = elimination.clique();
@@ -168,7 +234,7 @@ final class Repair {
             },
             staleRows);
     elimination.run();
-    weightsSlot.set(elimination.weights());
+    store(elimination.weights());
     return elimination;
   }
 

@@ -112,6 +112,19 @@ public record Shape(
     return Math.max(-1, Arrays.binarySearch(vertices, own, vertices.length, vertex));
   }
 
+  /** The slot of the edge between two vertices, by their names, or -1. */
+  public int slot(long from, long to) {
+    int tail = local(from);
+    int head = local(to);
+    return tail < 0 || head < 0 ? -1 : edges.slot(tail, head);
+  }
+
+  /** The weight with which an edge was loaded, or -1. */
+  public int loaded(long from, long to) {
+    int slot = slot(from, to);
+    return slot < 0 ? -1 : edges.loaded()[slot];
+  }
+
   /** Where a local vertex stands in a child's boundary, or -1. */
   public int positionIn(int child, int local) {
     int first = children.start()[child];

@@ -1,10 +1,35 @@
 package meridian.rules;
 
+import java.util.List;
+import java.util.Optional;
+
 /**
  * The times in a cell that traffic changes and lookups read.
  *
  * @param edges each edge's weight now, by its slot in {@link Shape.Edges}
  * @param up for each arc, the least time from its lower end to its head over lower vertices
  * @param down the same in the other direction
+ * @param successors where traffic also goes, while the next map is being built
+ * @param retired whether its map has been replaced, so that nothing changes any more
  */
-public record Weights(long cell, int[] edges, Times up, Times down) {}
+public record Weights(
+    long cell,
+    int[] edges,
+    Times up,
+    Times down,
+    List<Closure> closures,
+    Optional<Successors> successors,
+    boolean retired) {
+  public Weights(long cell, int[] edges, Times up, Times down) {
+    this(cell, edges, up, down, List.of(), Optional.empty(), false);
+  }
+
+  Weights handedTo(Optional<Successors> next) {
+    return new Weights(cell, edges, up, down, closures, next, retired);
+  }
+
+  Weights inRetirement() {
+    return new Weights(
+        cell, edges, Times.never(0), Times.never(0), closures, Optional.empty(), true);
+  }
+}

@@ -1,0 +1,327 @@
+package meridian.index;
+
+import blackboard.client.BlackboardException;
+import blackboard.client.Match;
+import blackboard.client.Mirror;
+import blackboard.client.MirrorView;
+import blackboard.client.Parked;
+import blackboard.client.Space;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import meridian.graph.BadInputException;
+import meridian.graph.Graph;
+import meridian.graph.Origin;
+import meridian.rules.Catalog;
+import meridian.rules.Change;
+import meridian.rules.Chore;
+import meridian.rules.Define;
+import meridian.rules.Names;
+import meridian.rules.Places;
+import meridian.rules.Releases;
+import meridian.rules.Roster;
+import meridian.rules.Standing;
+import meridian.rules.Steer;
+import meridian.rules.Switch;
+
+/**
+ * Builds a graph's index beside the one that a space serves, carries traffic and origins over, and
+ * switches. It does not care where the graph came from. Only the last step changes any answer, and
+ * the rules take that one whole, so this may die at any point.
+ */
+final class Release {
+  private static final long CACHE_BYTES = 64 << 20;
+  private static final Duration WAIT = Duration.ofMinutes(2);
+  private static final int BEAT_SECONDS = 20;
+  private static final int ROSTER_PART = 20_000;
+  private static final int MOST_SWITCHES = 100;
+  private static final int MOST_PARKED = 10_000;
+  private static final int CHANGES_PER_PAGE = 100_000;
+
+  /** Few, so that the served map's runs stay short. */
+  private static final int BATCHES_IN_FLIGHT = 4;
+
+  private static final int CELLS_PER_RUN = 1000;
+
+  /** About the pace at which a service fetches a map, which it starts when that is built. */
+  private static final long EDGES_WARMED_PER_SECOND = 2_000_000;
+
+  private static final long LONGEST_WARMING_SECONDS = 60;
+
+  /**
+   * A graph that has been cut, and whose cells have their partitions.
+   *
+   * @param origins those to add, or to replace the ones of the same names
+   */
+  record Plan(Graph graph, List<Origin> origins, CellTree cells, int widestBoundary) {}
+
+  private record State(long run, Catalog served, Releases releases) {}
+
+  private final Space space;
+  private final Mirror mirror;
+  private final Plan plan;
+  private final Consumer<String> progress;
+  private final long loader = UUID.randomUUID().getLeastSignificantBits();
+  private final Catalog old;
+  private final Succession succession;
+  private final OriginCarrier origins;
+
+  private Release(Space space, Mirror mirror, Plan plan, Consumer<String> progress) {
+    this.space = space;
+    this.mirror = mirror;
+    this.plan = plan;
+    this.progress = progress;
+    progress.accept("matching the served map's vertices");
+    old = state().served();
+    succession =
+        new Succession(
+            plan.graph(),
+            space.scan(Match.of(Places.class)).filter(places -> old.has(places.cell())));
+    origins = new OriginCarrier(space, old.map(), succession, plan.origins());
+  }
+
+  /**
+   * Returns once the new map is served.
+   *
+   * @param built told of each count of vertices whose cell is finished
+   */
+  static void run(
+      Space space, Plan plan, Consumer<String> progress, IntConsumer built, Leftovers leftovers) {
+    try (Mirror mirror = space.mirror(CACHE_BYTES, RoadIndex.TABLES)) {
+      new Release(space, mirror, plan, progress).run(built, leftovers);
+    }
+  }
+
+  private void run(IntConsumer built, Leftovers leftovers) {
+    State before = state();
+    long map = before.releases().lastMap() + 1;
+    CellTree cells = plan.cells().numberedFrom(freeCells(before));
+    var next =
+        new Builder(
+            plan.graph(), origins.wanted(Leftovers.IGNORED), cells, plan.widestBoundary(), map);
+    space.write(new Steer(new Steer.Begin(map, loader, Names.number(cells.cell()) + 1)));
+    own(map);
+    List<Record> roster = roster(map, cells.cells(), next.keys());
+    ScheduledExecutorService beats =
+        Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory());
+    var _ =
+        beats.scheduleWithFixedDelay(
+            () -> {
+              var _ = space.async().write(new Steer(new Steer.Beat(map)));
+            },
+            BEAT_SECONDS,
+            BEAT_SECONDS,
+            TimeUnit.SECONDS);
+    try {
+      space.write(roster);
+      listOldMap();
+      Catalog catalog = upload(next, built);
+      long warmNanos = System.nanoTime() + warmingNanos();
+      handOver(next);
+      while (warmNanos - System.nanoTime() > 0) {
+        LockSupport.parkNanos(warmNanos - System.nanoTime());
+      }
+      switchTo(catalog, next);
+    } catch (RuntimeException e) {
+      abandon(map, roster, e);
+      throw e;
+    } finally {
+      beats.shutdownNow();
+    }
+    discardOldFailures(map);
+    origins.eraseBefore(map);
+    origins.wanted(leftovers);
+    reportTraffic(leftovers);
+  }
+
+  /** Numbers go round, so a late write for a deleted map finds no cell of a newer one. */
+  private int freeCells(State state) {
+    int count = Names.number(plan.cells().cell()) + 1;
+    int after = Math.max(state.releases().nextCell(), Names.number(old.root()) + 1);
+    int first = after + count > Names.MAX_CELLS ? 0 : after;
+    List<Catalog> kept = new ArrayList<>(List.of(old));
+    for (Releases.Retired retired : state.releases().retired()) {
+      space.read(Match.of(Catalog.class).at(Catalog.spareKey(retired.map()))).ifPresent(kept::add);
+    }
+    if (kept.stream()
+        .anyMatch(map -> first <= Names.number(map.root()) && first + count > map.firstCell())) {
+      throw new BadInputException(
+          "the space has no run of %,d free cell numbers beside the maps that it holds; load into another with --space"
+              .formatted(count));
+    }
+    return first;
+  }
+
+  private static List<Record> roster(long map, long[] cells, long[] keys) {
+    return IntStream.range(0, Math.ceilDiv(Math.max(cells.length, keys.length), ROSTER_PART))
+        .<Record>mapToObj(part -> new Roster(map, part, part(cells, part), part(keys, part)))
+        .toList();
+  }
+
+  private static long[] part(long[] all, int part) {
+    return Arrays.stream(all).skip((long) part * ROSTER_PART).limit(ROSTER_PART).toArray();
+  }
+
+  /** A first load writes neither a roster nor a spare catalog. */
+  private void listOldMap() {
+    if (old.map() == 0) {
+      long[] keys = Builder.keys(0, old.firstIds().length, List.<Standing>of());
+      space.write(roster(0, succession.oldCells(), keys));
+      space.write(old.at(Catalog.spareKey(0)));
+    }
+  }
+
+  private Catalog upload(Builder next, IntConsumer built) {
+    progress.accept(Loader.BUILDING);
+    Upload upload = new Upload(space.async()::write, BATCHES_IN_FLIGHT);
+    Catalog catalog = next.build(upload::add, built);
+    upload.finish();
+    own(next.map());
+    space.write(catalog.at(Catalog.spareKey(next.map())));
+    return catalog;
+  }
+
+  private long warmingNanos() {
+    long millis = plan.graph().edgeCount() * 1000L / EDGES_WARMED_PER_SECOND;
+    return Duration.ofMillis(Math.min(millis, LONGEST_WARMING_SECONDS * 1000)).toNanos();
+  }
+
+  private void handOver(Builder next) {
+    progress.accept("carrying traffic over");
+    long[] cells = succession.oldCells();
+    for (int first = 0; first < cells.length; first += CELLS_PER_RUN) {
+      space.write(
+          LongStream.of(cells)
+              .skip(first)
+              .limit(CELLS_PER_RUN)
+              .mapToObj(cell -> new Chore(cell, new Chore.HandOver(succession.of(cell, next))))
+              .toList());
+      own(next.map());
+    }
+  }
+
+  private void switchTo(Catalog catalog, Builder next) {
+    long map = next.map();
+    origins.catchUp(next);
+    space.write(new Steer(new Steer.Notice(map)));
+    for (int attempts = 0; attempts < MOST_SWITCHES; ) {
+      State state = own(map);
+      if (state.run() + 1 < state.releases().building(map).orElseThrow().earliestRun()) {
+        space.write(Steer.NOTHING);
+        continue;
+      }
+      attempts++;
+      if (origins.catchUp(next)) {
+        refuseIfFailed(catalog);
+        long run = space.write(new Switch(map, state.releases().originChanges())).version();
+        if (state().served().map() == map) {
+          progress.accept("the new map is served from run " + run);
+          return;
+        }
+      }
+    }
+    throw new BadInputException(
+        "origins kept changing, so the old map is still served; load again when they rest");
+  }
+
+  /** The state now, in which this load must still be the one that builds. */
+  private State own(long map) {
+    State state = state();
+    if (state.served().map() != old.map()
+        || state.releases().building(map).filter(next -> next.loader() == loader).isEmpty()) {
+      throw new BadInputException(
+          "this load changed nothing: another has begun since, or it was silent for minutes");
+    }
+    return state;
+  }
+
+  private State state() {
+    return read(
+        view -> new State(view.version(), RoadIndex.of(view).catalog(), RoadIndex.releases(view)));
+  }
+
+  private <T> T read(Function<MirrorView, T> reader) {
+    try {
+      return mirror.fresh(WAIT).thenCompose(view -> view.compute(reader)).join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  /** A release mends an old map whose tasks have failed, but must not serve a new one like it. */
+  private void refuseIfFailed(Catalog catalog) {
+    for (Parked.Task task : space.parked(MOST_PARKED).tasks()) {
+      if (!isOld(task, catalog)) {
+        throw new BadInputException(
+            "the old map is still served, because a task of the rule '%s' has failed: %s; see 'blackboard parked'"
+                .formatted(task.rule(), task.error()));
+      }
+    }
+  }
+
+  private static boolean isOld(Parked.Task task, Catalog next) {
+    return switch (task.trigger()) {
+      case Change change -> !next.has(change.cell());
+      case Define define -> !RoadIndex.isOf(next.map(), define.origin());
+      default -> false;
+    };
+  }
+
+  private void discardOldFailures(long map) {
+    Catalog served = state().served();
+    long count = 0;
+    for (boolean more = served.map() == map; more; ) {
+      List<Parked.Task> tasks =
+          space.parked(MOST_PARKED).tasks().stream().filter(task -> isOld(task, served)).toList();
+      tasks.forEach(task -> space.discard(task.id()));
+      count += tasks.size();
+      more = !tasks.isEmpty();
+    }
+    if (count > 0) {
+      space.freshVersion();
+      progress.accept(
+          "discarded %,d failed tasks of the old map; send again any traffic that they held"
+              .formatted(count));
+    }
+  }
+
+  /** The roster goes again because the rules may have deleted it while tuples were still coming. */
+  private void abandon(long map, List<Record> roster, RuntimeException cause) {
+    try {
+      Space brief = space.within(Duration.ofSeconds(10));
+      brief.write(roster);
+      brief.write(new Steer(new Steer.Abandon(map)));
+    } catch (BlackboardException e) {
+      // The rules notice the silence and do the same.
+      cause.addSuppressed(e);
+    }
+  }
+
+  /** The retired map keeps its weights as they were at the switch. */
+  private void reportTraffic(Leftovers leftovers) {
+    progress.accept("listing what does not fit the new map");
+    OptionalLong next = OptionalLong.empty();
+    do {
+      OptionalLong start = next;
+      ChangePage page =
+          read(view -> RoadIndex.ofSpare(view, old.map()).changes(start, CHANGES_PER_PAGE));
+      page.rows().stream()
+          .filter(row -> !succession.keepsEdge(row.from(), row.to()))
+          .forEach(leftovers::traffic);
+      next = page.next();
+    } while (next.isPresent());
+  }
+}

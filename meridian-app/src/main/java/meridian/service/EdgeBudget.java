@@ -1,0 +1,58 @@
+package meridian.service;
+
+import blackboard.web.HttpError;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Bounds the edges that traffic adds between cells. Each widens every cell up to the one that spans
+ * both its ends, and a cell's cost is the square of its width, so a feed that was meant for another
+ * graph would make the index many times as large. The rules count the edges that have been added;
+ * this counts those that this service has taken since.
+ */
+final class EdgeBudget {
+  private static final long LEAST_LIMIT = 10_000;
+  private static final long LOADED_FOR_EACH = 1000;
+
+  /** The new edges of one request. */
+  static final class Taken {
+    private final int edges;
+    private volatile long run = Long.MAX_VALUE;
+
+    private Taken(int edges) {
+      this.edges = edges;
+    }
+
+    /** Notes the run that will count them, or 0 if the write failed. */
+    void shownIn(long run) {
+      this.run = run;
+    }
+  }
+
+  private final List<Taken> uncounted = new ArrayList<>();
+
+  static long limit(long loadedEdges) {
+    return Math.max(LEAST_LIMIT, loadedEdges / LOADED_FOR_EACH);
+  }
+
+  /** Takes some of the room that there was at a run, or throws the reply. */
+  Taken take(int edges, long room, long run) {
+    var taken = new Taken(edges);
+    if (edges == 0) {
+      return taken;
+    }
+    if (edges > room) {
+      throw HttpError.tooLarge(
+          "the rows would add %,d edges between parts of the graph, and its index has room for %,d more; if they are meant for this graph, put them in its file and run 'meridian load --replace'"
+              .formatted(edges, Math.max(0, room)));
+    }
+    synchronized (uncounted) {
+      uncounted.removeIf(earlier -> earlier.run <= run);
+      if (edges + uncounted.stream().mapToLong(earlier -> earlier.edges).sum() > room) {
+        throw HttpError.busy("other requests are adding many edges; retry soon");
+      }
+      uncounted.add(taken);
+    }
+    return taken;
+  }
+}

@@ -1,0 +1,214 @@
+package meridian.service;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import blackboard.client.AsyncSpace;
+import blackboard.client.MirrorView;
+import blackboard.client.Saved;
+import blackboard.web.HttpError;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import meridian.graph.BadInputException;
+import meridian.index.NotFoundException;
+import meridian.index.RoadIndex;
+import meridian.index.TrafficBatch;
+import meridian.index.TrafficBatch.Remark;
+import meridian.rules.Releases;
+import meridian.rules.Steer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Saves one request's rows so that each counts once, whichever maps come and go meanwhile.
+ *
+ * <p>A tuple names one map's vertices, and counts only if its run is at most that map's last. Rows
+ * whose tuples came too late are written again for the next map. A request under an idempotency key
+ * may be the repeat of one that a retired map took, so it starts with the oldest of those: there
+ * the cluster gives it the first attempt's runs, or else runs that are too late.
+ */
+final class Writer {
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  /** Makes the tuples of the rows that are wanted. It may be called more than once. */
+  interface Translator {
+    TrafficBatch translate(RoadIndex index, IntPredicate wanted);
+  }
+
+  /** Computes on a view: on the spot, or on the threads for long jobs. */
+  interface Runner {
+    <T> CompletableFuture<T> run(MirrorView view, Function<MirrorView, T> body);
+  }
+
+  /** Writes tuples. */
+  interface Saver {
+    CompletableFuture<Saved> save(AsyncSpace space, List<Record> tuples);
+  }
+
+  /**
+   * What became of the rows.
+   *
+   * @param runs for each, the first run that includes it, or -1 if it was rejected
+   */
+  record Outcome(long[] runs, List<Remark> rejections, List<Remark> warnings) {}
+
+  /**
+   * The rows as tuples for one map.
+   *
+   * @param batch null if a retired map would have refused the request
+   * @param safeUntil the run up to which the tuples count for certain
+   * @param room how many more edges between cells traffic may add
+   */
+  private record Attempt(
+      long map,
+      boolean served,
+      @Nullable TrafficBatch batch,
+      long safeUntil,
+      long room,
+      long run) {}
+
+  private final Link.Open open;
+  private final Optional<String> key;
+  private final Translator translator;
+  private final Runner runner;
+  private final Saver saver;
+
+  /** Null until a map has taken some of the request; then the rows at 0 are left for the next. */
+  private long @Nullable [] runs;
+
+  private final List<Remark> rejections = new ArrayList<>();
+  private final List<Remark> warnings = new ArrayList<>();
+
+  Writer(Link.Open open, Optional<String> key, Translator translator, Runner runner, Saver saver) {
+    this.open = open;
+    this.key = key;
+    this.translator = translator;
+    this.runner = runner;
+    this.saver = saver;
+  }
+
+  CompletableFuture<Outcome> write() {
+    return writeAfter(-1);
+  }
+
+  private CompletableFuture<Outcome> writeAfter(long map) {
+    return runner.run(open.mirror().latest(), view -> prepare(view, map)).thenCompose(this::send);
+  }
+
+  private Attempt prepare(MirrorView view, long after) {
+    Releases releases = RoadIndex.releases(view);
+    for (Releases.Retired old : releases.retired()) {
+      if (key.isPresent() && old.map() > after) {
+        return new Attempt(
+            old.map(), false, ifTaken(view, old.map()), old.lastRun(), 0, view.version());
+      }
+    }
+    RoadIndex index = RoadIndex.of(view);
+    return new Attempt(
+        index.catalog().map(),
+        true,
+        translator.translate(index, this::isLeft),
+        releases.safeUntil(view.version()),
+        EdgeBudget.limit(index.edgeCount()) - releases.addedEdges(),
+        view.version());
+  }
+
+  private @Nullable TrafficBatch ifTaken(MirrorView view, long map) {
+    try {
+      return translator.translate(RoadIndex.ofSpare(view, map), this::isLeft);
+    } catch (BadInputException | NotFoundException | HttpError _) {
+      return null;
+    }
+  }
+
+  private boolean isLeft(int row) {
+    return runs == null || runs[row] == 0;
+  }
+
+  private CompletableFuture<Outcome> send(Attempt attempt) {
+    TrafficBatch batch = attempt.batch();
+    if (batch == null) {
+      return writeAfter(attempt.map());
+    }
+    return save(attempt, batch)
+        .thenCompose(saved ->
+            (attempt.served() && saved.version() > attempt.safeUntil()
+                    ? lastRun(attempt.map(), saved.version(), open.mirror().latest())
+                    : completedFuture(attempt.safeUntil()))
+                .thenCompose(lastRun -> settle(attempt.map(), batch, saved, lastRun)));
+  }
+
+  private CompletableFuture<Saved> save(Attempt attempt, TrafficBatch batch) {
+    // Even a request whose rows are all rejected needs a run, to say which map has judged it.
+    List<Record> tuples = batch.tuples().isEmpty() ? List.of(Steer.NOTHING) : batch.tuples();
+    AsyncSpace space = open.space().async();
+    // The first map's keys are as 0.2.0 wrote them. No header holds a line break.
+    AsyncSpace keyed =
+        key.map(text -> space.once(attempt.map() == 0 ? text : text + "\n" + attempt.map()))
+            .orElse(space);
+    if (!attempt.served()) {
+      return saver.save(keyed, tuples);
+    }
+    var edges = open.edgeBudget().take(batch.newEdges(), attempt.room(), attempt.run());
+    Backlog.Entry entry = open.backlog().add(batch.tupleOfRow().length, attempt.run());
+    if (entry == null) {
+      edges.shownIn(0);
+      throw HttpError.busy("the cluster is seconds behind the traffic that it has; retry soon");
+    }
+    return completedFuture(tuples)
+        .thenCompose(all -> saver.save(keyed, all))
+        .whenComplete((saved, _) -> {
+          entry.shownIn(saved == null ? 0 : saved.version());
+          edges.shownIn(saved == null ? 0 : saved.version());
+        });
+  }
+
+  /** The last run in which writes for a map count, or any such run that is at least this one. */
+  private CompletableFuture<Long> lastRun(long map, long run, MirrorView latest) {
+    return latest
+        .compute(view -> {
+          Releases releases = RoadIndex.releases(view);
+          if (RoadIndex.of(view).catalog().map() != map) {
+            return completedFuture(
+                releases.retirement(map).map(Releases.Retired::lastRun).orElse(0L));
+          }
+          return run <= releases.safeUntil(view.version())
+              ? completedFuture(run)
+              : open.mirror()
+                  .atLeast(view.version() + 1, PATIENCE)
+                  .thenCompose(later -> lastRun(map, run, later));
+        })
+        .thenCompose(Function.identity());
+  }
+
+  private CompletableFuture<Outcome> settle(
+      long map, TrafficBatch batch, Saved saved, long lastRun) {
+    if (Arrays.stream(saved.versions()).allMatch(run -> run > lastRun)) {
+      return writeAfter(map);
+    }
+    long[] all = runs == null ? new long[batch.tupleOfRow().length] : runs;
+    for (int row = 0; row < all.length; row++) {
+      int tuple = batch.tupleOfRow()[row];
+      if (all[row] == 0 && (tuple < 0 || saved.versions()[tuple] <= lastRun)) {
+        all[row] = tuple < 0 ? -1 : saved.versions()[tuple];
+      }
+    }
+    runs = all;
+    rejections.addAll(batch.rejections());
+    batch.warnings().stream()
+        .filter(
+            remark -> remark.row() == 0 ? !warnings.contains(remark) : !isLeft(remark.row() - 1))
+        .forEach(warnings::add);
+    if (saved.version() > lastRun) {
+      return writeAfter(map);
+    }
+    rejections.sort(Comparator.comparingInt(Remark::row));
+    warnings.sort(Comparator.comparingInt(Remark::row));
+    return completedFuture(new Outcome(all, rejections, warnings));
+  }
+}

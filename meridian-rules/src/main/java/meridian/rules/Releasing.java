@@ -1,0 +1,248 @@
+package meridian.rules;
+
+import blackboard.api.Bag;
+import blackboard.api.Keys;
+import blackboard.api.Out;
+import blackboard.api.Rows;
+import blackboard.api.Rules;
+import blackboard.api.Slot;
+import blackboard.api.Table;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The rules that replace one map by another in the same space.
+ *
+ * <p>While the next map is being built, each served cell passes its traffic on to it. The switch
+ * comes in the last stage of a run, when all that run's traffic has arrived and been repaired. It
+ * changes the catalog and retires every old cell before the run ends, so a write in the old names
+ * counts in full if its run is at most that one, and not at all otherwise. Until then nothing that
+ * lookups read has changed, and a loader that dies leaves only tuples that a timer deletes.
+ */
+final class Releasing {
+  /** Above the stage of every cell's repair. */
+  private static final int LAST_STAGE = Names.MAX_LEVEL;
+
+  private static final Duration LOADERS_SILENCE = Duration.ofMinutes(3);
+
+  /** Longer than an idempotency key lasts. */
+  private static final Duration RETIREMENT = Duration.ofMinutes(11);
+
+  /** A step that waits for its time. */
+  public record Later(Steer.Step step) {}
+
+  /** A duty for every cell of a map, from one part of its roster on. */
+  public record Sweep(long map, long part, Chore.Duty duty) {}
+
+  /** The tables and the bag that hold a map. */
+  record Index(
+      Table<Long, Shape> shapes,
+      Table<Long, Weights> weights,
+      Table<Long, Clique> cliques,
+      Table<Long, Places> places,
+      Bag<Long, Change> changes,
+      Table<Long, Standing> origins,
+      Table<Long, Catalog> catalogs,
+      Table<Long, IdPage> pages) {}
+
+  final Bag<Long, Steer> steps;
+  private final Index index;
+  private final Table<Long, Releases> releases;
+  private final Table<Long, Roster> rosters;
+  private final Bag<Long, Later> timers;
+  private final Bag<Long, Switch> switches;
+  private final Bag<Long, Sweep> sweeps;
+  private final Bag<Long, Chore> chores;
+  private final Bag<Long, Erase> erasures;
+
+  Releasing(Rules rules, Keys<Long> cells, Keys<Long> numbers, Index index) {
+    this.index = index;
+    releases = rules.table(Releases.class, numbers, Releases::key);
+    rosters = rules.table(Roster.class, numbers, Roster::map, Roster::part);
+    steps = rules.bag(Steer.class, numbers, _ -> Catalog.KEY);
+    timers = rules.bag(Later.class, numbers, _ -> Catalog.KEY);
+    switches = rules.bag(Switch.class, numbers, _ -> Catalog.KEY);
+    sweeps = rules.bag(Sweep.class, numbers, Sweep::map);
+    chores = rules.bag(Chore.class, cells, chore -> Names.key(chore.cell()));
+    erasures = rules.bag(Erase.class, numbers, Erase::key);
+  }
+
+  void define(Rules rules) {
+    rules
+        .rule("steer release", steps)
+        .with(releases.slot())
+        .with(index.catalogs().slot())
+        .fire((steer, state, served, out) ->
+            state.set(steer(steer.step(), state.orElse(Releases.NONE), served, out)));
+    defineTimer(rules, "doubt loader", Steer.Lapse.class, LOADERS_SILENCE);
+    defineTimer(rules, "forget retired map", Steer.Forget.class, RETIREMENT);
+    rules
+        .rule("switch map", switches)
+        .stage(_ -> LAST_STAGE)
+        .with(releases.existing(_ -> Catalog.KEY))
+        .with(index.catalogs().existing(_ -> Catalog.KEY))
+        .with(index.catalogs().slot(order -> Catalog.spareKey(order.map())))
+        .fire(this::switchMap);
+    rules.rule("sweep map", sweeps).stage(_ -> LAST_STAGE).with(rosters.rows()).fire(this::sweep);
+    rules
+        .rule("release cell", chores)
+        .with(index.shapes().slot())
+        .with(index.weights().slot())
+        .with(index.cliques().rows())
+        .with(index.places().slot())
+        .fire(this::perform);
+    rules
+        .rule("erase key", erasures)
+        .with(index.pages().slot())
+        .with(index.origins().slot())
+        .with(index.catalogs().slot())
+        .fire((erase, page, origin, catalog, _) -> {
+          page.remove();
+          origin.remove();
+          // The first map's first page has the key of the served catalog.
+          if (erase.key() != Catalog.KEY) {
+            catalog.remove();
+          }
+        });
+  }
+
+  private void defineTimer(Rules rules, String name, Class<?> kind, Duration wait) {
+    rules
+        .rule(name, timers)
+        .when(later -> kind.isInstance(later.step()))
+        .after(wait)
+        .fire((later, out) -> out.emit(steps, new Steer(later.step())));
+  }
+
+  private Releases steer(Steer.Step step, Releases state, Slot<Catalog> served, Out out) {
+    return switch (step) {
+      case Steer.Begin begin -> begin(begin, state, served, out);
+      case Steer.Beat(long map) ->
+          state
+              .building(map)
+              .map(next -> heardFrom(next, next.earliestRun(), state, out))
+              .orElse(state);
+      case Steer.Notice(long map) ->
+          state
+              .building(map)
+              .map(next -> heardFrom(next, out.run() + Releases.NOTICE_RUNS, state, out))
+              .orElse(state);
+      case Steer.Abandon(long map) -> abandon(map, state, served, out);
+      case Steer.Lapse(long map, long beats) ->
+          state.building(map).filter(next -> next.beats() == beats).isPresent()
+              ? abandon(map, state, served, out)
+              : state;
+      case Steer.Forget(long map) -> {
+        out.emit(sweeps, new Sweep(map, 0, new Chore.Delete()));
+        yield state.with(state.retired().stream().filter(old -> old.map() != map).toList());
+      }
+      case Steer.Redefined() -> state.plus(1, 0);
+      case Steer.Added(int edges) -> state.plus(0, edges);
+    };
+  }
+
+  private Releases begin(Steer.Begin begin, Releases state, Slot<Catalog> served, Out out) {
+    if (begin.map() != state.lastMap() + 1) {
+      return state;
+    }
+    state.next().ifPresent(rival -> abandon(rival.map(), state, served, out));
+    var begun =
+        new Releases(
+            state.key(),
+            begin.map(),
+            begin.nextCell(),
+            Optional.empty(),
+            state.retired(),
+            state.originChanges(),
+            state.addedEdges());
+    return heardFrom(new Releases.Next(begin.map(), begin.loader(), 0, 0), 0, begun, out);
+  }
+
+  private Releases heardFrom(Releases.Next next, long earliestRun, Releases state, Out out) {
+    long beats = next.beats() + 1;
+    out.emit(timers, new Later(new Steer.Lapse(next.map(), beats)));
+    return state.with(
+        Optional.of(new Releases.Next(next.map(), next.loader(), beats, earliestRun)));
+  }
+
+  private Releases abandon(long map, Releases state, Slot<Catalog> served, Out out) {
+    if (!served.exists() || served.get().map() == map || state.retirement(map).isPresent()) {
+      return state;
+    }
+    out.emit(sweeps, new Sweep(served.get().map(), 0, new Chore.LetGo(map)));
+    out.emit(sweeps, new Sweep(map, 0, new Chore.Delete()));
+    return state.with(state.next().filter(next -> next.map() != map));
+  }
+
+  private void switchMap(
+      Switch order, Slot<Releases> slot, Slot<Catalog> served, Slot<Catalog> built, Out out) {
+    Releases state = slot.get();
+    long earliest = state.building(order.map()).map(Releases.Next::earliestRun).orElse(0L);
+    if (earliest == 0 || out.run() < earliest || state.originChanges() != order.originChanges()) {
+      return;
+    }
+    long old = served.get().map();
+    List<Releases.Retired> retired = new ArrayList<>(state.retired());
+    retired.add(new Releases.Retired(old, out.run()));
+    slot.set(state.with(Optional.empty()).with(retired).plus(0, -state.addedEdges()));
+    served.set(built.get().at(Catalog.KEY));
+    out.emit(sweeps, new Sweep(old, 0, new Chore.Retire()));
+    out.emit(timers, new Later(new Steer.Forget(old)));
+  }
+
+  private void sweep(Sweep sweep, Rows<Roster> parts, Out out) {
+    Iterator<Roster> rest = parts.range(sweep.part(), Long.MAX_VALUE).iterator();
+    if (!rest.hasNext()) {
+      return;
+    }
+    Roster roster = rest.next();
+    for (long cell : roster.cells()) {
+      out.emit(chores, new Chore(cell, sweep.duty()));
+    }
+    if (sweep.duty() instanceof Chore.Delete) {
+      Arrays.stream(roster.keys()).forEach(key -> out.emit(erasures, new Erase(key)));
+      parts.remove(roster.part());
+    }
+    out.emit(sweeps, new Sweep(sweep.map(), roster.part() + 1, sweep.duty()));
+  }
+
+  private void perform(
+      Chore chore,
+      Slot<Shape> shape,
+      Slot<Weights> slot,
+      Rows<Clique> cliques,
+      Slot<Places> places,
+      Out out) {
+    if (chore.duty() instanceof Chore.Delete) {
+      shape.remove();
+      slot.remove();
+      places.remove();
+      removeAll(cliques);
+      return;
+    }
+    if (!slot.exists() || slot.get().retired()) {
+      return;
+    }
+    Weights weights = slot.get();
+    long successor = weights.successors().map(Successors::map).orElse(0L);
+    if (chore.duty() instanceof Chore.HandOver(Successors next) && next.map() > successor) {
+      slot.set(weights.handedTo(Optional.of(next)));
+      Forwarding.state(next, shape.get(), weights, change -> out.emit(index.changes(), change));
+    } else if (chore.duty() instanceof Chore.LetGo(long map) && map == successor) {
+      slot.set(weights.handedTo(Optional.empty()));
+    } else if (chore.duty() instanceof Chore.Retire) {
+      slot.set(weights.inRetirement());
+      removeAll(cliques);
+    }
+  }
+
+  private static void removeAll(Rows<Clique> cliques) {
+    List<Long> rows = new ArrayList<>();
+    cliques.forEach(clique -> rows.add(clique.of()));
+    rows.forEach(cliques::remove);
+  }
+}

@@ -1,0 +1,34 @@
+package meridian.rules;
+
+/** A change to the {@link Releases}. One for a map that is no longer being built does nothing. */
+public record Steer(Step step) {
+  /** A write that only makes a run, and learns its number. */
+  public static final Steer NOTHING = new Steer(new Added(0));
+
+  /** What has happened. */
+  public sealed interface Step {}
+
+  /** A load takes the next number, and supersedes any other load. */
+  public record Begin(long map, long loader, int nextCell) implements Step {}
+
+  /** The loader lives. */
+  public record Beat(long map) implements Step {}
+
+  /** The switch may come {@link Releases#NOTICE_RUNS} runs from now. */
+  public record Notice(long map) implements Step {}
+
+  /** Deletes a map, unless it has been switched to. */
+  public record Abandon(long map) implements Step {}
+
+  /** Abandons a map whose loader has not been heard from since this beat. */
+  public record Lapse(long map, long beats) implements Step {}
+
+  /** Deletes a retired map. */
+  public record Forget(long map) implements Step {}
+
+  /** An origin has changed. */
+  public record Redefined() implements Step {}
+
+  /** Traffic has added edges between cells. */
+  public record Added(int edges) implements Step {}
+}

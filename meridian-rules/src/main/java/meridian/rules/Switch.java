@@ -1,0 +1,9 @@
+package meridian.rules;
+
+/**
+ * Serves a map that has been built, if its notice has run out.
+ *
+ * @param originChanges the count at which the loader found the two maps' origins alike; at any
+ *     other, nothing happens
+ */
+public record Switch(long map, long originChanges) {}
