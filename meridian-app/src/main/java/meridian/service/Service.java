@@ -148,7 +148,7 @@ public final class Service implements AutoCloseable {
   private Routes routes(Lookups lookups, Traffic traffic) {
     return new Routes()
         .get("/v1/route", AT_A_RUN.and("origin", "from", "to", "path", "geometry"), lookups::route)
-        .post("/v1/traffic", Takes.BODY, traffic::postWeights)
+        .post("/v1/traffic", Takes.BODY.and("add"), traffic::postWeights)
         .get("/v1/status", _ -> link.latest().compute(this::status))
         .translating(Service::translate);
   }
