@@ -5,20 +5,17 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
-import blackboard.wire.codec.Output;
+import blackboard.wire.control.ClusterMap;
 import blackboard.wire.program.Schema;
 import blackboard.wire.program.TupleType;
 import blackboard.wire.space.Filter;
 import blackboard.wire.space.Found;
-import blackboard.wire.space.Key;
-import blackboard.wire.space.Lease;
 import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
 import blackboard.wire.space.SpaceSpec;
 import blackboard.wire.space.TraceEvent;
-import blackboard.wire.space.Tuple;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,7 +23,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -40,9 +36,6 @@ public final class AsyncSpace {
 
   private static final int SCAN_PAGE = 10_000;
   private static final long MAX_MILLIS = Duration.ofDays(3650).toMillis();
-
-  /** More tuples than these are decoded off the network's thread. */
-  private static final int FEW_TUPLES = 64;
 
   final OpenSpace open;
   final long timeoutMillis;
@@ -122,6 +115,20 @@ public final class AsyncSpace {
     return client
         .map()
         .thenCompose(_ -> program.at(client.knownSpec(partitions.space).orElse(spec())));
+  }
+
+  /**
+   * The program that wrote a tuple which this one cannot hold whole. Any node's map may be behind.
+   * But after a rollback such tuples are common, and are not worth a call to the control group
+   * each.
+   */
+  private CompletableFuture<Types> newerThan(Types types, int type) {
+    boolean rolledBack =
+        types.schema.layout().types().get(type).fields().size()
+            > types.bind(type).type().fields().size();
+    return (rolledBack ? client.map() : client.currentMap().exceptionallyCompose(_ -> client.map()))
+        .thenCompose(map ->
+            program.at(map.space(partitions.space).map(ClusterMap.Space::spec).orElse(spec())));
   }
 
   /** Runs a call on the network's thread, under the idempotency key if there is one. */
@@ -215,8 +222,8 @@ public final class AsyncSpace {
               .onLoop(() ->
                   open.hints.read(
                       search, types.schema.inRuns(), waitMillis, timeoutMillis, result::isDone))
-              .thenCompose(found -> decode(types, match, bytesOf(found)))
-              .thenApply(tuples -> tuples.stream().findFirst());
+              .thenCompose(found -> decodeWhole(match, bytesOf(found)))
+              .thenApply(decoded -> decoded.orThrow().stream().findFirst());
         }),
         result);
     return result;
@@ -294,30 +301,29 @@ public final class AsyncSpace {
   }
 
   public <T extends Record> CompletableFuture<Optional<T>> take(Match<T> match, Duration wait) {
-    return taking(match, 1, 0, wait, (tuples, _) -> tuples.stream().findFirst());
+    return taking(match, 1, 0, wait, taken -> taken.stream().findFirst().map(Leased::tuple));
   }
 
   public <T extends Record> CompletableFuture<List<T>> take(
       Match<T> match, int most, Duration wait) {
-    return taking(match, most, 0, wait, (tuples, _) -> tuples);
+    return taking(match, most, 0, wait, taken -> taken.stream().map(Leased::tuple).toList());
   }
 
   public <T extends Record> CompletableFuture<Optional<Leased<T>>> lease(
       Match<T> match, Duration lease, Duration wait) {
-    if (lease.toMillis() < 1)
-      return failedFuture(new Refused(Reason.INVALID, "a lease lasts at least a millisecond"));
-    return taking(
-        match,
-        1,
-        millis(lease),
-        wait,
-        (tuples, leases) ->
-            tuples.stream()
-                .findFirst()
-                .map(tuple ->
-                    new Leased<>(
-                        tuple,
-                        Tokens.write(new Tokens.Leasehold(partitions.space, leases.getFirst())))));
+    return leasing(match, 1, lease, wait, taken -> taken.stream().findFirst());
+  }
+
+  public <T extends Record> CompletableFuture<List<Leased<T>>> lease(
+      Match<T> match, int most, Duration lease, Duration wait) {
+    return leasing(match, most, lease, wait, List::copyOf);
+  }
+
+  private <T extends Record, R> CompletableFuture<R> leasing(
+      Match<T> match, int most, Duration lease, Duration wait, Function<List<Leased<T>>, R> shape) {
+    return millis(lease) < 1
+        ? failedFuture(new Refused(Reason.INVALID, "a lease lasts at least a millisecond"))
+        : taking(match, most, millis(lease), wait, shape);
   }
 
   private <T extends Record, R> CompletableFuture<R> taking(
@@ -325,71 +331,73 @@ public final class AsyncSpace {
       int most,
       long leaseMillis,
       Duration wait,
-      BiFunction<List<T>, List<Lease>, R> shape) {
+      Function<List<Leased<T>>, R> shape) {
     var result = new CompletableFuture<R>();
-    Futures.pipe(
+    Futures.then(
         typed(types -> {
           requireCount(most);
+          Search search = types.search(match);
+          int fields =
+              followsUpgrades(match)
+                  ? Request.Taker.ALL_FIELDS
+                  : types.bind(match).recordClass().getRecordComponents().length;
           var order =
-              new Taking.Order(types.search(match), most, leaseMillis, millis(wait), timeoutMillis);
+              new Taking.Order(
+                  search,
+                  most,
+                  leaseMillis,
+                  fields,
+                  types.schema.inRuns(),
+                  millis(wait),
+                  timeoutMillis);
           return changing(
                   () ->
-                      new Replay.Content("take")
-                          .add(order.search().identity())
-                          .add(most)
-                          .add(leaseMillis),
-                  replay -> new Taking(open, order, replay, result::isDone).run())
-              .thenCompose(taken ->
-                  decode(types, match, taken.tuples())
-                      .thenApply(tuples -> shape.apply(tuples, taken.leases())));
+                      new Replay.Content("take").add(search.identity()).add(most).add(leaseMillis),
+                  replay -> new Taking(open, order, replay, result).run())
+              .thenCompose(outcome -> {
+                var handover =
+                    new Handover(this, search.filter().type(), outcome, idempotencyKey.isPresent());
+                List<byte[]> tuples = outcome.delivered().taken().tuples();
+                return Futures.guarded(() -> decodeWhole(match, tuples))
+                    .handle((decoded, failure) ->
+                        failure == null
+                            ? handover.give(decoded, shape, result)
+                            : handover.fail(failure))
+                    .thenCompose(Function.identity());
+              });
         }),
-        result);
+        result,
+        _ -> {});
     return result;
   }
 
   public CompletableFuture<Void> complete(String lease, List<? extends Record> outputs) {
+    return complete(List.of(new Completion(lease, outputs))).thenAccept(Settling::refuseIfAny);
+  }
+
+  public CompletableFuture<List<String>> complete(List<Completion> completions) {
     return typed(types -> {
-      Lease held = leaseOf(lease);
-      var scratch = new Output();
-      List<Tuple> tuples = outputs.stream().map(output -> types.encode(output, scratch)).toList();
-      if (tuples.stream().mapToLong(tuple -> tuple.bytes().length + Integer.BYTES).sum()
-          > Request.MAX_TUPLE_BYTES) {
-        throw new Refused(
-            Reason.TOO_LARGE,
-            "a lease's outputs may have " + Request.MAX_TUPLE_BYTES + " bytes in all");
-      }
-      // A lease is completed at most once, so its name makes a repeat safe with no key given.
-      var content = new Replay.Content("complete").add(lease);
-      tuples.forEach(content::add);
-      Key session = content.finish();
-      return client
-          .onLoop(() ->
-              partitions.changeAs(
-                  session,
-                  1,
-                  held.partition(),
-                  id -> new Request.Complete(id, held, tuples),
-                  Reply.Saved.class,
-                  timeoutMillis))
-          .thenRun(() -> {});
+      Settling settling = Settling.ofCompletions(partitions, types, completions);
+      return client.onLoop(() -> settling.complete(timeoutMillis));
     });
   }
 
   public CompletableFuture<Void> renew(String lease, Duration more) {
-    return Futures.guarded(() -> {
-      Lease held = leaseOf(lease);
-      long millis = millis(more);
-      return changeOne(
-              held.partition(),
-              () -> new Replay.Content("renew").add(lease).add(millis),
-              id -> new Request.Renew(id, held, millis),
-              Reply.Saved.class)
-          .thenRun(() -> {});
-    });
+    return renew(List.of(lease), more).thenAccept(Settling::refuseIfAny);
   }
 
-  private Lease leaseOf(String lease) {
-    return Tokens.read(lease, Tokens.Leasehold.class, "a lease", partitions).lease();
+  public CompletableFuture<List<String>> renew(List<String> leases, Duration more) {
+    return Futures.guarded(() -> {
+      Settling settling = Settling.ofLeases(partitions, leases);
+      long millis = millis(more);
+      return changing(
+          () -> {
+            var content = new Replay.Content("renew");
+            leases.forEach(content::add);
+            return content.add(millis);
+          },
+          replay -> settling.renew(millis, replay, timeoutMillis));
+    });
   }
 
   public CompletableFuture<String> watch(Match<?> match) {
@@ -416,8 +424,8 @@ public final class AsyncSpace {
       return client
           .onLoop(() -> open.watches.poll(from, waitMillis, timeoutMillis))
           .thenCompose(events ->
-              decode(types, match, events.tuples())
-                  .thenApply(tuples -> new Events<>(tuples, Tokens.write(events.next()))));
+              decodeWhole(match, events.tuples())
+                  .thenApply(all -> new Events<>(all.orThrow(), Tokens.write(events.next()))));
     });
   }
 
@@ -487,12 +495,27 @@ public final class AsyncSpace {
 
   private <T extends Record> CompletableFuture<List<T>> decode(
       Types types, Match<T> match, List<byte[]> encoded) {
-    Types.Binding binding = types.bind(match);
-    Supplier<List<T>> decode =
-        () -> encoded.stream().map(bytes -> binding.decode(bytes, match.resultType)).toList();
-    return encoded.size() <= FEW_TUPLES
-        ? completedFuture(decode.get())
-        : CompletableFuture.supplyAsync(decode, client.background);
+    return Decoding.with(types, match, encoded, client.background)
+        .thenApply(Decoding.Decoded::orThrow);
+  }
+
+  /** For the verbs that wait. */
+  private <T extends Record> CompletableFuture<Decoding.Decoded<T>> decodeWhole(
+      Match<T> match, List<byte[]> encoded) {
+    Types types = types();
+    return followsUpgrades(match)
+        ? Decoding.whole(
+            types,
+            match,
+            encoded,
+            () -> newerThan(types, types.bind(match).type().id()),
+            client.background)
+        : Decoding.with(types, match, encoded, client.background);
+  }
+
+  /** Whether the caller gets the records of whichever program is deployed. */
+  private boolean followsUpgrades(Match<?> match) {
+    return match.resultType == Record.class && program.equals(open.downloaded);
   }
 
   private static List<byte[]> bytesOf(List<Found> found) {

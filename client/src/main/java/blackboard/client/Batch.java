@@ -50,10 +50,15 @@ final class Batch {
       pieces.computeIfAbsent(partition, _ -> new ArrayList<>()).add(piece);
     }
     piece.tuples.add(tuple);
-    // A tuple of mostly zeros must count in full. Rounding keeps an upgrade from moving the cut.
-    piece.bytes += Math.max(size, tuple.bytes().length & -4096);
+    piece.bytes += stableSize(tuple);
     pieceOfTuple.add(piece);
     bytes += tuple.bytes().length + TUPLE_OVERHEAD_BYTES;
+  }
+
+  /** A tuple of mostly zeros must count in full. Rounding keeps an upgrade from moving a cut. */
+  static int stableSize(Tuple tuple) {
+    return Math.max(
+        Replay.stableLength(tuple) + TUPLE_OVERHEAD_BYTES, tuple.bytes().length & -4096);
   }
 
   long bytes() {

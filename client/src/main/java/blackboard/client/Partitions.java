@@ -44,6 +44,9 @@ final class Partitions {
   /** The sequence numbers of changes that have not ended, by partition. */
   private final Map<Integer, TreeSet<Long>> unsettled = new HashMap<>();
 
+  /** What each partition last said of its clock. */
+  private final Map<Integer, RequestId.Moment> clocks = new HashMap<>();
+
   private long lastSequence;
 
   Partitions(
@@ -126,7 +129,8 @@ final class Partitions {
     open.add(sequence);
     return sendChange(
             partition,
-            age -> change.apply(new RequestId(session, sequence, open.first(), age)),
+            age ->
+                change.apply(new RequestId(session, sequence, open.first(), age, clock(partition))),
             timeoutMillis)
         .whenComplete((_, _) -> open.remove(sequence))
         .thenApply(reply::cast);
@@ -140,8 +144,30 @@ final class Partitions {
       Function<RequestId, Request.Change> change,
       Class<R> reply,
       long timeoutMillis) {
-    LongFunction<Request> request = age -> change.apply(new RequestId(shared, sequence, 0, age));
+    LongFunction<Request> request =
+        age -> change.apply(new RequestId(shared, sequence, 0, age, clock(partition)));
     return convoy.send(() -> sendChange(partition, request, timeoutMillis)).thenApply(reply::cast);
+  }
+
+  /** Stops a take that is under way, unless it is too late. Its own reply tells which. */
+  void withdraw(int partition, RequestId take, long timeoutMillis) {
+    var _ =
+        sendChange(
+            partition,
+            age ->
+                new Request.Withdraw(
+                    new RequestId(
+                        take.session(), take.sequence(), take.doneBelow(), age, clock(partition))),
+            timeoutMillis);
+  }
+
+  /** How long a change is retried. Well inside the age limit, "expired" is never about its id. */
+  static long patience(long timeoutMillis) {
+    return Math.min(timeoutMillis, RequestId.MAX_AGE_MILLIS / 2);
+  }
+
+  private Optional<RequestId.Moment> clock(int partition) {
+    return Optional.of(clocks.getOrDefault(partition, RequestId.Moment.UNKNOWN));
   }
 
   private CompletableFuture<Reply> sendChange(
@@ -152,11 +178,16 @@ final class Partitions {
             new Router.Leader(),
             age -> REQUESTS.encode(change.apply(age)),
             REPLIES,
-            Partitions::judge,
+            reply -> judgeChange(partition, reply),
             true,
             0),
-        // Staying well inside the limit means that "expired" can only be about a lease or a watch.
-        Math.min(timeoutMillis, RequestId.MAX_AGE_MILLIS / 2));
+        patience(timeoutMillis));
+  }
+
+  private Optional<Router.Setback> judgeChange(int partition, Reply reply) {
+    if (!(reply instanceof Reply.Redate(RequestId.Moment now))) return judge(reply);
+    clocks.put(partition, now);
+    return Optional.of(new Router.Setback(Reason.UNAVAILABLE, "", Router.Remedy.AGAIN));
   }
 
   private static Optional<Router.Setback> judge(Reply reply) {

@@ -45,6 +45,8 @@ final class Router {
     NONE_EVER,
     NONE,
     WAIT,
+    /** Send it again at once. */
+    AGAIN,
     /** Ask the other replicas, once each. */
     ELSEWHERE
   }
@@ -268,10 +270,11 @@ final class Router {
         result.complete(reply);
         return;
       }
-      note(setback.reason(), setback.message());
+      if (setback.remedy() != Remedy.AGAIN) note(setback.reason(), setback.message());
       switch (setback.remedy()) {
         case NONE_EVER -> result.completeExceptionally(new Refused(reason, advice));
         case NONE -> fail(reason, advice);
+        case AGAIN -> attempt();
         case WAIT -> {
           tried.add(node);
           network.schedule(pauseMillis(), this::attempt);

@@ -1,6 +1,7 @@
 package blackboard.client;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A write that is durable.
@@ -12,5 +13,20 @@ public record Saved(long[] versions) {
   /** The first version that includes the whole write; 0 for a write of no tuples. */
   public long version() {
     return Arrays.stream(versions).max().orElse(0);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Saved saved && Arrays.equals(versions, saved.versions);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(versions);
+  }
+
+  @Override
+  public String toString() {
+    return "Saved[tuples=" + versions.length + ", version=" + version() + "]";
   }
 }

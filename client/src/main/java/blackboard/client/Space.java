@@ -155,6 +155,20 @@ public final class Space {
     return Futures.await(async.lease(match, lease, wait));
   }
 
+  /** Leases up to {@code most} matches, all from one partition, waiting for the first. */
+  public <T extends Record> List<Leased<T>> lease(
+      Match<T> match, int most, Duration lease, Duration wait) {
+    return Futures.await(async.lease(match, most, lease, wait));
+  }
+
+  /**
+   * Completes many leases, each all or nothing by itself, and returns those that had run out or
+   * were settled. The same call is safe to repeat, and gives the same result.
+   */
+  public List<String> complete(List<Completion> completions) {
+    return Futures.await(async.complete(completions));
+  }
+
   /**
    * Consumes a leased tuple and emits some bag tuples, all or nothing. It is safe to repeat, and is
    * refused as {@code EXPIRED} if the lease has run out.
@@ -166,6 +180,11 @@ public final class Space {
   /** Makes a lease run out this long from now. Zero returns the tuple at once. */
   public void renew(String lease, Duration more) {
     Futures.await(async.renew(lease, more));
+  }
+
+  /** Renews many leases, and returns those that had run out or were settled. */
+  public List<String> renew(List<String> leases, Duration more) {
+    return Futures.await(async.renew(leases, more));
   }
 
   /** Starts to record each match that arrives from now on, and returns the first cursor. */

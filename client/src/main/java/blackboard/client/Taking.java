@@ -6,63 +6,106 @@ import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One take, as a series of steps: try a partition, wait for a match, or give up.
  *
  * <p>An empty partition proves nothing, since a match may be on its way there; only a fresh
- * snapshot without one allows "none". Under an idempotency key each step is logged before it is
- * made, and the first step logged under a number is the one that counts. A repeat therefore walks
- * the same steps and gets the same replies, instead of taking a second tuple elsewhere.
+ * snapshot without one allows "none". In runs, a partition serves a take from the last finished
+ * one, so the take first waits for a run that includes every write acknowledged before it.
+ *
+ * <p>Under an idempotency key each step is logged before it is made, and only by an attempt that
+ * has seen the one before come to nothing. A repeat goes on from the latest step and gets its
+ * reply, instead of taking a second tuple elsewhere.
  */
 final class Taking {
   private static final int WAIT = -1;
   private static final int NONE = -2;
-  private static final Reply.Taken NOTHING = new Reply.Taken(List.of(), List.of());
+  private static final Outcome NOTHING =
+      new Outcome(NONE, new Reply.Delivered(new Reply.Taken(List.of(), List.of()), List.of()));
   private static final int EAGER_MISSES = 4;
   private static final long MAX_PAUSE_MILLIS = 50;
+
+  /** A waiting attempt logs a step this often, to learn of another's success before it is swept. */
+  private static final long STEP_MILLIS = 60_000;
 
   /**
    * What to take.
    *
    * @param leaseMillis 0 to consume
+   * @param fields how many of the type's fields the caller can receive
    */
-  record Order(Search search, int most, long leaseMillis, long waitMillis, long timeoutMillis) {}
+  record Order(
+      Search search,
+      int most,
+      long leaseMillis,
+      int fields,
+      boolean inRuns,
+      long waitMillis,
+      long timeoutMillis) {}
+
+  /** What was taken, and where. */
+  record Outcome(int partition, Reply.Delivered delivered) {}
 
   /** A partition to try, {@code WAIT} or {@code NONE}, and which attempt at the call chose it. */
   record Step(int choice, long chooser) {}
+
+  private record Sent(int partition, RequestId id) {}
 
   private final Partitions partitions;
   private final Reads reads;
   private final Hints hints;
   private final Order order;
   private final Optional<Replay> replay;
-  private final BooleanSupplier abandoned;
-  private final CompletableFuture<Reply.Taken> result = new CompletableFuture<>();
+  private final CompletableFuture<?> caller;
+  private final CompletableFuture<Outcome> result = new CompletableFuture<>();
   private final long chooser;
   private final long waitEndMillis;
-  private long sequence;
+  private boolean needsRun;
+
+  /** Whether the latest step is known, and is this attempt's own. */
+  private boolean isUpToDate;
+
+  private long stepNumber;
+  private long steppedMillis;
+  private long retryEndMillis;
+  private @Nullable Sent underWay;
   private int misses;
 
-  Taking(OpenSpace space, Order order, Optional<Replay> replay, BooleanSupplier abandoned) {
+  /** Once {@code caller} is done, nobody waits for the outcome. */
+  Taking(OpenSpace space, Order order, Optional<Replay> replay, CompletableFuture<?> caller) {
     this.partitions = space.partitions;
     this.reads = space.reads;
     this.hints = space.hints;
     this.order = order;
     this.replay = replay;
-    this.abandoned = abandoned;
+    this.caller = caller;
     this.chooser = partitions.random.nextLong();
     this.waitEndMillis = partitions.millis() + order.waitMillis();
+    this.retryEndMillis = waitEndMillis + order.timeoutMillis();
+    this.needsRun = order.inRuns();
+    this.isUpToDate = replay.isEmpty();
   }
 
-  CompletableFuture<Reply.Taken> run() {
+  CompletableFuture<Outcome> run() {
+    var _ =
+        caller.whenComplete((_, _) -> {
+          if (!result.isDone()) partitions.network.execute(this::withdraw);
+        });
     look();
     return result;
+  }
+
+  private void withdraw() {
+    if (underWay != null) {
+      partitions.withdraw(underWay.partition(), underWay.id(), order.timeoutMillis());
+    }
   }
 
   private void look() {
@@ -71,7 +114,7 @@ final class Taking {
         result,
         hint -> {
           // A repeat must not wait before it has learnt how far the first attempt got.
-          if (hint.isPresent() || replay.isPresent()) {
+          if (hint.isPresent() || !isUpToDate) {
             propose(hint.orElse(WAIT));
           } else {
             waitOrGiveUp();
@@ -81,14 +124,18 @@ final class Taking {
 
   private void waitOrGiveUp() {
     long left = waitEndMillis - partitions.millis();
-    if (abandoned.getAsBoolean()) {
+    if (caller.isDone()) {
       result.complete(NOTHING);
+    } else if (left > 0
+        && replay.isPresent()
+        && partitions.millis() > steppedMillis + STEP_MILLIS) {
+      propose(WAIT);
     } else if (left > 0) {
       Futures.then(
           hints.await(order.search(), true, left),
           result,
           hint -> hint.ifPresentOrElse(this::propose, this::waitOrGiveUp));
-    } else if (-left > order.timeoutMillis()) {
+    } else if (misses >= EAGER_MISSES && partitions.millis() > retryEndMillis) {
       result.completeExceptionally(
           new Refused(
               Reason.BUSY, "matches keep appearing, but others take each first; try again"));
@@ -96,13 +143,25 @@ final class Taking {
       Futures.then(
           reads.sample(order.search(), true, order.timeoutMillis()),
           result,
-          sample -> propose(sample.next().map(Tokens.ScanCursor::partition).orElse(NONE)));
+          sample -> afterRun(sample.next().map(Tokens.ScanCursor::partition).orElse(NONE)));
     }
   }
 
+  private void afterRun(int choice) {
+    if (needsRun) {
+      needsRun = false;
+      retryEndMillis = Math.max(retryEndMillis, partitions.millis() + order.timeoutMillis());
+    }
+    propose(choice);
+  }
+
   private void propose(int choice) {
-    if (abandoned.getAsBoolean()) {
+    boolean tooEarly = choice >= 0 && needsRun;
+    if (caller.isDone()) {
       result.complete(NOTHING);
+    } else if (tooEarly && isUpToDate) {
+      long waitMillis = Math.max(0, waitEndMillis - partitions.millis());
+      Futures.then(reads.fresh(waitMillis + order.timeoutMillis()), result, _ -> afterRun(choice));
     } else if (replay.isEmpty()) {
       follow(new Step(choice, chooser), choice);
     } else {
@@ -111,41 +170,82 @@ final class Taking {
           search.inOnePartition()
               ? search.first()
               : Replay.home(replay.get().session(), partitions);
-      byte[] mine = Codec.of(Step.class).encode(new Step(choice, chooser));
+      byte[] mine = Codec.of(Step.class).encode(new Step(tooEarly ? WAIT : choice, chooser));
+      var proposal = new Request.Advance(replay.get().session(), stepNumber, mine);
       Futures.then(
-          change(home, id -> new Request.Remember(id, mine), Reply.Remembered.class),
+          partitions.ask(home, proposal, Reply.Step.class, 0, order.timeoutMillis()),
           result,
-          first -> follow(Codec.of(Step.class).decode(first.value()), choice));
+          latest -> {
+            stepNumber = latest.number();
+            steppedMillis = partitions.millis();
+            follow(Codec.of(Step.class).decode(latest.value()), choice);
+          });
     }
   }
 
-  /** After another attempt's step, this one's choice still stands and is proposed again. */
+  /** Unless the step is the one that this attempt wanted, its choice is proposed again. */
   private void follow(Step step, int wanted) {
-    Runnable goOn = step.chooser() == chooser ? this::afterOwnStep : () -> propose(wanted);
-    switch (step.choice()) {
-      case NONE -> result.complete(NOTHING);
-      case WAIT -> (step.chooser() == chooser ? (Runnable) this::waitOrGiveUp : goOn).run();
-      default ->
-          Futures.then(
-              change(
-                  step.choice(),
-                  id ->
-                      new Request.Take(
-                          id, order.search().filter(), order.most(), order.leaseMillis()),
-                  Reply.Taken.class),
-              result,
-              taken -> {
-                if (taken.tuples().isEmpty()) {
-                  hints.missed(order.search(), step.choice());
-                  goOn.run();
-                } else {
-                  result.complete(taken);
-                }
-              });
+    isUpToDate = step.chooser() == chooser;
+    boolean asWanted = isUpToDate && step.choice() == wanted;
+    if (step.choice() == NONE || caller.isDone()) {
+      result.complete(NOTHING);
+    } else if (step.choice() != WAIT) {
+      take(step.choice(), asWanted ? this::afterMiss : () -> propose(wanted));
+    } else if (asWanted) {
+      waitOrGiveUp();
+    } else {
+      propose(wanted);
     }
   }
 
-  private void afterOwnStep() {
+  private void take(int partition, Runnable missed) {
+    long patienceMillis = Partitions.patience(order.timeoutMillis());
+    Function<RequestId, Request.Change> take =
+        id -> {
+          underWay = new Sent(partition, id);
+          if (caller.isDone()) return new Request.Withdraw(id);
+          var taker = new Request.Taker(chooser, order.fields(), patienceMillis - id.ageMillis());
+          return new Request.Take(
+              id, order.search().filter(), order.most(), order.leaseMillis(), taker);
+        };
+    Futures.then(
+        replay.isPresent()
+            ? replay.get().change(stepNumber + 1, partition, take, Reply.class, patienceMillis)
+            : partitions.change(partition, take, Reply.class, patienceMillis),
+        result,
+        reply -> {
+          underWay = null;
+          if (reply instanceof Reply.Untaken) {
+            queueAgain(partition);
+          } else if (delivered(reply).taken().tuples().isEmpty()) {
+            hints.missed(order.search(), partition);
+            missed.run();
+          } else {
+            result.complete(new Outcome(partition, delivered(reply)));
+          }
+        });
+  }
+
+  private static Reply.Delivered delivered(Reply reply) {
+    return reply instanceof Reply.Taken stored
+        ? new Reply.Delivered(stored, Collections.nCopies(stored.leases().size(), 1))
+        : (Reply.Delivered) reply;
+  }
+
+  private void queueAgain(int partition) {
+    if (partitions.millis() < retryEndMillis) {
+      propose(partition);
+    } else {
+      String awaited = order.inRuns() ? "the present run to end" : "a reserved key, or a search";
+      result.completeExceptionally(
+          new Refused(
+              Reason.UNAVAILABLE,
+              "partition %d waited too long for %s; nothing was taken"
+                  .formatted(partition, awaited)));
+    }
+  }
+
+  private void afterMiss() {
     misses++;
     if (misses < EAGER_MISSES && !order.search().inOnePartition()) {
       look();
@@ -155,12 +255,5 @@ final class Taking {
       partitions.network.schedule(
           partitions.random.nextLong(Math.min(misses, MAX_PAUSE_MILLIS)), this::waitOrGiveUp);
     }
-  }
-
-  private <R extends Reply> CompletableFuture<R> change(
-      int partition, Function<RequestId, Request.Change> change, Class<R> reply) {
-    return replay.isPresent()
-        ? replay.get().change(++sequence, partition, change, reply, order.timeoutMillis())
-        : partitions.change(partition, change, reply, order.timeoutMillis());
   }
 }

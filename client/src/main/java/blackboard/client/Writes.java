@@ -98,11 +98,12 @@ final class Writes {
 
   private static CompletableFuture<Saved> outcome(Batch batch, List<CompletableFuture<Long>> sent) {
     return Futures.ended(sent)
-        .thenCompose(
-            allSaved -> allSaved ? completedFuture(batch.saved()) : failedFuture(failure(sent)));
+        .thenCompose(allSaved ->
+            allSaved ? completedFuture(batch.saved()) : failedFuture(failure(sent, "the write")));
   }
 
-  private static Throwable failure(List<CompletableFuture<Long>> sent) {
+  /** The outcome of a call whose requests have ended, and not all well. */
+  static Throwable failure(List<? extends CompletableFuture<?>> sent, String call) {
     List<Throwable> failures =
         sent.stream()
             .filter(CompletableFuture::isCompletedExceptionally)
@@ -114,7 +115,7 @@ final class Writes {
     var first = (Refused) failures.getFirst();
     return failures.size() == sent.size()
         ? first
-        : new Unknown(first.reason(), "only part of the write was saved: " + first.getMessage());
+        : new Unknown(first.reason(), "only part of " + call + " was saved: " + first.getMessage());
   }
 
   private final class Lane {

@@ -154,6 +154,7 @@ public final class Tuples {
   public static boolean remove(Store store, int type, long high, long low, long row) {
     store.remove(Trees.parked(type), high, low, row);
     store.remove(Trees.leased(type), high, low, row);
+    store.remove(Trees.leased(type), high, low, ~row);
     store.remove(Trees.arrived(type), high, low, row);
     return store.remove(Trees.tuples(type), high, low, row);
   }

@@ -17,6 +17,11 @@ final class Call implements Caller {
 
     boolean isClient();
 
+    /** Any thread may ask. */
+    default boolean isGone() {
+      return false;
+    }
+
     /** The body of a call made no sense. */
     void malformed(long call, String reason);
   }
@@ -47,6 +52,11 @@ final class Call implements Caller {
   @Override
   public boolean isClient() {
     return origin.isClient();
+  }
+
+  @Override
+  public boolean isGone() {
+    return origin.isGone();
   }
 
   void answerOnLoop(byte[] body) {

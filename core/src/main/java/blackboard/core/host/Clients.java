@@ -82,7 +82,7 @@ final class Clients {
 
   private final class Client implements Call.Origin {
     private final Connection connection;
-    private boolean open = true;
+    private volatile boolean open = true;
     private boolean paused;
 
     Client(Connection connection) {
@@ -111,6 +111,11 @@ final class Clients {
     @Override
     public boolean isClient() {
       return true;
+    }
+
+    @Override
+    public boolean isGone() {
+      return !open;
     }
 
     @Override

@@ -10,11 +10,15 @@ import blackboard.core.store.Row;
 import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
+import blackboard.wire.space.RequestId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -51,6 +55,12 @@ final class Calls implements Audience {
   /** With more, the last in the queue could outlast its client's patience. */
   private static final int MAX_SEARCHES = 32;
 
+  /**
+   * A take that waits for a run or a key goes back to its caller after this long, since a caller
+   * may die without a word.
+   */
+  private static final long MAX_HOLD_MILLIS = 5000;
+
   private static final long MAX_SHARE_NANOS = 100_000_000;
 
   /** In one batch. A simulated clock stands still within it, so they are counted too. */
@@ -58,6 +68,7 @@ final class Calls implements Audience {
 
   private final Context context;
   private final Outgoing outgoing;
+  private final long term;
   private final long queueBytes;
   private final Sessions sessions;
   private final Leases leases;
@@ -67,7 +78,11 @@ final class Calls implements Audience {
   private final Changes changes;
   private final ArrayDeque<Call> arrived = new ArrayDeque<>();
   private final Set<Call> queuingForKeys = new LinkedHashSet<>();
-  private final ArrayDeque<Call> waitingForRun = new ArrayDeque<>();
+  private final SequencedSet<Call> waitingForRun = new LinkedHashSet<>();
+
+  /** The takes that have joined one of those two queues, whether or not they are still in it. */
+  private final PriorityQueue<Hold> holds =
+      new PriorityQueue<>(Comparator.comparingLong(Hold::endMillis));
 
   /**
    * Explains, and reads that may wait. A trigger that arrived just before one is stored only as the
@@ -92,11 +107,16 @@ final class Calls implements Audience {
   /** Of all replies stored so far. A small take can put megabytes of them into the entry. */
   private long replyBytes;
 
+  private record Hold(Call call, long endMillis) {}
+
   /** One call. Two with the same request are still two. */
   static final class Call {
     final Caller caller;
     final Request request;
     final long sizeBytes;
+    final long arrivedMillis;
+
+    /** When its wait ends. A take has none, and takes nothing after this. */
     final long deadlineMillis;
 
     /** How far its search has come. */
@@ -108,19 +128,24 @@ final class Calls implements Audience {
     /** Whether a match may have arrived among the tuples that it had already passed. */
     boolean overtaken;
 
+    /** Whether it is a take that has queued for as long as it may. */
+    boolean heldTooLong;
+
     /** What an explain has found in its earlier stretches. */
     List<Reply.Explanation> explained = List.of();
 
-    Call(Caller caller, Request request, long sizeBytes, long deadlineMillis) {
+    Call(Caller caller, Request request, long sizeBytes, long arrivedMillis, long waitMillis) {
       this.caller = caller;
       this.request = request;
       this.sizeBytes = sizeBytes;
-      this.deadlineMillis = deadlineMillis;
+      this.arrivedMillis = arrivedMillis;
+      this.deadlineMillis = arrivedMillis + Math.clamp(waitMillis, 0, MAX_WAIT_MILLIS);
     }
   }
 
   Calls(
       Context context,
+      long term,
       Ledger ledger,
       Outgoing outgoing,
       Surroundings surroundings,
@@ -128,6 +153,7 @@ final class Calls implements Audience {
       Supplier<Inspection> inspection) {
     this.inspection = inspection;
     this.context = context;
+    this.term = term;
     this.outgoing = outgoing;
     queueBytes = surroundings.queueBytes();
     clock = surroundings::nanos;
@@ -146,10 +172,31 @@ final class Calls implements Audience {
       throw new Refusal(
           Reply.Why.BUSY, "partition %d has too many calls waiting".formatted(context.partition));
     }
-    long deadline = context.clockMillis + Math.clamp(waitMillis, 0, MAX_WAIT_MILLIS);
-    var call = new Call(caller, request, (long) sizeBytes + CALL_BYTES, deadline);
+    if (request instanceof Request.Change change && mayBeStale(change.id())) {
+      caller.answer(redate());
+      return;
+    }
+    // The rest of a taker's patience is for the commit and the way back.
+    long millis =
+        request instanceof Request.Take take ? take.taker().patienceMillis() / 4 * 3 : waitMillis;
+    var call =
+        new Call(caller, request, (long) sizeBytes + CALL_BYTES, context.clockMillis, millis);
     heldBytes += call.sizeBytes;
     arrived.add(call);
+  }
+
+  /** Whether another copy may have applied so long ago that its reply has been swept. */
+  private boolean mayBeStale(RequestId id) {
+    return id.sentAfter()
+        .filter(sent ->
+            sent.term() != term
+                || context.clockMillis - sent.millis() > RequestId.MAX_AGE_MILLIS - id.ageMillis())
+        .isPresent();
+  }
+
+  private byte[] redate() {
+    return Outgoing.REPLIES.encode(
+        new Reply.Redate(new RequestId.Moment(term, context.clockMillis)));
   }
 
   /** Starts on a new engine, which knows nothing of the calls that queued with the old one. */
@@ -182,11 +229,12 @@ final class Calls implements Audience {
   /** Makes the changes that had to see a finished run, before the next one's writes enter. */
   void admitRun(Engine engine) {
     gathering.runAdmitted(context.clockMillis);
+    judgeLeases();
     changes.expireLeases(engine);
     long mostReplyBytes = replyBytes + Math.max(queueBytes, Search.MAX_BYTES);
     admitting = true;
     while (!waitingForRun.isEmpty() && replyBytes < mostReplyBytes) {
-      goOn(waitingForRun.remove(), engine, Set.of());
+      goOn(waitingForRun.removeFirst(), engine, Set.of());
     }
     admitting = false;
   }
@@ -194,9 +242,6 @@ final class Calls implements Audience {
   /** Serves calls up to so many bytes of them. */
   void serve(Engine engine, long mostBytes) {
     boolean inRuns = engine.schema().inRuns();
-    if (!inRuns) {
-      changes.expireLeases(engine);
-    }
     long mostReplyBytes = replyBytes + Math.max(mostBytes, Search.MAX_BYTES);
     boolean holdsBack =
         !inRuns
@@ -211,6 +256,7 @@ final class Calls implements Audience {
         }
         servedMuchMillis = context.clockMillis;
       }
+      keepLeases(engine);
       Call call = arrived.remove();
       if (call.request instanceof Request.Explain
           || (call.request instanceof Request.Peek peek && peek.waitMillis() > 0)) {
@@ -219,11 +265,25 @@ final class Calls implements Audience {
         attempt(call, firstLook(engine));
       }
     }
+    keepLeases(engine);
     if (inRuns && arrived.isEmpty()) {
       gathering.served(before, context.clockMillis, Math.floorDiv(clock.getAsLong(), 1_000_000));
     }
     if (!searching.isEmpty()) {
       search(engine);
+    }
+  }
+
+  /** A lease that stood when the oldest waiting call arrived has not run out yet. */
+  private void judgeLeases() {
+    leases.judgeAsOf(arrived.isEmpty() ? context.clockMillis : arrived.element().arrivedMillis);
+  }
+
+  /** In runs, tuples return from their leases only as one is admitted. */
+  private void keepLeases(Engine engine) {
+    judgeLeases();
+    if (!engine.schema().inRuns()) {
+      changes.expireLeases(engine);
     }
   }
 
@@ -249,8 +309,35 @@ final class Calls implements Audience {
       heldBytes += call.sizeBytes;
       attempt(call, firstLook(engine));
     }
-    long servingMillis = arrived.isEmpty() ? Long.MAX_VALUE : gathering.restEndMillis();
+    long servingMillis =
+        Math.min(endHolds(engine), arrived.isEmpty() ? Long.MAX_VALUE : gathering.restEndMillis());
     return Math.min(servingMillis, Math.min(watches.endBatch(), peeks.nextDeadlineMillis()));
+  }
+
+  private void hold(Call call) {
+    if (call.request instanceof Request.Take) {
+      holds.add(
+          new Hold(call, Math.min(call.deadlineMillis, context.clockMillis + MAX_HOLD_MILLIS)));
+    }
+  }
+
+  /** Answers the takes that have queued for too long, and returns when the next will have. */
+  private long endHolds(Engine engine) {
+    while (!holds.isEmpty()) {
+      Call call = holds.element().call;
+      boolean queues = waitingForRun.contains(call) || queuingForKeys.contains(call);
+      if (queues && holds.element().endMillis > context.clockMillis) {
+        return holds.element().endMillis;
+      }
+      holds.remove();
+      if (queues) {
+        waitingForRun.remove(call);
+        queuingForKeys.remove(call);
+        call.heldTooLong = true;
+        attempt(call, firstLook(engine));
+      }
+    }
+    return Long.MAX_VALUE;
   }
 
   private boolean hasDueCall() {
@@ -286,13 +373,13 @@ final class Calls implements Audience {
   private void attempt(Call call, Turn turn) {
     try {
       switch (call.request) {
-        case Request.Change change when mustWaitForRun(change, turn) -> {
-          scout(change, turn);
-          waitingForRun.add(call);
-          return;
+        case Request.Change change -> {
+          if (!change(call, change, turn)) {
+            return;
+          }
         }
+        case Request.Advance advance -> outgoing.answer(call.caller, sessions.advance(advance));
         case Request.Explain explain -> explain(call, explain, turn);
-        case Request.Change change -> outgoing.answer(call.caller, once(change, turn));
         case Request.Peek peek -> peek(call, peek, turn);
         case Request.PollWatch poll -> watches.poll(call.caller, poll, call.deadlineMillis);
         default -> throw new IllegalStateException("not a call on tuples: " + call.request);
@@ -313,7 +400,9 @@ final class Calls implements Audience {
           searching.addLast(call);
         }
         call.searched = Optional.of(must.after);
-        call.search = context.clockMillis < call.deadlineMillis ? must.search : null;
+        boolean mayWait =
+            call.request instanceof Request.Peek && context.clockMillis < call.deadlineMillis;
+        call.search = mayWait ? must.search : null;
         return;
       }
       String why =
@@ -322,6 +411,30 @@ final class Calls implements Audience {
       outgoing.answerIfLeading(call.caller, new Reply.Refused(Reply.Why.BUSY, why));
     }
     heldBytes -= call.sizeBytes;
+  }
+
+  /** Answers a change, unless it must wait for a run. */
+  private boolean change(Call call, Request.Change change, Turn turn) {
+    byte @Nullable [] known = sessions.replyTo(change.id());
+    if (known != null) {
+      outgoing.answer(call.caller, known);
+    } else if (mayBeStale(change.id())) {
+      outgoing.answer(call.caller, redate());
+    } else if (change instanceof Request.Take && !mayStillTake(call)) {
+      answerOnce(call, change.id(), new Reply.Untaken());
+    } else if (mustWaitForRun(change, turn)) {
+      scout(change, turn);
+      waitingForRun.add(call);
+      hold(call);
+      return false;
+    } else {
+      answerOnce(call, change.id(), changes.make(change, turn));
+    }
+    return true;
+  }
+
+  private boolean mayStillTake(Call call) {
+    return !call.heldTooLong && context.clockMillis <= call.deadlineMillis && !call.caller.isGone();
   }
 
   private boolean mustWaitForRun(Request.Change change, Turn turn) {
@@ -333,7 +446,7 @@ final class Calls implements Audience {
    * If the match has gone by then it searches on; if it ends with none, its client asks a snapshot.
    */
   private void scout(Request.Change change, Turn turn) {
-    if (change instanceof Request.Take take && sessions.replyTo(take.id()) == null) {
+    if (change instanceof Request.Take take) {
       turn.matches(new Search(turn.engine().schema(), take.filter(), true), context.store, 1);
     }
   }
@@ -349,23 +462,21 @@ final class Calls implements Audience {
   private void queue(Call call, Engine engine, Set<Spot> spots) {
     call.overtaken |= call.searched.isPresent();
     queuingForKeys.add(call);
+    hold(call);
     engine.whenHolding(
         spots,
         () -> {
-          queuingForKeys.remove(call);
-          goOn(call, engine, spots);
+          if (queuingForKeys.remove(call)) {
+            goOn(call, engine, spots);
+          }
         });
   }
 
-  private byte[] once(Request.Change change, Turn turn) {
-    byte @Nullable [] known = sessions.replyTo(change.id());
-    if (known != null) {
-      return known;
-    }
-    byte[] reply = Outgoing.REPLIES.encode(changes.make(change, turn));
-    sessions.record(change.id(), reply);
-    replyBytes += reply.length;
-    return reply;
+  private void answerOnce(Call call, RequestId id, Reply reply) {
+    byte[] bytes = Outgoing.REPLIES.encode(reply);
+    sessions.record(id, bytes);
+    replyBytes += bytes.length;
+    outgoing.answer(call.caller, bytes);
   }
 
   private void peek(Call call, Request.Peek peek, Turn turn) {

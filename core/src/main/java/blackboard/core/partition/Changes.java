@@ -12,11 +12,12 @@ import blackboard.wire.space.Lease;
 import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
-import blackboard.wire.space.TraceEvent;
 import blackboard.wire.space.Tuple;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -39,7 +40,8 @@ record Changes(
   /** Whether a change depends on the tuples, so that in runs it must wait for a finished state. */
   static boolean needsFinishedRun(Request.Change change) {
     return switch (change) {
-      case Request.Take _, Request.Complete _, Request.Renew _, Request.Unpark _ -> true;
+      case Request.Take _, Request.Unpark _ -> true;
+      case Request.Complete _, Request.Renew _, Request.Withdraw _, Request.GiveBack _ -> false;
       case Request.Write _, Request.Remove _, Request.Remember _ -> false;
       case Request.StartWatch _, Request.StopWatch _ -> false;
     };
@@ -50,6 +52,12 @@ record Changes(
       case Request.Write write -> write(write, turn);
       case Request.Remove remove -> remove(remove, turn);
       case Request.Take take -> take(take, turn);
+      case Request.Withdraw _ -> new Reply.Untaken();
+      case Request.GiveBack back -> {
+        List<Parcel> parcels = ownParcels(turn.engine(), back.tuples());
+        needKeys(parcels, turn);
+        yield edit(new Edit.GiveBack(parcels), turn.engine());
+      }
       case Request.Complete complete -> complete(complete, turn);
       case Request.Renew renew -> renew(renew, turn.engine());
       case Request.Unpark unpark -> unpark(unpark, turn);
@@ -72,31 +80,47 @@ record Changes(
   private Reply write(Request.Write write, Turn turn) {
     Engine engine = turn.engine();
     refuseIfFull();
-    boolean busy =
-        engine.schema().inRuns()
-            ? context.store.sizeBytes(Trees.INBOX) > INBOX_QUEUES * surroundings.queueBytes()
-            : isBacklogged.getAsBoolean() && triggersRule(engine, write.tuples());
-    if (busy) {
-      throw new Refusal(
-          Reply.Why.BUSY,
-          "partition %d has too much work waiting; try again".formatted(context.partition));
+    if (engine.schema().inRuns()
+        ? isInboxFull()
+        : isBacklogged.getAsBoolean() && triggersRule(engine, write.tuples())) {
+      throw busy();
     }
-    List<Parcel> parcels = write.tuples().stream().map(tuple -> parcel(engine, tuple)).toList();
+    List<Parcel> parcels = ownParcels(engine, write.tuples());
+    needKeys(parcels, turn);
+    return edit(new Edit.Add(parcels), engine);
+  }
+
+  private boolean isInboxFull() {
+    return context.store.sizeBytes(Trees.INBOX) > INBOX_QUEUES * surroundings.queueBytes();
+  }
+
+  private Refusal busy() {
+    return new Refusal(
+        Reply.Why.BUSY,
+        "partition %d has too much work waiting; try again".formatted(context.partition));
+  }
+
+  private List<Parcel> ownParcels(Engine engine, List<Tuple> tuples) {
+    List<Parcel> parcels = tuples.stream().map(tuple -> parcel(engine, tuple)).toList();
     for (Parcel parcel : parcels) {
       if (partitionOf(engine, parcel) != context.partition) {
         throw Refusal.invalid(
             "a tuple's key does not belong to partition %d".formatted(context.partition));
       }
     }
+    return parcels;
+  }
+
+  private void needKeys(List<Parcel> parcels, Turn turn) {
     if (turn.mayMeetReservations()) {
       turn.need(
           parcels.stream()
               .filter(parcel ->
-                  isAheadOfTheSpace() || isSeenWhole(Search.type(engine.schema(), parcel.type())))
+                  isAheadOfTheSpace()
+                      || isSeenWhole(Search.type(turn.engine().schema(), parcel.type())))
               .map(Parcel::spot)
               .collect(Collectors.toCollection(LinkedHashSet::new)));
     }
-    return edit(new Edit.Add(parcels), engine);
   }
 
   private Reply remove(Request.Remove remove, Turn turn) {
@@ -125,58 +149,108 @@ record Changes(
       throw Refusal.invalid(
           "only a bag without a merge can be leased, and %s is none".formatted(type.name()));
     }
+    List<Row> found = turn.matches(search, context.store, take.most());
+    List<Row> rows = found.stream().filter(search.fitsIn(take.taker().fields())).toList();
+    if (rows.isEmpty() && !found.isEmpty()) {
+      // A reply and not a Refusal, so that no later copy of the call takes another tuple.
+      return new Reply.Refused(
+          Reply.Why.INVALID,
+          ("this %s has data in fields that your record lacks, so taking it would lose them; add"
+                  + " the fields from %s on")
+              .formatted(
+                  type.name(), type.fields().get(Math.max(0, take.taker().fields())).getName()));
+    }
     var tuples = new ArrayList<byte[]>();
     var granted = new ArrayList<Lease>();
-    for (Row row : turn.matches(search, context.store, take.most())) {
+    var deliveries = new ArrayList<Integer>();
+    for (Row row : rows) {
       var spot = new Spot(type.id(), row.high(), row.low());
       tuples.add(row.bytes());
       if (take.leaseMillis() > 0) {
-        granted.add(leases.grant(spot, row.row(), take.leaseMillis()));
+        granted.add(leases.grant(spot, row.row(), take.leaseMillis(), take.taker().salt()));
+        deliveries.add(leases.deliveries(spot, row.row()) + 1);
       } else {
         new Edit.Remove(spot, row.row()).make(context, turn.engine());
       }
     }
-    return new Reply.Taken(tuples, granted);
+    return new Reply.Delivered(new Reply.Taken(tuples, granted), deliveries);
   }
 
+  /** In runs it is saved at once, like a write, so that the run cannot outlast the lease. */
   private Reply complete(Request.Complete complete, Turn turn) {
     Engine engine = turn.engine();
-    if (ledger.phase().paused() || isAheadOfTheSpace()) {
-      // Its outputs could still be in flight when the next revision starts.
-      throw new Refusal(Reply.Why.BUSY, "the space is changing its program; try again");
-    }
-    Leases.Held held = held(engine, complete.lease());
-    List<Parcel> outputs = complete.outputs().stream().map(tuple -> parcel(engine, tuple)).toList();
-    var partitions = new ArrayList<Integer>();
-    for (Parcel output : outputs) {
-      TupleType type = Search.type(engine.schema(), output.type());
-      if (isSeenWhole(type)) {
-        throw Refusal.invalid(
-            "a lease's outputs must go to bags that no rule reads with all(), unlike %s"
-                .formatted(type.name()));
+    List<Lease> named = complete.completions().stream().map(Request.Completion::lease).toList();
+    var lapsed = new ArrayList<Integer>();
+    Map<Leases.Held, Integer> standing = standing(engine, named, lapsed);
+    var outputs = new ArrayList<Edit.Output>();
+    try {
+      if (ledger.phase().paused() || isAheadOfTheSpace()) {
+        // Its outputs could still be in flight when the next revision starts.
+        throw new Refusal(Reply.Why.BUSY, "the space is changing its program; try again");
       }
-      partitions.add(partitionOf(engine, output));
+      if (isInboxFull()) {
+        throw busy();
+      }
+      if (turn.mayMeetReservations()) {
+        turn.need(
+            standing.keySet().stream()
+                .map(Leases.Held::spot)
+                .collect(Collectors.toCollection(LinkedHashSet::new)));
+      }
+    } catch (Refusal | Turn.MustQueue delay) {
+      standing.keySet().forEach(leases::keepForNow);
+      throw delay;
     }
-    turn.need(Set.of(held.spot()));
-    leases.end(held);
-    new Edit.Remove(held.spot(), held.row()).make(context, engine);
-    for (int i = 0; i < outputs.size(); i++) {
-      Parcel output = outputs.get(i);
-      context.trace(time -> new TraceEvent.Wrote(time, output.tuple()));
-      engine.emit(output, partitions.get(i));
+    for (int index : standing.values()) {
+      complete.completions().get(index).outputs().forEach(it -> outputs.add(output(engine, it)));
     }
-    return saved();
+    var consumed = new ArrayList<Edit.Remove>();
+    for (Leases.Held held : standing.keySet()) {
+      consumed.add(new Edit.Remove(held.spot(), held.row()));
+      if (engine.schema().inRuns()) {
+        leases.complete(held);
+      } else {
+        leases.forget(held);
+      }
+    }
+    Reply saved = consumed.isEmpty() ? saved() : edit(new Edit.Complete(consumed, outputs), engine);
+    return lapsed.isEmpty() ? saved : new Reply.Lapsed(lapsed);
+  }
+
+  private Edit.Output output(Engine engine, Tuple tuple) {
+    TupleType type = Search.type(engine.schema(), tuple.type());
+    if (isSeenWhole(type)) {
+      throw Refusal.invalid(
+          ("a lease's outputs must go to bags that no rule reads with all(), unlike %s; emit to"
+                  + " another bag, and let a rule pass them on")
+              .formatted(type.name()));
+    }
+    Parcel parcel = parcel(engine, tuple);
+    return new Edit.Output(parcel, partitionOf(engine, parcel));
   }
 
   private Reply renew(Request.Renew renew, Engine engine) {
-    Leases.Held held = held(engine, renew.lease());
-    if (renew.leaseMillis() > 0) {
+    var lapsed = new ArrayList<Integer>();
+    for (Leases.Held held : standing(engine, renew.leases(), lapsed).keySet()) {
       leases.renew(held, renew.leaseMillis());
-    } else {
-      leases.end(held);
-      returned(engine, held.spot(), held.row());
     }
-    return saved();
+    return lapsed.isEmpty() ? saved() : new Reply.Lapsed(lapsed);
+  }
+
+  /** The leases that stand, each with its index. The indexes of the others are added to a list. */
+  private Map<Leases.Held, Integer> standing(
+      Engine engine, List<Lease> named, List<Integer> lapsed) {
+    var standing = new LinkedHashMap<Leases.Held, Integer>();
+    for (int i = 0; i < named.size(); i++) {
+      var _ = Search.type(engine.schema(), named.get(i).type());
+      Leases.Held held = leases.find(named.get(i));
+      if (held == null) {
+        lapsed.add(i);
+      } else if (standing.put(held, i) != null) {
+        throw Refusal.invalid("the same lease is named twice");
+      }
+    }
+    return standing;
   }
 
   private Reply unpark(Request.Unpark unpark, Turn turn) {
@@ -227,10 +301,6 @@ record Changes(
     if (bytes != null) {
       onReturn.accept(new Parcel(spot.type(), spot.high(), spot.low(), row, bytes));
     }
-  }
-
-  private Leases.Held held(Engine engine, Lease lease) {
-    return leases.check(lease, spot(Search.type(engine.schema(), lease.type()), lease.position()));
   }
 
   private void refuseIfFull() {

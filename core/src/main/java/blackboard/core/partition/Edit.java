@@ -61,4 +61,43 @@ sealed interface Edit {
       return new Request.Remove(NO_ID, spot.type(), position);
     }
   }
+
+  /** The end of some leases: their tuples go, and their outputs set out. */
+  record Complete(List<Remove> consumed, List<Output> outputs) implements Edit {
+    @Override
+    public void make(Context context, Engine engine) {
+      consumed.forEach(tuple -> tuple.make(context, engine));
+      for (Output output : outputs) {
+        context.trace(time -> new TraceEvent.Wrote(time, output.parcel.tuple()));
+        engine.emit(output.parcel, output.partition);
+      }
+    }
+
+    /** A backup holds no leases, and has the tuples in their bags. */
+    @Override
+    public Request asRequest() {
+      return new Request.Write(NO_ID, List.of());
+    }
+  }
+
+  /** A bag's tuple, and the partition of its key. */
+  record Output(Parcel parcel, int partition) {}
+
+  /** Taken tuples that reached nobody. A row that was written meanwhile is newer, and stays. */
+  record GiveBack(List<Parcel> parcels) implements Edit {
+    @Override
+    public void make(Context context, Engine engine) {
+      for (Parcel it : parcels) {
+        if (engine.schema().layout().types().get(it.type()).kind().isBag()
+            || !context.store.contains(Trees.tuples(it.type()), it.high(), it.low(), it.row())) {
+          new Add(List.of(it)).make(context, engine);
+        }
+      }
+    }
+
+    @Override
+    public Request asRequest() {
+      return new Add(parcels).asRequest();
+    }
+  }
 }

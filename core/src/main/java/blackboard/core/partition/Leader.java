@@ -84,7 +84,8 @@ final class Leader {
     receivers = new Receivers(context, ledger, outgoing, pace, channelBytes);
     senders = new Senders(context, ledger, outgoing, receivers, channelBytes);
     calls =
-        new Calls(context, ledger, outgoing, surroundings, this::isBacklogged, this::inspection);
+        new Calls(
+            context, term, ledger, outgoing, surroundings, this::isBacklogged, this::inspection);
     tracker = new Tracker(context, ledger, outgoing, term);
   }
 
@@ -105,12 +106,14 @@ final class Leader {
   void call(Caller caller, Request request, int sizeBytes) {
     readClock();
     if (sizeBytes > MOST_KEPT_CALL_BYTES
-        && (request instanceof Request.StartWatch || request instanceof Request.Remember)) {
+        && (request instanceof Request.StartWatch
+            || request instanceof Request.Advance
+            || request instanceof Request.Remember)) {
       throw Refusal.invalid(
           "this call has %d bytes; the limit is %d".formatted(sizeBytes, MOST_KEPT_CALL_BYTES));
     }
     switch (request) {
-      case Request.Change _ -> calls.add(caller, request, sizeBytes, 0);
+      case Request.Change _, Request.Advance _ -> calls.add(caller, request, sizeBytes, 0);
       case Request.Peek peek -> calls.add(caller, peek, sizeBytes, peek.waitMillis());
       case Request.PollWatch poll -> calls.add(caller, poll, sizeBytes, poll.waitMillis());
       case Request.LatestVersion latest -> tracker.waitFor(caller, latest, loaded());

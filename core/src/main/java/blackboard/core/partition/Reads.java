@@ -89,6 +89,9 @@ final class Reads {
           }
           return !more[0];
         });
+    if (found.isEmpty()) {
+      search.refuseIfAnyWasUnreadable();
+    }
     Optional<Position> next = Optional.ofNullable(more[0] ? lastSeen : null).map(Search::position);
     return new Reply.Page(found, next);
   }

@@ -6,6 +6,7 @@ import blackboard.core.engine.Tuples;
 import blackboard.core.engine.UserCode;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
+import blackboard.wire.codec.Defaults;
 import blackboard.wire.program.Schema;
 import blackboard.wire.program.TupleType;
 import blackboard.wire.space.Filter;
@@ -44,7 +45,10 @@ final class Search {
   private final boolean takeable;
   private final Predicate<byte[]> fields;
 
-  /** With {@code takeable}, leased and parked tuples do not match. */
+  /** Why some tuple that could otherwise have been taken cannot be decoded, or empty. */
+  private String unreadable = "";
+
+  /** With {@code takeable}, tuples that are leased, parked or cannot be decoded do not match. */
   Search(Schema schema, Filter filter, boolean takeable) {
     type = type(schema, filter.type());
     key = filter.key();
@@ -96,8 +100,44 @@ final class Search {
   }
 
   boolean matches(Store store, Row row) {
-    return fields.test(row.bytes())
-        && !(takeable && Tuples.isAside(store, type.id(), row.high(), row.low(), row.row()));
+    if (takeable && Tuples.isAside(store, type.id(), row.high(), row.low(), row.row())) {
+      return false;
+    }
+    return fields.test(row.bytes()) && (!takeable || isReadable(row));
+  }
+
+  private boolean isReadable(Row row) {
+    return UserCode.orElse(
+        () -> type.codec().decode(row.bytes()) != null,
+        error -> {
+          unreadable = error;
+          return false;
+        });
+  }
+
+  /** For a search that found nothing: that must not be taken to mean that there is nothing. */
+  void refuseIfAnyWasUnreadable() {
+    if (!unreadable.isEmpty()) {
+      throw Refusal.invalid(
+          ("a stored %s matches, but the program no longer accepts it (%s); deploy one that does,"
+                  + " to take it")
+              .formatted(type.name(), unreadable));
+    }
+  }
+
+  /** Tests whether a readable tuple has only defaults after its first so many fields. */
+  Predicate<Row> fitsIn(int fieldCount) {
+    var defaults = new ArrayList<Filter.Equal>();
+    for (int i = Math.max(0, fieldCount); i < type.fields().size(); i++) {
+      int field = i;
+      Defaults.of(type.fields().get(field).getType())
+          .ifPresent(value -> defaults.add(type.equal(field, value)));
+    }
+    if (defaults.isEmpty()) {
+      return _ -> true;
+    }
+    Predicate<Object> isBlank = type.matcher(new Filter(type.id(), key, defaults));
+    return row -> UserCode.orElse(() -> isBlank.test(type.codec().decode(row.bytes())), _ -> false);
   }
 
   /** Visits the tuples that could match, from just after a position on. */

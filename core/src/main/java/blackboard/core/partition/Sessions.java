@@ -8,6 +8,7 @@ import blackboard.wire.codec.Input;
 import blackboard.wire.codec.Output;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
 import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
@@ -17,9 +18,17 @@ import org.jspecify.annotations.Nullable;
  * row starts with the time at which it was written. A session's row -1 says below which sequence
  * number its client is done, and so stands for all those replies. A request that is done with none
  * has its reply in the {@link ReplyLog}, unless it was stored in format 1.
+ *
+ * <p>A take under an idempotency key is a series of steps, which may go on for longer than a reply
+ * is kept. So its session has one row with the latest step, which each proposal renews.
  */
 final class Sessions {
   static final long FLOOR = -1;
+
+  private static final long LATEST_STEP = Long.MAX_VALUE;
+
+  /** A step must outlast the reply to the request that it leads to, which is retried this long. */
+  private static final long STEP_HEAD_START_MILLIS = RequestId.MAX_AGE_MILLIS / 2;
 
   private static final long KEEP_MILLIS = RequestId.MAX_AGE_MILLIS + 60_000;
   private static final long SWEEP_MILLIS = 100;
@@ -43,7 +52,7 @@ final class Sessions {
 
   /** The reply that this request got before, or none if it is new. */
   byte @Nullable [] replyTo(RequestId id) {
-    if (id.sequence() < 0 || id.doneBelow() > id.sequence()) {
+    if (id.sequence() < 0 || id.sequence() == LATEST_STEP || id.doneBelow() > id.sequence()) {
       throw Refusal.invalid(
           "request %d cannot be done below %d".formatted(id.sequence(), id.doneBelow()));
     }
@@ -81,6 +90,36 @@ final class Sessions {
       floor.varLong(id.doneBelow());
       store.put(Trees.SESSIONS, session.high(), session.low(), FLOOR, floor.toArray());
     }
+  }
+
+  Reply.Step advance(Request.Advance proposal) {
+    Key session = proposal.session();
+    Input stored = read(session, LATEST_STEP);
+    Reply.Step latest =
+        stored == null
+            ? lastStepOfFormatTwo(session)
+            : new Reply.Step(stored.varLong(), stored.raw(stored.remaining()));
+    if (latest == null || latest.number() == proposal.after()) {
+      latest = new Reply.Step(proposal.after() + 2, proposal.value());
+    }
+    var row = new Output();
+    row.varLong(context.clockMillis + STEP_HEAD_START_MILLIS);
+    row.varLong(latest.number());
+    row.raw(latest.value());
+    store.put(Trees.SESSIONS, session.high(), session.low(), LATEST_STEP, row.toArray());
+    return latest;
+  }
+
+  /** Each step was then a reply of its own, numbered from 1, with gaps of one for its request. */
+  private Reply.@Nullable Step lastStepOfFormatTwo(Key session) {
+    Reply.Step last = null;
+    for (long number = 1; number <= (last == null ? 1 : last.number() + 2); number++) {
+      byte[] reply = replyTo(new RequestId(session, number, 0, 0));
+      if (reply != null && Outgoing.REPLIES.decode(reply) instanceof Reply.Remembered step) {
+        last = new Reply.Step(number, step.value());
+      }
+    }
+    return last;
   }
 
   /** Removes some old rows. It waits for an entry that is being written anyway. */

@@ -161,8 +161,8 @@ class SearchesTest {
 
   private List<Object> taken() {
     return answers.stream()
-        .flatMap(
-            each -> each instanceof Reply.Taken taken ? taken.tuples().stream() : Stream.empty())
+        .flatMap(each ->
+            each instanceof Reply.Delivered it ? it.taken().tuples().stream() : Stream.empty())
         .map(alone.schema.type(Lamp.class).codec()::decode)
         .toList();
   }

@@ -30,12 +30,32 @@ public sealed interface Reply {
   /** The change is durable, and part of this version: in a space that works in runs, its run. */
   record Saved(long version) implements Reply {}
 
-  /** The tuples that were taken; {@code leases} is as long if they were leased, else empty. */
+  /**
+   * The tuples that were taken; {@code leases} is as long if they were leased, else empty. Releases
+   * up to 0.2.0 stored it as a reply by itself.
+   */
   record Taken(List<byte[]> tuples, List<Lease> leases) implements Reply {}
 
   record Remembered(byte[] value) implements Reply {}
 
   record Counted(long count) implements Reply {}
+
+  /** What a take got and, for each lease, how often its tuple has now been leased. */
+  record Delivered(Taken taken, List<Integer> deliveries) implements Reply {}
+
+  /**
+   * The take did not get its turn in time, or its caller left. No copy of it will take anything.
+   */
+  record Untaken() implements Reply {}
+
+  /** The leases at these indexes had run out or were settled. The change was made to the rest. */
+  record Lapsed(List<Integer> indexes) implements Reply {}
+
+  /** The latest step of a call. The number after its own is free for a request that it makes. */
+  record Step(long number, byte[] value) implements Reply {}
+
+  /** This copy of a change may have been too long on its way. Send one that names this moment. */
+  record Redate(RequestId.Moment now) implements Reply {}
 
   /** Encoded tuples, numbered from the poll's {@code from}. */
   record Events(List<byte[]> tuples) implements Reply {}

@@ -20,16 +20,55 @@ public sealed interface Request {
   record Remove(RequestId id, int type, Position position) implements Change {}
 
   /**
-   * Takes up to {@code most} matches that are here now. Gets {@link Reply.Taken}. With a positive
-   * {@code leaseMillis} a bag's tuple is only set aside until it is settled or the lease runs out.
+   * Takes up to {@code most} matches that are here now. Gets {@link Reply.Delivered} or {@link
+   * Reply.Untaken}. With a positive {@code leaseMillis} a bag's tuple is only set aside until it is
+   * settled or the lease runs out.
    */
-  record Take(RequestId id, Filter filter, int most, long leaseMillis) implements Change {}
+  record Take(RequestId id, Filter filter, int most, long leaseMillis, Taker taker)
+      implements Change {
+    public Take(RequestId id, Filter filter, int most, long leaseMillis) {
+      this(id, filter, most, leaseMillis, new Taker(0, Taker.ALL_FIELDS, RequestId.MAX_AGE_MILLIS));
+    }
+  }
 
-  /** Consumes a leased tuple and emits these bag tuples with it. Gets {@link Reply.Saved}. */
-  record Complete(RequestId id, Lease lease, List<Tuple> outputs) implements Change {}
+  /**
+   * What a take's caller can receive.
+   *
+   * @param salt random, so that its leases differ from those of any copy of the space
+   * @param fields how many of the type's fields its record has
+   * @param patienceMillis how much longer it waits for the reply
+   */
+  record Taker(long salt, int fields, long patienceMillis) {
+    public static final int ALL_FIELDS = Integer.MAX_VALUE;
+  }
 
-  /** Makes a lease run out this long from now; 0 returns the tuple. Gets {@link Reply.Saved}. */
-  record Renew(RequestId id, Lease lease, long leaseMillis) implements Change {}
+  /** Under a take's own id: it gets {@link Reply.Untaken}, unless it already has a reply. */
+  record Withdraw(RequestId id) implements Change {}
+
+  /**
+   * Returns taken tuples that reached nobody. Unlike a write, it replaces no row and needs no room.
+   * Gets {@link Reply.Saved}.
+   */
+  record GiveBack(RequestId id, List<Tuple> tuples) implements Change {}
+
+  /** Gets {@link Reply.Saved}, or {@link Reply.Lapsed} if some of the leases no longer stood. */
+  record Complete(RequestId id, List<Completion> completions) implements Change {}
+
+  /** Consumes a leased tuple and emits these bag tuples with it. */
+  record Completion(Lease lease, List<Tuple> outputs) {}
+
+  /**
+   * Makes leases run out this long from now; 0 returns their tuples. Gets the same replies as
+   * {@link Complete}.
+   */
+  record Renew(RequestId id, List<Lease> leases, long leaseMillis) implements Change {}
+
+  /**
+   * To the leader: proposes the next step of a call that several clients may be making at once. It
+   * counts if the latest step is still number {@code after}, or if none is known. Gets {@link
+   * Reply.Step}.
+   */
+  record Advance(Key session, long after, byte[] value) implements Request {}
 
   /** Gets {@link Reply.Remembered}, with the first value that was sent under this id. */
   record Remember(RequestId id, byte[] value) implements Change {}

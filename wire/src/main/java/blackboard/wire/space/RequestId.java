@@ -1,14 +1,31 @@
 package blackboard.wire.space;
 
+import java.util.Optional;
+
 /**
  * Makes a change apply once at a partition: a repeat gets the first reply.
  *
  * @param session random, or derived from an idempotency key
  * @param doneBelow the client will never again ask about lower sequence numbers of this session, so
  *     their replies can go
- * @param ageMillis how long ago this request was first sent
+ * @param ageMillis how long before this copy the request was first sent
+ * @param sentAfter what the leader's clock had passed when this copy was sent, which bounds how
+ *     long it was on its way. Only a caller that hands it over directly may leave that out.
  */
-public record RequestId(Key session, long sequence, long doneBelow, long ageMillis) {
+public record RequestId(
+    Key session, long sequence, long doneBelow, long ageMillis, Optional<Moment> sentAfter) {
   /** A request older than this is refused unless its reply is still known. */
   public static final long MAX_AGE_MILLIS = 10 * 60_000;
+
+  /**
+   * A reading of a partition's clock. A new leader may set the clock back, so it names the term.
+   */
+  public record Moment(long term, long millis) {
+    /** From a client that has not heard from the partition yet. */
+    public static final Moment UNKNOWN = new Moment(-1, 0);
+  }
+
+  public RequestId(Key session, long sequence, long doneBelow, long ageMillis) {
+    this(session, sequence, doneBelow, ageMillis, Optional.empty());
+  }
 }

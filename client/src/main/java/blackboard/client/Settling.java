@@ -1,0 +1,154 @@
+package blackboard.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.wire.Envelope;
+import blackboard.wire.codec.Output;
+import blackboard.wire.space.Key;
+import blackboard.wire.space.Lease;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.RequestId;
+import blackboard.wire.space.Tuple;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * One call that completes or renews some leases, cut into requests for their partitions. The cut
+ * depends only on the call, so a repeat by any client makes the same requests.
+ */
+final class Settling {
+  private static final int PIECE_LEASES = 10_000;
+
+  private static final class Piece {
+    final int partition;
+    final List<String> names = new ArrayList<>();
+    final List<Request.Completion> completions = new ArrayList<>();
+    final Replay.Content content = new Replay.Content("complete");
+    long bytes;
+    int items;
+
+    Piece(int partition) {
+      this.partition = partition;
+    }
+  }
+
+  private final Partitions partitions;
+  private final List<Piece> pieces = new ArrayList<>();
+  private final Map<Integer, Piece> filling = new HashMap<>();
+  private final Set<String> named = new HashSet<>();
+
+  private Settling(Partitions partitions) {
+    this.partitions = partitions;
+  }
+
+  static Settling ofCompletions(Partitions partitions, Types types, List<Completion> completions) {
+    var settling = new Settling(partitions);
+    var scratch = new Output();
+    for (Completion each : completions) {
+      settling.add(
+          each.lease(), each.outputs().stream().map(it -> types.encode(it, scratch)).toList());
+    }
+    return settling;
+  }
+
+  static Settling ofLeases(Partitions partitions, List<String> leases) {
+    var settling = new Settling(partitions);
+    leases.forEach(lease -> settling.add(lease, List.of()));
+    return settling;
+  }
+
+  private void add(String name, List<Tuple> outputs) {
+    Lease lease = Tokens.read(name, Tokens.Leasehold.class, "a lease", partitions).lease();
+    if (!named.add(name)) {
+      throw new Refused(Reason.INVALID, "the lease '" + name + "' is named twice");
+    }
+    long bytes = 0;
+    long stableBytes = 0;
+    for (Tuple output : outputs) {
+      bytes += output.bytes().length + Integer.BYTES;
+      stableBytes += Batch.stableSize(output);
+    }
+    if (bytes > Request.MAX_TUPLE_BYTES) {
+      throw new Refused(
+          Reason.TOO_LARGE,
+          "a lease's outputs may have " + Request.MAX_TUPLE_BYTES + " bytes in all");
+    }
+    Piece piece = filling.get(lease.partition());
+    if (piece == null
+        || piece.names.size() == PIECE_LEASES
+        || piece.bytes + stableBytes > Batch.PIECE_BYTES
+        || piece.items + 1 + outputs.size() > Envelope.MAX_ITEMS) {
+      piece = new Piece(lease.partition());
+      filling.put(lease.partition(), piece);
+      pieces.add(piece);
+    }
+    piece.names.add(name);
+    piece.completions.add(new Request.Completion(lease, outputs));
+    piece.bytes += stableBytes;
+    piece.items += 1 + outputs.size();
+    piece.content.add(name);
+    outputs.forEach(piece.content::add);
+  }
+
+  /**
+   * On the loop thread. A lease is completed at most once, so the content of a request makes its
+   * repeat safe with no key given.
+   */
+  CompletableFuture<List<String>> complete(long timeoutMillis) {
+    return lapsed(piece -> {
+      Key session = piece.content.finish();
+      return partitions.changeAs(
+          session,
+          1,
+          piece.partition,
+          id -> new Request.Complete(id, piece.completions),
+          Reply.class,
+          timeoutMillis);
+    });
+  }
+
+  /** On the loop thread. */
+  CompletableFuture<List<String>> renew(long millis, Optional<Replay> replay, long timeoutMillis) {
+    return lapsed(piece -> {
+      List<Lease> leases = piece.completions.stream().map(Request.Completion::lease).toList();
+      Function<RequestId, Request.Change> renew = id -> new Request.Renew(id, leases, millis);
+      long sequence = pieces.indexOf(piece) + 1L;
+      return replay.isPresent()
+          ? replay.get().change(sequence, piece.partition, renew, Reply.class, timeoutMillis)
+          : partitions.change(piece.partition, renew, Reply.class, timeoutMillis);
+    });
+  }
+
+  private CompletableFuture<List<String>> lapsed(Function<Piece, CompletableFuture<Reply>> send) {
+    List<CompletableFuture<Reply>> sent = pieces.stream().map(send).toList();
+    return Futures.ended(sent)
+        .thenCompose(allSaved -> {
+          if (!allSaved) return CompletableFuture.failedFuture(Writes.failure(sent, "the call"));
+          List<String> lapsed = new ArrayList<>();
+          for (int i = 0; i < pieces.size(); i++) {
+            if (sent.get(i).resultNow() instanceof Reply.Lapsed(List<Integer> indexes)) {
+              indexes.stream().map(pieces.get(i).names::get).forEach(lapsed::add);
+            }
+          }
+          return completedFuture(lapsed);
+        });
+  }
+
+  /** For a call about one lease. */
+  static void refuseIfAny(List<String> lapsed) {
+    if (!lapsed.isEmpty()) {
+      throw new Refused(
+          Reason.EXPIRED, "the lease ran out or was settled; another worker may have the tuple");
+    }
+  }
+}
