@@ -8,6 +8,7 @@
 #   PARTITIONS      the loader's choice by default
 #   GENERATE        more flags for `meridian generate`, such as --shuffle or --grid
 #   GRAPH, COORDS   files to use in place of a generated graph
+#   RELEASE_AT      load the graph again with --replace, this many seconds after the driver starts
 #   TMPDIR          where the graph and the nodes' data go; it should be a real disk
 set -euo pipefail
 home=$(dirname "$(dirname "$(readlink -f "$0")")")
@@ -17,9 +18,11 @@ port=${PORT:-7400}
 work=$(mktemp -d "${TMPDIR:-/var/tmp}/main-job-XXXXXX")
 services=()
 watcher=
+release=
 
 finish() {
   [[ -z $watcher ]] || kill "$watcher" 2>/dev/null || true
+  [[ -z $release ]] || kill "$release" 2>/dev/null || true
   ((${#services[@]} == 0)) || kill "${services[@]}" 2>/dev/null || true
   [[ ! -d $work/cluster ]] || "$home/blackboard" cluster down --cluster "$work/cluster" >&2
   [[ ! -e $work/report ]] || cat "$work/report"
@@ -68,5 +71,10 @@ for ((i = 0; i < ${SERVICES:-1}; i++)); do
 done
 watch_room &
 watcher=$!
+if [[ -n ${RELEASE_AT:-} ]]; then
+  (sleep "$RELEASE_AT" && exec "$home/meridian" load --cluster "$work/cluster" --replace "${graph[@]}") >&2 &
+  release=$!
+fi
 "$home/meridian" bench --cluster "$work/cluster" "${graph[@]}" --seed "$seed" "${urls[@]}" "$@" \
   >"$work/report"
+[[ -z $release ]] || wait "$release"
