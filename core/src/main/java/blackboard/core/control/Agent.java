@@ -325,6 +325,11 @@ public final class Agent implements Owner {
   }
 
   @Override
+  public List<Integer> nodes() {
+    return map().members().stream().map(Member::id).toList();
+  }
+
+  @Override
   public boolean isLargeCluster() {
     return config.tuning().isLarge(map());
   }

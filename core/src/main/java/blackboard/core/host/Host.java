@@ -59,6 +59,7 @@ public final class Host implements Network.Receiver {
   final Limits limits;
   final Owner owner;
   final Links links;
+  final Detours detours;
   final Router router;
 
   /** The bytes of calls and posts that no machine has taken yet. */
@@ -97,6 +98,7 @@ public final class Host implements Network.Receiver {
     this.limits = limits;
     this.owner = owner;
     links = new Links(this, cluster, address);
+    detours = new Detours(node, links, links::helpers, links::isHelper);
     router = new Router(this);
     clients = new Clients(this);
     calls = new NodeCalls(this);
@@ -271,6 +273,12 @@ public final class Host implements Network.Receiver {
       }
       case Post post -> router.receive(post);
       case Relayed relayed -> router.passOn(relayed);
+      case PeerMessage.Detoured detoured -> {
+        if (owner.address(detoured.from()).isPresent() && detours.receive(from, detoured)) {
+          receive(detoured.from(), detoured.message());
+        }
+      }
+      case PeerMessage.Knock _ -> {} // It means something only on a detour.
       case Hint(Group group, int leader) -> router.learn(group, leader);
       case Reconnected() -> {
         calls.peerLost(from);
@@ -385,6 +393,7 @@ public final class Host implements Network.Receiver {
   private void tick() {
     schedule(beatMillis(), this::tick);
     links.tick();
+    detours.tick();
     replicas.forEach(Replica::keepLogForFollowers);
     replicas.forEach(Replica::reviewRoom);
     for (GroupLog due : storage.dueForCheckpoint()) {

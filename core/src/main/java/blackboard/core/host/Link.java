@@ -4,6 +4,7 @@ import blackboard.core.host.Handshake.Beat;
 import blackboard.core.host.Handshake.Dismissal;
 import blackboard.core.host.Handshake.Hello;
 import blackboard.core.host.Handshake.Refusal;
+import blackboard.core.host.PeerMessage.Detoured;
 import blackboard.core.host.PeerMessage.Hint;
 import blackboard.core.host.PeerMessage.Post;
 import blackboard.core.host.PeerMessage.Relayed;
@@ -119,7 +120,8 @@ final class Link implements Network.Receiver {
 
   void send(PeerMessage message) {
     idleTicks = 0;
-    boolean repeated = message instanceof Post || message instanceof Relayed;
+    boolean repeated =
+        message instanceof Post || message instanceof Relayed || message instanceof Detoured;
     if (down || (repeated && queuedBytes() > 2 * limits.queueBytes())) {
       return;
     }

@@ -23,7 +23,7 @@ import java.util.Set;
  * The links to other nodes. One opens when it is first used and closes once no group or call needs
  * it, so a node at rest talks only to the few that share its groups.
  */
-final class Links {
+final class Links implements Detours.Direct {
   private static final int IDLE_TICKS = 100;
 
   /** Each of many links is used more seldom, and costs less while it waits. */
@@ -59,8 +59,8 @@ final class Links {
     lastTickNanos = host.network.nanos();
   }
 
-  /** True until an attempt to reach the node has failed. */
-  boolean reachable(int node) {
+  @Override
+  public boolean reachable(int node) {
     Link link = byNode.get(node);
     return link == null || !link.isGivenUp();
   }
@@ -97,8 +97,18 @@ final class Links {
     return link(node).hasRoom();
   }
 
-  void send(int node, PeerMessage message) {
+  @Override
+  public void send(int node, PeerMessage message) {
     link(node).send(message);
+  }
+
+  /** Who may be asked for a detour. In a large cluster no link is opened for one. */
+  List<Integer> helpers() {
+    return isLargeCluster() ? List.copyOf(byNode.keySet()) : host.owner.nodes();
+  }
+
+  boolean isHelper(int node) {
+    return isLargeCluster() ? byNode.containsKey(node) : address(node).isPresent();
   }
 
   void flush() {

@@ -66,7 +66,7 @@ final class NodeCalls {
 
   void peerLost(int node) {
     for (Pending pending : List.copyOf(awaitingReply.values())) {
-      if (pending.node == node && host.links.reachable(node)) {
+      if (pending.node == node && host.router.reaches(node)) {
         awaitingReply.remove(pending.id);
         pending.send(node);
       } else if (pending.node == node) {
@@ -83,7 +83,7 @@ final class NodeCalls {
     if (node == host.node) {
       host.execute(() -> receive(node, envelope));
     } else {
-      host.links.send(node, new Enveloped(envelope));
+      host.detours.send(node, new Enveloped(envelope));
     }
   }
 
@@ -150,7 +150,7 @@ final class NodeCalls {
       id = ++lastId;
       awaitingReply.put(id, this);
       deliver(target, request.apply(id));
-      if (!host.links.reachable(target)) {
+      if (!host.router.reaches(target)) {
         retry(0, unreachable(target));
       }
     }

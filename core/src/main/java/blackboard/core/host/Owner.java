@@ -30,6 +30,11 @@ public interface Owner {
   /** Where a node listens, as {@code host:port}. */
   Optional<String> address(int node);
 
+  /** The ids of all nodes. */
+  default List<Integer> nodes() {
+    return List.of();
+  }
+
   /** The nodes thought to hold a group's replicas, the likeliest leader first. */
   List<Integer> replicas(Group group);
 

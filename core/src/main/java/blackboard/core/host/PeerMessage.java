@@ -29,6 +29,12 @@ public sealed interface PeerMessage {
   /** A post or a hint, to be passed on to another node. */
   record Relayed(int node, PeerMessage message) implements PeerMessage {}
 
+  /** A post, a hint or a call on its way round a cut link; see {@link Detours}. */
+  record Detoured(int from, int to, PeerMessage message) implements PeerMessage {}
+
+  /** Asks whether a detour leads through, or says that it does. */
+  record Knock(boolean answer) implements PeerMessage {}
+
   /** The sender could not reach this node for a while, and may have dropped answers. */
   record Reconnected() implements PeerMessage {}
 

@@ -52,7 +52,7 @@ final class Router {
       if (post.hops() == 0 && post.lingerMillis() != Leadership.DIRECT) {
         dispatch(next, onward);
       } else {
-        host.links.send(next, onward);
+        host.detours.send(next, onward);
       }
     }
   }
@@ -64,16 +64,25 @@ final class Router {
         return;
       }
     }
-    host.links.send(node, message);
+    host.detours.send(node, message);
   }
 
   /** The origin has no link on which to notice that a node is gone, so its relay finds another. */
   void passOn(Relayed relayed) {
-    if (relayed.message() instanceof Post post && !host.links.isLively(relayed.node())) {
+    if (relayed.message() instanceof Post post && !isLively(relayed.node())) {
       route(post);
     } else if (relayed.node() != host.node) {
-      host.links.send(relayed.node(), relayed.message());
+      host.detours.send(relayed.node(), relayed.message());
     }
+  }
+
+  /** Whether a message for a node can be expected to arrive, directly or by a detour. */
+  boolean reaches(int node) {
+    return host.links.reachable(node) || host.detours.leadTo(node);
+  }
+
+  private boolean isLively(int node) {
+    return host.links.isLively(node) || host.detours.leadTo(node);
   }
 
   void learn(Group group, int leader) {
@@ -90,9 +99,9 @@ final class Router {
     int leader = local == null ? 0 : local.raft.leader();
     if (leader == 0) {
       int hinted = hints.getOrDefault(group, 0);
-      leader = host.links.isLively(hinted) ? hinted : 0;
+      leader = isLively(hinted) ? hinted : 0;
     }
-    return leader != host.node && host.links.reachable(leader) ? leader : 0;
+    return leader != host.node && reaches(leader) ? leader : 0;
   }
 
   /**
@@ -103,8 +112,8 @@ final class Router {
     int overdue = 0;
     for (int i = 0; i < replicas.size(); i++) {
       int node = replicas.get((turn + i) % replicas.size());
-      if (node != host.node && host.links.reachable(node)) {
-        if (host.links.isLively(node)) {
+      if (node != host.node && reaches(node)) {
+        if (isLively(node)) {
           return node;
         }
         overdue = node;

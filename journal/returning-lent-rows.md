@@ -1,0 +1,18 @@
+# A round returns every change, not its net effect
+
+## The problem
+
+Tasks that change rows on another partition run in a round, on lent copies. The owner got back the difference between the rows
+before and after. Its watches heard of what it stored, so 1,000 additions to one row gave a handful of events, and a tuple that was
+added and taken in one round gave none. The same program with both keys on one partition gave all.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The grant says whether the owner has a watch, and only then are all changes sent | A watch can begin between a grant and the round's tasks, and be acknowledged before the write that enables them. It would have to wait for every reservation. |
+| Send the net effect, and a list of arrivals beside it | Doubles the bytes of every transfer, and sends a large row whole for each task. |
+| Send each change in its order, a large row as a patch on the one before | Chosen. The format of a release stays, so chunks in an old outbox still apply. |
+
+A tuple that came and went within the round has no row at the owner, so it travels under another tree's number and is only
+announced. The price is one store at the owner for each change of a hot row, where there was one a round.

@@ -1,0 +1,26 @@
+# A partial cut: detours for posts and calls
+
+## The problem
+
+Of five nodes, two could not reach two others, and the fifth reached all. Every partition had a majority, and elected a leader.
+Yet counts and runs stopped for the whole cut. Raft only needs its own three replicas to meet; a run needs every leader to reach
+every other. A post for a leader that could not be reached went to another replica of its group. If all three were on the far
+side, or the one in between was cut off from that leader itself, nothing got through. Calls to the control group failed likewise.
+
+## Options
+
+| Option | Why not, or what it gave |
+|---|---|
+| Move every leader to the node that reaches all | That node holds no replica of some groups, and one node would lead everything. |
+| Let beats list the peers that their sender has lost, and pick a neighbour that lists nothing | A neighbour without a link to the target lists nothing either. Posts for a dead node would follow it there instead of looking for the new leader. |
+| Tunnel everything, consensus included | It hides the cut from Raft, which handles it well, and puts entries on a link that was not sized for them. |
+| Seek a way by knocking through a few neighbours, and trust it only while answers come back | Chosen. |
+
+A way is sought only for a node that has been given up and that some post or call has wanted lately. A dead node answers no
+knock, so failover is as before. In a large cluster only open links are used: otherwise every node asked would dial the dead one,
+give it up, and begin to knock in its turn.
+
+## Result
+
+`PartialCutTest` cuts five nodes in this way, in five rotations and both kinds of space. With detours switched off, all 8 cases
+stall. With them, each write, `await` and scan together take under a simulated second, and no replica is moved.

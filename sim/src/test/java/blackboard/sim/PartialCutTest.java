@@ -1,0 +1,41 @@
+package blackboard.sim;
+
+import static blackboard.sim.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.sim.TreeSum.Part;
+import blackboard.sim.TreeSum.Subtotal;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Of five nodes, two cannot reach two others and the fifth reaches all. */
+class PartialCutTest {
+  @ParameterizedTest
+  @CsvSource({"true,0", "true,1", "true,2", "true,3", "true,4", "false,0", "false,2", "false,4"})
+  void workGoesOnWhileEveryPartitionHasAMajority(boolean inRuns, int first) {
+    Script script = new Script(5, 20, new TreeSum(inRuns));
+    List<String> all = script.cluster.nodes().stream().map(SimNode::address).toList();
+    List<String> these = List.of(all.get(first), all.get((first + 1) % 5));
+    List<String> those = List.of(all.get((first + 2) % 5), all.get((first + 3) % 5));
+    script.world.network().cut(these, those);
+    script.world.network().cut(those, these);
+    script.runFor(3 * SECONDS);
+
+    long sum = 0;
+    for (int round = 0; round < 20; round++) {
+      long startNanos = script.world.timeline().nanos();
+      List<Part> leaves = TreeSum.leaves(1000, 100);
+      sum += TreeSum.sum(leaves);
+      script.await(script.space.write(leaves));
+      script.finish();
+
+      assertThat(script.readAll(Subtotal.class)).contains(new Subtotal(TreeSum.ROOT, sum));
+      assertThat(script.world.timeline().nanos() - startNanos)
+          .as("round " + round)
+          .isLessThan((round == 0 ? 5 : 1) * SECONDS);
+      script.runFor(3 * SECONDS);
+    }
+    assertThat(script.moves()).as("nobody is taken for dead").isEmpty();
+  }
+}
