@@ -7,6 +7,8 @@ import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.NodeStatus;
 import blackboard.wire.memory.Account;
+import blackboard.wire.memory.Charge;
+import blackboard.wire.memory.Use;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,6 +34,9 @@ final class SimNode {
   private boolean toldItsId;
   private boolean left;
   private boolean heapFull;
+  private long heapBytes;
+  private Account memory;
+  private Charge crowding;
   private int diskSlowdown = 1;
   private int workerSlowdown = 1;
   private int stepsToLive;
@@ -41,6 +46,9 @@ final class SimNode {
     this.id = id;
     this.cluster = cluster;
     this.world = world;
+    heapBytes = cluster.sizes().heapBytes();
+    memory = Account.forHeap(heapBytes);
+    crowding = memory.open(Use.TUPLES);
     disk = new SimDisk(world.dice(), world.coverage());
   }
 
@@ -108,6 +116,8 @@ final class SimNode {
   private void boot(SimProcess self) {
     Weather weather = world.weather();
     Sizes sizes = cluster.sizes();
+    memory = Account.forHeap(heapBytes);
+    crowding = memory.open(Use.TUPLES);
     Dice dice = world.dice().fork();
     Executor background = self.thread(() -> diskSlowdown * weather.syncNanos());
     Storage storage =
@@ -152,7 +162,7 @@ final class SimNode {
                 dice,
                 cluster::load,
                 this::watch,
-                Account.forHeap(1L << 30),
+                memory,
                 () -> heapFull ? Optional.of("its simulated heap is full") : Optional.empty(),
                 () -> 0,
                 new Events()));
@@ -217,6 +227,11 @@ final class SimNode {
     if (!self.alive()) {
       throw new SimProcess.Death();
     }
+    if (memory.heldBytes(Use.TUPLES) > memory.limitBytes()) {
+      throw new Failure(
+          "%s holds %d bytes of tuples, and its budget is %d"
+              .formatted(this, memory.heldBytes(Use.TUPLES), memory.limitBytes()));
+    }
   }
 
   /** Once a node serves, a wait on its loop thread would stop its beats. */
@@ -226,8 +241,22 @@ final class SimNode {
     }
   }
 
+  Account memory() {
+    return memory;
+  }
+
+  /** From its next start on. */
+  void setHeapBytes(long bytes) {
+    heapBytes = bytes;
+  }
+
+  /** Either another space takes nearly all of the account, or something that is not in it does. */
   void setHeapFull(boolean full) {
-    heapFull = full;
+    heapFull = full && world.dice().chance(0.3);
+    crowding.close();
+    if (full && !heapFull) {
+      crowding.set(Math.max(0, memory.freeTupleBytes() - world.dice().spread(16, 32 << 10)));
+    }
   }
 
   void slowDownWorkers(int factor) {

@@ -11,7 +11,8 @@ record Sizes(
     Limits limits,
     Tuning tuning,
     long partitionQueueBytes,
-    long oldVersionBytes) {
+    long oldVersionBytes,
+    long heapBytes) {
   private static final long HOUR_MILLIS = 3_600_000;
 
   /** Whether a node that holds nothing may be forgotten within a simulation. */
@@ -44,6 +45,7 @@ record Sizes(
             dice.nextInt(1, 4),
             dice.nextBoolean() ? 2 : 80),
         dice.spread(512, 1 << 20),
-        dice.spread(256 << 10, 64 << 20));
+        dice.spread(256 << 10, 64 << 20),
+        16 << 20);
   }
 }

@@ -13,6 +13,7 @@ import blackboard.core.log.Storage;
 import blackboard.core.machine.Caller;
 import blackboard.wire.Group;
 import blackboard.wire.control.Incarnation;
+import blackboard.wire.memory.Account;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -160,7 +161,18 @@ final class HostCluster {
               new Storage.Options(16 << 10, 48 << 10, 0, 8 << 20));
       Limits limits = new Limits(200, 200, 5, 8 << 10, 64 << 10, 16 << 10);
       Host.Threads threads = new Host.Threads(pool, pool, background);
-      host = new Host(7, id, address(), life, storage, threads, random, limits, this);
+      host =
+          new Host(
+              7,
+              id,
+              address(),
+              life,
+              storage,
+              threads,
+              random,
+              limits,
+              Account.forHeap(1L << 30),
+              this);
       world.network().listen(life, host);
       life.execute(this::followMap);
     }

@@ -40,15 +40,36 @@ final class Script {
     this(nodes, partitions, program, limits, (_, machine) -> machine);
   }
 
-  /** It has a real node's timings, and a log small enough to be trimmed. */
+  Script(int nodes, int partitions, Program program, long heapBytes) {
+    this(nodes, partitions, program, Limits.forHeap(heapBytes), (_, machine) -> machine, heapBytes);
+  }
+
   Script(
       int nodes,
       int partitions,
       Program program,
       Limits limits,
       BiFunction<World, Machine, Machine> tamper) {
+    this(nodes, partitions, program, limits, tamper, 1L << 30);
+  }
+
+  /** It has a real node's timings, and a log small enough to be trimmed. */
+  private Script(
+      int nodes,
+      int partitions,
+      Program program,
+      Limits limits,
+      BiFunction<World, Machine, Machine> tamper,
+      long heapBytes) {
     var storage = new Storage.Options(64 << 10, 512 << 10, 1 << 20, 64 << 20);
-    Sizes sizes = new Sizes(storage, limits, Tuning.DEFAULT, 256 << 10, 128 << 20);
+    Sizes sizes =
+        new Sizes(
+            storage,
+            limits,
+            Tuning.DEFAULT,
+            Math.min(256 << 10, heapBytes / 256),
+            128 << 20,
+            heapBytes);
     world.weather().keepClocksTrue();
     cluster = new SimCluster(world, sizes, nodes, machine -> tamper.apply(world, machine));
     clients = new SimClients("clients", world, cluster);

@@ -3,6 +3,7 @@ package blackboard.core.control;
 import blackboard.core.Node;
 import blackboard.core.host.Host;
 import blackboard.core.host.Owner;
+import blackboard.core.machine.Allowance;
 import blackboard.core.machine.Caller;
 import blackboard.wire.Envelope;
 import blackboard.wire.Group;
@@ -89,6 +90,7 @@ public final class Agent implements Owner {
             new Host.Threads(parts.workers(), parts.readers(), parts.background()),
             parts.random(),
             config.limits(),
+            parts.memory(),
             this);
     calls = new Calls(host, config.tuning());
     feed =
@@ -285,9 +287,8 @@ public final class Agent implements Owner {
 
   public NodeStatus status() {
     List<String> problems = new ArrayList<>(replicas.problems());
-    parts.storage().full().ifPresent(problems::add);
+    problems.addAll(meter.overload.problems());
     parts.storage().stall().ifPresent(problems::add);
-    parts.heapFull().get().ifPresent(problems::add);
     if (map().version() == 0) {
       problems.add("it has lost its map, and waits for another from a node that --join names");
     } else if (!joinProblem.isEmpty()) {
@@ -342,6 +343,11 @@ public final class Agent implements Owner {
   @Override
   public Optional<String> full() {
     return parts.full();
+  }
+
+  @Override
+  public Allowance allowance(Group group) {
+    return meter.allowance(group);
   }
 
   @Override

@@ -5,6 +5,7 @@ import blackboard.core.host.GroupStatus;
 import blackboard.core.host.Host;
 import blackboard.core.machine.Allowance;
 import blackboard.core.partition.Partition;
+import blackboard.core.partition.Quota;
 import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply;
@@ -125,6 +126,9 @@ final class LoadMeter {
    */
   void beat(long controlTerm) {
     overload.beat();
+    parts
+        .storage()
+        .expectImageOf(gauges.keySet().stream().mapToLong(this::sizeBytes).max().orElse(0));
     long elapsedNanos = parts.network().nanos() - readAtNanos;
     if (elapsedNanos >= config.tuning().loadWindowMillis() * 1_000_000) {
       readAtNanos += elapsedNanos;
@@ -146,7 +150,7 @@ final class LoadMeter {
 
   private NodeLoad.Holdings holdings() {
     return new NodeLoad.Holdings(
-        Math.min(config.tupleBytes(), parts.storage().capacityBytes()),
+        Math.min(Quota.ofLoneSpace(parts.memory()), parts.storage().capacityBytes()),
         overload.isFull(),
         leaving,
         gauges.keySet().stream()

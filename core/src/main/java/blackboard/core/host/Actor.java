@@ -47,10 +47,10 @@ final class Actor {
   private final ArrayDeque<Job> jobs = new ArrayDeque<>();
   private @Nullable Tenure tenure;
 
-  Actor(Host host, Machine machine) {
+  Actor(Host host, int space, Machine machine) {
     this.host = host;
     this.machine = machine;
-    turn = host.stopOnFailure(this::takeTurn);
+    turn = new Turn(space, host.stopOnFailure(this::takeTurn));
     handOverLater =
         () -> {
           handOverDue = false;

@@ -8,6 +8,7 @@ import blackboard.core.host.PeerMessage.Reconnected;
 import blackboard.core.host.PeerMessage.Relayed;
 import blackboard.core.log.GroupLog;
 import blackboard.core.log.Storage;
+import blackboard.core.machine.Allowance;
 import blackboard.core.machine.Machine;
 import blackboard.core.raft.Members;
 import blackboard.core.raft.Message;
@@ -20,6 +21,9 @@ import blackboard.wire.Envelope.ToReplica;
 import blackboard.wire.Group;
 import blackboard.wire.Network;
 import blackboard.wire.Network.Connection;
+import blackboard.wire.memory.Account;
+import blackboard.wire.memory.Charge;
+import blackboard.wire.memory.Use;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -45,11 +49,16 @@ public final class Host implements Network.Receiver {
   /**
    * Where work that is too slow for the loop thread runs.
    *
-   * @param workers run the machines, and must take jobs in order
+   * @param workers run the machines, and must take each space's {@link Turn}s in order
    * @param readers run {@link Machine#read}
    * @param background cuts images into pieces
    */
   public record Threads(Executor workers, Executor readers, Executor background) {}
+
+  /** Leaders hear of a change in this node's room once it is this part of what is free. */
+  private static final int ROOM_PARTS = 64;
+
+  private static final long LEAST_ROOM_CHANGE_BYTES = 16 << 10;
 
   final int node;
   final Network network;
@@ -69,6 +78,9 @@ public final class Host implements Network.Receiver {
   long retainedBytes;
 
   final ImageQueue images = new ImageQueue();
+  private final Account memory;
+  private final Charge entries;
+  private long reviewedFreeBytes;
   private final Clients clients;
   private final NodeCalls calls;
   private final Founding founding;
@@ -89,6 +101,7 @@ public final class Host implements Network.Receiver {
       Threads threads,
       RandomGenerator random,
       Limits limits,
+      Account memory,
       Owner owner) {
     this.node = node;
     this.network = network;
@@ -97,6 +110,8 @@ public final class Host implements Network.Receiver {
     this.random = random;
     this.limits = limits;
     this.owner = owner;
+    this.memory = memory;
+    entries = memory.open(Use.ENTRIES);
     links = new Links(this, cluster, address);
     detours = new Detours(node, links, links::helpers, links::isHelper);
     router = new Router(this);
@@ -280,7 +295,15 @@ public final class Host implements Network.Receiver {
       }
       case PeerMessage.Knock _ -> {} // It means something only on a detour.
       case Hint(Group group, int leader) -> router.learn(group, leader);
+      case PeerMessage.Allows(Group group, Allowance allowance) ->
+          withReplica(
+              group,
+              replica -> {
+                replica.allowances.heard(from, allowance, network.nanos());
+                replica.reviewRoom();
+              });
       case Reconnected() -> {
+        replicas.forEach(replica -> replica.allowances.tellAgain());
         calls.peerLost(from);
         replicas.forEach(replica -> replica.abortImage(from));
       }
@@ -335,6 +358,7 @@ public final class Host implements Network.Receiver {
   void peerFound(int peer) {
     for (Replica replica : replicas) {
       replica.raft.peerFound(peer);
+      replica.allowances.tellAgain();
     }
   }
 
@@ -372,7 +396,22 @@ public final class Host implements Network.Receiver {
     }
   }
 
+  long roomSlackBytes() {
+    return Math.max(LEAST_ROOM_CHANGE_BYTES, Math.abs(memory.freeTupleBytes()) / ROOM_PARTS);
+  }
+
+  /** A small heap can fill between two ticks, so this is done in every turn. */
+  private void account() {
+    entries.set(waitingBytes.get() + retainedBytes + storage.unsyncedBytes());
+    long freeBytes = memory.freeTupleBytes();
+    if (Math.abs(freeBytes - reviewedFreeBytes) >= roomSlackBytes()) {
+      reviewedFreeBytes = freeBytes;
+      replicas.forEach(Replica::reviewRoom);
+    }
+  }
+
   private void endTurn() {
+    account();
     while (!closed) {
       Replica replica;
       while ((replica = unflushed.poll()) != null) {
@@ -394,6 +433,7 @@ public final class Host implements Network.Receiver {
     schedule(beatMillis(), this::tick);
     links.tick();
     detours.tick();
+    account();
     replicas.forEach(Replica::keepLogForFollowers);
     replicas.forEach(Replica::reviewRoom);
     for (GroupLog due : storage.dueForCheckpoint()) {

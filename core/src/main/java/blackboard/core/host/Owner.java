@@ -1,5 +1,6 @@
 package blackboard.core.host;
 
+import blackboard.core.machine.Allowance;
 import blackboard.core.machine.Caller;
 import blackboard.wire.Group;
 import blackboard.wire.control.Incarnation;
@@ -58,6 +59,11 @@ public interface Owner {
   /** Why the node has no room for more tuples, in words for a user, or empty if it has. */
   default Optional<String> full() {
     return Optional.empty();
+  }
+
+  /** How large a local replica may grow. */
+  default Allowance allowance(Group group) {
+    return Allowance.UNLIMITED;
   }
 
   /** A call to the node itself, from a client or another node. */

@@ -1,5 +1,6 @@
 package blackboard.core.host;
 
+import blackboard.core.machine.Allowance;
 import blackboard.core.raft.Message;
 import blackboard.wire.Envelope;
 import blackboard.wire.Group;
@@ -37,6 +38,9 @@ public sealed interface PeerMessage {
 
   /** The sender could not reach this node for a while, and may have dropped answers. */
   record Reconnected() implements PeerMessage {}
+
+  /** From a follower to its leader. */
+  record Allows(Group group, Allowance allowance) implements PeerMessage {}
 
   /** A call from the node itself, or the answer to one. */
   record Enveloped(Envelope envelope) implements PeerMessage {}

@@ -2,6 +2,7 @@ package blackboard.core.host;
 
 import blackboard.core.host.PeerMessage.ForReplica;
 import blackboard.core.log.GroupLog;
+import blackboard.core.machine.Allowance;
 import blackboard.core.machine.Machine;
 import blackboard.core.raft.Environment;
 import blackboard.core.raft.Members;
@@ -35,6 +36,7 @@ final class Replica implements Environment {
   final Gate gate;
   private final Feed feed;
   private final Retention retention;
+  final Allowances allowances = new Allowances();
   private final Runnable entriesRead = this::flushSoon;
   private final Map<Integer, ImageSender> senders = new TreeMap<>();
   private @Nullable ImageReceiver receiver;
@@ -51,7 +53,7 @@ final class Replica implements Environment {
     log = new StoredLog(host.storage, stored);
     Members base = stored.checkpoint().map(each -> MEMBERS.decode(each.meta())).orElse(founders);
     raft = new Raft(host.node, log, base, host.limits.windowBytes(), this);
-    actor = new Actor(host, machine);
+    actor = new Actor(host, group.space(), machine);
     gate = new Gate(host, this, machine, actor);
     feed = new Feed(host, this, log, machine, actor);
     retention = new Retention(host, stored);
@@ -173,11 +175,18 @@ final class Replica implements Environment {
     log.log().retainFrom(needed);
   }
 
-  /** Tells a leading machine whether every follower has room for more tuples. */
+  /** Tells a leading machine what room its followers have, or else tells the leader of this one. */
   void reviewRoom() {
+    int leader = raft.leader();
     if (tenure != null) {
-      tenure.setFollowerFull(
-          raft.peers().stream().flatMap(peer -> host.links.full(peer.node()).stream()).findFirst());
+      tenure.setFollowersRoom(
+          raft.peers().stream().flatMap(peer -> host.links.full(peer.node()).stream()).findFirst(),
+          allowances.ofFollowers(raft, host.network.nanos()));
+    } else if (leader != 0 && leader != host.node && !group.equals(Group.CONTROL)) {
+      Allowance own = host.owner.allowance(group);
+      if (allowances.isNews(raft, own, host.roomSlackBytes())) {
+        host.links.send(leader, new PeerMessage.Allows(group, own));
+      }
     }
   }
 
@@ -368,6 +377,7 @@ final class Replica implements Environment {
         || reported.sure() != log.sure()
         || reported.members() != members) {
       reported = new Standing(raft.leader(), isServing(), log.sure(), members);
+      reviewRoom();
       host.execute(() -> host.owner.changed(group));
     }
   }

@@ -1,5 +1,6 @@
 package blackboard.core.host;
 
+import blackboard.core.machine.Allowance;
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Leadership;
 import blackboard.core.raft.Raft;
@@ -32,6 +33,7 @@ final class Tenure implements Leadership {
   private final long term;
   private final Runnable flushReplica;
   private volatile Optional<String> followerFull = Optional.empty();
+  private volatile Allowance followersAllow = Allowance.UNLIMITED;
 
   // Only the machine's thread uses these.
   private final List<Wish> gathered = new ArrayList<>();
@@ -64,7 +66,13 @@ final class Tenure implements Leadership {
     return followerFull;
   }
 
-  void setFollowerFull(Optional<String> why) {
+  @Override
+  public Allowance followersAllow() {
+    return followersAllow;
+  }
+
+  void setFollowersRoom(Optional<String> why, Allowance allowance) {
+    followersAllow = allowance;
     followerFull = why;
   }
 

@@ -3,43 +3,77 @@ package blackboard.core.log;
 import java.nio.ByteBuffer;
 
 /**
- * A file that only takes up room, to be deleted when something else has filled the disk. Even to
- * elect a leader, answer a read or give up a tuple, a node must write a little.
+ * A file that only takes up room, to be deleted when the node cannot go on without. Unlike a count
+ * of free bytes, it is room that no other node on the same disk can take for its own.
  */
 final class Ballast {
-  private static final String NAME = "ballast";
   private static final int PIECE_BYTES = 64 << 10;
+  private static final int CHORE_BYTES = 4 << 20;
 
   private final Disk disk;
   private final Chores chores;
-  private final int sizeBytes;
-  private boolean held;
+  private final String name;
+  private boolean exists;
+  private boolean growing;
 
-  Ballast(Disk disk, Chores chores, int sizeBytes) {
+  /** Written in the background. */
+  private volatile long heldBytes;
+
+  Ballast(Disk disk, Chores chores, String name) {
     this.disk = disk;
     this.chores = chores;
-    this.sizeBytes = sizeBytes;
-    this.held = disk.list().contains(NAME);
+    this.name = name;
+    exists = disk.list().contains(name);
+    if (exists) {
+      try (Disk.File file = disk.open(name)) {
+        heldBytes = file.size();
+      }
+    }
   }
 
-  void take() {
-    if (!held) {
-      held = true;
-      chores.run(this::write);
+  long heldBytes() {
+    return exists ? heldBytes : 0;
+  }
+
+  /** Grows to a size, as far as that leaves so much of the disk free. */
+  void take(long sizeBytes, long keepFreeBytes) {
+    long before = heldBytes();
+    if (growing || before >= sizeBytes) {
+      return;
     }
+    exists = true;
+    growing = true;
+    chores.run(
+        () -> grow(sizeBytes, keepFreeBytes),
+        hadRoom -> {
+          growing = false;
+          if (hadRoom && exists && heldBytes > before) {
+            take(sizeBytes, keepFreeBytes);
+          }
+        });
   }
 
   void drop() {
-    if (held) {
-      held = false;
-      chores.run(() -> disk.delete(NAME));
+    if (exists) {
+      exists = false;
+      chores.run(() -> {
+        disk.delete(name);
+        heldBytes = 0;
+      });
     }
   }
 
-  private void write() {
-    try (Disk.File file = disk.open(NAME)) {
-      for (int at = 0; at < sizeBytes; at += PIECE_BYTES) {
-        file.write(at, ByteBuffer.allocate(Math.min(PIECE_BYTES, sizeBytes - at)));
+  private void grow(long sizeBytes, long keepFreeBytes) {
+    long more = Math.min(CHORE_BYTES, disk.freeBytes() - keepFreeBytes);
+    if (more <= 0) {
+      return;
+    }
+    long end = Math.min(sizeBytes, heldBytes + more);
+    try (Disk.File file = disk.open(name)) {
+      for (long at = heldBytes; at < end; at = heldBytes) {
+        int length = (int) Math.min(PIECE_BYTES, end - at);
+        file.write(at, ByteBuffer.allocate(length));
+        heldBytes = at + length;
       }
     }
   }

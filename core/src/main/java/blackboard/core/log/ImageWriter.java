@@ -33,8 +33,8 @@ final class ImageWriter {
   }
 
   /** How many more bytes of checkpoints to start now. A frozen image holds memory as it waits. */
-  long roomBytes() {
-    return MAX_AT_ONCE_BYTES - underWayBytes;
+  long roomBytes(long diskBytes) {
+    return Math.clamp(diskBytes, 1, MAX_AT_ONCE_BYTES) - underWayBytes;
   }
 
   static long costBytes(long sizeBytes) {

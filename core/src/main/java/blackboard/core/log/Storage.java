@@ -39,7 +39,6 @@ public final class Storage implements AutoCloseable {
 
   private static final long FREE_SPACE_PERIOD_NANOS = 100_000_000;
   private static final int STALL_SECONDS = 10;
-  private static final int MAX_BALLAST_BYTES = 4 << 20;
   private static final long CHECKPOINT_RETRY_NANOS = 1_000_000_000;
 
   /** What an entry costs beside its body, in memory and in time to read, as bytes of checkpoint. */
@@ -54,22 +53,19 @@ public final class Storage implements AutoCloseable {
   private final Chores chores;
   private final ImageWriter images;
   private final Blobs blobs;
-  private final Ballast ballast;
+  private final DiskRoom room;
   private final SharedLog log;
   private final Optional<String> doubt;
   private final long bootId;
   private final TreeMap<Group, GroupLog> groups = new TreeMap<>();
   private Optional<Identity> identity;
 
-  /** Plenty, until it has been measured. */
-  private long freeBytes = Long.MAX_VALUE / 2;
-
+  private long largestImageBytes;
+  private long chargedBytes;
   private long nextFreeSpaceNanos;
-  private boolean measuring;
   private boolean syncingMark;
   private long markedPosition;
   private long nextCheckpointNanos;
-  private volatile Optional<String> full = Optional.empty();
 
   private Storage(
       Disk disk,
@@ -86,7 +82,7 @@ public final class Storage implements AutoCloseable {
     this.chores = new Chores(loop, background);
     this.images = new ImageWriter(loop, chores, options.checkpointBytesPerSecond());
     this.blobs = new Blobs(disk, chores);
-    this.ballast = new Ballast(disk, chores, Math.min(options.segmentBytes(), MAX_BALLAST_BYTES));
+    this.room = new DiskRoom(disk, chores, options);
     this.doubt = recovered.doubt();
     this.bootId = doubt.isEmpty() ? recovered.bootId() : newBootId();
     this.identity = recovered.identity();
@@ -181,6 +177,8 @@ public final class Storage implements AutoCloseable {
 
   /** Runs a job once every change so far is durable and witnessed. Jobs run in order. */
   public void sync(Runnable then) {
+    room.charge(Math.max(0, log.sizeBytes() - chargedBytes));
+    chargedBytes = log.sizeBytes();
     log.sync(then);
   }
 
@@ -207,12 +205,17 @@ public final class Storage implements AutoCloseable {
 
   /** The most tuples that there is room for: each is in a checkpoint, with a log of thrice that. */
   public long capacityBytes() {
-    return Math.max(0, freeBytes + sizeBytes() - options.reserveBytes()) / 4;
+    return Math.max(0, room.freeBytes() + sizeBytes() - options.reserveBytes()) / 4;
+  }
+
+  /** Sets the size of the largest state that may have to be saved, to keep room for it. */
+  public void expectImageOf(long bytes) {
+    largestImageBytes = bytes;
   }
 
   /** Why clients' writes should be refused, in words for a user. Any thread may call this. */
   public Optional<String> full() {
-    return log.outOfRoom() ? Optional.of("its disk is full; free some space") : full;
+    return log.outOfRoom() ? Optional.of("its disk is full; free some space") : room.full();
   }
 
   /** Says so, in words for a user, if the disk has been sitting on one write for a while. */
@@ -233,10 +236,11 @@ public final class Storage implements AutoCloseable {
     long now = loop.nanos();
     if (now - nextFreeSpaceNanos >= 0) {
       nextFreeSpaceNanos = now + FREE_SPACE_PERIOD_NANOS;
-      measureFreeSpace();
+      room.expect(largestCheckpointBytes());
+      room.measure();
     }
     if (log.outOfRoom()) {
-      ballast.drop();
+      room.exhausted();
     }
     groups.values().forEach(GroupLog::tidy);
     long usualBytes = allowedLogBytes(checkpointBytes() / 2);
@@ -305,6 +309,7 @@ public final class Storage implements AutoCloseable {
         target,
         adopted -> {
           if (!adopted) {
+            room.checkpointFailed();
             nextCheckpointNanos = loop.nanos() + CHECKPOINT_RETRY_NANOS;
           }
           done.accept(adopted);
@@ -330,7 +335,9 @@ public final class Storage implements AutoCloseable {
     log.begin(recovered.end());
     // Half-written checkpoints may be what fills the disk, so this cannot wait for a sync.
     recovered.leftovers().forEach(name -> chores.run(() -> disk.delete(name)));
-    judgeFreeSpace(disk.freeBytes());
+    chargedBytes = log.sizeBytes();
+    room.expect(largestCheckpointBytes());
+    room.judge(disk.freeBytes());
   }
 
   private LogRecord.Opening opening(long segment, Mark previous) {
@@ -358,34 +365,12 @@ public final class Storage implements AutoCloseable {
         : Math.max(options.leastLogBytes(), wantedBytes);
   }
 
-  /** Even this question can wait for a slow disk, which the loop thread must never do. */
-  private void measureFreeSpace() {
-    if (!measuring) {
-      measuring = true;
-      chores.ask(
-          disk::freeBytes,
-          freeBytes -> {
-            measuring = false;
-            judgeFreeSpace(freeBytes);
-          });
-    }
-  }
-
-  private void judgeFreeSpace(long freeBytes) {
-    long neededBytes = options.reserveBytes();
+  private long largestCheckpointBytes() {
+    long bytes = largestImageBytes;
     for (GroupLog group : groups.values()) {
-      neededBytes = Math.max(neededBytes, options.reserveBytes() + group.checkpointBytes());
+      bytes = Math.max(bytes, group.checkpointBytes());
     }
-    this.freeBytes = freeBytes;
-    full =
-        freeBytes >= neededBytes
-            ? Optional.empty()
-            : Optional.of(
-                "its disk has %d MiB free and must keep %d MiB; free some space or add a node"
-                    .formatted(freeBytes >> 20, Math.ceilDiv(neededBytes, 1 << 20)));
-    if (full().isEmpty()) {
-      ballast.take();
-    }
+    return bytes;
   }
 
   /** Never far below the usual size, so that a node that comes back finds what it has missed. */
@@ -411,7 +396,7 @@ public final class Storage implements AutoCloseable {
   private List<GroupLog> chooseCheckpoints(long usualBytes, long budgetBytes) {
     boolean tooLong = log.sizeBytes() > usualBytes && log.segmentCount() > 2;
     long oldestEnd = log.oldestEnd();
-    long roomBytes = images.roomBytes();
+    long roomBytes = images.roomBytes(room.checkpointBytes());
     List<GroupLog> due = new ArrayList<>();
     for (GroupLog group : groups.values()) {
       boolean pins = tooLong && group.needsBefore(oldestEnd);

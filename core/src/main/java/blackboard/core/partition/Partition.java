@@ -178,12 +178,12 @@ public final class Partition implements Machine {
     charge();
     load =
         term == null
-            ? new Load(earlierBusyNanos, 0, 0, committed.sizeBytes(), Optional.empty())
+            ? new Load(earlierBusyNanos, 0, 0, footprint.sizeBytes(), Optional.empty())
             : new Load(
                 earlierBusyNanos + term.leader.busyNanos(),
                 term.leader.backlog(),
                 Tuples.parkedCount(term.log.newest()),
-                committed.sizeBytes(),
+                footprint.sizeBytes(),
                 term.leader.stall());
     return mayTrimLater || committed.isBehind() ? Math.min(dueMillis, TRIM_MILLIS) : dueMillis;
   }
@@ -197,11 +197,14 @@ public final class Partition implements Machine {
       footprint.setRest(versionBytes, 0, 0);
     } else {
       Store newest = term.log.newest();
-      footprint.setSize(newest.sizeBytes() + taskBytes(newest));
+      long sizeBytes = newest.sizeBytes() + taskBytes(newest);
+      footprint.setSize(sizeBytes);
+      // Leaders on two other nodes are growing this one's replicas too, presumably as fast.
+      long aheadBytes = Math.max(0, sizeBytes - applied.sizeBytes() - taskBytes(applied));
       footprint.setRest(
           versionBytes,
           term.log.bytesInFlight() + term.leader.arrivalBytes(),
-          term.leader.comingBytes());
+          term.leader.comingBytes() + 2 * aheadBytes);
     }
   }
 

@@ -27,6 +27,11 @@ public final class Quota {
     this.account = account;
   }
 
+  /** What a space may hold on a node that has no other. */
+  public static long ofLoneSpace(Account account) {
+    return account.tuplesLimitBytes() / (TIMES_FREE + 1) * TIMES_FREE;
+  }
+
   /** For one of the space's replicas that has this size. */
   Allowance allowance(long sizeBytes) {
     return new Allowance(

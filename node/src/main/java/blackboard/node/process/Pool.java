@@ -1,5 +1,7 @@
 package blackboard.node.process;
 
+import blackboard.core.host.Turn;
+import blackboard.node.process.FairQueue.Waiting;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,9 +11,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs jobs in order of arrival on up to a set number of threads. Unlike the JDK's pools, it wakes
- * the thread that fell idle last, whose core is still warm, and starts a thread only when all the
- * others are busy. A job that hands itself in again must do so as its last act.
+ * Runs jobs on up to a set number of threads, in order of arrival within each space. Unlike the
+ * JDK's pools, it wakes the thread that fell idle last, whose core is still warm, and starts a
+ * thread only when all the others are busy. A job that hands itself in again must do so as its last
+ * act.
  */
 final class Pool implements Executor {
   /**
@@ -20,12 +23,10 @@ final class Pool implements Executor {
    */
   private static final long PATIENCE_NANOS = 2_000_000;
 
-  private record Waiting(Runnable job, long sinceNanos) {}
-
   private final String name;
   private final int mostThreads;
   private final Consumer<Throwable> failed;
-  private final ArrayDeque<Waiting> jobs = new ArrayDeque<>();
+  private final FairQueue jobs = new FairQueue();
   private final ArrayDeque<Worker> idle = new ArrayDeque<>();
   private final List<Worker> workers = new ArrayList<>();
   private volatile boolean stopped;
@@ -39,26 +40,28 @@ final class Pool implements Executor {
 
   @Override
   public void execute(Runnable job) {
+    long now = System.nanoTime();
     Worker chosen;
+    Waiting waiting;
     synchronized (this) {
+      waiting = new Waiting(job, jobs.lane(job instanceof Turn turn ? turn.space() : 0), now);
       if (Thread.currentThread() instanceof Worker self && self.isRunning(this, job)) {
-        long now = System.nanoTime();
         if (jobs.isEmpty()
-            || (mostThreads > 1 && now - jobs.element().sinceNanos < PATIENCE_NANOS)) {
-          self.handed = job;
+            || (mostThreads > 1 && now - jobs.next().sinceNanos() < PATIENCE_NANOS)) {
+          self.handed = waiting;
         } else {
-          jobs.add(new Waiting(job, now));
+          jobs.add(waiting);
         }
         return;
       }
       chosen = idle.pollLast();
       if (chosen == null) {
-        jobs.add(new Waiting(job, System.nanoTime()));
+        jobs.add(waiting);
         startAnother();
         return;
       }
     }
-    chosen.handed = job;
+    chosen.handed = waiting;
     LockSupport.unpark(chosen);
   }
 
@@ -83,17 +86,17 @@ final class Pool implements Executor {
     }
   }
 
-  private synchronized @Nullable Runnable takeOrIdle(Worker worker) {
+  private synchronized @Nullable Waiting takeOrIdle(Worker worker) {
     if (jobs.isEmpty()) {
       idle.add(worker);
       return null;
     }
-    return jobs.remove().job;
+    return jobs.remove();
   }
 
   private final class Worker extends Thread {
     private @Nullable Runnable running;
-    volatile @Nullable Runnable handed;
+    volatile @Nullable Waiting handed;
 
     Worker(String threadName) {
       super(threadName);
@@ -117,7 +120,7 @@ final class Pool implements Executor {
     }
 
     private void runNext() {
-      Runnable job = handed == null ? takeOrIdle(this) : null;
+      Waiting job = handed == null ? takeOrIdle(this) : null;
       if (job == null) {
         while ((job = handed) == null) {
           if (stopped) {
@@ -127,8 +130,10 @@ final class Pool implements Executor {
         }
         handed = null;
       }
-      running = job;
-      job.run();
+      long startNanos = System.nanoTime();
+      running = job.job();
+      job.job().run();
+      job.lane().used(System.nanoTime() - startNanos);
       running = null;
     }
   }

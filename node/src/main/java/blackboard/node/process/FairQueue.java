@@ -1,0 +1,78 @@
+package blackboard.node.process;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Jobs in lanes. Each lane is first come, first served, and the lane that has had the least time
+ * goes next. So a space with a hundred busy partitions gets no more than one with a few. Its owner
+ * locks it.
+ */
+final class FairQueue {
+  record Waiting(Runnable job, Lane lane, long sinceNanos) {}
+
+  static final class Lane {
+    private final ArrayDeque<Waiting> jobs = new ArrayDeque<>();
+    private final AtomicLong usedNanos = new AtomicLong();
+
+    /** Any thread may call this, without the lock. */
+    void used(long nanos) {
+      usedNanos.addAndGet(nanos);
+    }
+  }
+
+  private final Map<Integer, Lane> lanes = new HashMap<>();
+  private final List<Lane> waiting = new ArrayList<>();
+
+  /** What the lane that went last had used. A lane saves up nothing while it is idle. */
+  private long levelNanos;
+
+  Lane lane(int key) {
+    Lane lane = lanes.get(key);
+    if (lane == null) {
+      lanes.values().removeIf(old -> old.jobs.isEmpty() && old.usedNanos.get() < levelNanos);
+      lane = new Lane();
+      lanes.put(key, lane);
+    }
+    return lane;
+  }
+
+  void add(Waiting job) {
+    if (job.lane.jobs.isEmpty()) {
+      // Time that it had while nobody else wanted any is not held against it either.
+      if (waiting.isEmpty()) {
+        levelNanos = Math.max(levelNanos, job.lane.usedNanos.get());
+      }
+      job.lane.usedNanos.accumulateAndGet(levelNanos, Math::max);
+      waiting.add(job.lane);
+    }
+    job.lane.jobs.add(job);
+  }
+
+  boolean isEmpty() {
+    return waiting.isEmpty();
+  }
+
+  Waiting next() {
+    Lane least = waiting.getFirst();
+    for (int i = 1; i < waiting.size(); i++) {
+      if (waiting.get(i).usedNanos.get() < least.usedNanos.get()) {
+        least = waiting.get(i);
+      }
+    }
+    return least.jobs.element();
+  }
+
+  Waiting remove() {
+    Lane lane = next().lane;
+    levelNanos = Math.max(levelNanos, lane.usedNanos.get());
+    if (lane.jobs.size() == 1) {
+      waiting.remove(lane);
+    }
+    return lane.jobs.remove();
+  }
+}
