@@ -148,6 +148,8 @@ public final class NodeHttp implements AutoCloseable {
         .get("/dashboard.css", asset("dashboard.css"))
         .get("/dashboard.js", asset("dashboard.js"))
         .get("/graph.js", asset("graph.js"))
+        .get("/parked.js", asset("parked.js"))
+        .get("/tuples.js", asset("tuples.js"))
         .get("/page.js", asset("page.js"));
   }
 

@@ -1,6 +1,8 @@
 // Everything from the cluster is set as text, never as markup: users name the rules and tuples.
 import { drawRules } from "./graph.js";
-import { ask, bytes, count, element, fillTable, show } from "./page.js";
+import { ask, byId, bytes, clock, count, element, fillTable, pathOf, show } from "./page.js";
+import { showParked, showParkedUnknown } from "./parked.js";
+import { followTuples } from "./tuples.js";
 
 const REFRESH_MS = 1000;
 // A refresh calls every node and every partition, so a large cluster is refreshed less often.
@@ -10,20 +12,17 @@ const HOT_KEY_ROWS = 5;
 const PROBLEM_LINES = 5;
 const MANY_TILES = 120;
 const FAINT_LOAD = 0.1;
-const PAGE_SIZE = 20;
-// A page of tuples takes a snapshot of every partition, which a large space must be asked for.
-const MOST_PARTITIONS_READ_UNASKED = 64;
-const CELL_LENGTH = 160;
-const BRIEF_LENGTH = 20;
-const HINT_LENGTH = 1000;
+// A survey of the cluster may rightly take long, so a cheap request tells whether the node is there.
+const PULSE_PATIENCE_MS = 3000;
+const MOST_LINKS = 8;
 
-const byId = (id) => document.getElementById(id);
 const chosenSpace = () => new URLSearchParams(location.hash.slice(1)).get("space");
-const pathOf = (space) => `/v1/spaces/${encodeURIComponent(space)}`;
 
 let program = null;
-let nextPage = null;
-let latestRead = null;
+let servingNode = 0;
+let answers = true;
+/** The last picture of the cluster, and when it came. */
+let seen = null;
 let samples = new Map();
 let lastStats = null;
 
@@ -95,12 +94,13 @@ function showNodes(cluster) {
     used: rate(`node ${node.id}`, node.cpu_seconds),
   }));
   const up = nodes.filter((node) => node.state !== "down").length;
-  byId("node-count").textContent =
-    `${up} of ${nodes.length} up${nodes.length > NODE_ROWS ? "; those down or busiest first" : ""}`;
+  byId("node-count").textContent = nodes.some((node) => node.state === "unknown")
+    ? `${nodes.length} members`
+    : `${up} of ${nodes.length} up${nodes.length > NODE_ROWS ? "; those down or busiest first" : ""}`;
   const tiles = nodes.map((node) => ({
     label: node.id,
     title: `node ${node.id} at ${node.address}: ${node.state}, ${node.used.toFixed(1)} cores`,
-    state: { down: "bad", draining: "warn", up: "" }[node.state],
+    state: { down: "bad", draining: "warn", up: "", unknown: "" }[node.state],
     busy: node.used / node.cores,
   }));
   fillTiles("node-tiles", nodes.length > NODE_ROWS ? tiles : []);
@@ -140,21 +140,31 @@ function showSpaces(cluster) {
   return chosen;
 }
 
+const countSilent = (stats) => stats.partitions.filter((each) => !each.answered).length;
+
+/** Formats the sums over partitions, which are only lower bounds while some do not answer. */
+function hedged(stats) {
+  const silent = countSilent(stats);
+  return (value, format = count) =>
+    !silent ? format(value) : value > 0 ? `≥ ${format(value)}` : "unknown";
+}
+
 function showFigures(stats, rules) {
+  const figure = hedged(stats);
   const figures = [
-    [program.in_runs ? "run" : "version", stats.version.toLocaleString("en")],
-    ["tasks a second", count(rules.reduce((sum, rule) => sum + rule.rate, 0))],
-    ["backlog", count(stats.backlog)],
-    ["oldest wait", `${count(stats.oldest_wait_ms)} ms`],
-    ["parked", count(stats.parked)],
-    ["tuples", count(Object.values(stats.tuples).reduce((sum, each) => sum + each, 0))],
-    ["size", bytes(stats.size_bytes)],
+    [program.in_runs ? "run" : "version", figure(stats.version, (n) => n.toLocaleString("en"))],
+    ["tasks a second", figure(rules.reduce((sum, rule) => sum + rule.rate, 0))],
+    ["backlog", figure(stats.backlog)],
+    ["oldest wait", figure(stats.oldest_wait_ms, (ms) => `${count(ms)} ms`)],
+    ["parked", figure(stats.parked)],
+    ["tuples", figure(Object.values(stats.tuples).reduce((sum, each) => sum + each, 0))],
+    ["size", figure(stats.size_bytes, bytes)],
     ["revision", program.revision],
   ];
   byId("figures").replaceChildren(
     ...figures.map(([name, value]) => element("div", element("b", value), name)),
   );
-  const silent = stats.partitions.filter((each) => !each.answered).length;
+  const silent = countSilent(stats);
   byId("silent").textContent = silent
     ? `These figures leave out ${silent} of ${stats.partitions.length} partitions, which did not answer.`
     : "";
@@ -196,49 +206,26 @@ function showPartitions(placements, stats) {
   fillTiles("partition-tiles", tiles);
 }
 
-function showParked(parked) {
-  byId("parked-count").textContent =
-    parked.total > parked.tasks.length ? `${parked.tasks.length} of ${parked.total}` : "";
-  const action = (task, verb) => {
-    const button = element("button", verb);
-    button.onclick = async () => {
-      if (verb === "discard" && !confirm(`Remove ${cell(task.trigger)} for good?`)) return;
-      await ask(`${pathOf(program.name)}/parked/${task.id}/${verb}`, "POST").catch((error) =>
-        alert(error.message),
-      );
-    };
-    return button;
-  };
-  const rows = parked.tasks.map((task) => [
-    task.rule,
-    cell(task.trigger),
-    task.error,
-    element("nobr", action(task, "retry"), action(task, "discard")),
-  ]);
-  const none = parked.total ? "Listed once every partition answers." : "No task has failed.";
-  fillTable(byId("parked"), ["rule", "trigger", "error", ""], rows, none);
-}
-
-function showHotKeys(keys) {
-  const rows = keys
+function showHotKeys(stats) {
+  const rows = stats.hot_keys
     .slice(0, HOT_KEY_ROWS)
     .map((key) => [key.type, key.key, key.partition, `${Math.round(key.share * 100)}%`]);
-  fillTable(byId("hot"), ["type", "key", "partition", "share"], rows, "No key stands out.");
+  const none = countSilent(stats) ? "Unknown." : "No key stands out.";
+  fillTable(byId("hot"), ["type", "key", "partition", "share"], rows, none);
 }
 
 async function showSpace(space) {
   const path = pathOf(space.name);
   const [latest, stats] = await Promise.all([ask(path), ask(`${path}/stats`)]);
+  if (!answers) return;
+  document.body.classList.remove("space-stale");
   const changed = latest.name !== program?.name || latest.program !== program.program;
   program = latest;
   if (changed) {
     samples = new Map();
     lastStats = null;
-    byId("type").replaceChildren(...program.types.map((type) => element("option", type.name)));
-    const filled = program.types.findIndex((type) => stats.tuples[type.name] > 0);
-    byId("type").selectedIndex = Math.max(0, filled);
-    chooseType();
   }
+  followTuples(program, stats.tuples, changed);
   const rates = ruleRates(stats);
   const rules = program.rules.map((rule) => {
     const figures = stats.rules.find((each) => each.name === rule.name) ?? {
@@ -254,98 +241,83 @@ async function showSpace(space) {
     };
   });
   showFigures(stats, rules);
-  drawRules(byId("graph"), program.types, stats.tuples, rules);
+  drawRules(byId("graph"), program.types, stats.tuples, rules, hedged(stats));
   showPartitions(space.partitions, stats);
-  showHotKeys(stats.hot_keys);
-  const listable = stats.parked > 0 && stats.partitions.every((each) => each.answered);
-  showParked(
-    listable ? await ask(`${path}/parked?max_tasks=5`) : { total: stats.parked, tasks: [] },
-  );
+  showHotKeys(stats);
+  await showParked(space.name, stats);
 }
 
-function cell(value, most = CELL_LENGTH) {
-  const text = typeof value === "string" ? value : JSON.stringify(value);
-  return text.length > most ? `${text.slice(0, most)}…` : text;
-}
-
-/** Arrays and records would crowd out the other fields, so the pointer shows more of them. */
-function fieldCell(value) {
-  if (typeof value !== "object" || JSON.isRawJSON?.(value)) return cell(value);
-  const brief = element("nobr", cell(value, BRIEF_LENGTH));
-  brief.title = cell(value, HINT_LENGTH);
-  return brief;
-}
-
-const chosenType = () => program.types.find((type) => type.name === byId("type").value);
-
-function chooseType() {
-  const inputs = chosenType().fields.map((field) =>
-    Object.assign(element("input"), {
-      name: field.name,
-      placeholder: field.name,
-      ariaLabel: field.name,
-      title: field.type,
-    }),
-  );
-  byId("filters").replaceChildren(...inputs);
-  if (program.partitions <= MOST_PARTITIONS_READ_UNASKED) browse(templateUrl("", "page_size"));
-  else clearTuples("Press Read. With the key filled in, it asks only that key's partition.");
-}
-
-function clearTuples(words) {
-  latestRead = null;
-  fillTable(byId("tuples"), [], [], words);
-  byId("next").hidden = true;
-}
-
-function templateUrl(verb, limit) {
-  const filled = [...new FormData(byId("browse"))].filter(([, value]) => value !== "");
-  const query = new URLSearchParams([...filled, [limit, PAGE_SIZE]]);
-  return `${pathOf(program.name)}/tuples/${encodeURIComponent(chosenType().name)}${verb}?${query}`;
-}
-
-async function browse(url, explained = false) {
-  const names = chosenType().fields.map((field) => field.name);
-  const values = (tuple) => names.map((name) => fieldCell(tuple[name]));
-  clearTuples("Reading…");
-  const read = ask(url).catch((error) => ({ tuples: [], failure: error.message }));
-  latestRead = read;
-  const page = await read;
-  if (read !== latestRead) return;
-  const rows = page.tuples.map((each) =>
-    explained ? [...values(each.tuple), each.reasons.join("; ")] : values(each),
-  );
-  fillTable(
-    byId("tuples"),
-    explained ? [...names, "why"] : names,
-    rows,
-    page.failure ?? "No tuple matches.",
-  );
-  nextPage = page.next;
-  byId("next").hidden = !nextPage;
+function showSpaceUnknown(error) {
+  document.body.classList.add("space-stale");
+  byId("figures").replaceChildren();
+  byId("silent").textContent = `The space's figures are unknown: ${error.message}`;
+  byId("waiting").textContent = "";
+  showParkedUnknown(error.message);
 }
 
 /** Shows everything once, and returns how many calls that took inside the cluster. */
 async function refresh() {
   const cluster = await ask("/v1/cluster");
+  if (!answers) return 0;
+  seen = { cluster, at: Date.now() };
+  document.body.classList.remove("stale");
   showHealth(cluster);
   showNodes(cluster);
   const space = showSpaces(cluster);
-  if (space) await showSpace(space);
+  if (space) await showSpace(space).catch(showSpaceUnknown);
   return cluster.nodes.length + (space?.partitions.length ?? 0);
+}
+
+const withUnknownStates = (cluster) => ({
+  nodes: cluster.nodes.map(({ id, address, cores }) => ({ id, address, cores, state: "unknown" })),
+});
+
+function linksToOthers() {
+  return seen.cluster.nodes
+    .filter((node) => node.id !== servingNode && node.http)
+    .sort((a, b) => (a.state === "down") - (b.state === "down"))
+    .slice(0, MOST_LINKS)
+    .map((node) =>
+      Object.assign(element("a", `node ${node.id}`), { href: `${node.http}/${location.hash}` }),
+    );
 }
 
 function showFailure(error) {
   showPill("bad", "out of date");
-  byId("problems").replaceChildren(element("li", error.message));
+  document.body.classList.add("stale");
+  const name = servingNode ? `Node ${servingNode} at ${location.host}` : location.host;
+  const lines = [element("li", `${name}: ${error.message}`)];
+  if (seen) {
+    lines.push(element("li", `What is shown is from ${clock(seen.at)}.`));
+    const links = linksToOthers();
+    if (links.length) lines.push(element("li", "Try another node: ", ...links));
+    showNodes(withUnknownStates(seen.cluster));
+    showParkedUnknown("this page is out of date.");
+  }
+  show(byId("problems"), lines);
   return 0;
+}
+
+async function takePulse() {
+  try {
+    if (!document.hidden) {
+      servingNode = (await ask("/health", "GET", PULSE_PATIENCE_MS)).node || servingNode;
+      answers = true;
+    }
+  } catch (error) {
+    answers = false;
+    showFailure(error);
+  }
+  setTimeout(takePulse, REFRESH_MS);
 }
 
 /** Asking a thousand nodes takes seconds, so the first picture is from this node's own map. */
 async function outline() {
   const map = await ask("/v1/cluster/map");
+  if (!answers) return;
   showPill("", `asking ${map.nodes.length.toLocaleString("en")} nodes`);
-  showNodes(map);
+  seen = { cluster: map, at: Date.now() };
+  showNodes(withUnknownStates(map));
   showPartitions(showSpaces(map)?.partitions ?? []);
 }
 
@@ -361,21 +333,21 @@ async function start() {
   await outline().catch(showFailure);
   for (;;) {
     const shown = program;
-    const calls = document.hidden ? 0 : await refresh().catch(showFailure);
+    const calls = document.hidden || !answers ? 0 : await refresh().catch(showFailure);
     // Rates need a second sight, which comes soon.
     const first = shown?.name !== program?.name;
     await pause(Math.max(REFRESH_MS, first ? 0 : calls * MS_PER_CALL));
   }
 }
 
-byId("type").onchange = chooseType;
-byId("explain").onclick = () => browse(templateUrl("/explain", "max_tuples"), true);
-byId("next").onclick = () => browse(nextPage);
-byId("browse").onsubmit = (event) => {
-  event.preventDefault();
-  browse(templateUrl("", "page_size"));
-};
 byId("partition-tiles").onpointerover = (event) => {
   if (event.target.title) byId("partition").textContent = event.target.title;
 };
+// A hidden page is not refreshed, so what it shows on its return is old.
+document.addEventListener("visibilitychange", () => {
+  if (!document.hidden) return;
+  showPill("", "out of date");
+  document.body.classList.add("stale");
+});
+takePulse();
 start();

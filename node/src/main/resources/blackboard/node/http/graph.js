@@ -1,7 +1,5 @@
 // The graph of rules, in three columns: what is read, the rules, what is emitted. A type that is
 // both read and emitted appears twice, which keeps a cycle of rules from tangling the picture.
-import { count } from "./page.js";
-
 const WIDTH = 780;
 const ROW = 56;
 const BOX_HEIGHT = 44;
@@ -32,7 +30,8 @@ function edge(fromX, fromY, toX, toY, kind) {
   });
 }
 
-export function drawRules(svg, types, tuples, rules) {
+/** Draws the graph, with each of its figures as `count` gives it. */
+export function drawRules(svg, types, tuples, rules, count) {
   const emitted = [...new Set(rules.flatMap((rule) => rule.emits))];
   const inputs = rules.flatMap((rule) => [rule.trigger, ...rule.inputs.map((input) => input.type)]);
   const read = [

@@ -1,6 +1,19 @@
 // What the dashboard's parts share: requests, numbers and tables.
 const compact = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 
+const CELL_LENGTH = 160;
+// Longer than the server tries before it gives up, even for a survey of a thousand nodes.
+const PATIENCE_MS = 45_000;
+
+export const byId = (id) => document.getElementById(id);
+export const pathOf = (space) => `/v1/spaces/${encodeURIComponent(space)}`;
+export const clock = (millis) => new Date(millis).toLocaleTimeString("en-GB");
+
+export function cell(value, most = CELL_LENGTH) {
+  const text = typeof value === "string" ? value : JSON.stringify(value);
+  return text.length > most ? `${text.slice(0, most)}…` : text;
+}
+
 export const count = (value) => (Number.isNaN(value) ? "…" : compact.format(Math.round(value)));
 
 export function bytes(value) {
@@ -14,8 +27,10 @@ function exactly(_, value, context) {
   return rounded && context ? JSON.rawJSON(context.source) : value;
 }
 
-export async function ask(url, method = "GET") {
-  const response = await fetch(url, { method });
+export async function ask(url, method = "GET", patienceMs = PATIENCE_MS) {
+  const response = await fetch(url, { method, signal: AbortSignal.timeout(patienceMs) }).catch(() =>
+    Promise.reject(new Error("The node that serves this page does not answer.")),
+  );
   const reply = JSON.parse(await response.text(), exactly);
   if (!response.ok) throw new Error(reply.message);
   return reply;

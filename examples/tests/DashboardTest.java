@@ -1,0 +1,150 @@
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.api.Program;
+import blackboard.api.Rules;
+import blackboard.client.Deployment;
+import blackboard.client.Space;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** The dashboard stays open in a browser while things go wrong, and says no more than it knows. */
+class DashboardTest {
+  record Note(long id) {}
+
+  record Job(long id, String text) {}
+
+  record Waiter(long id) {}
+
+  static class Failing implements Program {
+    @Override
+    public void define(Rules rules) {
+      var ids = rules.hashed(Long.class);
+      var notes = rules.table(Note.class, ids, Note::id);
+      rules
+          .rule("fail", rules.bag(Job.class, ids, Job::id))
+          .fire((job, _) -> {
+            throw new IllegalStateException(job.text());
+          });
+      rules
+          .rule("wait", rules.bag(Waiter.class, ids, Waiter::id))
+          .with(notes.existing(Waiter::id))
+          .fire((_, _, _) -> {});
+    }
+  }
+
+  private final Cluster cluster = Cluster.shared();
+  private final JsonNode nodes = cluster.nodes();
+  private Space space;
+  private Browser page;
+
+  @BeforeAll
+  static void needsABrowser() {
+    Browser.assumeInstalled();
+  }
+
+  @BeforeEach
+  void open() throws IOException, InterruptedException {
+    cluster.client.deploy("failing", Failing.class, Deployment.withPartitions(4));
+    space = cluster.client.space("failing", new Failing());
+    page = new Browser(nodes.get(0).get("http").asString() + "/#space=failing");
+    page.awaitText("#parked", "No task has failed.");
+  }
+
+  @AfterEach
+  void close() {
+    page.close();
+    cluster.client.drop("failing");
+  }
+
+  private void parkForty() {
+    space.write(LongStream.range(0, 40).mapToObj(id -> new Job(id, "x".repeat(500))).toList());
+    page.awaitText("#parked-count", "1 to 10 of 40");
+  }
+
+  @Test
+  void aHungNodeIsNamedAndTheOthersAreLinked() {
+    page.awaitText("#health", "healthy");
+    String pid = nodes.get(0).get("pid").toString();
+    Command.run(new ProcessBuilder("sh", "-c", "kill -STOP " + pid)).ok();
+    try {
+      page.awaitText("#health", "out of date");
+      assertThat(page.text("#problems")).contains("Node 1 at", "does not answer");
+      assertThat(page.run("document.querySelector('#problems a').href").asString())
+          .isEqualTo(nodes.get(1).get("http").asString() + "/#space=failing");
+      assertThat(page.text("body")).doesNotContain("3 of 3 up", "No task has failed.");
+    } finally {
+      Command.run(new ProcessBuilder("sh", "-c", "kill -CONT " + pid)).ok();
+    }
+    page.awaitText("#node-count", "3 of 3 up");
+  }
+
+  @Test
+  void withoutAMajorityTheFiguresAreUnknown() {
+    parkForty();
+    cluster.kill(1, 2);
+    try {
+      page.awaitText("#parked", "Unknown: 4 of 4 partitions did not answer");
+      assertThat(page.text("#figures")).contains("unknown\nparked", "unknown\ntuples");
+      assertThat(page.run("document.querySelector('#graph').textContent").asString())
+          .contains("bag of unknown");
+      assertThat(cluster.ok("cluster", "status")).contains("failed tasks: unknown");
+    } finally {
+      cluster.restart();
+    }
+    page.awaitText("#parked-count", "of 40");
+  }
+
+  @Test
+  void parkedTasksArePagedAndAllCanBeActedOn() {
+    parkForty();
+    page.await(
+        "document.querySelector('#parked button:last-child').getBoundingClientRect().right"
+            + " <= document.querySelector('#parked').parentNode.getBoundingClientRect().right");
+    for (String rows : List.of("11 to 20", "21 to 30", "31 to 40")) {
+      page.click("#parked-next");
+      page.awaitText("#parked-count", rows);
+    }
+    page.click("#discard-all");
+    page.awaitText("#parked", "No task has failed.");
+    assertThat(space.parked(1).total()).isZero();
+  }
+
+  @Test
+  void equalParkedTuplesAreDiscardedOneByOne() {
+    space.write(Collections.nCopies(14, new Job(1, "same")));
+    for (int left = 14; left > 10; left--) {
+      page.awaitText("#parked-count", "of " + left);
+      page.click("#parked button:last-child");
+    }
+    page.awaitText("#parked-count", "of 10");
+    assertThat(space.parked(1).total()).isEqualTo(10);
+  }
+
+  @Test
+  void theTupleBrowserFollowsWritesAndPagesItsExplanations() {
+    choose("Note");
+    page.awaitText("#tuples", "No tuple matches.");
+    space.write(new Note(777));
+    page.awaitText("#tuples", "777");
+    assertThat(page.text("#tuples-age")).contains("s ago");
+
+    space.write(LongStream.range(0, 30).mapToObj(Waiter::new).toList());
+    choose("Waiter");
+    page.click("#explain");
+    page.awaitText("#tuples-age", "1 to 20 of more");
+    page.click("#next");
+    page.await("document.querySelector('#tuples').rows.length === 11");
+  }
+
+  private void choose(String type) {
+    page.run(
+        "Object.assign(document.querySelector('#type'), {value: '%s'}).onchange()".formatted(type));
+  }
+}
