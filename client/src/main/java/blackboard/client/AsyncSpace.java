@@ -39,17 +39,24 @@ public final class AsyncSpace {
 
   final OpenSpace open;
   final long timeoutMillis;
+  final ReplyRoom room;
   private final ProgramCopy program;
   private final Optional<String> idempotencyKey;
   private final Client client;
   private final Partitions partitions;
 
   AsyncSpace(OpenSpace open, ProgramCopy program) {
-    this(open, program, open.client.settings.timeoutMillis(), Optional.empty());
+    this(
+        open, program, open.client.settings.timeoutMillis(), Optional.empty(), ReplyRoom.UNBOUNDED);
   }
 
   private AsyncSpace(
-      OpenSpace open, ProgramCopy program, long timeoutMillis, Optional<String> idempotencyKey) {
+      OpenSpace open,
+      ProgramCopy program,
+      long timeoutMillis,
+      Optional<String> idempotencyKey,
+      ReplyRoom room) {
+    this.room = room;
     this.open = open;
     this.program = program;
     this.timeoutMillis = timeoutMillis;
@@ -73,11 +80,16 @@ public final class AsyncSpace {
   }
 
   public AsyncSpace once(String idempotencyKey) {
-    return new AsyncSpace(open, program, timeoutMillis, Optional.of(idempotencyKey));
+    return new AsyncSpace(open, program, timeoutMillis, Optional.of(idempotencyKey), room);
   }
 
   public AsyncSpace within(Duration timeout) {
-    return new AsyncSpace(open, program, Math.max(1, millis(timeout)), idempotencyKey);
+    return new AsyncSpace(open, program, Math.max(1, millis(timeout)), idempotencyKey, room);
+  }
+
+  /** For a server: the space, with what its pages, polls and queries fetch charged to a room. */
+  public AsyncSpace charging(ReplyRoom replyRoom) {
+    return new AsyncSpace(open, program, timeoutMillis, idempotencyKey, replyRoom);
   }
 
   /** The newest program that is loaded. If the map shows a newer one, that starts to load. */
@@ -239,8 +251,8 @@ public final class AsyncSpace {
       return client
           .onLoop(() ->
               from.isPresent()
-                  ? open.reads.nextPage(search, from.get(), most, timeoutMillis)
-                  : open.reads.firstPage(search, most, timeoutMillis))
+                  ? open.reads.nextPage(search, from.get(), most, timeoutMillis, room)
+                  : open.reads.firstPage(search, most, timeoutMillis, room))
           .thenCompose(slice ->
               decode(types, match, bytesOf(slice.found()))
                   .thenApply(tuples ->
@@ -422,7 +434,7 @@ public final class AsyncSpace {
       }
       long waitMillis = millis(wait);
       return client
-          .onLoop(() -> open.watches.poll(from, waitMillis, timeoutMillis))
+          .onLoop(() -> open.watches.poll(from, waitMillis, timeoutMillis, room))
           .thenCompose(events ->
               decodeWhole(match, events.tuples())
                   .thenApply(all -> new Events<>(all.orThrow(), Tokens.write(events.next()))));

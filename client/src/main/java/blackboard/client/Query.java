@@ -6,6 +6,7 @@ import blackboard.api.Table;
 import blackboard.api.View;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
+import blackboard.wire.memory.Charge;
 import blackboard.wire.program.Budget;
 import blackboard.wire.program.QueryDef;
 import blackboard.wire.program.TupleType;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * One question, answered by running the program's query here, over rows fetched from a snapshot.
  */
 record Query(AsyncSpace space, Types types, QueryDef definition, Object question) {
+  /** Past this a query is weighed, and all that run are stopped if they hold too much together. */
+  private static final long WORKING_BYTES = Runtime.getRuntime().maxMemory() / 64;
+
   static Query of(AsyncSpace space, Types types, Record question) {
     String name = question.getClass().getSimpleName();
     QueryDef definition = types.schema.query(name);
@@ -49,8 +53,17 @@ record Query(AsyncSpace space, Types types, QueryDef definition, Object question
   }
 
   private Object answerAt(long version) {
-    var snapshot = new Fetching(this, version);
     Budget budget = Budget.current();
+    try (Charge _ = space.room.takeForQuery(WORKING_BYTES)) {
+      if (space.room.isBounded()) budget.weighAfter(WORKING_BYTES);
+      return answerAt(version, budget);
+    } finally {
+      budget.weighAfter(Long.MAX_VALUE);
+    }
+  }
+
+  private Object answerAt(long version, Budget budget) {
+    var snapshot = new Fetching(this, version);
     budget.begin();
     try {
       Object answer =
@@ -112,7 +125,9 @@ record Query(AsyncSpace space, Types types, QueryDef definition, Object question
                 open.client.onLoop(() ->
                     open.partitions.read(
                         partition, request, Reply.Fetched.class, query.space().timeoutMillis)));
-        return new KeyRows<>(type.codec(), version, reply.keys().getFirst(), null);
+        List<Reply.Row> rows = reply.keys().getFirst();
+        query.space().room.take(rows.stream().mapToLong(row -> row.bytes().length).sum());
+        return new KeyRows<>(type.codec(), version, rows, null);
       } catch (BlackboardException e) {
         failure = e;
         throw e;

@@ -31,7 +31,8 @@ final class Reads {
   /** A read that lasts longer pins its version, well before the replicas would drop it. */
   private static final long UNPINNED_MILLIS = 300;
 
-  private static final int PAGE_BYTES = 8 << 20;
+  /** However many partitions are asked at once, each may send this much. */
+  private static final int LEAST_PART_BYTES = 8 << 10;
 
   /** A peek whose reply is smaller than this was not cut short for its size. */
   private static final int WHOLE_PEEK_BYTES = 256 << 10;
@@ -52,9 +53,6 @@ final class Reads {
 
   private static final int AHEAD_BYTES = 2 << 20;
   private static final long AHEAD_MILLIS = 1000;
-
-  /** What a match costs in memory besides its bytes. */
-  private static final int FOUND_BYTES = 100;
 
   /** Matches in scan order, with where to go on from. */
   record Slice(long version, List<Found> found, Optional<Tokens.ScanCursor> next) {}
@@ -192,23 +190,31 @@ final class Reads {
         search.first(),
         search.end(),
         timeoutMillis,
-        version -> new Scan(search, takeable, start(search, version), 1, timeoutMillis).run());
+        version ->
+            new Scan(
+                    search, takeable, start(search, version), 1, timeoutMillis, ReplyRoom.UNBOUNDED)
+                .run());
   }
 
-  CompletableFuture<Slice> firstPage(Search search, int most, long timeoutMillis) {
+  CompletableFuture<Slice> firstPage(Search search, int most, long timeoutMillis, ReplyRoom room) {
     Supplier<CompletableFuture<Slice>> fromSnapshot =
         () ->
             onSnapshot(
                 search.first(),
                 search.end(),
                 timeoutMillis,
-                version -> page(search, start(search, version), most, timeoutMillis));
+                version -> page(search, start(search, version), most, timeoutMillis, room));
     if (!search.atLeader()) return fromSnapshot.get();
     return peek(search.first(), search.filter(), most + 1, false, 0, timeoutMillis)
         .thenCompose(found ->
             found.size() <= most && bytes(found) < WHOLE_PEEK_BYTES
-                ? completedFuture(new Slice(-1, found, Optional.empty()))
+                ? completedFuture(charged(new Slice(-1, found, Optional.empty()), room))
                 : fromSnapshot.get());
+  }
+
+  private static Slice charged(Slice slice, ReplyRoom room) {
+    room.takeForTuples(slice.found().size(), bytes(slice.found()));
+    return slice;
   }
 
   private Tokens.ScanCursor start(Search search, long version) {
@@ -218,7 +224,7 @@ final class Reads {
 
   /** Whoever asks for a second page will want a third, so it is fetched while they use theirs. */
   CompletableFuture<Slice> nextPage(
-      Search search, Tokens.ScanCursor from, int most, long timeoutMillis) {
+      Search search, Tokens.ScanCursor from, int most, long timeoutMillis, ReplyRoom room) {
     CompletableFuture<Slice> early = readAhead.remove(new PageOrder(search.identity(), from, most));
     CompletableFuture<Slice> page =
         new Hold(from.version(), from.partition(), search.end(), timeoutMillis)
@@ -226,14 +232,15 @@ final class Reads {
                 REPIN_MILLIS,
                 () ->
                     early == null || early.isCompletedExceptionally()
-                        ? page(search, from, most, timeoutMillis)
-                        : early);
+                        ? page(search, from, most, timeoutMillis, room)
+                        : early.thenApply(slice -> charged(slice, room)));
     return page.thenApply(slice -> {
       if (slice.next().isPresent()
           && readAhead.size() < MAX_PAGES_AHEAD
-          && bytes(slice.found()) + (long) FOUND_BYTES * slice.found().size() < AHEAD_BYTES) {
+          && bytes(slice.found()) + (long) ReplyRoom.TUPLE_BYTES * slice.found().size()
+              < AHEAD_BYTES) {
         var order = new PageOrder(search.identity(), slice.next().get(), most);
-        readAhead.put(order, page(search, order.from(), most, timeoutMillis));
+        readAhead.put(order, page(search, order.from(), most, timeoutMillis, room.forLater()));
         partitions.network.schedule(AHEAD_MILLIS, () -> readAhead.remove(order));
       }
       return slice;
@@ -241,9 +248,9 @@ final class Reads {
   }
 
   private CompletableFuture<Slice> page(
-      Search search, Tokens.ScanCursor from, int most, long timeoutMillis) {
+      Search search, Tokens.ScanCursor from, int most, long timeoutMillis, ReplyRoom room) {
     // One more than asked for shows whether there is a next page at all.
-    return new Scan(search, false, from, most + 1, timeoutMillis)
+    return new Scan(search, false, from, most + 1, timeoutMillis, room)
         .keeping(most)
         .run()
         .thenCompose(slice ->
@@ -327,6 +334,7 @@ final class Reads {
     private final Tokens.ScanCursor from;
     private final int most;
     private final long timeoutMillis;
+    private final ReplyRoom room;
     private final CompletableFuture<Slice> result = new CompletableFuture<>();
     private final List<Found> found = new ArrayList<>();
     private final ArrayDeque<CompletableFuture<Reply.Page>> ahead = new ArrayDeque<>();
@@ -336,7 +344,14 @@ final class Reads {
     private long foundBytes;
     private int lastPartition;
 
-    Scan(Search search, boolean takeable, Tokens.ScanCursor from, int most, long timeoutMillis) {
+    Scan(
+        Search search,
+        boolean takeable,
+        Tokens.ScanCursor from,
+        int most,
+        long timeoutMillis,
+        ReplyRoom room) {
+      this.room = room;
       this.search = search;
       this.takeable = takeable;
       this.from = from;
@@ -372,14 +387,18 @@ final class Reads {
     private void request(
         int at, Optional<Position> after, List<Found> few, CompletableFuture<Reply.Page> whole) {
       int wanted = most - found.size();
-      var scan = new Request.Scan(from.version(), search.filter(), takeable, after, wanted);
+      var scan =
+          new Request.Scan(from.version(), search.filter(), takeable, after, wanted, partBytes(at));
       Futures.then(
           partitions.read(at, scan, Reply.Page.class, timeoutMillis),
           whole,
           page -> {
+            if (result.isDone()) return;
+            room.take(bytes(page.found()));
             few.addAll(page.found());
-            boolean rare = few.size() * MAX_WINDOW < wanted && bytes(few) < PAGE_BYTES / MAX_WINDOW;
-            if (rare && page.next().isPresent() && !result.isDone()) {
+            boolean rare =
+                few.size() * MAX_WINDOW < wanted && bytes(few) < room.pageBytes() / MAX_WINDOW;
+            if (rare && page.next().isPresent()) {
               request(at, page.next(), few, whole);
             } else {
               whole.complete(new Reply.Page(few, page.next()));
@@ -387,12 +406,21 @@ final class Reads {
           });
     }
 
+    /**
+     * The partition whose turn it is may fill the page. Those ahead of it share another's worth.
+     */
+    private int partBytes(int at) {
+      if (!room.isBounded()) return Integer.MAX_VALUE;
+      long bytes = at == partition ? room.pageBytes() - foundBytes : room.pageBytes() / window;
+      return (int) Math.max(LEAST_PART_BYTES, bytes);
+    }
+
     private void advance() {
       while (ahead.size() < window && partition + ahead.size() < search.end()) {
         ahead.add(request(partition + ahead.size(), Optional.empty()));
       }
       if (ahead.isEmpty()) {
-        result.complete(new Slice(from.version(), found, Optional.empty()));
+        finish(Optional.empty());
       } else {
         Futures.then(ahead.removeFirst(), result, this::absorb);
       }
@@ -400,12 +428,12 @@ final class Reads {
 
     private void absorb(Reply.Page page) {
       for (Found each : page.found()) {
-        if (found.size() == kept || foundBytes >= PAGE_BYTES) {
+        if (found.size() == kept || foundBytes >= room.pageBytes()) {
           stop();
           return;
         }
         found.add(each);
-        foundBytes += each.bytes().length;
+        foundBytes += each.bytes().length + (room.isBounded() ? ReplyRoom.TUPLE_BYTES : 0);
         lastPartition = partition;
       }
       if (found.size() == most) {
@@ -425,7 +453,11 @@ final class Reads {
       Optional<Position> after = Optional.of(found.getLast().position());
       var next =
           new Tokens.ScanCursor(from.space(), from.version(), from.holder(), lastPartition, after);
-      result.complete(new Slice(from.version(), found, Optional.of(next)));
+      finish(Optional.of(next));
+    }
+
+    private void finish(Optional<Tokens.ScanCursor> next) {
+      result.complete(charged(new Slice(from.version(), found, next), room));
     }
   }
 }

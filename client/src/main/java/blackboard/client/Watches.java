@@ -68,8 +68,9 @@ final class Watches {
             .toList());
   }
 
-  CompletableFuture<Events> poll(Tokens.WatchCursor cursor, long waitMillis, long timeoutMillis) {
-    var poll = new Poll(cursor);
+  CompletableFuture<Events> poll(
+      Tokens.WatchCursor cursor, long waitMillis, long timeoutMillis, ReplyRoom room) {
+    var poll = new Poll(cursor, room);
     if (waitMillis > 0) {
       for (Bookmark bookmark : bookmarks(cursor)) {
         if (!polling.containsKey(bookmark)) longPoll(bookmark, timeoutMillis);
@@ -120,7 +121,11 @@ final class Watches {
     private final CompletableFuture<Events> result = new CompletableFuture<>();
     private final Map<Integer, List<byte[]>> gathered = new TreeMap<>();
 
-    Poll(Tokens.WatchCursor cursor) {
+    private final ReplyRoom room;
+    private long gatheredBytes;
+
+    Poll(Tokens.WatchCursor cursor, ReplyRoom room) {
+      this.room = room;
       this.cursor = cursor;
     }
 
@@ -136,11 +141,27 @@ final class Watches {
     }
 
     void add(Bookmark bookmark, Reply.Events events) {
-      if (events.tuples().isEmpty()) return;
+      int index = bookmark.partition() - cursor.first();
+      if (result.isDone() || gathered.containsKey(index)) return;
+      // The cursor does not pass the events that are left out, so the next poll gets them.
+      List<byte[]> fitting = new ArrayList<>();
+      long before = gatheredBytes;
+      for (byte[] event : events.tuples()) {
+        if (room.isBounded() && gatheredBytes >= room.pageBytes()) break;
+        fitting.add(event);
+        gatheredBytes += event.length + ReplyRoom.TUPLE_BYTES;
+      }
+      if (fitting.isEmpty()) return;
+      try {
+        room.takeForTuples(0, gatheredBytes - before);
+      } catch (BlackboardException.Refused refused) {
+        result.completeExceptionally(refused);
+        return;
+      }
       if (gathered.isEmpty()) {
         partitions.network.schedule(cursor.from().size() == 1 ? 0 : GATHER_MILLIS, this::finish);
       }
-      gathered.putIfAbsent(bookmark.partition() - cursor.first(), events.tuples());
+      gathered.put(index, fitting);
     }
 
     private void finish() {

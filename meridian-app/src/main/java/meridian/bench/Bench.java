@@ -156,13 +156,31 @@ public final class Bench {
         tick(loop, lane::sendDue);
       }
       var faults = cluster.map(local -> new Faults(local, plan, shared.clock, progress).start());
+      CompletableFuture<Void> floods = startFloods(shared.clock);
       watch(shared);
       drain(shared);
+      floods.join();
       faults.ifPresent(CompletableFuture::join);
     } finally {
       var _ = threads.shutdownGracefully(0, 5, TimeUnit.SECONDS).await();
     }
     return shared;
+  }
+
+  /** On a thread of their own, which the newcomers' handshakes cannot make late. */
+  private CompletableFuture<Void> startFloods(Clock clock) {
+    return CompletableFuture.runAsync(
+        () ->
+            plan.events().stream()
+                .filter(event -> event.kind() == Plan.Event.Kind.FLOOD)
+                .forEach(event ->
+                    new Flood(services, clock, trivialLookup()).run(event.second(), progress)),
+        job -> Thread.ofPlatform().daemon().name("flood").start(job));
+  }
+
+  private String trivialLookup() {
+    long vertex = graph.ids()[0];
+    return "/v1/route?from=" + vertex + "&to=" + vertex + "&stale=ok";
   }
 
   private List<HttpPool> pools(EventLoop loop, double firstConnections) {
@@ -185,9 +203,8 @@ public final class Bench {
   }
 
   private void probe(EventLoop loop, HttpPool pool, Sightings sightings, Clock clock) {
-    long vertex = graph.ids()[0];
     pool.get(
-        "/v1/route?from=" + vertex + "&to=" + vertex + "&stale=ok",
+        trivialLookup(),
         (status, body) -> {
           if (status == 200) {
             sightings.saw(LookupLane.runOf(body), clock.now());

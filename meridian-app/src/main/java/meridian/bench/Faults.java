@@ -30,7 +30,7 @@ record Faults(LocalCluster cluster, Plan plan, Clock clock, Consumer<String> pro
         cluster.scale(count);
         progress.accept("The new node has its share");
       }
-      case BURST, STORM, MARK -> {}
+      case BURST, STORM, FLOOD, MARK -> {}
     }
   }
 

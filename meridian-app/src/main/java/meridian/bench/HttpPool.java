@@ -62,19 +62,27 @@ final class HttpPool {
   HttpPool(EventLoop loop, ServiceClient service, int firstConnections) {
     this.service = service;
     URI url = service.url();
-    commonHeaders =
-        " HTTP/1.1\r\nhost: "
-            + url.getRawAuthority()
-            + service.credentials().map(c -> "\r\nauthorization: Bearer " + c.token()).orElse("");
-    int port = url.getPort() > 0 ? url.getPort() : service.credentials().isPresent() ? 443 : 80;
+    commonHeaders = commonHeaders(service);
     bootstrap =
         new Bootstrap()
             .group(loop)
             .channel(NioSocketChannel.class)
-            .remoteAddress(url.getHost(), port)
+            .remoteAddress(url.getHost(), port(service))
             .handler(new Setup());
     var _ = loop.scheduleAtFixedRate(this::expire, 1, 1, TimeUnit.SECONDS);
     loop.execute(() -> IntStream.range(0, firstConnections).forEach(_ -> connect()));
+  }
+
+  /** All that follows a request's target, short of the last line's end. */
+  static String commonHeaders(ServiceClient service) {
+    return " HTTP/1.1\r\nhost: "
+        + service.url().getRawAuthority()
+        + service.credentials().map(c -> "\r\nauthorization: Bearer " + c.token()).orElse("");
+  }
+
+  static int port(ServiceClient service) {
+    int given = service.url().getPort();
+    return given > 0 ? given : service.credentials().isPresent() ? 443 : 80;
   }
 
   void get(String target, Listener listener) {

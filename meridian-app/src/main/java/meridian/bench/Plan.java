@@ -32,6 +32,8 @@ public record Plan(
       BURST,
       /** Five seconds in which every update is on an edge of the hub. */
       STORM,
+      /** Ten thousand new connections in one second. */
+      FLOOD,
       KILL,
       JOIN,
       /** Something done from outside. */

@@ -108,6 +108,12 @@ public final class BenchCommand implements Callable<Integer> {
   private List<Integer> storms = new ArrayList<>();
 
   @Option(
+      names = "--flood-at",
+      paramLabel = "SECOND",
+      description = "Open 10,000 more connections in one second.")
+  private List<Integer> floods = new ArrayList<>();
+
+  @Option(
       names = "--kill-at",
       paramLabel = "SECOND",
       description =
@@ -215,6 +221,7 @@ public final class BenchCommand implements Callable<Integer> {
     var events = new ArrayList<Event>();
     add(events, Event.Kind.BURST, "--burst-at", bursts);
     add(events, Event.Kind.STORM, "--storm-at", storms);
+    add(events, Event.Kind.FLOOD, "--flood-at", floods);
     add(events, Event.Kind.KILL, "--kill-at", kills);
     add(events, Event.Kind.JOIN, "--join-at", joins);
     add(events, Event.Kind.MARK, "--mark-at", marks);

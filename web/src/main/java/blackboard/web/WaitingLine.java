@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import blackboard.wire.memory.Account;
 import blackboard.wire.memory.Charge;
-import blackboard.wire.memory.Use;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
@@ -44,10 +43,9 @@ final class WaitingLine {
     return waiters.size();
   }
 
-  /** A request that wants more than there will ever be gets the larger part of what there is. */
+  /** A request that wants more than half of all the room gets half. */
   private boolean tryCharge(Waiter waiter) {
-    long bytes = Math.min(waiter.bytes, memory.readersLimitBytes() / 2);
-    if (memory.heldBytes(Use.REPLIES) == 0) bytes = Math.min(bytes, memory.freeBytes());
+    long bytes = Math.min(waiter.bytes, memory.readersRoomBytes() / 2);
     return bytes <= memory.freeBytes() && waiter.charge.tryAdd(bytes);
   }
 

@@ -162,7 +162,10 @@ final class Calls implements Audience {
     leases = new Leases(context);
     watches =
         new Watches(
-            context, outgoing, Math.clamp(WATCH_QUEUES * queueBytes, 1 << 20, MAX_WATCH_BYTES));
+            context,
+            outgoing,
+            Math.clamp(WATCH_QUEUES * queueBytes, 1 << 20, MAX_WATCH_BYTES),
+            surroundings.memory());
     changes =
         new Changes(context, ledger, surroundings, leases, watches, this::available, isBacklogged);
   }

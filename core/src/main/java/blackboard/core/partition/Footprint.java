@@ -10,6 +10,7 @@ final class Footprint {
   private final Charge tuples;
   private final Charge versions;
   private final Charge entries;
+  private final Charge watches;
   private volatile long sizeBytes;
   private long comingBytes;
   private boolean closed;
@@ -18,6 +19,7 @@ final class Footprint {
     this.quota = quota;
     tuples = quota.account.open(Use.TUPLES);
     versions = quota.account.open(Use.VERSIONS);
+    watches = quota.account.open(Use.WATCHES);
     entries = quota.account.open(Use.ENTRIES);
   }
 
@@ -32,9 +34,17 @@ final class Footprint {
 
   synchronized void setSize(long bytes) {
     if (!closed && bytes != sizeBytes) {
-      tuples.set(bytes);
+      tuples.set(Math.max(0, bytes - watches.bytes()));
       quota.heldBytes.addAndGet(bytes - sizeBytes);
       sizeBytes = bytes;
+    }
+  }
+
+  /** Says how much of its size is events that wait for watches. */
+  synchronized void setEvents(long bytes) {
+    if (!closed && bytes != watches.bytes()) {
+      watches.set(bytes);
+      tuples.set(Math.max(0, sizeBytes - bytes));
     }
   }
 
@@ -52,6 +62,7 @@ final class Footprint {
 
   /** Gives everything back for good, though the replica's thread may still be at work. */
   synchronized void close() {
+    setEvents(0);
     setSize(0);
     setRest(0, 0, 0);
     closed = true;

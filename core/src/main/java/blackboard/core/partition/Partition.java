@@ -1,5 +1,6 @@
 package blackboard.core.partition;
 
+import blackboard.core.engine.Trees;
 import blackboard.core.engine.Tuples;
 import blackboard.core.engine.Weights;
 import blackboard.core.machine.Allowance;
@@ -72,7 +73,7 @@ public final class Partition implements Machine {
     this.group = group;
     this.spec = spec;
     this.surroundings = surroundings;
-    snapshots = new Snapshots(surroundings::nanos, surroundings.turnover());
+    snapshots = new Snapshots(surroundings::nanos, surroundings.turnover(), surroundings.memory());
     committed = new Committed(surroundings.queueBytes());
     footprint = new Footprint(surroundings.quota());
     position = new EntryHeader(Phase.first(spec.firstVersion()));
@@ -92,6 +93,7 @@ public final class Partition implements Machine {
   /** Gives back all that the replica has charged. Any thread may call this. */
   public void close() {
     footprint.close();
+    snapshots.close();
   }
 
   /** Asks for a {@link Practice}, from the next step on. Any thread may call this. */
@@ -192,6 +194,7 @@ public final class Partition implements Machine {
   private void charge() {
     Store applied = committed.applied();
     long versionBytes = snapshots.recentBytesNotIn(applied);
+    footprint.setEvents((term == null ? applied : term.log.newest()).sizeBytes(Trees.EVENTS));
     if (term == null) {
       footprint.setSize(committed.sizeBytes() + taskBytes(applied));
       footprint.setRest(versionBytes, 0, 0);

@@ -72,14 +72,14 @@ final class Reads {
   private Reply scan(Store state, Request.Scan scan) {
     var search = new Search(program.schema(), scan.filter(), scan.takeable());
     int most = Math.clamp(scan.most(), 1, Search.MAX_TUPLES);
+    int mostBytes = Math.clamp(scan.mostBytes(), 1, Search.MAX_BYTES);
     var found = new ArrayList<Found>();
     boolean[] more = {false};
     search.candidates(
         state,
         scan.after(),
         row -> {
-          more[0] =
-              found.size() >= most || replyBytes >= Search.MAX_BYTES || examined++ >= MAX_EXAMINED;
+          more[0] = found.size() >= most || replyBytes >= mostBytes || examined++ >= MAX_EXAMINED;
           if (!more[0]) {
             lastSeen = row;
             if (search.matches(state, row)) {

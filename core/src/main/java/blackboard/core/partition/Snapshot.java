@@ -4,6 +4,7 @@ import blackboard.core.engine.Letter;
 import blackboard.core.engine.Parcel;
 import blackboard.core.engine.Trees;
 import blackboard.core.engine.Tuples;
+import blackboard.core.store.Retained;
 import blackboard.core.store.Store;
 import blackboard.wire.program.Schema;
 import java.util.function.Consumer;
@@ -48,6 +49,19 @@ final class Snapshot {
   /** Roughly the heap that this holds beyond a later state. It does not wait for a reader. */
   long bytesNotIn(Store later) {
     return later.bytesReplacedSince(state) + lateBytes;
+  }
+
+  long bytesNotIn(Snapshot later) {
+    return bytesNotIn(later.state);
+  }
+
+  /** The same more exactly, at the cost of comparing the two. */
+  long weighAgainst(Snapshot later) {
+    return Retained.bytes(state, later.state) + lateBytes;
+  }
+
+  long sizeBytes() {
+    return state.sizeBytes() + lateBytes;
   }
 
   synchronized Store state(Surroundings.Loaded program) {

@@ -2,9 +2,8 @@ package blackboard.core.partition;
 
 import blackboard.core.progress.Phase;
 import blackboard.core.store.Store;
+import blackboard.wire.memory.Account;
 import blackboard.wire.space.Reply;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -17,23 +16,19 @@ final class Snapshots {
   /** Long enough for a reader who was told of a version to come and read or pin it. */
   private static final long KEEP_NANOS = 1_500_000_000L;
 
-  private static final int MAX_PINS = 10_000;
-  private static final long MAX_PIN_MILLIS = 10 * 60_000;
-
   private record Recent(Snapshot snapshot, long closedNanos, long closedTurnover) {}
-
-  private record Pin(Snapshot snapshot, long endNanos) {}
 
   private final LongSupplier nanos;
   private final Turnover turnover;
   private final TreeMap<Long, Recent> recent = new TreeMap<>();
-  private final Map<Long, Pin> pins = new HashMap<>();
+  private final Pins pins;
   private long newestClosed = -1;
 
   /** The state on leaving the version that is not closed yet, if this replica saw that happen. */
   private @Nullable Store left;
 
-  Snapshots(LongSupplier nanos, Turnover turnover) {
+  Snapshots(LongSupplier nanos, Turnover turnover, Account memory) {
+    this.pins = new Pins(memory);
     this.nanos = nanos;
     this.turnover = turnover;
   }
@@ -77,27 +72,20 @@ final class Snapshots {
 
   synchronized @Nullable Snapshot find(long version) {
     Recent kept = recent.get(version);
-    if (kept != null) {
-      return kept.snapshot;
-    }
-    for (Pin pin : pins.values()) {
-      if (pin.snapshot.version == version) {
-        return pin.snapshot;
-      }
-    }
-    return null;
+    return kept != null ? kept.snapshot : pins.find(version);
   }
 
   synchronized void pin(long version, long holder, long millis) {
     if (millis <= 0) {
-      pins.remove(holder);
-      return;
+      pins.release(holder);
+    } else {
+      pins.pin(get(version), holder, millis, nanos.getAsLong());
     }
-    if (pins.size() >= MAX_PINS && !pins.containsKey(holder)) {
-      throw new Refusal(Reply.Why.BUSY, "too many snapshots are being read; try again");
-    }
-    long endNanos = nanos.getAsLong() + Math.min(millis, MAX_PIN_MILLIS) * 1_000_000;
-    pins.put(holder, new Pin(get(version), endNanos));
+  }
+
+  /** Gives back what the pins have charged. */
+  synchronized void close() {
+    pins.close();
   }
 
   /**
@@ -111,7 +99,7 @@ final class Snapshots {
         || (recent.size() > kept && hasExpired(recent.firstEntry().getValue(), now))) {
       recent.pollFirstEntry();
     }
-    pins.values().removeIf(pin -> now - pin.endNanos > 0);
+    pins.trim(now);
   }
 
   /**
@@ -140,6 +128,7 @@ final class Snapshots {
     long replacedBytes =
         recent.isEmpty() ? 0 : recent.lastEntry().getValue().snapshot.bytesNotIn(state);
     var snapshot = new Snapshot(version, state, late);
+    pins.passed(snapshot, replacedBytes);
     recent.putIfAbsent(
         version, new Recent(snapshot, nanos.getAsLong(), turnover.advance(replacedBytes)));
     trim(USUALLY_KEPT);

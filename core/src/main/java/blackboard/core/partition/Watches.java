@@ -6,6 +6,8 @@ import blackboard.core.engine.Trees;
 import blackboard.core.machine.Caller;
 import blackboard.core.store.Store;
 import blackboard.wire.codec.Codec;
+import blackboard.wire.memory.Account;
+import blackboard.wire.memory.Use;
 import blackboard.wire.program.Schema;
 import blackboard.wire.space.Filter;
 import blackboard.wire.space.Reply;
@@ -14,7 +16,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +39,13 @@ final class Watches {
   /** A poll alone is worth an entry only this often. */
   private static final long NOTE_POLL_MILLIS = 60_000;
 
+  /** A watch that is being read is polled more often than this. */
+  private static final long UNATTENDED_MILLIS = 10_000;
+
+  /** Events that take less are not worth ending a watch for. */
+  private static final int LITTLE_BYTES = 16 << 10;
+
+  private final Account memory;
   private final Context context;
   private final Store store;
   private final Outgoing outgoing;
@@ -51,16 +62,21 @@ final class Watches {
     long polledMillis;
     boolean changed;
 
+    /** When this leader last saw a poll of it. Unlike {@link #polledMillis} it is not stored. */
+    long attendedMillis;
+
     Watch(long id, Stored stored) {
       this.id = id;
       filter = stored.filter;
       first = stored.first;
       next = stored.next;
       polledMillis = stored.polledMillis;
+      attendedMillis = stored.polledMillis;
     }
   }
 
-  Watches(Context context, Outgoing outgoing, long mostBytes) {
+  Watches(Context context, Outgoing outgoing, long mostBytes, Account memory) {
+    this.memory = memory;
     this.context = context;
     this.store = context.store;
     this.outgoing = outgoing;
@@ -68,6 +84,7 @@ final class Watches {
     store.scan(
         Trees.WATCHES,
         row -> watches.put(row.high(), new Watch(row.high(), STORED.decode(row.bytes()))) == null);
+    watches.values().forEach(watch -> watch.attendedMillis = context.clockMillis);
   }
 
   /** Ends the watches that the new revision cannot serve. */
@@ -137,6 +154,7 @@ final class Watches {
       watch.polledMillis = context.clockMillis;
       watch.changed = true;
     }
+    watch.attendedMillis = context.clockMillis;
     polls.add(new Poll(caller, watch, poll.from(), deadlineMillis));
   }
 
@@ -146,12 +164,9 @@ final class Watches {
       return Long.MAX_VALUE;
     }
     while (store.sizeBytes(Trees.EVENTS) > mostBytes) {
-      stop(
-          watches.values().stream()
-              .max(Comparator.comparingLong(w -> w.next - w.first))
-              .orElseThrow()
-              .id);
+      stop(furthestBehind(_ -> true).orElseThrow().id);
     }
+    makeRoom();
     for (Watch watch : List.copyOf(watches.values())) {
       if (context.clockMillis - watch.polledMillis > IDLE_MILLIS + NOTE_POLL_MILLIS
           && polls.stream().noneMatch(poll -> poll.watch == watch)) {
@@ -164,6 +179,28 @@ final class Watches {
     }
     polls.removeIf(this::answer);
     return polls.stream().mapToLong(Poll::deadlineMillis).min().orElse(Long.MAX_VALUE);
+  }
+
+  /**
+   * The node's account holds the events of all its replicas, so each leader ends a watch of its own
+   * when they are too many. Those that nobody reads go well before those that only lag.
+   */
+  private void makeRoom() {
+    long held = memory.heldBytes(Use.WATCHES);
+    long room = memory.readersRoomBytes();
+    long own = store.sizeBytes(Trees.EVENTS);
+    if (held <= room / 4 || own <= LITTLE_BYTES) {
+      return;
+    }
+    furthestBehind(watch -> context.clockMillis - watch.attendedMillis > UNATTENDED_MILLIS)
+        .or(() -> held > room / 4 * 3 ? furthestBehind(_ -> true) : Optional.empty())
+        .ifPresent(watch -> stop(watch.id));
+  }
+
+  private Optional<Watch> furthestBehind(Predicate<Watch> among) {
+    return watches.values().stream()
+        .filter(watch -> watch.next > watch.first && among.test(watch))
+        .max(Comparator.comparingLong(watch -> watch.next - watch.first));
   }
 
   private boolean answer(Poll poll) {

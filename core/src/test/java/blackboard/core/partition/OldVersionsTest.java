@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.core.engine.Trees;
 import blackboard.core.store.Store;
+import blackboard.wire.memory.Account;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -15,8 +17,10 @@ class OldVersionsTest {
 
   private final Turnover turnover = new Turnover(KEPT_BYTES);
 
+  private final Account memory = new Account(48L * KEPT_BYTES);
+
   private final class Replica {
-    final Snapshots snapshots = new Snapshots(() -> 0, turnover);
+    final Snapshots snapshots = new Snapshots(() -> 0, turnover, memory);
     final Store store = new Store();
     long version;
 
@@ -82,7 +86,37 @@ class OldVersionsTest {
   }
 
   @Test
-  void theNewestAndThePinnedStayWhateverTheyHold() {
+  void pinsThatNobodyRenewsEndBeforeTheyFillTheAccountAndARenewedOneStays() {
+    var replicas = List.of(new Replica(), new Replica());
+    for (int i = 0; i < 100; i++) {
+      for (Replica replica : replicas) {
+        replica.run(putRows(1, 1, KEPT_BYTES / 2));
+        replica.snapshots.pin(i, i, 1000);
+        replica.snapshots.pin(0, 0, 1000);
+      }
+      assertThat(memory.heldBytes()).isLessThan(memory.readersLimitBytes() * 3 / 4);
+    }
+    assertThat(replicas.stream().mapToLong(Replica::kept).sum()).isBetween(12L, 24L);
+    assertThat(replicas).allMatch(replica -> replica.snapshots.find(0) != null);
+    replicas.forEach(replica -> replica.snapshots.close());
+    assertThat(memory.heldBytes()).isZero();
+  }
+
+  @Test
+  void aPinOnALargeTableCostsOnlyItsHotRowHoweverOftenThatChanges() {
+    var replica = new Replica();
+    replica.run(putRows(120, 1, KEPT_BYTES / 8));
+    replica.snapshots.pin(0, 1, 1000);
+    for (int i = 0; i < 300; i++) {
+      byte[] row = new byte[KEPT_BYTES / 8];
+      row[i] = 1;
+      replica.run(store -> store.put(TREE, 0, 0, 0, row));
+    }
+    assertThat(replica.snapshots.find(0)).isNotNull();
+  }
+
+  @Test
+  void theNewestAndThePinnedOutlastTheBoundOnOldVersions() {
     var replica = new Replica();
     replica.run(putRows(1, 1, KEPT_BYTES + 1));
     replica.snapshots.pin(0, 1, 1000);

@@ -62,9 +62,13 @@ public final class Account {
 
   /** What {@link Charge#tryAdd} would grant now for pins, watches, replies or queries. */
   public long freeBytes() {
-    long readers = forReaders.get();
-    long room = Math.max(limitBytes - (total.get() - readers), limitBytes / 16);
-    return Math.max(0, Math.min(room, readersLimitBytes()) - readers);
+    return Math.max(0, readersRoomBytes() - forReaders.get());
+  }
+
+  /** What those four may hold together now, which on a full node is less than their limit. */
+  public long readersRoomBytes() {
+    long room = Math.max(limitBytes - (total.get() - forReaders.get()), limitBytes / 16);
+    return Math.min(room, readersLimitBytes());
   }
 
   /** How often a charge has been refused. */

@@ -35,6 +35,9 @@ public final class Budget {
   /** Rises at each outermost begin and end, so it is odd while a program's code runs. */
   private long call;
 
+  /** What a piece may allocate before it is first weighed, if less than usual. */
+  volatile long unweighedBytes = Long.MAX_VALUE;
+
   private int depth;
   private volatile @Nullable Verdict verdict;
 
@@ -59,6 +62,14 @@ public final class Budget {
     if (depth++ == 0) {
       CALL.setOpaque(this, call + 1);
     }
+  }
+
+  /**
+   * Has this thread's pieces weighed once they have allocated so much, for a thread that is one of
+   * many which may all hoard at once.
+   */
+  public void weighAfter(long bytes) {
+    unweighedBytes = bytes;
   }
 
   /** Ends a piece, and belongs in a {@code finally}. It never throws. */

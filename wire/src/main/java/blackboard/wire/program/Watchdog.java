@@ -192,7 +192,7 @@ final class Watchdog {
         startCpuNanos = cpuNanos;
         startAllocated = allocated;
         leastUsed = usedBytes();
-        nextWeighing = HEAP_BYTES / 6;
+        nextWeighing = Math.min(HEAP_BYTES / 6, budget.unweighedBytes);
       } else if (cpuNanos - startCpuNanos > Budget.CPU_MILLIS * 1_000_000) {
         stop("it ran for more than " + Budget.CPU_MILLIS / 1000 + " s of processor time");
       } else if (holdsTooMuch(allocated - startAllocated)) {

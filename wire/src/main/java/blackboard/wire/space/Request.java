@@ -142,8 +142,18 @@ public sealed interface Request {
   /**
    * Matches after a position. A page may be short, or empty, and still go on: {@link Reply.Page}.
    */
-  record Scan(long version, Filter filter, boolean takeable, Optional<Position> after, int most)
-      implements Read {}
+  record Scan(
+      long version,
+      Filter filter,
+      boolean takeable,
+      Optional<Position> after,
+      int most,
+      int mostBytes)
+      implements Read {
+    public Scan(long version, Filter filter, boolean takeable, Optional<Position> after, int most) {
+      this(version, filter, takeable, after, most, Integer.MAX_VALUE);
+    }
+  }
 
   /** Gets {@link Reply.Counted}. */
   record Count(long version, Filter filter) implements Read {}

@@ -1,0 +1,124 @@
+package blackboard.client;
+
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.wire.memory.Account;
+import blackboard.wire.memory.Charge;
+import blackboard.wire.memory.Use;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The memory for one call that a server makes on behalf of another. Pages, polls and queries charge
+ * what they fetch before they decode it, and are refused as {@code BUSY} when there is no room.
+ * They have changed nothing then, and may be made again.
+ */
+public final class ReplyRoom implements AutoCloseable {
+  static final int PAGE_BYTES = 8 << 20;
+
+  /** For a program's own calls. */
+  static final ReplyRoom UNBOUNDED = new ReplyRoom(PAGE_BYTES);
+
+  /** A tuple is held as it came, as a record, and twice as text while that is being written. */
+  private static final int COPIES = 4;
+
+  /** What a tuple costs in memory besides its bytes. */
+  static final int TUPLE_BYTES = 100;
+
+  private static final int LEAST_PAGE_BYTES = 64 << 10;
+
+  /** A call this small is never refused, so reads of a few tuples do not queue behind scans. */
+  private static final int FREE_BYTES = 16 << 10;
+
+  private final @Nullable Account memory;
+  private final @Nullable Charge charge;
+  private final int pageBytes;
+  private long usedBytes;
+  private boolean refused;
+  private boolean closed;
+
+  /** It uses what is charged already before it charges more. The caller closes the charge. */
+  public ReplyRoom(Account memory, Charge charge) {
+    this.memory = memory;
+    this.charge = charge;
+    // What it could have if it were alone, which is little on a full node.
+    long room = memory.freeBytes() + memory.heldBytes(Use.REPLIES);
+    room = Math.min(room, memory.readersRoomBytes());
+    pageBytes = Math.clamp(room / (3 * COPIES), LEAST_PAGE_BYTES, PAGE_BYTES);
+  }
+
+  private ReplyRoom(int pageBytes) {
+    this.memory = null;
+    this.charge = null;
+    this.pageBytes = pageBytes;
+  }
+
+  /** Whether a call has failed for lack of room. */
+  public synchronized boolean hasRefused() {
+    return refused;
+  }
+
+  /** What the largest page takes. */
+  public long mostBytes() {
+    return (COPIES + 2L) * pageBytes;
+  }
+
+  /** Charges nothing more, though parts of a call that has ended may still arrive. */
+  @Override
+  public synchronized void close() {
+    closed = true;
+  }
+
+  boolean isBounded() {
+    return charge != null;
+  }
+
+  int pageBytes() {
+    return pageBytes;
+  }
+
+  /** For a page that is read ahead, which outlives the call. Only a few small ones are. */
+  ReplyRoom forLater() {
+    return new ReplyRoom(pageBytes);
+  }
+
+  /** Charges for tuples that are about to be decoded and written out. */
+  void takeForTuples(int count, long bytes) {
+    take(COPIES * (bytes + (long) TUPLE_BYTES * count));
+  }
+
+  void take(long bytes) {
+    if (charge == null) return;
+    synchronized (this) {
+      usedBytes += bytes;
+      long more = usedBytes - FREE_BYTES - charge.bytes();
+      if (closed || more <= 0 || charge.tryAdd(more)) return;
+      if (isAlone(charge)) {
+        // One tuple may be larger than the room, and must still be readable.
+        charge.add(more);
+        return;
+      }
+      refused = true;
+    }
+    throw new Refused(Reason.BUSY, "other replies have taken the memory for this one; retry soon");
+  }
+
+  /** Charges what a query may allocate before it is weighed. */
+  Charge takeForQuery(long bytes) {
+    Charge working = (memory == null ? new Account(0) : memory).open(Use.QUERIES);
+    if (memory == null || working.tryAdd(bytes)) return working;
+    synchronized (this) {
+      if (memory.heldBytes(Use.QUERIES) == 0) {
+        working.add(bytes);
+        return working;
+      }
+      refused = true;
+    }
+    throw new Refused(Reason.BUSY, "other queries have taken the memory for this one; retry soon");
+  }
+
+  private boolean isAlone(Charge own) {
+    return memory != null
+        && memory.heldBytes(Use.REPLIES) - own.bytes() <= own.bytes() / 8 + LEAST_PAGE_BYTES
+        && usedBytes <= memory.limitBytes() / 4;
+  }
+}
