@@ -44,7 +44,6 @@ public final class Node implements Network.Receiver, AutoCloseable {
    * @param join addresses of other nodes, for an empty data folder or when all known ones fail
    * @param address where others reach this node, as {@code host:port}
    * @param http the URL of its HTTP service, or empty
-   * @param tupleBytes the most tuples that its heap could hold
    * @param queueBytes what one partition may keep queued, for each purpose
    * @param oldVersionBytes what all partitions together may hold for readers who might come
    */
@@ -57,7 +56,6 @@ public final class Node implements Network.Receiver, AutoCloseable {
       String host,
       String zone,
       int cores,
-      long tupleBytes,
       long queueBytes,
       long oldVersionBytes,
       Limits limits,
@@ -69,7 +67,8 @@ public final class Node implements Network.Receiver, AutoCloseable {
    * @param background loads programs and reads checkpoints
    * @param loader turns a jar and its space's layout into a program, as {@code Programs::load} does
    * @param wrap gives the machine that really runs in place of each one that the node makes
-   * @param heapFull why the heap has no room for more tuples, if so; any thread may call it
+   * @param memory the account that all of the node charges
+   * @param heapFull why the heap is full though the account is not, if so; any thread may call it
    * @param cpuNanos the processor time that the whole process has used
    */
   public record Parts(

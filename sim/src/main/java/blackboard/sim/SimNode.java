@@ -148,7 +148,6 @@ final class SimNode {
                 "host" + id,
                 "",
                 1,
-                1L << 30,
                 sizes.partitionQueueBytes(),
                 sizes.oldVersionBytes(),
                 sizes.limits(),

@@ -182,6 +182,21 @@ class OverloadTest {
   }
 
   @Test
+  void aWorkersOutputsMustFitUnlessTheyAreSmallerThanItsJob() {
+    Script script = new Script(3, 1, new Rendering(false), HEAP_BYTES);
+    script.await(script.space.write(jobs(1000)));
+    assertStalls(script, "rule render waits");
+    var image =
+        script
+            .await(script.space.lease(Match.of(Image.class), Duration.ofMinutes(1), Duration.ZERO))
+            .orElseThrow();
+    var larger =
+        script.space.complete(image.lease(), List.of(new Image(1, new byte[2 * IMAGE_BYTES])));
+    assertThatThrownBy(() -> script.await(larger)).hasMessageContaining("has no room");
+    script.await(script.space.complete(image.lease(), List.of(new Image(1, new byte[1]))));
+  }
+
+  @Test
   void theSimulatorFailsANodeThatPassesItsBudget() {
     Script script = new Script(3, 1, new Rendering(false), HEAP_BYTES);
     script.leader(script.partition(0)).memory().open(Use.TUPLES).add(HEAP_BYTES);

@@ -303,7 +303,8 @@ public final class Agent implements Owner {
         parts.cpuNanos().getAsLong(),
         meter.latest(),
         problems,
-        replicas.statuses());
+        replicas.statuses(),
+        meter.overload.memory());
   }
 
   @Override

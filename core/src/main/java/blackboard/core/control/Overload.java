@@ -3,11 +3,15 @@ package blackboard.core.control;
 import blackboard.core.Node;
 import blackboard.core.partition.Partition;
 import blackboard.wire.Group;
+import blackboard.wire.control.NodeStatus;
+import blackboard.wire.memory.Account;
+import blackboard.wire.memory.Use;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Says what a node has no room for, in its status and, as it begins and ends, in its log. */
 final class Overload {
@@ -39,6 +43,15 @@ final class Overload {
     return List.copyOf(bySubject().values());
   }
 
+  NodeStatus.Memory memory() {
+    Account account = parts.memory();
+    return new NodeStatus.Memory(
+        account.limitBytes(),
+        Stream.of(Use.values()).map(account::heldBytes).toList(),
+        account.refusals(),
+        List.copyOf(ofSpaces().values()));
+  }
+
   void beat() {
     Map<String, String> now = bySubject();
     Set<String> before = logged.keySet();
@@ -57,6 +70,12 @@ final class Overload {
     var problems = new LinkedHashMap<String, String>();
     parts.storage().full().ifPresent(why -> problems.put("its disk", why));
     parts.heapFull().get().ifPresent(why -> problems.put("its heap", why));
+    problems.putAll(ofSpaces());
+    return problems;
+  }
+
+  private Map<String, String> ofSpaces() {
+    var problems = new LinkedHashMap<String, String>();
     for (Replica replica : replicas.values()) {
       String space = "space " + replica.space.name();
       if (!problems.containsKey(space)) {

@@ -6,6 +6,7 @@ import blackboard.core.engine.Parcel;
 import blackboard.core.engine.Spot;
 import blackboard.core.engine.Trees;
 import blackboard.core.engine.UserCode;
+import blackboard.core.engine.Weights;
 import blackboard.core.store.Row;
 import blackboard.wire.program.TupleType;
 import blackboard.wire.space.Lease;
@@ -79,7 +80,7 @@ record Changes(
 
   private Reply write(Request.Write write, Turn turn) {
     Engine engine = turn.engine();
-    refuseIfFull();
+    admit(weight(write.tuples()));
     if (engine.schema().inRuns()
         ? isInboxFull()
         : isBacklogged.getAsBoolean() && triggersRule(engine, write.tuples())) {
@@ -191,6 +192,7 @@ record Changes(
       if (isInboxFull()) {
         throw busy();
       }
+      admitGrowth(complete, standing);
       if (turn.mayMeetReservations()) {
         turn.need(
             standing.keySet().stream()
@@ -303,9 +305,29 @@ record Changes(
     }
   }
 
-  private void refuseIfFull() {
+  private static long weight(List<Tuple> tuples) {
+    return tuples.stream().mapToLong(tuple -> tuple.bytes().length + Weights.USUAL_BYTES).sum();
+  }
+
+  /** On a full node a worker may still complete leases, if that leaves no more than it takes. */
+  private void admitGrowth(Request.Complete complete, Map<Leases.Held, Integer> standing) {
+    long bytes = 0;
+    for (var lease : standing.entrySet()) {
+      Spot spot = lease.getKey().spot();
+      byte[] leased =
+          context.store.get(
+              Trees.tuples(spot.type()), spot.high(), spot.low(), lease.getKey().row());
+      bytes += weight(complete.completions().get(lease.getValue()).outputs());
+      bytes -= leased == null ? 0 : leased.length + Weights.USUAL_BYTES;
+    }
+    if (bytes > 0) {
+      admit(bytes);
+    }
+  }
+
+  private void admit(long bytes) {
     surroundings
-        .full()
+        .admit(bytes)
         .ifPresent(reason -> {
           throw new Refusal(
               Reply.Why.FULL, "partition %d has no room: %s".formatted(context.partition, reason));

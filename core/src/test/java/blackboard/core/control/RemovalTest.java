@@ -99,7 +99,8 @@ class RemovalTest {
 
   private NodeStatus status(int node, NodeStatus.Replica... replicas) {
     var self = new Incarnation(node, 0, "", List.of(), map.version());
-    return new NodeStatus(map.cluster(), self, 1, 0, null, List.of(), List.of(replicas));
+    return new NodeStatus(
+        map.cluster(), self, 1, 0, null, List.of(), List.of(replicas), NodeStatus.Memory.UNKNOWN);
   }
 
   private static NodeStatus.Replica replica(boolean sure, long lastIndex, List<Integer> voters) {

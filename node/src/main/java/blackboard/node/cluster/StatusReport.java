@@ -17,11 +17,13 @@ import org.jspecify.annotations.Nullable;
  * What {@code cluster status} prints, as JSON or as text.
  *
  * @param available whether every group has a leader, even if some replicas are behind
+ * @param full whether some node has no room for some space
  * @param moves the groups whose replicas are moving
  */
 record StatusReport(
     boolean healthy,
     boolean available,
+    boolean full,
     long moves,
     List<NodeLine> nodes,
     List<SpaceLine> spaces,
@@ -82,7 +84,7 @@ record StatusReport(
         ids.stream().map(id -> line(id, health, local.filter(_ -> localIds.contains(id)))).toList();
     if (health.isEmpty()) {
       return new StatusReport(
-          false, false, 0, nodes, List.of(), List.of("no node answers; run 'cluster up'"));
+          false, false, false, 0, nodes, List.of(), List.of("no node answers; run 'cluster up'"));
     }
     Health found = health.get();
     List<SpaceLine> spaces = new ArrayList<>();
@@ -101,7 +103,13 @@ record StatusReport(
     }
     long moves = found.groups().stream().filter(group -> !group.placement().settled()).count();
     return new StatusReport(
-        found.healthy(), found.available(), moves, nodes, spaces, found.problems());
+        found.healthy(),
+        found.available(),
+        found.nodes().values().stream().anyMatch(StatusReport::isFull),
+        moves,
+        nodes,
+        spaces,
+        found.problems());
   }
 
   /** A deposed leader may not know it yet, so each partition is counted once. */
@@ -151,6 +159,10 @@ record StatusReport(
         status.map(each -> each.load().holdings().capacityBytes()).orElse(null));
   }
 
+  private static boolean isFull(NodeStatus node) {
+    return node.load().holdings().full() || !node.memory().ofSpaces().isEmpty();
+  }
+
   private static String megabytes(@Nullable Long bytes) {
     return bytes == null ? "-" : Long.toString(bytes >> 20);
   }
@@ -198,8 +210,9 @@ record StatusReport(
       out.printf("and %d more, which --json lists%n", problems.size() - PROBLEMS_SHOWN);
     }
     out.printf(
-        "The cluster is %s%s.%n",
+        "The cluster is %s%s%s.%n",
         healthy ? "healthy" : available ? "serving, but not healthy" : "not serving in full",
+        full ? "; it is short of room" : "",
         moves == 0 ? "" : "; " + moves + " groups are moving");
   }
 }

@@ -47,7 +47,8 @@ final class Monitoring {
           new NodeLoad(0, 0, 0, 0, List.of(), new NodeLoad.Holdings(0, false, false, List.of())),
           List.of(
               "it is reading its data folder, asking whether it is still a member, or waiting to join"),
-          List.of());
+          List.of(),
+          NodeStatus.Memory.UNKNOWN);
 
   private final Client client;
   private final Supplier<CompletableFuture<Optional<NodeStatus>>> own;
@@ -73,8 +74,10 @@ final class Monitoring {
   CompletableFuture<Response> readiness(Call call) {
     return ownStatus()
         .thenCompose(status -> {
+          // A full space is full on all its nodes, and must not take the others out of service.
+          List<String> ofSpaces = status.memory().ofSpaces();
           requireReady(
-              status.problems(),
+              status.problems().stream().filter(each -> !ofSpaces.contains(each)).toList(),
               status.replicas().stream()
                   .filter(replica -> !replica.sure() || !replica.ready() || replica.leader() == 0)
                   .count());

@@ -4,6 +4,7 @@ import blackboard.node.data.SpaceFigures;
 import blackboard.web.Metrics;
 import blackboard.web.Response;
 import blackboard.wire.control.NodeStatus;
+import blackboard.wire.memory.Use;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ final class NodeMetrics {
   static Response of(NodeStatus status, List<Map.Entry<String, SpaceFigures>> spaces) {
     var node = new NodeMetrics();
     node.addNode(status);
+    node.addMemory(status.memory());
     spaces.forEach(space -> node.addSpace(Labels.of("space", space.getKey()), space.getValue()));
     return node.metrics.response();
   }
@@ -36,7 +38,7 @@ final class NodeMetrics {
     gauge("heap_limit_bytes", "The most heap that the node may use.", none, runtime.maxMemory());
     gauge(
         "problems",
-        "Things that are wrong at this node; /ready names them.",
+        "Things that are wrong at this node; 'cluster status' names them.",
         none,
         status.problems().size());
     gauge("replicas", "Replicas on this node.", none, replicas.size());
@@ -68,6 +70,26 @@ final class NodeMetrics {
         "The size of all replicas here.",
         none,
         replicas.stream().mapToLong(NodeStatus.Replica::sizeBytes).sum());
+  }
+
+  private void addMemory(NodeStatus.Memory memory) {
+    Labels none = Labels.EMPTY;
+    gauge(
+        "memory_limit_bytes",
+        "The most that the node's account allows.",
+        none,
+        memory.limitBytes());
+    for (int i = 0; i < memory.heldBytes().size(); i++) {
+      Labels use = Labels.of("use", Use.values()[i].label());
+      gauge(
+          "memory_bytes", "What is charged to the node's account.", use, memory.heldBytes().get(i));
+    }
+    counter("memory_refusals", "Times that a reader was refused memory.", none, memory.refusals());
+    gauge(
+        "space_overloads",
+        "Spaces that take no writes, and spaces that make no progress, for lack of room.",
+        none,
+        memory.ofSpaces().size());
   }
 
   private void addSpace(Labels space, SpaceFigures figures) {

@@ -1,5 +1,6 @@
 package blackboard.node.process;
 
+import blackboard.wire.memory.Account;
 import blackboard.wire.program.Budget;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
@@ -11,13 +12,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says when the heap has no room for more tuples, early enough that the node can still consume
- * them, follow its leaders and write checkpoints. Only a collection tells live data from garbage,
- * so it asks for one when the old generation looks full.
+ * A check on the node's account, which holds estimates and knows nothing of programs' classes or of
+ * an application that embeds the node. It says when the heap is full all the same. Only a
+ * collection tells live data from garbage, so it asks for one when the old generation looks full.
  */
 final class HeapBudget {
-  private static final double FULL_SHARE = 0.75;
-
   /** Below this share of the whole heap, no generation can be full. */
   private static final double SURELY_ROOMY_SHARE = 0.45;
 
@@ -102,13 +101,9 @@ final class HeapBudget {
   }
 
   private static long limitBytes(MemoryUsage usage) {
-    long allowed = allowedBytes(Runtime.getRuntime().maxMemory());
+    long allowed = Account.forHeap(Runtime.getRuntime().maxMemory()).limitBytes();
     // An old generation of fixed size must keep room for what a young collection promotes.
     return usage.getMax() > 0 ? Math.min(allowed, usage.getMax() * 7 / 8) : allowed;
-  }
-
-  static long allowedBytes(long heapBytes) {
-    return (long) (heapBytes * FULL_SHARE);
   }
 
   /** Found late, since the management classes cost a small node memory. */

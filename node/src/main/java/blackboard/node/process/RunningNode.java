@@ -270,7 +270,6 @@ public final class RunningNode implements AutoCloseable {
         settings.host().isEmpty() ? advertised.host() : settings.host(),
         settings.zone(),
         settings.cores(),
-        HeapBudget.allowedBytes(heapBytes),
         Math.clamp(heapBytes / 256, 256 << 10, 32 << 20),
         Math.min(heapBytes / 8, MOST_OLD_VERSION_BYTES),
         Limits.forHeap(heapBytes),

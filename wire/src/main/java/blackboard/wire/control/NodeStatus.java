@@ -16,9 +16,22 @@ public record NodeStatus(
     long cpuNanos,
     NodeLoad load,
     List<String> problems,
-    List<Replica> replicas) {
+    List<Replica> replicas,
+    Memory memory) {
   public int node() {
     return self.node();
+  }
+
+  /**
+   * The node's account of its memory.
+   *
+   * @param heldBytes one figure for each {@link blackboard.wire.memory.Use}, in order
+   * @param refusals how often readers were refused memory
+   * @param ofSpaces those of the node's problems that hold up one space and no other
+   */
+  public record Memory(
+      long limitBytes, List<Long> heldBytes, long refusals, List<String> ofSpaces) {
+    public static final Memory UNKNOWN = new Memory(0, List.of(), 0, List.of());
   }
 
   /**

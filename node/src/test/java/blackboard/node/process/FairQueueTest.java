@@ -1,0 +1,47 @@
+package blackboard.node.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.core.host.Turn;
+import blackboard.node.process.FairQueue.Waiting;
+import org.junit.jupiter.api.Test;
+
+class FairQueueTest {
+  private final FairQueue queue = new FairQueue();
+
+  @Test
+  void aSpaceWithManyLongTurnsGetsNoMoreTimeThanOneWithAShortOne() {
+    add(1, 100);
+    add(2, 1);
+    long[] nanos = run(10_000, 4000, 1000);
+    assertThat(nanos[1]).isBetween(nanos[2] - 5000, nanos[2] + 5000);
+  }
+
+  @Test
+  void aNewcomerDoesNotMakeUpForTheTimeBeforeItCame() {
+    add(1, 2);
+    run(10_000, 1000, 1000);
+    add(2, 2);
+    long[] nanos = run(100, 1000, 1000);
+    assertThat(nanos[1]).isBetween(48_000L, 52_000L);
+  }
+
+  private void add(int space, int turns) {
+    for (int i = 0; i < turns; i++) {
+      queue.add(new Waiting(new Turn(space, () -> {}), queue.lane(space), 0));
+    }
+  }
+
+  /** Each turn takes its space's time and comes again. Returns the time that each space had. */
+  private long[] run(int turns, long... turnNanos) {
+    long[] nanos = new long[3];
+    for (int i = 0; i < turns; i++) {
+      Waiting next = queue.remove();
+      int space = ((Turn) next.job()).space();
+      next.lane().used(turnNanos[space - 1]);
+      nanos[space] += turnNanos[space - 1];
+      queue.add(next);
+    }
+    return nanos;
+  }
+}
