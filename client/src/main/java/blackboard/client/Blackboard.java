@@ -249,11 +249,18 @@ public final class Blackboard implements AutoCloseable {
     return revise(token -> new ControlRequest.PauseRule(token, spec.id(), rule, paused));
   }
 
-  /** Deletes a space and all its tuples. */
+  /**
+   * Deletes a space and all its tuples, and returns once no node can serve it. If too many of its
+   * nodes do not answer, this ends as {@link BlackboardException.Unknown}, and the name stays taken
+   * until it is dropped again.
+   */
   public void drop(String name) {
-    int space = Client.specIn(currentMap(), name).id();
-    Futures.await(client.change(token -> new ControlRequest.DropSpace(token, space)));
-    currentMap();
+    Futures.await(Dropping.of(client, name, false));
+  }
+
+  /** As {@link #drop}, on the caller's word that the nodes which do not answer are stopped. */
+  public void forceDrop(String name) {
+    Futures.await(Dropping.of(client, name, true));
   }
 
   /** Calls that have not ended fail as {@link BlackboardException.Unknown}. */

@@ -53,6 +53,9 @@ public final class Client implements AutoCloseable {
     public static final Settings DEFAULT = new Settings(30_000, 1000, 256 << 20);
   }
 
+  /** How long a name waits for the control group before the nodes themselves are asked. */
+  private static final Duration CONFIRM = Duration.ofSeconds(1);
+
   final Network network;
   final Executor background;
   final Settings settings;
@@ -62,6 +65,7 @@ public final class Client implements AutoCloseable {
   private final BiFunction<byte[], Layout, Schema> loader;
   private final Links links;
   private final Directory directory;
+  private final Confirmations confirmations;
   private final Router router;
   private final Map<Integer, OpenSpace> spaces = new HashMap<>();
   private final Set<CompletableFuture<?>> unfinished = ConcurrentHashMap.newKeySet();
@@ -88,7 +92,9 @@ public final class Client implements AutoCloseable {
     this.settings = settings;
     this.links = new Links(network, settings.silenceMillis());
     this.directory = new Directory(network, links, seeds, this::mapChanged);
-    this.router = new Router(network, links, directory, random);
+    this.confirmations =
+        new Confirmations(network, directory, () -> control(new ControlRequest.GetMap(), CONFIRM));
+    this.router = new Router(network, links, directory, confirmations, random);
   }
 
   private void mapChanged(ClusterMap map) {
@@ -173,7 +179,11 @@ public final class Client implements AutoCloseable {
 
   /** What the cluster holds about a space. Only the control group can say that there is none. */
   public CompletableFuture<SpaceSpec> spec(String name) {
-    return map()
+    return directory
+        .known()
+        .map(CompletableFuture::completedFuture)
+        .orElseGet(this::map)
+        .thenCompose(_ -> onLoop(() -> confirmations.mapFor(name)))
         .thenCompose(map -> map.space(name).isPresent() ? completedFuture(map) : currentMap())
         .thenApply(map -> specIn(map, name));
   }

@@ -7,8 +7,11 @@ import blackboard.wire.Network;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +24,9 @@ final class Directory {
   private static final long DOUBT_NANOS = 100_000_000;
   private static final long ANSWER_NANOS = 5_000_000_000L;
   private static final long RETRY_MILLIS = 50;
+
+  /** In a larger cluster, this many nodes stand for all. */
+  private static final int MOST_POLLED = 15;
 
   private final Network network;
   private final Links links;
@@ -97,13 +103,39 @@ final class Directory {
     int asked = source;
     lastAsked = asked;
     List<String> addresses = addresses();
-    String address = addresses.get(Math.floorMod(asked, addresses.size()));
+    ask(
+        addresses.get(Math.floorMod(asked, addresses.size())),
+        failure -> {
+          if (failure.isPresent() && source == asked) source++;
+          then.accept(failure);
+        });
+  }
+
+  /** Learns from all members at once, and says whether most of them answered. */
+  CompletableFuture<Boolean> askMost() {
+    List<Member> members = map.orElseThrow().members();
+    int polled = Math.min(members.size(), MOST_POLLED);
+    var result = new CompletableFuture<Boolean>();
+    List<Boolean> answered = new ArrayList<>();
+    for (int i = 0; i < polled; i++) {
+      ask(
+          members.get(i * members.size() / polled).address(),
+          failure -> {
+            answered.add(failure.isEmpty());
+            boolean most = 2 * Collections.frequency(answered, true) > polled;
+            if (most || answered.size() == polled) result.complete(most);
+          });
+    }
+    return result;
+  }
+
+  private void ask(String address, Consumer<Optional<String>> then) {
     long have = map.map(ClusterMap::version).orElse(0L);
     byte[] body = Codec.of(NodeRequest.class).encode(new NodeRequest.GetMap(have));
     links.call(
         address,
         call -> new Envelope.ToNode(call, body),
-        askedNanos + ANSWER_NANOS,
+        network.nanos() + ANSWER_NANOS,
         outcome -> {
           Optional<String> failure =
               switch (outcome) {
@@ -112,7 +144,6 @@ final class Directory {
                 case Links.Unread(boolean _, String reason) -> Optional.of(reason);
                 case Links.Lost(boolean _, String reason) -> Optional.of(reason);
               };
-          if (failure.isPresent() && source == asked) source++;
           then.accept(failure.map(reason -> address + ": " + reason));
         });
   }

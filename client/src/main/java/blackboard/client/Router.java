@@ -78,20 +78,31 @@ final class Router {
   private final Network network;
   private final Links links;
   private final Directory directory;
+  private final Confirmations confirmations;
   private final RandomGenerator random;
   private final Map<Group, Integer> leaders = new HashMap<>();
   private boolean closed;
 
-  Router(Network network, Links links, Directory directory, RandomGenerator random) {
+  Router(
+      Network network,
+      Links links,
+      Directory directory,
+      Confirmations confirmations,
+      RandomGenerator random) {
     this.network = network;
     this.links = links;
     this.directory = directory;
+    this.confirmations = confirmations;
     this.random = random;
   }
 
   <R> CompletableFuture<R> send(Errand<R> errand, long timeoutMillis) {
     var trip = new Trip<>(errand, timeoutMillis);
-    if (directory.known().isPresent()) {
+    int space = errand.group().space();
+    if (confirmations.doubts(space)) {
+      Futures.then(
+          confirmations.await(space, trip.deadlineNanos), trip.result, _ -> trip.attempt());
+    } else if (directory.known().isPresent()) {
       directory.refreshIfStale();
       trip.attempt();
     } else {

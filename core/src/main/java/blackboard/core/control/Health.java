@@ -116,6 +116,9 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
     }
     List<String> lines = new ArrayList<>();
     byProblem.forEach((problem, which) -> lines.add(describe(which) + ": " + problem));
+    map.roll()
+        .remains()
+        .forEach(it -> lines.add("the drop of " + it.name() + " is unfinished; drop it again"));
     nodes.forEach(
         (id, status) -> status.problems().forEach(each -> lines.add("node " + id + ": " + each)));
     return lines;

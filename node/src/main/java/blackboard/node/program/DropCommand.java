@@ -15,10 +15,19 @@ public final class DropCommand implements Runnable {
   @Option(names = "--space", required = true, paramLabel = "NAME", description = "The space.")
   private String space = "";
 
+  @Option(
+      names = "--force",
+      description = "Do not wait for nodes that do not answer. Only if they are stopped.")
+  private boolean force;
+
   @Override
   public void run() {
     try (Blackboard connection = cluster.connect()) {
-      connection.drop(space);
+      if (force) {
+        connection.forceDrop(space);
+      } else {
+        connection.drop(space);
+      }
       System.out.println("dropped " + space);
     }
   }

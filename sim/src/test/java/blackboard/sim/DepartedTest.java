@@ -1,0 +1,131 @@
+package blackboard.sim;
+
+import static blackboard.sim.SimClients.PROGRESS_NANOS;
+import static blackboard.sim.Timeline.MILLIS;
+import static blackboard.sim.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.core.control.Health;
+import blackboard.core.control.Removal;
+import blackboard.sim.TreeSum.Note;
+import blackboard.wire.Group;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.ControlRequest;
+import blackboard.wire.control.NodeRequest;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** Machines come back after the cluster has gone on without them. */
+class DepartedTest {
+  @Test
+  void aDrainedNodeThatNeverHeardOfItJoinsAsANewOne() {
+    Script script = new Script(4, 8, new TreeSum(false));
+    SimNode node = script.cluster.node(4);
+    long since = map(script).roll().since(4);
+    node.kill();
+    Map<String, byte[]> oldFolder = node.disk.copy();
+    script.await(script.clients.change(new ControlRequest.Drain(1, List.of(4), true)));
+    awaitGone(script, 4);
+    script.await(script.space.write(script.onePerPartition()));
+
+    node.start();
+    script.rest();
+    long second = map(script).roll().since(4);
+    assertThat(second).isGreaterThan(since);
+
+    // The first stay's folder is no replica of the second's, though its id and address are the
+    // same.
+    node.kill();
+    node.disk.restore(oldFolder);
+    node.start();
+    script.rest();
+    assertThat(node.status().orElseThrow().self().since()).isEqualTo(second);
+    script.cluster.checkReplicasAgree();
+    assertThat(script.readAll(Note.class)).hasSize(8);
+  }
+
+  @Test
+  void aNodeThatWasCutOffWhileItWasDrainedIsNotHeardAsTheMemberItWas() {
+    Script script = new Script(4, 8, new TreeSum(false));
+    SimNode node = script.cluster.node(4);
+    long since = map(script).roll().since(4);
+    Runnable mend = script.isolate(node);
+    script.runFor(15 * SECONDS);
+    assertThat(node.status().orElseThrow().problems()).anyMatch(it -> it.contains("no news"));
+    script.await(script.clients.change(new ControlRequest.Drain(1, List.of(4), true)));
+    awaitGone(script, 4);
+    assertThat(health(script).nodes()).doesNotContainKey(4);
+
+    script.cluster.markDrained(4);
+    mend.run();
+    script.runFor(10 * SECONDS);
+    assertThat(map(script).isUp(4)).isTrue();
+    assertThat(map(script).roll().since(4)).isGreaterThan(since);
+  }
+
+  @Test
+  void aRemovedMajorityThatBootsLeavesWithoutOpeningAReplica() {
+    Script script = new Script(3, 2, new TreeSum(false));
+    List<SimNode> removed = script.cluster.nodes().subList(1, 3);
+    removed.forEach(SimNode::kill);
+    removeAllButTheFirst(script);
+
+    // The survivor is starting too, and answers while it waits for the others' word.
+    script.cluster.node(1).kill();
+    script.cluster.node(1).start();
+    script.runFor(MILLIS);
+    removed.forEach(SimNode::start);
+    boolean served =
+        script
+            .world
+            .timeline()
+            .runUntil(() -> removed.stream().anyMatch(it -> it.status().isPresent()), 10 * SECONDS);
+
+    assertThat(served).isFalse();
+    assertThat(removed).allMatch(SimNode::hasLeft);
+  }
+
+  @Test
+  void aRemovedMajorityThatWasOnlyFrozenLeavesWhenItWakes() {
+    Script script = new Script(3, 2, new TreeSum(false));
+    List<SimNode> removed = script.cluster.nodes().subList(1, 3);
+    removed.forEach(node -> node.process().pause());
+    removeAllButTheFirst(script);
+
+    removed.forEach(node -> node.process().resume());
+    script.runFor(SECONDS);
+    assertThat(script.cluster.nodes()).map(SimNode::hasLeft).containsExactly(false, true, true);
+    assertThat(script.cluster.node(1).map().orElseThrow().members()).hasSize(1);
+  }
+
+  /** As the command does. */
+  private static void removeAllButTheFirst(Script script) {
+    List<Integer> gone = List.of(2, 3);
+    gone.forEach(script.cluster::markDrained);
+    SimNode first = script.cluster.node(1);
+    script.runFor(3 * SECONDS);
+    Health health = Health.of(first.map().orElseThrow(), first.status().stream().toList());
+    var abandon = new NodeRequest.Abandon(gone, Removal.plan(health, gone).waiting());
+    script.await(script.clients.operator().node(first.address(), abandon));
+    script.await(script.clients.change(new ControlRequest.Remove(1, gone, true)));
+    script.runFor(15 * SECONDS);
+    assertThat(first.replica(Group.CONTROL).orElseThrow().leads()).isTrue();
+  }
+
+  private static void awaitGone(Script script, int node) {
+    script.cluster.await(
+        "a drain", PROGRESS_NANOS, () -> map(script).member(node).map(String::valueOf));
+  }
+
+  private static ClusterMap map(Script script) {
+    return script.cluster.map().orElseThrow();
+  }
+
+  private static Health health(Script script) {
+    return Health.of(
+        map(script),
+        script.cluster.nodes().stream().map(SimNode::status).flatMap(Optional::stream).toList());
+  }
+}
