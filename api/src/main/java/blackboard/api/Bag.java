@@ -15,6 +15,12 @@ public interface Bag<K, B> {
   /** Folds an arriving tuple into the one that waits with the same key and {@code row}. */
   Bag<K, B> merge(ToLongFunction<B> row, BinaryOperator<B> waitingThenNew);
 
+  /**
+   * Lets no tuple overtake a parked one. Those that arrived after it at its key are not gathered,
+   * and are parked too when their turn comes, so retrying them all keeps their order.
+   */
+  Bag<K, B> inOrder();
+
   /** Removes each tuple that is still here after this long. */
   Bag<K, B> expireAfter(Duration age);
 

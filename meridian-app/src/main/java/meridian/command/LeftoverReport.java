@@ -38,11 +38,20 @@ final class LeftoverReport implements Leftovers, AutoCloseable {
 
   @Override
   public void traffic(TrafficRow row) {
+    note(row, "the new map lacks the edge");
+  }
+
+  @Override
+  public void failed(TrafficRow row) {
+    note(row, "its task had failed");
+  }
+
+  private void note(TrafficRow row, String reason) {
     var text = new StringBuilder();
     TrafficCsv.append(text, row);
     saved.append(text);
     if (row.weight() < 0 ? ++closures <= CLOSURES_SHOWN : ++weights <= WEIGHTS_SHOWN) {
-      System.out.print("Not carried over, as the new map lacks the edge: " + text);
+      System.out.print("Not carried over, as " + reason + ": " + text);
     }
   }
 

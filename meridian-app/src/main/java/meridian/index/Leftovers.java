@@ -8,6 +8,9 @@ public interface Leftovers {
   /** A closure or a live weight of an edge that the new map lacks. */
   void traffic(TrafficRow row);
 
+  /** A row that the old map never applied, because its task failed. */
+  void failed(TrafficRow row);
+
   /**
    * An origin's members that the new map lacks.
    *
@@ -20,6 +23,9 @@ public interface Leftovers {
       new Leftovers() {
         @Override
         public void traffic(TrafficRow row) {}
+
+        @Override
+        public void failed(TrafficRow row) {}
 
         @Override
         public void members(String origin, List<Long> vertices, boolean removed) {}

@@ -20,15 +20,18 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import meridian.graph.BadInputException;
 import meridian.graph.Graph;
 import meridian.graph.Origin;
+import meridian.graph.TrafficRow;
 import meridian.rules.Catalog;
 import meridian.rules.Change;
 import meridian.rules.Chore;
 import meridian.rules.Define;
+import meridian.rules.Edit;
 import meridian.rules.Names;
 import meridian.rules.Places;
 import meridian.rules.Releases;
@@ -106,6 +109,8 @@ final class Release {
   }
 
   private void run(IntConsumer built, Leftovers leftovers) {
+    // What a failed task holds can be carried over only if it is applied first.
+    space.retryAll();
     State before = state();
     long map = before.releases().lastMap() + 1;
     CellTree cells = plan.cells().numberedFrom(freeCells(before));
@@ -125,10 +130,11 @@ final class Release {
             BEAT_SECONDS,
             BEAT_SECONDS,
             TimeUnit.SECONDS);
+    Catalog catalog;
     try {
       space.write(roster);
       listOldMap();
-      Catalog catalog = upload(next, built);
+      catalog = upload(next, built);
       long warmNanos = System.nanoTime() + warmingNanos();
       handOver(next);
       while (warmNanos - System.nanoTime() > 0) {
@@ -141,7 +147,7 @@ final class Release {
     } finally {
       beats.shutdownNow();
     }
-    discardOldFailures(map);
+    discardOldFailures(catalog, leftovers);
     origins.eraseBefore(map);
     origins.wanted(leftovers);
     reportTraffic(leftovers);
@@ -217,6 +223,7 @@ final class Release {
     long map = next.map();
     origins.catchUp(next);
     space.write(new Steer(new Steer.Notice(map)));
+    progress.accept("switching");
     for (int attempts = 0; attempts < MOST_SWITCHES; ) {
       State state = own(map);
       if (state.run() + 1 < state.releases().building(map).orElseThrow().earliestRun()) {
@@ -266,7 +273,7 @@ final class Release {
     for (Parked.Task task : space.parked(MOST_PARKED).tasks()) {
       if (!isOld(task, catalog)) {
         throw new BadInputException(
-            "the old map is still served, because a task of the rule '%s' has failed: %s; see 'blackboard parked'"
+            "the old map is still served, because a task of the rule '%s' has failed: %s"
                 .formatted(task.rule(), task.error()));
       }
     }
@@ -280,21 +287,38 @@ final class Release {
     };
   }
 
-  private void discardOldFailures(long map) {
-    Catalog served = state().served();
-    long count = 0;
-    for (boolean more = served.map() == map; more; ) {
-      List<Parked.Task> tasks =
-          space.parked(MOST_PARKED).tasks().stream().filter(task -> isOld(task, served)).toList();
+  private void discardOldFailures(Catalog served, Leftovers leftovers) {
+    long count =
+        discard(task -> {
+          if (task.trigger() instanceof Change change && old.has(change.cell())) {
+            read(view -> rowsOf(change, new Tables.Mirrored(view))).forEach(leftovers::failed);
+          }
+          return isOld(task, served);
+        });
+    if (count > 0) {
+      progress.accept("discarded %,d failed tasks of the old map".formatted(count));
+    }
+  }
+
+  private static List<TrafficRow> rowsOf(Change change, Tables tables) {
+    if (!(change.edit() instanceof Edit.Traffic(long[] from, long[] to, int[] weights))) {
+      return List.of();
+    }
+    return IntStream.range(0, weights.length)
+        .filter(i -> tables.standsForSegment(from[i], to[i]))
+        .mapToObj(i -> new TrafficRow(tables.id(from[i]), tables.id(to[i]), weights[i]))
+        .toList();
+  }
+
+  /** Discards the parked tasks that pass a test, and counts them. */
+  private long discard(Predicate<Parked.Task> test) {
+    for (long count = 0; ; space.freshVersion()) {
+      List<Parked.Task> tasks = space.parked(MOST_PARKED).tasks().stream().filter(test).toList();
+      if (tasks.isEmpty()) {
+        return count;
+      }
       tasks.forEach(task -> space.discard(task.id()));
       count += tasks.size();
-      more = !tasks.isEmpty();
-    }
-    if (count > 0) {
-      space.freshVersion();
-      progress.accept(
-          "discarded %,d failed tasks of the old map; send again any traffic that they held"
-              .formatted(count));
     }
   }
 
@@ -304,6 +328,13 @@ final class Release {
       Space brief = space.within(Duration.ofSeconds(10));
       brief.write(roster);
       brief.write(new Steer(new Steer.Abandon(map)));
+      if (brief.freshVersion().parked() > 0 && state().served().map() == old.map()) {
+        // Any parked task stops lookups, even one of a map that nobody will see.
+        discard(task ->
+            task.trigger() instanceof Change change
+                ? !old.has(change.cell())
+                : task.trigger() instanceof Chore);
+      }
     } catch (BlackboardException e) {
       // The rules notice the silence and do the same.
       cause.addSuppressed(e);

@@ -222,8 +222,8 @@ async function toggleRoad(x, y) {
   const road = roadAt(x, y, roads);
   if (!road) return;
   const both = roads.filter((r) => r === road || (r.from === road.to && r.to === road.from));
-  const body = both.map((r) => `${r.from},${r.to},${road.weight < 0 ? "reset" : "closed"}`);
-  const reply = await call("/v1/traffic", { method: "POST", body: body.join("\n") });
+  const body = both.map((r) => `${r.from},${r.to},${road.weight < 0 ? "open" : "closed"}`);
+  const reply = await call("/v1/traffic?add=true", { method: "POST", body: body.join("\n") });
   state.run = Math.max(state.run, ...reply.runs);
   loadRoute();
   loadRoads();

@@ -26,12 +26,13 @@ public final class Meridian implements Program {
     var shapes = rules.table(Shape.class, cells, shape -> Names.key(shape.cell()));
     var weights = rules.table(Weights.class, cells, row -> Names.key(row.cell()));
     var cliques = rules.table(Clique.class, cells, row -> Names.key(row.cell()), Clique::of);
-    var changes = rules.bag(Change.class, cells, change -> Names.key(change.cell()));
+    var changes = rules.bag(Change.class, cells, change -> Names.key(change.cell())).inOrder();
     var places = rules.table(Places.class, cells, row -> Names.key(row.cell()));
 
     Keys<Long> numbers = rules.hashed(Long.class);
     var origins = rules.table(Standing.class, numbers, Standing::source);
-    var definitions = rules.bag(Define.class, numbers, define -> define.origin().source());
+    var definitions =
+        rules.bag(Define.class, numbers, define -> define.origin().source()).inOrder();
     var catalogs = rules.table(Catalog.class, numbers, Catalog::key);
     var pages = rules.table(IdPage.class, numbers, IdPage::page);
 

@@ -172,6 +172,14 @@ final class Binding {
     scan(
         need,
         row -> {
+          if (Tuples.isHeldBack(
+              attempt.storeOf(need.partition()),
+              rule.inputs().get(index).type(),
+              row.high(),
+              row.low(),
+              row.row())) {
+            return false;
+          }
           if (isFree(need, row, takenBefore, true)) {
             if (!isTrigger(need, row)) {
               attempt.taken.add(placed(need, row));

@@ -152,6 +152,9 @@ final class Runner {
     if (role.type().merge() != null && !matcher.isCurrent(task, trigger)) {
       return Step.STALE;
     }
+    if (Tuples.isHeldBack(context.store, role.type(), task.high, task.low, task.row)) {
+      throw new IllegalStateException("an older tuple at its key is parked; retry both together");
+    }
     attempt.needs.name(task, trigger, role.shared());
     if (round == null
         ? !attempt.needs.areAllFreeHere(locks)

@@ -1,6 +1,7 @@
 package blackboard.core.engine;
 
 import blackboard.core.store.Delta;
+import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Input;
@@ -163,6 +164,15 @@ public final class Tuples {
   public static boolean isAside(Store store, int type, long high, long low, long row) {
     return store.contains(Trees.parked(type), high, low, row)
         || store.contains(Trees.leased(type), high, low, row);
+  }
+
+  /** Whether a tuple must stay behind an older one that is parked at its key. */
+  static boolean isHeldBack(Store store, TupleType type, long high, long low, long row) {
+    if (!type.keepsOrder() || store.isEmpty(Trees.parked(type.id()))) {
+      return false;
+    }
+    Row parked = store.firstAt(Trees.parked(type.id()), high, low, Long.MIN_VALUE);
+    return parked != null && parked.row() < row;
   }
 
   public static long parkedCount(Store store) {

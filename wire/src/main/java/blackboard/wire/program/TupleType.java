@@ -45,6 +45,7 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
   private @Nullable ToLongFunction<Object> row;
   private @Nullable BinaryOperator<Object> merge;
   private boolean guarded;
+  private boolean inOrder;
   private @Nullable AddedFields lacked;
 
   TupleType(
@@ -242,11 +243,24 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
     return merge;
   }
 
+  /** Whether no tuple may overtake a parked one at its key. */
+  public boolean keepsOrder() {
+    return inOrder;
+  }
+
   // The rest is what the program calls.
+
+  @Override
+  public Bag<Object, Object> inOrder() {
+    owner.require(merge == null, name + " has a merge, so its tuples have no order to keep");
+    inOrder = true;
+    return this;
+  }
 
   @Override
   public Bag<Object, Object> merge(BinaryOperator<Object> waitingThenNew) {
     owner.require(bag && merge == null, name + " can have one merge, and only if it is a bag");
+    owner.require(!inOrder, name + " keeps its tuples in order, so it cannot have a merge");
     merge = Objects.requireNonNull(waitingThenNew);
     return this;
   }

@@ -1,0 +1,61 @@
+package blackboard.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.api.Program;
+import blackboard.api.Rules;
+import blackboard.client.Match;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A retried tuple must not undo what a newer one has done, in a bag that asks for order. */
+class InOrderTest {
+  record Word(long key, String text) {}
+
+  record Line(long key, String text, boolean broken) {}
+
+  record Appending(boolean ordered) implements Program {
+    @Override
+    public void define(Rules rules) {
+      var keys = rules.hashed(Long.class);
+      var lines = rules.table(Line.class, keys, Line::key);
+      var words = rules.bag(Word.class, keys, Word::key);
+      rules
+          .rule("append", ordered ? words.inOrder() : words)
+          .with(words.gather())
+          .with(lines.existing(Word::key))
+          .fire((first, all, slot, _) -> {
+            if (slot.get().broken()) {
+              throw new IllegalStateException("broken");
+            }
+            var text = new StringBuilder(slot.get().text());
+            all.forEach(word -> text.append(word.text()));
+            slot.set(new Line(first.key(), text.toString(), false));
+          });
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void laterTuplesWaitBehindAParkedOneOnlyIfTheBagSaysSo(boolean ordered) {
+    Script script = new Script(3, 3, new Appending(ordered));
+    script.await(script.space.write(new Line(1, "", true), new Word(1, "a")));
+    script.finish();
+    script.await(script.space.write(new Line(1, "", false), new Line(2, "", false)));
+    script.await(script.space.write(new Word(1, "b"), new Word(1, "c"), new Word(2, "x")));
+    script.finish();
+    assertThat(texts(script)).containsExactlyInAnyOrder(ordered ? "" : "bc", "x");
+
+    script.await(script.space.unpark(Optional.empty(), false));
+    script.finish();
+    assertThat(texts(script)).containsExactlyInAnyOrder(ordered ? "abc" : "bca", "x");
+  }
+
+  private static List<String> texts(Script script) {
+    return script.await(script.space.readAll(Match.of(Line.class))).stream()
+        .map(Line::text)
+        .toList();
+  }
+}
