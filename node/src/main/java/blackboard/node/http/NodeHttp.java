@@ -25,7 +25,6 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -41,7 +40,6 @@ public final class NodeHttp implements AutoCloseable {
   /** Parsed, a body takes several times its size, and a small node's heap has little to spare. */
   private static final int MAX_BODY_BYTES = Math.clamp(HEAP_BYTES / 64, 1 << 20, 16 << 20);
 
-  private static final int MAX_OPEN_REQUESTS = 20_000;
   private static final int BLOCKING_THREADS = 8;
   private static final String SPACE = "/v1/spaces/{space}";
   private static final String TUPLES = SPACE + "/tuples/{type}";
@@ -53,7 +51,7 @@ public final class NodeHttp implements AutoCloseable {
   private final int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
   private final ExecutorService workers = pool("http-json", threads);
   private final ExecutorService mayBlock = pool("http-wait", BLOCKING_THREADS);
-  private final Semaphore openRequests = new Semaphore(MAX_OPEN_REQUESTS);
+  private final Rationing rationing;
   private final Capacity capacity;
   private final Blackboard cluster;
   private final OpenSpaces spaces;
@@ -65,6 +63,7 @@ public final class NodeHttp implements AutoCloseable {
       Address listen, String node, Optional<Credentials> credentials, Capacity capacity)
       throws IOException {
     this.capacity = capacity;
+    rationing = new Rationing(capacity.memory(), TIMEOUT);
     var usual = Client.Settings.DEFAULT;
     var settings =
         new Client.Settings(
@@ -164,15 +163,16 @@ public final class NodeHttp implements AutoCloseable {
   }
 
   private Routes.Handler inSpace(Function<SpaceCall, CompletableFuture<Response>> verb) {
-    return call -> {
-      if (!openRequests.tryAcquire()) {
-        throw HttpError.busy("this node has " + MAX_OPEN_REQUESTS + " requests open; retry soon");
-      }
-      return spaces
-          .open(call.path("space"), call.executor())
-          .thenCompose(open -> verb.apply(new SpaceCall(call, open.space(), open.json(), workers)))
-          .whenComplete((_, _) -> openRequests.release());
-    };
+    return call ->
+        rationing.serve(
+            call,
+            room ->
+                spaces
+                    .open(call.path("space"), call.executor())
+                    .thenCompose(open ->
+                        verb.apply(
+                            new SpaceCall(
+                                call, open.space().charging(room), open.json(), workers))));
   }
 
   private static @Nullable HttpError translate(Throwable failure) {

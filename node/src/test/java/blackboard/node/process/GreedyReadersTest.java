@@ -1,0 +1,158 @@
+package blackboard.node.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.api.Program;
+import blackboard.api.Rules;
+import blackboard.client.Blackboard;
+import blackboard.client.Deployment;
+import blackboard.client.Space;
+import blackboard.node.cluster.LocalCluster;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Each load here would take several times the node's heap, if nothing bounded it. */
+@Timeout(180)
+class GreedyReadersTest {
+  private static final int ROWS = 4000;
+
+  record Doc(long id, String text) {}
+
+  record Hoard(long size) {}
+
+  static final class Docs implements Program {
+    @Override
+    public void define(Rules rules) {
+      var _ = rules.table(Doc.class, rules.hashed(Long.class), Doc::id);
+      rules.query(
+          Hoard.class,
+          (hoard, _) -> {
+            var arrays = new ArrayList<long[]>();
+            while (arrays.size() < hoard.size()) arrays.add(new long[1000]);
+            return (long) arrays.size();
+          });
+    }
+  }
+
+  @TempDir static Path folder;
+  private static final HttpClient HTTP =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private static LocalCluster cluster;
+  private static Blackboard client;
+  private static Space space;
+  private static OptionalLong pid;
+  private static String url;
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster = LocalCluster.create(folder, new LocalCluster.Options(1, 0, 220 << 20, 2), _ -> {});
+    cluster.up();
+    pid = cluster.pid(cluster.nodes().getFirst());
+    client = Blackboard.connect(folder.toString());
+    client.deploy("docs", Docs.class, Deployment.withPartitions(48));
+    space = client.space("docs", new Docs());
+    url = client.client().map().join().members().getFirst().profile().http() + "/v1/spaces/docs";
+    rewrite(0);
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    client.close();
+    cluster.kill(cluster.nodes());
+    cluster.close();
+  }
+
+  @AfterEach
+  void theNodeStillServes() {
+    assertThat(cluster.pid(cluster.nodes().getFirst())).isEqualTo(pid);
+    assertThat(json(get(url + "/tuples/Doc?id=5")).path("tuples")).hasSize(1);
+  }
+
+  private static void rewrite(int round) {
+    String text = String.valueOf((char) ('a' + round % 26)).repeat(1000);
+    space.write(LongStream.range(0, ROWS).mapToObj(id -> new Doc(id, text)).toList());
+  }
+
+  private static HttpRequest get(String target) {
+    return HttpRequest.newBuilder(URI.create(target)).build();
+  }
+
+  private static HttpRequest post(String target, String body) {
+    return HttpRequest.newBuilder(URI.create(target))
+        .POST(HttpRequest.BodyPublishers.ofString(body))
+        .build();
+  }
+
+  private static JsonNode json(HttpRequest request) {
+    byte[] body = HTTP.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray()).join().body();
+    return JsonMapper.shared().readTree(body);
+  }
+
+  private static List<Integer> statuses(int clients, HttpRequest request) {
+    return Stream.generate(() -> HTTP.sendAsync(request, HttpResponse.BodyHandlers.discarding()))
+        .limit(clients)
+        .toList()
+        .stream()
+        .map(CompletableFuture::join)
+        .map(HttpResponse::statusCode)
+        .toList();
+  }
+
+  @Test
+  void aCrowdOfReadersIsServedOrToldToRetryAndPagesStillHoldEveryRow() {
+    assertThat(statuses(200, get(url + "/tuples/Doc"))).contains(200).isSubsetOf(200, 429);
+    List<Integer> ids = new ArrayList<>();
+    for (String next = url + "/tuples/Doc"; !next.isEmpty(); ) {
+      JsonNode page = json(get(next));
+      page.path("tuples").forEach(doc -> ids.add(doc.path("id").asInt()));
+      next = page.path("next").asString("");
+    }
+    assertThat(ids.stream().sorted().toList()).isEqualTo(IntStream.range(0, ROWS).boxed().toList());
+  }
+
+  @Test
+  void queriesThatHoardTogetherAreStopped() {
+    assertThat(statuses(16, post(url + "/queries/Hoard", "{\"size\":1000000000}")))
+        .contains(400)
+        .isSubsetOf(400, 429);
+    assertThat(json(post(url + "/queries/Hoard", "{\"size\":1000}")).path("answer").asInt())
+        .isEqualTo(1000);
+  }
+
+  @Test
+  void firstPagesThatAreNeverFollowedExpireAndWritesGoOn() {
+    String first = json(get(url + "/tuples/Doc?page_size=1")).path("next").asString();
+    for (int round = 1; round <= 80; round++) {
+      rewrite(round);
+      assertThat(json(get(url + "/tuples/Doc?page_size=1")).has("next")).isTrue();
+    }
+    assertThat(
+            json(get(first.replace("page_size=1", "page_size=" + ROWS))).path("error").asString())
+        .isEqualTo("expired");
+  }
+
+  @Test
+  void aForgottenWatchOfManyPartitionsEndsAndWritesGoOn() {
+    String cursor = json(post(url + "/tuples/Doc/watch", "")).path("cursor").asString();
+    for (int round = 1; round <= 40; round++) rewrite(round);
+    assertThat(json(get(url + "/watches/" + cursor)).path("error").asString()).isEqualTo("expired");
+  }
+}
