@@ -2,14 +2,12 @@ package blackboard.client;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
-import blackboard.wire.program.TupleType;
-import blackboard.wire.space.Filter;
-import blackboard.wire.space.Found;
-import blackboard.wire.space.Position;
-import blackboard.wire.space.Reply;
-import blackboard.wire.space.Request;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.program.Layout;
+import blackboard.wire.space.Content;
 import blackboard.wire.space.SpaceSpec;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -19,51 +17,40 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 
 /**
- * Saves one snapshot of a live space to a file: its program, its tuples, those in flight included,
- * and the writes that wait for a later run. Leases, watches, request ids and how long each tuple
- * has waited are not saved.
+ * Saves one snapshot of a live space: its program, the tuples of every type that it has ever had,
+ * those in flight included, which are parked, how long they have waited, and the writes that wait
+ * for a later run. Leases, watches and request ids belong to the space's clients and are not saved.
  */
 public final class Backup {
-  private static final int READERS = 8;
-  private static final int PAGE_TUPLES = 50_000;
-  private static final long PIN_MILLIS = 60_000;
-  private static final long REPIN_NANOS = 10_000_000_000L;
-
   /**
    * What a backup holds.
    *
    * @param version the snapshot's; in a space that works in runs, its run
    * @param waiting the tuples and removals that waited for a later run
    */
-  public record Summary(String space, long version, long tuples, long waiting) {}
-
-  private interface PartitionJob {
-    void run(int partition) throws IOException;
+  public record Summary(String space, long version, long tuples, long waiting) {
+    Summary plus(List<Content> contents) {
+      long stored = contents.stream().filter(Content.Stored.class::isInstance).count();
+      return new Summary(space, version, tuples + stored, waiting + contents.size() - stored);
+    }
   }
 
-  private final AsyncSpace space;
   private final OpenSpace open;
+  private final SpaceSpec spec;
   private final long version;
-  private final long holder = UUID.randomUUID().getLeastSignificantBits();
-  private final AtomicLong pinnedNanos = new AtomicLong(System.nanoTime());
-  private final AtomicLong tuples = new AtomicLong();
-  private final AtomicLong waiting = new AtomicLong();
+  private final OutputStream out;
+  private Summary summary;
+  private volatile boolean begun;
 
-  private Backup(AsyncSpace space, long version) {
-    this.space = space;
-    this.open = space.open;
+  private Backup(OpenSpace open, SpaceSpec spec, long version, OutputStream out) {
+    this.open = open;
+    this.spec = spec;
     this.version = version;
+    this.out = out;
+    summary = new Summary(spec.name(), version, 0, 0);
   }
 
   /** Replaces the file only once the whole backup is on its disk. */
@@ -75,129 +62,88 @@ public final class Backup {
     Path partial = Files.createTempFile(folder, whole.getFileName() + ".", ".partial");
     try (var channel = FileChannel.open(partial, StandardOpenOption.WRITE)) {
       Summary summary =
-          save(cluster, name, new BackupFile.Writer(Channels.newOutputStream(channel)));
+          Futures.await(save(cluster.client(), name, Channels.newOutputStream(channel)));
       channel.force(true);
       Files.move(partial, whole, StandardCopyOption.ATOMIC_MOVE);
       try (var entries = FileChannel.open(folder)) {
         entries.force(true);
       }
       return summary;
+    } catch (UncheckedIOException e) {
+      throw new IOException("cannot write the backup: " + e.getCause().getMessage(), e);
     } finally {
       Files.deleteIfExists(partial);
     }
   }
 
-  private static Summary save(Blackboard cluster, String name, BackupFile.Writer out)
-      throws IOException {
-    Client client = cluster.client();
-    while (true) {
-      SpaceSpec spec = Futures.await(client.awaitRevision(Futures.await(client.spec(name))));
-      AsyncSpace space = cluster.space(name).async();
-      var backup = new Backup(space, Futures.await(space.freshVersion()).version());
-      try {
-        // The snapshot must be of the program that is saved with it.
-        if (backup.tryPin() && Futures.await(client.spec(name)).revision() == spec.revision()) {
-          return backup.write(Futures.await(client.jar(spec)), out);
-        }
-      } finally {
-        Futures.ended(List.of(backup.pin(0))).join();
-      }
+  /** Writes to a stream, on the client's background threads, and leaves it open. */
+  public static CompletableFuture<Summary> save(Client client, String name, OutputStream out) {
+    return client
+        .currentMap()
+        .thenCompose(map -> client.awaitRevision(Client.specIn(map, name)))
+        .thenCompose(spec ->
+            client.onLoop(() -> {
+              OpenSpace open = client.open(spec);
+              return open.reads
+                  .fresh(client.settings.timeoutMillis())
+                  .thenCompose(fresh -> new Backup(open, spec, fresh.version(), out).run());
+            }));
+  }
+
+  /** Starts afresh if the snapshot or its revision has gone before anything was written. */
+  private CompletableFuture<Summary> run() {
+    Client client = open.client;
+    return Export.pinning(
+            open,
+            version,
+            () ->
+                client
+                    .currentMap()
+                    .thenAccept(this::checkRevision)
+                    .thenCompose(_ -> client.jar(spec))
+                    .thenComposeAsync(this::write, client.background))
+        .exceptionallyCompose(failure ->
+            !begun && Futures.isRefusal(failure, Reason.EXPIRED)
+                ? save(client, spec.name(), out)
+                : CompletableFuture.failedFuture(failure));
+  }
+
+  /** The snapshot must be of the program that is saved with it. */
+  private void checkRevision(ClusterMap map) {
+    if (map.space(spec.id()).filter(now -> now.spec().revision() == spec.revision()).isEmpty()) {
+      throw new Refused(Reason.EXPIRED, "the space has changed");
     }
   }
 
-  private boolean tryPin() {
-    try {
-      Futures.await(pin(PIN_MILLIS));
-      return true;
-    } catch (Refused e) {
-      if (e.reason() != Reason.EXPIRED) throw e;
-      return false;
-    }
+  private CompletableFuture<Summary> write(byte[] jar) {
+    begun = true;
+    var file = new BackupFile.Writer(out);
+    file.add(new BackupFile.Head(spec, version, jar));
+    List<Integer> types =
+        Layout.decode(spec.layout()).types().stream().map(Layout.Type::id).toList();
+    return Export.ofSnapshot(
+            open,
+            version,
+            types,
+            page -> {
+              List<Content> contents = page.stream().filter(it -> !isConsumed(it)).toList();
+              file.add(new BackupFile.Contents(contents));
+              count(contents);
+            })
+        .thenApplyAsync(
+            _ -> {
+              file.add(new BackupFile.End());
+              return summary;
+            },
+            open.client.background);
   }
 
-  private CompletableFuture<List<Reply>> pin(long millis) {
-    long timeoutMillis = millis == 0 ? 1000 : space.timeoutMillis;
-    return open.client.onLoop(
-        () -> open.reads.pin(version, holder, 0, open.partitions.count, millis, timeoutMillis));
+  private static boolean isConsumed(Content content) {
+    return content instanceof Content.Stored stored
+        && stored.leasing() == Content.Leasing.COMPLETED;
   }
 
-  private Summary write(byte[] jar, BackupFile.Writer out) throws IOException {
-    out.add(new BackupFile.Head(space.spec(), version, jar));
-    List<TupleType> types = space.schema().types();
-    forEachPartition(partition -> {
-      for (TupleType type : types) writeTuples(partition, type.id(), out);
-    });
-    forEachPartition(partition -> writeWaiting(partition, out));
-    out.add(new BackupFile.End());
-    return new Summary(space.spec().name(), version, tuples.get(), waiting.get());
-  }
-
-  private void forEachPartition(PartitionJob job) throws IOException {
-    ExecutorService readers = Executors.newFixedThreadPool(READERS, Thread.ofVirtual().factory());
-    IntFunction<Runnable> task =
-        partition ->
-            () -> {
-              try {
-                job.run(partition);
-              } catch (IOException e) {
-                throw new UncheckedIOException(e);
-              }
-            };
-    try {
-      Futures.await(
-          Futures.all(
-              IntStream.range(0, open.partitions.count)
-                  .mapToObj(p -> CompletableFuture.runAsync(task.apply(p), readers))
-                  .toList()));
-    } catch (UncheckedIOException e) {
-      throw new IOException("cannot write the backup: " + e.getMessage(), e);
-    } finally {
-      readers.shutdownNow();
-    }
-  }
-
-  private void writeTuples(int partition, int type, BackupFile.Writer out) throws IOException {
-    var all = new Filter(type, Optional.empty(), List.of());
-    Optional<Position> after = Optional.empty();
-    do {
-      Reply.Page page =
-          read(
-              partition,
-              new Request.Scan(version, all, false, after, PAGE_TUPLES),
-              Reply.Page.class);
-      if (!page.found().isEmpty())
-        out.add(new BackupFile.Tuples(type, page.found().stream().map(Found::bytes).toList()));
-      tuples.addAndGet(page.found().size());
-      after = page.next();
-    } while (after.isPresent());
-  }
-
-  private void writeWaiting(int partition, BackupFile.Writer out) throws IOException {
-    for (OptionalLong from = OptionalLong.of(0); from.isPresent(); ) {
-      Reply.Waiting page =
-          read(partition, new Request.ScanInbox(version, from.getAsLong()), Reply.Waiting.class);
-      for (Request change : page.changes()) {
-        if (change instanceof Request.Write write) {
-          out.add(new BackupFile.WaitingWrite(write.tuples()));
-          waiting.addAndGet(write.tuples().size());
-        } else {
-          var remove = (Request.Remove) change;
-          out.add(new BackupFile.WaitingRemoval(remove.type(), remove.position()));
-          waiting.incrementAndGet();
-        }
-      }
-      from = page.next();
-    }
-  }
-
-  private <R extends Reply> R read(int partition, Request.Read request, Class<R> reply) {
-    long pinned = pinnedNanos.get();
-    if (System.nanoTime() - pinned > REPIN_NANOS
-        && pinnedNanos.compareAndSet(pinned, System.nanoTime())) {
-      var _ = pin(PIN_MILLIS);
-    }
-    return Futures.await(
-        open.client.onLoop(
-            () -> open.partitions.read(partition, request, reply, space.timeoutMillis)));
+  private synchronized void count(List<Content> contents) {
+    summary = summary.plus(contents);
   }
 }

@@ -3,6 +3,7 @@ package blackboard.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import blackboard.wire.codec.Codec;
+import blackboard.wire.space.Content;
 import blackboard.wire.space.Position;
 import blackboard.wire.space.SpaceSpec;
 import blackboard.wire.space.Tuple;
@@ -12,12 +13,11 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /**
@@ -26,16 +26,18 @@ import java.util.zip.CRC32C;
  */
 final class BackupFile {
   private static final byte[] MARK = "blackboard backup\n".getBytes(UTF_8);
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
+  private static final int OLDEST_FORMAT = 1;
   private static final int MAX_PART_BYTES = 128 << 20;
   private static final int BUFFER_BYTES = 1 << 20;
   private static final Codec<Part> PARTS = Codec.of(Part.class);
 
-  /** A file has a head, tuples, waiting changes and an end, in this order. */
+  /** A file has a head, contents and an end, in this order. */
   sealed interface Part {}
 
   record Head(SpaceSpec spec, long version, byte[] jar) implements Part {}
 
+  /** This and the next two are the contents of format 1. */
   record Tuples(int type, List<byte[]> tuples) implements Part {}
 
   record WaitingWrite(List<Tuple> tuples) implements Part {}
@@ -44,62 +46,98 @@ final class BackupFile {
 
   record End() implements Part {}
 
+  record Contents(List<Content> contents) implements Part {}
+
   private BackupFile() {}
 
-  /** Any thread may add parts. */
+  /** Any thread may add parts. A failure of the stream is an {@link UncheckedIOException}. */
   static final class Writer {
     private final DataOutputStream out;
     private final CRC32C checksum = new CRC32C();
 
-    Writer(OutputStream to) throws IOException {
+    Writer(OutputStream to) {
       out = new DataOutputStream(new BufferedOutputStream(to, BUFFER_BYTES));
-      out.write(MARK);
-      out.writeInt(FORMAT);
     }
 
-    void add(Part part) throws IOException {
+    void add(Part part) {
       byte[] bytes = PARTS.encode(part);
-      synchronized (this) {
-        checksum.update(bytes);
-        out.writeInt(bytes.length);
-        out.write(bytes);
-        out.writeInt((int) checksum.getValue());
-        if (part instanceof End) out.flush();
+      try {
+        write(part, bytes);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
       }
+    }
+
+    private synchronized void write(Part part, byte[] bytes) throws IOException {
+      if (part instanceof Head) {
+        out.write(MARK);
+        out.writeInt(FORMAT);
+      }
+      checksum.update(bytes);
+      out.writeInt(bytes.length);
+      out.write(bytes);
+      out.writeInt((int) checksum.getValue());
+      if (part instanceof End) out.flush();
     }
   }
 
-  /** Hands over each part once its checksum has been checked. */
-  static void read(Path file, Consumer<Part> each) throws IOException {
-    try (var in =
-        new DataInputStream(new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES))) {
+  /** Hands over each part once it is checked. Damage is an {@link UncheckedIOException}. */
+  static final class Reader {
+    private final DataInputStream in;
+    private final String name;
+    private final CRC32C checksum = new CRC32C();
+    private int format;
+    private long offset;
+
+    Reader(InputStream from, String name) {
+      this.in = new DataInputStream(new BufferedInputStream(from, BUFFER_BYTES));
+      this.name = name;
+    }
+
+    Head head() {
+      if (next() instanceof Head head) return head;
+      throw new UncheckedIOException(new IOException(name + " is not a backup"));
+    }
+
+    Part next() {
+      try {
+        if (offset == 0) readMark();
+        return readPart();
+      } catch (EOFException e) {
+        throw new UncheckedIOException(
+            new IOException(name + " is cut short or damaged; copy it again", e));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    private void readMark() throws IOException {
       if (!Arrays.equals(in.readNBytes(MARK.length), MARK))
-        throw new IOException(file + " is not a backup");
-      int format = in.readInt();
-      if (format != FORMAT) {
+        throw new IOException(name + " is not a backup");
+      format = in.readInt();
+      if (format < OLDEST_FORMAT || format > FORMAT) {
         throw new IOException(
-            "%s has backup format %d, and this release reads %d".formatted(file, format, FORMAT));
+            "%s has backup format %d, and this release reads %d to %d"
+                .formatted(name, format, OLDEST_FORMAT, FORMAT));
       }
-      var checksum = new CRC32C();
-      long offset = (long) MARK.length + Integer.BYTES;
-      while (true) {
-        int length = in.readInt();
-        if (length < 1 || length > MAX_PART_BYTES) throw damaged(file, offset);
-        byte[] bytes = in.readNBytes(length);
-        checksum.update(bytes);
-        if (in.readInt() != (int) checksum.getValue()) throw damaged(file, offset);
-        Part part = PARTS.decode(bytes);
-        if (part instanceof End) return;
-        each.accept(part);
-        offset += length + 2L * Integer.BYTES;
-      }
-    } catch (EOFException e) {
-      throw new IOException(file + " is cut short or damaged; copy it again", e);
+      offset = (long) MARK.length + Integer.BYTES;
     }
-  }
 
-  private static IOException damaged(Path file, long offset) {
-    return new IOException(
-        "%s is damaged in the part at byte %d; use another copy".formatted(file, offset));
+    private Part readPart() throws IOException {
+      int length = in.readInt();
+      if (length < 1 || length > MAX_PART_BYTES) throw damaged();
+      byte[] bytes = in.readNBytes(length);
+      checksum.update(bytes);
+      if (in.readInt() != (int) checksum.getValue()) throw damaged();
+      Part part = PARTS.decode(bytes);
+      if (part instanceof Contents && format == OLDEST_FORMAT) throw damaged();
+      offset += length + 2L * Integer.BYTES;
+      return part;
+    }
+
+    private IOException damaged() {
+      return new IOException(
+          "%s is damaged in the part at byte %d; use another copy".formatted(name, offset));
+    }
   }
 }

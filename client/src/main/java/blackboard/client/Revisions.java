@@ -30,6 +30,12 @@ final class Revisions {
         });
   }
 
+  /** Waits until every partition of a new space has a leader with the program loaded. */
+  static CompletableFuture<?> awaitLeaders(Partitions partitions, long timeoutMillis) {
+    long deadlineMillis = partitions.millis() + timeoutMillis;
+    return partitions.onAll(partition -> await(partitions, partition, 0, deadlineMillis));
+  }
+
   private static CompletableFuture<Reply.Stats> await(
       Partitions partitions, int partition, int revision, long deadlineMillis) {
     long left = Math.max(1000, deadlineMillis - partitions.millis());

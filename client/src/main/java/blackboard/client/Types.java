@@ -147,18 +147,6 @@ final class Types {
     return batch;
   }
 
-  Batch batchOfEncoded(List<Tuple> tuples) {
-    var batch = new Batch(spec.partitions());
-    for (Tuple tuple : tuples) {
-      TupleType type = Objects.requireNonNull(schema.type(tuple.type()));
-      batch.add(
-          partitionOf(
-              type, programCode(type, () -> type.keyOf(type.codec().decode(tuple.bytes())))),
-          tuple);
-    }
-    return batch;
-  }
-
   private static Key programCode(TupleType type, Supplier<Key> key) {
     Budget budget = Budget.current();
     budget.begin();

@@ -4,21 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.client.BlackboardException.Refused;
+import blackboard.wire.space.Content;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Lease;
 import blackboard.wire.space.Position;
 import blackboard.wire.space.SpaceSpec;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 class DamagedTextAndFilesTest {
   private static final SpaceSpec SPEC =
@@ -63,28 +62,33 @@ class DamagedTextAndFilesTest {
   }
 
   @Test
-  void everyChangedByteAndEveryCutOfABackupIsNoticed(@TempDir Path folder) throws IOException {
+  void everyChangedByteAndEveryCutOfABackupIsNoticed() {
     var bytes = new ByteArrayOutputStream();
     var writer = new BackupFile.Writer(bytes);
     writer.add(new BackupFile.Head(SPEC, 3, new byte[20]));
-    writer.add(new BackupFile.Tuples(0, List.of(new byte[9], new byte[4])));
-    writer.add(new BackupFile.WaitingRemoval(1, POSITION));
+    writer.add(
+        new BackupFile.Contents(List.of(new Content.WaitingTuple(0, POSITION, new byte[9]))));
+    writer.add(new BackupFile.Contents(List.of(new Content.WaitingRemoval(1, POSITION))));
     writer.add(new BackupFile.End());
     byte[] whole = bytes.toByteArray();
-    Path file = Files.write(folder.resolve("backup"), whole);
-    List<BackupFile.Part> parts = new ArrayList<>();
-    BackupFile.read(file, parts::add);
-    assertThat(parts).hasSize(3);
+    assertThat(partsOf(whole)).hasSize(4);
 
     for (int at = 0; at < whole.length; at++) {
       byte[] changed = whole.clone();
       changed[at] ^= (byte) random.nextInt(1, 256);
       for (byte[] damaged : List.of(changed, Arrays.copyOf(whole, at))) {
-        Files.write(file, damaged);
-        assertThatThrownBy(() -> BackupFile.read(file, _ -> {}))
+        assertThatThrownBy(() -> partsOf(damaged))
+            .cause()
             .isInstanceOf(IOException.class)
-            .hasMessageStartingWith(file.toString());
+            .hasMessageStartingWith("shop.backup");
       }
     }
+  }
+
+  private static List<BackupFile.Part> partsOf(byte[] backup) {
+    var reader = new BackupFile.Reader(new ByteArrayInputStream(backup), "shop.backup");
+    List<BackupFile.Part> parts = new ArrayList<>(List.of(reader.head()));
+    while (!(parts.getLast() instanceof BackupFile.End)) parts.add(reader.next());
+    return parts;
   }
 }

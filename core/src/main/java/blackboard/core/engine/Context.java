@@ -26,6 +26,9 @@ public final class Context {
    */
   public long clockMillis;
 
+  /** Whether the engine's revision is one that a deploy holds, so that no tuple may enter. */
+  public boolean held;
+
   public Context(Store store, int partition, int partitions, boolean traced) {
     this.store = store;
     this.partition = partition;

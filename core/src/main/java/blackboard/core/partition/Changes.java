@@ -44,7 +44,7 @@ record Changes(
       case Request.Take _, Request.Unpark _ -> true;
       case Request.Complete _, Request.Renew _, Request.Withdraw _, Request.GiveBack _ -> false;
       case Request.Write _, Request.Remove _, Request.Remember _ -> false;
-      case Request.StartWatch _, Request.StopWatch _ -> false;
+      case Request.StartWatch _, Request.StopWatch _, Request.Import _ -> false;
     };
   }
 
@@ -55,6 +55,7 @@ record Changes(
       case Request.Take take -> take(take, turn);
       case Request.Withdraw _ -> new Reply.Untaken();
       case Request.GiveBack back -> {
+        refuseIfHeld();
         List<Parcel> parcels = ownParcels(turn.engine(), back.tuples());
         needKeys(parcels, turn);
         yield edit(new Edit.GiveBack(parcels), turn.engine());
@@ -62,6 +63,12 @@ record Changes(
       case Request.Complete complete -> complete(complete, turn);
       case Request.Renew renew -> renew(renew, turn.engine());
       case Request.Unpark unpark -> unpark(unpark, turn);
+      case Request.Import part -> {
+        admit(
+            weight(part.contents().stream().map(it -> new Tuple(it.type(), it.bytes())).toList()));
+        Imports.addAll(part.contents(), context, ledger.phase(), surroundings);
+        yield saved();
+      }
       case Request.Remember remember -> new Reply.Remembered(remember.value());
       case Request.StartWatch start -> {
         watches.start(start.watch(), start.filter(), turn.engine().schema());
@@ -79,6 +86,7 @@ record Changes(
   }
 
   private Reply write(Request.Write write, Turn turn) {
+    refuseIfHeld();
     Engine engine = turn.engine();
     admit(weight(write.tuples()));
     if (engine.schema().inRuns()
@@ -149,6 +157,9 @@ record Changes(
     if (take.leaseMillis() > 0 && (!type.isBag() || type.merge() != null)) {
       throw Refusal.invalid(
           "only a bag without a merge can be leased, and %s is none".formatted(type.name()));
+    }
+    if (take.leaseMillis() > 0) {
+      refuseIfHeld();
     }
     List<Row> found = turn.matches(search, context.store, take.most());
     List<Row> rows = found.stream().filter(search.fitsIn(take.taker().fields())).toList();
@@ -256,6 +267,7 @@ record Changes(
   }
 
   private Reply unpark(Request.Unpark unpark, Turn turn) {
+    refuseIfHeld();
     Engine engine = turn.engine();
     TupleType type = Search.type(engine.schema(), unpark.type());
     var rows = new ArrayList<Row>();
@@ -332,6 +344,12 @@ record Changes(
           throw new Refusal(
               Reply.Why.FULL, "partition %d has no room: %s".formatted(context.partition, reason));
         });
+  }
+
+  private void refuseIfHeld() {
+    if (context.held) {
+      throw new Refusal(Reply.Why.BUSY, "a deploy is checking the stored tuples; try again");
+    }
   }
 
   private Reply saved() {

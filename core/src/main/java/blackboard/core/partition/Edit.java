@@ -7,10 +7,6 @@ import blackboard.core.engine.Spot;
 import blackboard.core.engine.Trees;
 import blackboard.core.engine.Tuples;
 import blackboard.wire.codec.Codec;
-import blackboard.wire.space.Key;
-import blackboard.wire.space.Position;
-import blackboard.wire.space.Request;
-import blackboard.wire.space.RequestId;
 import blackboard.wire.space.TraceEvent;
 import blackboard.wire.space.Tuple;
 import java.util.List;
@@ -19,13 +15,7 @@ import java.util.List;
 sealed interface Edit {
   Codec<Edit> CODEC = Codec.of(Edit.class);
 
-  /** Stands for the id of the request that an inbox row came from, which is not kept. */
-  RequestId NO_ID = new RequestId(new Key(0, 0), 0, 0, 0);
-
   void make(Context context, Engine engine);
-
-  /** The request that would make this change, for a backup. */
-  Request asRequest();
 
   record Add(List<Parcel> parcels) implements Edit {
     @Override
@@ -38,11 +28,6 @@ sealed interface Edit {
         engine.add(parcel);
       }
     }
-
-    @Override
-    public Request asRequest() {
-      return new Request.Write(NO_ID, parcels.stream().map(Parcel::tuple).toList());
-    }
   }
 
   record Remove(Spot spot, long row) implements Edit {
@@ -53,12 +38,6 @@ sealed interface Edit {
         context.trace(time -> new TraceEvent.Removed(time, new Tuple(spot.type(), bytes)));
         engine.remove(spot, row);
       }
-    }
-
-    @Override
-    public Request asRequest() {
-      var position = new Position(new Key(spot.high(), spot.low()), row);
-      return new Request.Remove(NO_ID, spot.type(), position);
     }
   }
 
@@ -71,12 +50,6 @@ sealed interface Edit {
         context.trace(time -> new TraceEvent.Wrote(time, output.parcel.tuple()));
         engine.emit(output.parcel, output.partition);
       }
-    }
-
-    /** A backup holds no leases, and has the tuples in their bags. */
-    @Override
-    public Request asRequest() {
-      return new Request.Write(NO_ID, List.of());
     }
   }
 
@@ -93,11 +66,6 @@ sealed interface Edit {
           new Add(List.of(it)).make(context, engine);
         }
       }
-    }
-
-    @Override
-    public Request asRequest() {
-      return new Add(parcels).asRequest();
     }
   }
 }

@@ -125,7 +125,8 @@ final class Leader {
       case Request.ListParked(int most) ->
           outgoing.answerIfLeading(caller, inspection().parked(most));
       case Request.GetStats() -> outgoing.answer(caller, inspection().stats(term, busyNanos));
-      case Request.Read _ -> throw Refusal.invalid("a snapshot is read at a replica");
+      case Request.Read _, Request.ExportHeld _ ->
+          throw Refusal.invalid("a snapshot is read at a replica");
     }
   }
 
@@ -210,6 +211,7 @@ final class Leader {
           new Engine(context, senders, room, loaded.schema(), loaded.spec().pausedRules(), calls);
       engine = next;
       engineRevision = loaded.spec().revision();
+      context.held = loaded.spec().isHeld();
       calls.use(next);
     }
   }
@@ -276,9 +278,7 @@ final class Leader {
     String waitsFor = asked ? waitsFor() : "";
     boolean quiet = asked && waitsFor.isEmpty();
     int nextStage = current == null ? Report.NO_STAGE : current.nextStage();
-    // Only a restore creates a space with paused rules, and it needs runs to bring its tuples in.
-    boolean rulePaused =
-        current != null && engineRevision > 1 && current.holdsTriggerOfPausedRule();
+    boolean rulePaused = current != null && current.holdsTriggerOfPausedRule();
     boolean wantsRun =
         inRuns
             && (!context.store.isEmpty(Trees.INBOX)

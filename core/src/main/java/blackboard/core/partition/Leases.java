@@ -3,7 +3,10 @@ package blackboard.core.partition;
 import blackboard.core.engine.Context;
 import blackboard.core.engine.Spot;
 import blackboard.core.engine.Trees;
+import blackboard.core.store.Row;
+import blackboard.core.store.Store;
 import blackboard.wire.codec.Codec;
+import blackboard.wire.space.Content;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Lease;
 import blackboard.wire.space.Position;
@@ -60,6 +63,19 @@ final class Leases {
             return true;
           });
     }
+  }
+
+  static Content.Leasing stateOf(Store store, int type, Row tuple) {
+    byte[] term =
+        tuple.row() < 0
+            ? null
+            : store.get(Trees.leased(type), tuple.high(), tuple.low(), tuple.row());
+    if (term == null) {
+      return Content.Leasing.NONE;
+    }
+    return TERMS.decode(term).endMillis == COMPLETED
+        ? Content.Leasing.COMPLETED
+        : Content.Leasing.LEASED;
   }
 
   Lease grant(Spot spot, long row, long millis, long salt) {

@@ -144,7 +144,14 @@ public final class Partition implements Machine {
   @Override
   public void call(Caller caller, byte[] body) {
     try {
-      Objects.requireNonNull(term).leader.call(caller, request(body), body.length);
+      Request request = request(body);
+      if (request instanceof Request.ExportHeld export) {
+        var program = surroundings.program().orElseThrow(Leader::noProgram);
+        Reply page = Exports.page(committed.store(), snapshots, program, export);
+        caller.answer(Outgoing.REPLIES.encode(page));
+      } else {
+        Objects.requireNonNull(term).leader.call(caller, request, body.length);
+      }
     } catch (Refusal refusal) {
       caller.answer(Outgoing.REPLIES.encode(refusal.reply));
     }

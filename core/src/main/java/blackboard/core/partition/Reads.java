@@ -50,16 +50,7 @@ final class Reads {
       case Request.Count count -> count(state, count);
       case Request.Changes changes -> changes(state, changes);
       case Request.Fetch fetch -> fetch(state, fetch);
-      case Request.ScanInbox inbox -> {
-        var changes = new ArrayList<Request>();
-        OptionalLong next =
-            page(
-                state,
-                Trees.INBOX,
-                inbox.from(),
-                b -> changes.add(Edit.CODEC.decode(b).asRequest()));
-        yield new Reply.Waiting(changes, next);
-      }
+      case Request.Export export -> Exports.page(state, export);
       case Request.ScanTrace trace -> {
         var events = new ArrayList<TraceEvent>();
         OptionalLong next =

@@ -95,7 +95,8 @@ final class Tracker {
 
   private long coordinate(Phase phase, Report report, Loaded loaded) {
     Coordinator deciding = coordinator(loaded);
-    int revision = loaded.spec().revision();
+    // A space that is being restored does not begin.
+    int revision = loaded.spec().isRestoring() ? 0 : loaded.spec().revision();
     parkedNow = report.current() ? report.parked() : parkedNow;
     waiters.answer(
         deciding.observe(phase, report, revision),
@@ -106,7 +107,10 @@ final class Tracker {
         deciding.decide(phase, report, revision, waiters.isEndAwaited(), context.clockMillis);
     reporter.probed(decision.probe());
     ledger.keep(deciding.endings());
-    hear(decision.phase());
+    Phase next = decision.phase();
+    // One that a deploy holds enters that revision still paused.
+    boolean held = loaded.spec().isHeld() && next.revision() == revision;
+    hear(held ? next.withProgram(revision, true) : next);
     return Math.min(decision.dueMillis(), waiters.nextDeadlineMillis());
   }
 

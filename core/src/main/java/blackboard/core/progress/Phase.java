@@ -56,7 +56,7 @@ public record Phase(long version, int stage, long closed, int revision, boolean 
     return new Phase(version, stage, newClosed, revision, paused);
   }
 
-  Phase withProgram(int newRevision, boolean newPaused) {
+  public Phase withProgram(int newRevision, boolean newPaused) {
     return new Phase(version, stage, closed, newRevision, newPaused);
   }
 

@@ -45,6 +45,14 @@ record Keying<K>(Class<K> type, long end) implements Keys<K> {
     return (int) (mayOverflow ? high / Math.ceilDiv(end, partitions) : high * partitions / end);
   }
 
+  /** Enough of the keying with this description to find a key's partition. */
+  static Keying<Long> placing(String described) {
+    boolean ranged = described.startsWith("ranged(");
+    return new Keying<>(
+        Long.class,
+        ranged ? Long.parseLong(described, "ranged(".length(), described.length() - 1, 10) : 0);
+  }
+
   String describe() {
     return end == 0 ? "hashed(" + Shapes.describe(type) + ")" : "ranged(" + end + ")";
   }

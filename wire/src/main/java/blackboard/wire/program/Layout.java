@@ -1,6 +1,7 @@
 package blackboard.wire.program;
 
 import blackboard.wire.codec.Codec;
+import blackboard.wire.space.Key;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -35,6 +36,11 @@ public record Layout(boolean inRuns, List<Type> types) {
       boolean fixedWidth,
       int required,
       List<Field> fields) {
+
+    /** As {@link TupleType#partitionOf}, which needs a program that declares the type. */
+    public int partitionOf(Key key, int partitions) {
+      return Keying.placing(keys).partitionOf(key.high(), partitions);
+    }
 
     /** This type joined with what a new program declares, if no stored tuple would be misread. */
     Type evolve(Type next) {

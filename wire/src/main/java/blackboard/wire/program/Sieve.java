@@ -8,12 +8,14 @@ import blackboard.wire.space.Filter;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
+import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.IncrementInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.RecordComponent;
@@ -67,6 +69,22 @@ final class Sieve {
       }
     }
     return all == null ? _ -> true : all;
+  }
+
+  /** Whether a field's accessor gives just what was decoded. */
+  static boolean showsAsStored(Class<?> record, String field) {
+    return STORED_AS_GIVEN.get(record).contains(field)
+        && classFile(record).stream()
+            .flatMap(bytes -> ClassFile.of().parse(bytes).methods().stream())
+            .filter(method -> method.methodName().equalsString(field))
+            .flatMap(method -> method.code().stream())
+            .flatMap(CodeModel::elementStream)
+            .allMatch(element ->
+                switch (element) {
+                  case FieldInstruction get -> get.name().equalsString(field);
+                  case LoadInstruction _, ReturnInstruction _ -> true;
+                  default -> !(element instanceof Instruction);
+                });
   }
 
   private static boolean mayHold(byte[] tuple, int[] before, byte[] wanted) {

@@ -11,6 +11,7 @@ import blackboard.wire.codec.Codec;
 import blackboard.wire.program.InputDef.Kind;
 import blackboard.wire.space.Filter;
 import blackboard.wire.space.Key;
+import blackboard.wire.space.Position;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -18,6 +19,7 @@ import java.lang.reflect.RecordComponent;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.BiPredicate;
 import java.util.function.BinaryOperator;
@@ -31,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * no longer changes once the program is defined.
  */
 public final class TupleType implements Bag<Object, Object>, Table<Object, Object> {
+  private static final int MAX_DESCRIBED = 200;
+
   private final Declarations owner;
   private final int id;
   private final String name;
@@ -146,6 +150,52 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
   /** The tuple's row, or 0 without a row function. */
   public long rowOf(Object tuple) {
     return row == null ? 0 : row.applyAsLong(tuple);
+  }
+
+  /** The key and row of an encoded tuple; empty if the program's code fails on it. */
+  public Optional<Position> placeOf(byte[] bytes) {
+    return tryOn(bytes, tuple -> new Position(keyOf(tuple), rowOf(tuple)));
+  }
+
+  /** An encoded tuple in words, for a message. */
+  public String describe(byte[] bytes) {
+    return tryOn(bytes, Object::toString)
+        .map(text -> text.length() > MAX_DESCRIBED ? text.substring(0, MAX_DESCRIBED) + "…" : text)
+        .orElse(name);
+  }
+
+  private <T> Optional<T> tryOn(byte[] bytes, Function<Object, T> programCode) {
+    Budget budget = Budget.current();
+    budget.begin();
+    try {
+      return Optional.of(programCode.apply(codec.decode(bytes)));
+    } catch (RuntimeException | Error _) {
+      return Optional.empty();
+    } finally {
+      budget.end();
+    }
+  }
+
+  /**
+   * Whether this type is sure to place every tuple as another revision's does, with no need to try:
+   * both take the key, unchanged, from the same simple field, and neither has rows.
+   */
+  public boolean surelyPlacesLike(@Nullable TupleType other) {
+    return other != null
+        && keyField.equals(other.keyField)
+        && isPlacedByPlainField()
+        && other.isPlacedByPlainField();
+  }
+
+  private boolean isPlacedByPlainField() {
+    if (hasRows() || keyField.isEmpty()) {
+      return false;
+    }
+    RecordComponent field = fields.get(keyField.getAsInt());
+    Class<?> type = field.getType();
+    // A nested record has a constructor of its own, which may have changed.
+    return (type.isPrimitive() || type.isEnum() || type == String.class)
+        && Sieve.showsAsStored(recordClass, field.getName());
   }
 
   /** The index of the field that is the key, if the key is a plain accessor. */

@@ -77,8 +77,7 @@ public sealed interface Reply {
   /** A tuple's bytes or, if {@code patch}, a {@code Patch} to its bytes at the older version. */
   record Row(long row, boolean patch, byte[] bytes) {}
 
-  /** Waiting changes, each a {@link Request.Write} or a {@link Request.Remove}. */
-  record Waiting(List<Request> changes, OptionalLong next) implements Reply {}
+  record Exported(List<Content> contents, Optional<Content.Cursor> next) implements Reply {}
 
   record Traced(List<TraceEvent> events, OptionalLong next) implements Reply {}
 

@@ -70,6 +70,9 @@ public sealed interface Request {
    */
   record Advance(Key session, long after, byte[] value) implements Request {}
 
+  /** Adds part of a backup to a space that is being restored. Gets {@link Reply.Saved}. */
+  record Import(RequestId id, List<Content> contents) implements Change {}
+
   /** Gets {@link Reply.Remembered}, with the first value that was sent under this id. */
   record Remember(RequestId id, byte[] value) implements Change {}
 
@@ -109,6 +112,13 @@ public sealed interface Request {
 
   /** To the leader. Gets {@link Reply.ParkedTasks}. */
   record ListParked(int most) implements Request {}
+
+  /**
+   * To the leader, once a deploy holds the space at this revision: as {@link Export}, of the live
+   * state. What version {@code since} had too may be left out.
+   */
+  record ExportHeld(int revision, long since, List<Integer> types, Optional<Content.Cursor> after)
+      implements Request {}
 
   /** To the leader. Gets {@link Reply.Stats}. */
   record GetStats() implements Request {}
@@ -172,8 +182,9 @@ public sealed interface Request {
    */
   record Fetch(long version, long since, int type, List<Key> keys) implements Read {}
 
-  /** The writes that wait for a later run, oldest first. Gets {@link Reply.Waiting}. */
-  record ScanInbox(long version, long from) implements Read {}
+  /** The waiting writes and the tuples of some types, in order. Gets {@link Reply.Exported}. */
+  record Export(long version, List<Integer> types, Optional<Content.Cursor> after)
+      implements Read {}
 
   /** The trace, if the space keeps one, from this time on. Gets {@link Reply.Traced}. */
   record ScanTrace(long version, long from) implements Read {}

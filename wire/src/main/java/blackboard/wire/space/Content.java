@@ -1,0 +1,56 @@
+package blackboard.wire.space;
+
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/**
+ * One thing that a partition holds, with its place, so that it can be copied with no program at
+ * hand. Backups store these.
+ */
+public sealed interface Content {
+  int type();
+
+  Position position();
+
+  byte[] bytes();
+
+  /**
+   * A tuple in its bag or table.
+   *
+   * @param ageMillis how long it has been there, if a rule waits for its age
+   */
+  record Stored(
+      int type,
+      Position position,
+      byte[] bytes,
+      Optional<Parked> parked,
+      OptionalLong ageMillis,
+      Leasing leasing)
+      implements Content {}
+
+  /** A written tuple that waits for a run. */
+  record WaitingTuple(int type, Position position, byte[] bytes) implements Content {}
+
+  /** The removal of a row, which waits for a run. */
+  record WaitingRemoval(int type, Position position) implements Content {
+    @Override
+    public byte[] bytes() {
+      return new byte[0];
+    }
+  }
+
+  /** A taken tuple that reached nobody. It waits for a run too, but replaces no row. */
+  record WaitingReturn(int type, Position position, byte[] bytes) implements Content {}
+
+  enum Leasing {
+    NONE,
+    LEASED,
+    /** The next run consumes it, and its outputs are among the waiting tuples. */
+    COMPLETED
+  }
+
+  record Parked(String rule, String error) {}
+
+  /** The last row of a page. Only the partition that made it can read it. */
+  record Cursor(int tree, Position position) {}
+}
