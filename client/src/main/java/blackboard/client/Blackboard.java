@@ -15,6 +15,7 @@ import blackboard.wire.program.ProgramException;
 import blackboard.wire.program.ProgramJar;
 import blackboard.wire.program.Programs;
 import blackboard.wire.program.RuleDef;
+import blackboard.wire.program.Schema;
 import blackboard.wire.space.SpaceSpec;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -144,7 +145,7 @@ public final class Blackboard implements AutoCloseable {
   }
 
   public List<SpaceSpec> spaces() {
-    return currentMap().spaces().stream().map(ClusterMap.Space::spec).toList();
+    return currentMap().specs();
   }
 
   public Optional<SpaceSpec> find(String name) {
@@ -172,7 +173,7 @@ public final class Blackboard implements AutoCloseable {
       throw new Refused(Reason.INVALID, "a space needs at least one partition");
     Optional<SpaceSpec> existing = find(name);
     if (existing.isEmpty()) {
-      byte[] layout = check(jar, null);
+      byte[] layout = check(jar, null).layout().encode();
       int partitions = options.partitions().orElse(0);
       return revise(token ->
           new ControlRequest.CreateSpace(
@@ -192,20 +193,19 @@ public final class Blackboard implements AutoCloseable {
   }
 
   private SpaceSpec upgrade(SpaceSpec old, byte[] jar) {
-    byte[] layout = check(jar, Layout.decode(old.layout()));
-    return revise(
-        token -> new ControlRequest.UpgradeSpace(token, old.id(), old.revision(), jar, layout));
+    Schema next = check(jar, Layout.decode(old.layout()));
+    return Futures.await(Upgrade.to(client, old, jar, next).thenCompose(client::awaitRevision));
   }
 
-  private static byte[] check(byte[] jar, @Nullable Layout previous) {
+  private static Schema check(byte[] jar, @Nullable Layout previous) {
     try {
-      return Programs.load(jar, previous).layout().encode();
+      return Programs.load(jar, previous);
     } catch (ProgramException e) {
       throw new Refused(Reason.INVALID, String.valueOf(e.getMessage()));
     }
   }
 
-  SpaceSpec revise(LongFunction<ControlRequest.Change> change) {
+  private SpaceSpec revise(LongFunction<ControlRequest.Change> change) {
     var deployed = (ControlReply.Deployed) Futures.await(client.change(change));
     return Futures.await(client.awaitRevision(deployed.spec()));
   }
