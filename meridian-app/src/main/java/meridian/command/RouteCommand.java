@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
 import java.net.URLEncoder;
+import java.util.List;
 import java.util.concurrent.Callable;
 import meridian.graph.BadInputException;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,12 @@ public final class RouteCommand implements Callable<Integer> {
   @Option(names = "--to", paramLabel = "PLACE", required = true, description = "Like --from.")
   private String to = "";
 
+  @Option(
+      names = "--radius",
+      paramLabel = "METRES",
+      description = "How far a position may be from a road. Default: 1000.")
+  private @Nullable Integer radius;
+
   @Option(names = "--path", description = "Print the vertices too.")
   private boolean path;
 
@@ -45,12 +52,13 @@ public final class RouteCommand implements Callable<Integer> {
       throw new BadInputException("give either --from or --origin");
     }
     String target =
-        "/v1/route?%s=%s&to=%s&path=%b"
+        "/v1/route?%s=%s&to=%s&path=%b%s"
             .formatted(
                 from == null ? "origin" : "from",
                 URLEncoder.encode(String.valueOf(from == null ? origin : from), UTF_8),
                 URLEncoder.encode(to, UTF_8),
-                path);
+                path,
+                radius == null ? "" : "&radius=" + radius);
     return service.use(client -> {
       print(client.get(target));
       return 0;
@@ -58,6 +66,12 @@ public final class RouteCommand implements Callable<Integer> {
   }
 
   private void print(JsonNode reply) {
+    for (String end : List.of("from", "to")) {
+      JsonNode snap = reply.path(end + "_snap");
+      if (!json && !snap.isMissingNode()) {
+        System.err.printf("--%s is %.0f m from its road%n", end, snap.path("distance").asDouble());
+      }
+    }
     if (json) {
       System.out.println(reply);
     } else if (!reply.path("reachable").asBoolean()) {
@@ -66,6 +80,9 @@ public final class RouteCommand implements Callable<Integer> {
       long time = reply.path("time").asLong();
       System.out.printf(
           "%d (%d min %d s) at run %s%n", time, time / 60_000, time / 1000 % 60, reply.path("run"));
+      if (reply.has("length")) {
+        System.err.printf("%.0f m long%n", reply.path("length").asDouble());
+      }
       if (path) {
         System.out.println(
             reply.path("path").valueStream().map(JsonNode::toString).collect(joining(" ")));

@@ -180,22 +180,44 @@ public final class RoadIndex {
         .between(nodes.start(from), nodes.end(to), path);
   }
 
+  public Route route(Snap from, Snap to, boolean path) {
+    refuseIfDamaged();
+    return new Trips(tables, nodes)
+        .between(
+            from,
+            to,
+            (one, other) -> new Search(tables, Times.NEVER, mostWork).between(one, other, path));
+  }
+
   public Route route(String origin, long to, boolean path) {
     refuseIfDamaged();
+    return route(standing(origin), nodes.end(to), path);
+  }
+
+  public Route route(String origin, Snap to, boolean path) {
+    refuseIfDamaged();
     Standing standing = standing(origin);
-    Search search = new Search(tables, bound(standing), mostWork);
-    return standing.isSet()
-        ? search.fromSet(standing.source(), catalog.root(), nodes.end(to), path)
-        : search.between(standing.members()[0], nodes.end(to), path);
+    Route route = new Trips(tables, nodes).to(to, vertex -> route(standing, vertex, path));
+    return route.time() < bound(standing) ? route : Route.NONE;
+  }
+
+  private Route route(Standing origin, long vertex, boolean path) {
+    Search search = new Search(tables, bound(origin), mostWork);
+    return origin.isSet()
+        ? search.fromSet(origin.source(), catalog.root(), vertex, path)
+        : search.between(origin.members()[0], vertex, path);
   }
 
   /** The time from each vertex to each, or {@link Route#UNREACHABLE}. */
   public long[][] table(long[] from, long[] to) {
+    return table(
+        Arrays.stream(from).mapToObj(Snap::node).toList(),
+        Arrays.stream(to).mapToObj(Snap::node).toList());
+  }
+
+  public long[][] table(List<Snap> from, List<Snap> to) {
     refuseIfDamaged();
-    return ManyToMany.times(
-        tables,
-        Arrays.stream(from).map(nodes::start).toArray(),
-        Arrays.stream(to).map(nodes::end).toArray());
+    return new Trips(tables, nodes).table(from, to);
   }
 
   /**
@@ -270,7 +292,7 @@ public final class RoadIndex {
     return origin.source() == source(origin.name(), map);
   }
 
-  /** The box around all vertices. This and the next four are empty without coordinates. */
+  /** The box around all vertices. This and the next six are empty without coordinates. */
   public Optional<Box> bounds() {
     return atlas().map(Atlas::bounds);
   }
@@ -282,6 +304,25 @@ public final class RoadIndex {
 
   public Optional<Spot> nearest(int longitude, int latitude) {
     return atlas().map(atlas -> atlas.nearest(longitude, latitude));
+  }
+
+  /**
+   * On a map, the nearest point of an open road. Other graphs' edges need not be straight roads, so
+   * there it is the nearest vertex, as it is on a map that has no road open.
+   */
+  public Optional<Snap> snap(int longitude, int latitude, Snap.End end) {
+    return atlas()
+        .filter(_ -> isMap())
+        .flatMap(atlas -> atlas.snap(longitude, latitude, end, false, Double.POSITIVE_INFINITY))
+        .or(() ->
+            nearest(longitude, latitude)
+                .map(at ->
+                    new Snap(at, at.metresTo(longitude, latitude), at.id(), at.id(), 0, true)));
+  }
+
+  /** The nearest point of a map's connected network, if there is one within a distance. */
+  public Optional<Snap> snapToNetwork(int longitude, int latitude, Snap.End end, double metres) {
+    return atlas().flatMap(atlas -> atlas.snap(longitude, latitude, end, true, metres));
   }
 
   /** The edge between two vertices, if it was loaded or is open now. */

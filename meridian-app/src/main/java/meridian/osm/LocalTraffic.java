@@ -1,6 +1,7 @@
 package meridian.osm;
 
 import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.LongHashSet;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -25,7 +26,12 @@ final class LocalTraffic {
   private final BitSet toNetwork;
 
   private final BitSet fromNetwork;
-  private final BitSet nodesFromNetwork = new BitSet();
+
+  /** The separate part of the map that each earlier state is in. A barrier may stand in two. */
+  private final int[] regions;
+
+  /** The nodes that a network leads to, each with that network's region. */
+  private final LongHashSet nodesFromNetwork = new LongHashSet();
 
   /** For each phase, the new state of each earlier one, or -1. */
   private final int[][] numbers;
@@ -38,10 +44,11 @@ final class LocalTraffic {
     this.states = new States(network.graph().vertexCount());
     Links all = before.links();
     Links open = all.keeping(move -> !isLocal(move));
-    BitSet core = core(all, open);
+    regions = all.weakParts();
+    BitSet core = core(regions, open);
     toNetwork = open.reversed().reach(core::get);
     fromNetwork = open.reach(core::get);
-    fromNetwork.stream().forEach(state -> nodesFromNetwork.set(before.nodes.get(state)));
+    fromNetwork.stream().forEach(state -> nodesFromNetwork.add(nodeInRegion(state)));
     numbers = new int[Phase.values().length][before.count()];
     Arrays.stream(numbers).forEach(row -> Arrays.fill(row, -1));
   }
@@ -54,8 +61,7 @@ final class LocalTraffic {
    * In each separate part of the map, the most states that open roads join both ways. A part of
    * nothing but one-way streets has no such states, and there the direction is ignored.
    */
-  private static BitSet core(Links all, Links open) {
-    int[] regions = all.weakParts();
+  private static BitSet core(int[] regions, Links open) {
     var core = new BitSet();
     var served = new BitSet();
     for (int[] parts : new int[][] {open.strongParts(), open.weakParts()}) {
@@ -75,6 +81,10 @@ final class LocalTraffic {
       core.stream().forEach(state -> served.set(regions[state]));
     }
     return core;
+  }
+
+  private long nodeInRegion(int earlier) {
+    return ((long) regions[earlier] << 32) | before.nodes.get(earlier);
   }
 
   private boolean isLocal(int move) {
@@ -101,7 +111,7 @@ final class LocalTraffic {
     boolean leaving = row(Phase.LEAVING)[earlier] == state;
     boolean arriving = row(Phase.ARRIVING)[earlier] == state;
     // The last segment back to the network is still there, for trips that end partway along it.
-    states.unfinished.set(state, arriving && nodesFromNetwork.get(before.nodes.get(earlier)));
+    states.unfinished.set(state, arriving && nodesFromNetwork.contains(nodeInRegion(earlier)));
     if (arriving && fromNetwork.get(earlier)) {
       return;
     }

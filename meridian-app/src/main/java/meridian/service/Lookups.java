@@ -1,16 +1,17 @@
 package meridian.service;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import blackboard.web.Call;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import meridian.index.RoadIndex;
 import meridian.index.Route;
+import meridian.index.Snap;
 import meridian.index.Spot;
 import org.jspecify.annotations.Nullable;
 
@@ -21,9 +22,11 @@ final class Lookups {
 
   /** A trip from an origin if it is named, and otherwise from a place. */
   private record Trip(
-      @Nullable String origin, Place from, Place to, boolean path, boolean geometry) {}
-
-  private record Table(long run, long[] from, long[] to, List<List<@Nullable Long>> times) {}
+      @Nullable String origin, Place from, Place to, int radius, boolean path, boolean geometry) {
+    boolean hasPosition() {
+      return from instanceof Place.Position || to instanceof Place.Position;
+    }
+  }
 
   private final Link link;
   final LongAdder count = new LongAdder();
@@ -43,53 +46,65 @@ final class Lookups {
             origin,
             origin == null ? Place.of(call, "from") : to,
             to,
+            Place.radius(call),
             call.flag("path"),
             call.flag("geometry"));
     count.increment();
     return link.lookUp(call, (index, run) -> answer(trip, index, run));
   }
 
-  /** The reply holds only numbers, and is sent so often that it is put together by hand. */
   private static Response answer(Trip trip, RoadIndex index, long run) {
-    long to = trip.to().vertex(index);
-    long from = trip.origin() == null ? trip.from().vertex(index) : -1;
-    boolean unpack = trip.path() || trip.geometry();
-    Route route =
-        trip.origin() == null
-            ? index.route(from, to, unpack)
-            : index.route(trip.origin(), to, unpack);
-    var json = new StringBuilder(64 + route.path().length * 10);
-    json.append("{\"run\":").append(run);
-    if (route.reachable()) {
-      json.append(",\"reachable\":true,\"time\":").append(route.time());
+    String origin = trip.origin();
+    boolean measured = trip.hasPosition() || trip.geometry() || (trip.path() && index.isMap());
+    if (!measured
+        && trip.from() instanceof Place.Vertex from
+        && trip.to() instanceof Place.Vertex to) {
+      Route route =
+          origin == null
+              ? index.route(from.id(), to.id(), trip.path())
+              : index.route(origin, to.id(), trip.path());
+      return new RouteReply(run, route, trip.path()).response();
+    }
+    Snap from = null;
+    Snap to;
+    Route route;
+    if (origin == null) {
+      Ends ends = Ends.of(index, List.of(trip.from()), List.of(trip.to()), trip.radius());
+      from = ends.from().getFirst();
+      to = ends.to().getFirst();
+      route = index.route(from, to, true);
     } else {
-      json.append(",\"reachable\":false,\"time\":null");
+      to = Ends.from(origin, index, trip.to(), trip.radius());
+      route = index.route(origin, to, true);
     }
-    if (trip.from() instanceof Place.Position || trip.to() instanceof Place.Position) {
-      json.append(from < 0 ? "" : ",\"from\":" + from).append(",\"to\":").append(to);
+    var reply = new RouteReply(run, route, trip.path());
+    if (trip.hasPosition()) {
+      reply.end("from", trip.from(), from);
+      reply.end("to", trip.to(), to);
     }
-    if (trip.path() && route.reachable()) {
-      json.append(",\"path\":[");
-      for (long vertex : route.path()) {
-        json.append(vertex).append(',');
-      }
-      json.setCharAt(json.length() - 1, ']');
+    if (route.reachable()) {
+      reply.line(line(index, route.path(), from, to), trip.geometry());
     }
-    if (trip.geometry() && route.reachable()) {
-      json.append(",\"geometry\":[");
-      for (long vertex : route.path()) {
-        Spot spot = index.spot(vertex).orElseThrow(Place::noCoordinates);
-        json.append('[').append(spot.longitude() / 1e6).append(',');
-        json.append(spot.latitude() / 1e6).append("],");
-      }
-      json.setCharAt(json.length() - 1, ']');
+    return reply.response();
+  }
+
+  /** A path's positions, with its ends moved to where they lie along their segments. */
+  private static List<Spot> line(RoadIndex index, long[] path, @Nullable Snap from, Snap to) {
+    Spot[] line = new Spot[path.length];
+    Arrays.setAll(line, i -> index.spot(path[i]).orElseThrow(Place::noCoordinates));
+    if (from != null && !from.isNode()) {
+      line[0] = from.at();
     }
-    return Response.encodedJson(json.append('}').toString().getBytes(ISO_8859_1));
+    if (!to.isNode()) {
+      line[line.length - 1] = to.at();
+    }
+    return List.of(line);
   }
 
   CompletableFuture<Response> table(Call call) {
     List<Place> from = places(call, "from");
     List<Place> to = places(call, "to");
+    int radius = Place.radius(call);
     if (Math.max(from.size(), to.size()) > MAX_TABLE_SIDE
         || from.size() * to.size() > MAX_TABLE_CELLS) {
       throw HttpError.tooLarge(
@@ -100,11 +115,24 @@ final class Lookups {
         link.view(call),
         view -> {
           RoadIndex index = RoadIndex.of(view);
-          long[] starts = from.stream().mapToLong(place -> place.vertex(index)).toArray();
-          long[] ends = to.stream().mapToLong(place -> place.vertex(index)).toArray();
-          var times = Arrays.stream(index.table(starts, ends)).map(Lookups::withNulls).toList();
-          return Response.json(new Table(view.version(), starts, ends, times));
+          Ends ends = Ends.of(index, from, to, radius);
+          Map<String, Object> reply = new LinkedHashMap<>();
+          reply.put("run", view.version());
+          reply.put("from", ends.from().stream().map(snap -> snap.at().id()).toList());
+          reply.put("to", ends.to().stream().map(snap -> snap.at().id()).toList());
+          putDistances(reply, "from_snap_distances", from, ends.from());
+          putDistances(reply, "to_snap_distances", to, ends.to());
+          long[][] times = index.table(ends.from(), ends.to());
+          reply.put("times", Arrays.stream(times).map(Lookups::withNulls).toList());
+          return Response.json(reply);
         });
+  }
+
+  private static void putDistances(
+      Map<String, Object> reply, String name, List<Place> places, List<Snap> snaps) {
+    if (places.stream().anyMatch(Place.Position.class::isInstance)) {
+      reply.put(name, snaps.stream().map(snap -> RouteReply.rounded(snap.metres())).toList());
+    }
   }
 
   private static List<@Nullable Long> withNulls(long[] times) {

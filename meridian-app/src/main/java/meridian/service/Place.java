@@ -5,37 +5,53 @@ import blackboard.web.HttpError;
 import meridian.graph.Numbers;
 import meridian.index.Box;
 import meridian.index.RoadIndex;
-import meridian.index.Spot;
+import meridian.index.Snap;
 
 /** One end of a trip as a request names it: a vertex id, or {@code longitude,latitude}. */
 sealed interface Place {
-  long vertex(RoadIndex index);
+  int USUAL_RADIUS_METRES = 1000;
+
+  /** Half the way round the Earth, which is as good as no limit. */
+  int LARGEST_RADIUS_METRES = 20_100_000;
+
+  /**
+   * Where it is on the graph.
+   *
+   * @param preferNetwork whether to pass over scraps of road, if the radius holds anything better
+   */
+  Snap snap(RoadIndex index, Snap.End end, int radius, boolean preferNetwork);
 
   record Vertex(long id) implements Place {
     @Override
-    public long vertex(RoadIndex index) {
-      return id;
+    public Snap snap(RoadIndex index, Snap.End end, int radius, boolean preferNetwork) {
+      return Snap.node(id);
     }
   }
 
-  /** In millionths of a degree. It stands for the nearest vertex. */
+  /** In millionths of a degree. */
   record Position(int longitude, int latitude) implements Place {
-    private static final int ONE_DEGREE = 1_000_000;
-
     @Override
-    public long vertex(RoadIndex index) {
-      Spot nearest = index.nearest(longitude, latitude).orElseThrow(Place::noCoordinates);
-      if (!isNear(nearest) && looksSwapped(index.bounds().orElseThrow())) {
-        throw HttpError.badRequest(
+    public Snap snap(RoadIndex index, Snap.End end, int radius, boolean preferNetwork) {
+      Snap nearest = index.snap(longitude, latitude, end).orElseThrow(Place::noCoordinates);
+      if (nearest.metres() > radius) {
+        throw tooFar(nearest, radius, index.bounds().orElseThrow());
+      }
+      return preferNetwork && !nearest.connected()
+          ? index.snapToNetwork(longitude, latitude, end, radius).orElse(nearest)
+          : nearest;
+    }
+
+    private HttpError tooFar(Snap nearest, int radius, Box map) {
+      if (looksSwapped(map)) {
+        return HttpError.badRequest(
             "%s,%s is far outside the map, and inside it the other way round; give the longitude first"
                 .formatted(longitude / 1e6, latitude / 1e6));
       }
-      return nearest.id();
-    }
-
-    private boolean isNear(Spot spot) {
-      return Math.abs(spot.longitude() - longitude) <= ONE_DEGREE
-          && Math.abs(spot.latitude() - latitude) <= ONE_DEGREE;
+      return new HttpError(
+          400,
+          "too_far",
+          "%s,%s is %.0f m from the nearest road, beyond the radius of %d m; move it, or give a larger radius"
+              .formatted(longitude / 1e6, latitude / 1e6, Math.ceil(nearest.metres()), radius));
     }
 
     private boolean looksSwapped(Box map) {
@@ -46,6 +62,10 @@ sealed interface Place {
 
   static Place of(Call call, String parameter) {
     return parse(required(call, parameter));
+  }
+
+  static int radius(Call call) {
+    return (int) call.number("radius", 0, LARGEST_RADIUS_METRES).orElse(USUAL_RADIUS_METRES);
   }
 
   static String required(Call call, String parameter) {

@@ -147,7 +147,10 @@ public final class Service implements AutoCloseable {
 
   private Routes routes(Lookups lookups, Traffic traffic) {
     return new Routes()
-        .get("/v1/route", AT_A_RUN.and("origin", "from", "to", "path", "geometry"), lookups::route)
+        .get(
+            "/v1/route",
+            AT_A_RUN.and("origin", "from", "to", "radius", "path", "geometry"),
+            lookups::route)
         .post("/v1/traffic", Takes.BODY.and("add"), traffic::postWeights)
         .get("/v1/status", _ -> link.latest().compute(this::status))
         .translating(Service::translate);
@@ -159,7 +162,7 @@ public final class Service implements AutoCloseable {
         routes(lookups, traffic)
             .post("/v1/speeds", Takes.BODY, traffic::postSpeeds)
             .get("/v1/traffic", AT_A_RUN.and("start"), traffic::changes)
-            .get("/v1/table", AT_A_RUN.and("from", "to"), lookups::table)
+            .get("/v1/table", AT_A_RUN.and("from", "to", "radius"), lookups::table)
             .get(
                 "/v1/reach",
                 AT_A_RUN.and("origin", "page_size", "start", "run", "place"),
@@ -179,6 +182,7 @@ public final class Service implements AutoCloseable {
     Map<String, Object> status = new LinkedHashMap<>();
     status.put("run", view.version());
     status.put("failed_tasks", view.parked());
+    status.put("map", index.isMap());
     status.put("vertices", index.vertexCount());
     status.put("edges", index.edgeCount());
     index

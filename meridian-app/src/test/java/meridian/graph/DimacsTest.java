@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DimacsTest {
   @TempDir Path folder;
@@ -40,6 +41,17 @@ class DimacsTest {
   void takesTheFilesOwnIds(String lines, String ids) throws IOException {
     assertThat(Dimacs.read(file("g.gr", lines)).ids())
         .containsExactly(Arrays.stream(ids.split(" ")).mapToLong(Long::parseLong).toArray());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r", "\r\n"})
+  void readsAndCountsLinesWithAnyEnding(String end) throws IOException {
+    Path edges =
+        Files.writeString(folder.resolve("g.gr"), "c x/p sp 2 1//a 1 2 5/".replace("/", end));
+    Path places = Files.writeString(folder.resolve("g.co"), "v 1 3 4/v 2 5 6".replace("/", end));
+    assertThat(Dimacs.read(edges, places).coordinates().latitudes()).containsExactly(4, 6);
+    Files.writeString(edges, "c x//a 1 2 5/b".replace("/", end));
+    assertThatThrownBy(() -> Dimacs.read(edges)).hasMessageContaining("line 4: expected");
   }
 
   @Test

@@ -118,7 +118,10 @@ class ServiceTest {
         "origin=both&to=5&path=true | reachable:true,time:2147483647,path:[4,5]",
         "origin=free&to=4 | reachable:true,time:2147483847",
         "from=0.0001,0&to=0.0011,0&geometry=true"
-            + " | reachable:true,time:100,from:1,to:2,geometry:[[0.0,0.0],[0.001,0.0]]"
+            + " | reachable:true,time:100,from:1,"
+            + "from_snap:{position:[0.0,0.0],distance:11.1,connected:true,to:2,"
+            + "to_snap:{position:[0.001,0.0],distance:11.1,connected:true,"
+            + "length:111.2,geometry:[[0.0,0.0],[0.001,0.0]]"
       })
   void answersRoutes(String query, String answer) {
     assertThat(route(query)).isEqualTo(answer);

@@ -1,0 +1,133 @@
+package meridian.osm;
+
+import static java.util.stream.Collectors.toMap;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.util.Arrays;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TagsTest {
+  private static Map<String, String> tags(String text) {
+    return Arrays.stream(text.split(",", -1))
+        .map(tag -> tag.split("=", 2))
+        .collect(toMap(tag -> tag[0], tag -> tag[1], (_, later) -> later));
+  }
+
+  private static CarProfile way(String tags) {
+    return CarProfile.of(tags("highway=primary," + tags)).orElseThrow();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '>',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          access=no,motorcar=yes > OPEN > OPEN
+          access=yes,vehicle=no > CLOSED > CLOSED
+          motor_vehicle=agricultural;forestry > CLOSED > CLOSED
+          motor_vehicle=delivery; destination > LOCAL > LOCAL
+          access=customers > LOCAL > LOCAL
+          access=permit > CLOSED > CLOSED
+          access=whatever > CLOSED > CLOSED
+          access=no,motorcar=whatever > CLOSED > CLOSED
+          motor_vehicle:forward=no > CLOSED > OPEN
+          vehicle:backward=destination > OPEN > LOCAL
+          access:forward=no,motorcar=yes > OPEN > OPEN
+          motor_vehicle:lanes:forward=no|no > CLOSED > OPEN
+          access:lanes=no|yes > OPEN > OPEN
+          access:lanes=no| > OPEN > OPEN
+          hov=designated > CLOSED > CLOSED
+          hov:lanes=designated|yes > OPEN > OPEN
+          hgv=no,motorcycle=no > OPEN > OPEN
+          access:conditional=no @ (22:00-06:00) > OPEN > OPEN
+          oneway=yes,oneway:motor_vehicle=no > OPEN > OPEN
+          oneway:motorcar=-1 > CLOSED > OPEN
+          oneway=alternating > OPEN > OPEN
+          oneway=reversible > CLOSED > CLOSED
+          junction=circular > OPEN > CLOSED
+          highway=motorway,oneway=no > OPEN > OPEN
+          highway=track > CLOSED > CLOSED
+          highway=track,motorcar=yes > OPEN > OPEN
+          highway=pedestrian,motor_vehicle=destination > LOCAL > LOCAL
+          highway=footway,access=yes > CLOSED > CLOSED
+          highway=steps,motorcar=yes > CLOSED > CLOSED
+          highway=construction,motorcar=yes > CLOSED > CLOSED
+          highway=service,service=emergency_access > CLOSED > CLOSED
+          smoothness=impassable > CLOSED > CLOSED
+          maxwidth=1.2 > CLOSED > CLOSED
+          width=150 cm > CLOSED > CLOSED
+          maxheight=6'2" > CLOSED > CLOSED
+          maxheight=7' > OPEN > OPEN
+          maxheight=default > OPEN > OPEN
+          maxweight:backward=1500 kg > OPEN > CLOSED
+          maxweight=3.5 > OPEN > OPEN
+          maxlength=4 m > CLOSED > CLOSED
+          route=ferry,foot=yes > CLOSED > CLOSED
+          route=ferry,foot=yes,motor_vehicle=yes > OPEN > OPEN
+          route=ferry,motorcar=no > CLOSED > CLOSED
+          """)
+  void aWayIsOpenAsItsTagsSay(String tags, Access forward, Access backward) {
+    assertThat(way(tags).forward().verdict().access()).isEqualTo(forward);
+    assertThat(way(tags).backward().verdict().access()).isEqualTo(backward);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '>',
+      textBlock =
+          """
+          maxspeed=30 > 30
+          maxspeed=22.5 > 22.5
+          maxspeed=20mph > 32.2
+          maxspeed=10 knots > 18.5
+          maxspeed=walk > 6
+          maxspeed=50;30 > 30
+          maxspeed=DE:zone30 > 30
+          maxspeed=DE:zone:20 > 20
+          maxspeed=RU:urban > 60
+          maxspeed=RO:urban > 50
+          maxspeed=DE:living_street > 6
+          maxspeed:type=GB:zone20 > 32.2
+          zone:maxspeed=FR:30 > 30
+          maxspeed=signals,source:maxspeed=FR:rural > 80
+          maxspeed=70,maxspeed:forward=40 > 40
+          maxspeed=70,maxspeed:backward=40,maxspeed:hgv=10 > 70
+          maxspeed=70,maxspeed:advisory=50 > 50
+          """)
+  void aSpeedLimitIsReadInEachSpelling(String tags, double limit) {
+    assertThat(way(tags).forward().kilometresPerHour()).isCloseTo(limit * 0.85, within(0.1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"45, 2700", "1:30, 5400", "00:10:30, 630", "PT1H5M, 3900", "soon, 0"})
+  void aFerrysDurationIsReadInEachSpelling(String duration, long seconds) {
+    assertThat(way("route=ferry,duration=" + duration).crossingSeconds()).isEqualTo(seconds);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '>',
+      textBlock =
+          """
+          barrier=bollard > CLOSED
+          barrier=bollard,motorcar=yes > OPEN
+          barrier=something_new > CLOSED
+          barrier=gate > OPEN
+          barrier=gate,access=private > CLOSED
+          barrier=gate,locked=yes > CLOSED
+          barrier=lift_gate,access=customers > LOCAL
+          barrier=toll_booth > OPEN
+          barrier=kerb > CLOSED
+          barrier=kerb,kerb=lowered > OPEN
+          barrier=height_restrictor,maxheight=1.8 > CLOSED
+          motor_vehicle=no > CLOSED
+          highway=traffic_signals > OPEN
+          """)
+  void aNodeIsPassedAsItsTagsSay(String tags, Access access) {
+    assertThat(Barriers.judge(tags(tags)).access()).isEqualTo(access);
+  }
+}

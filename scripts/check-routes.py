@@ -1,0 +1,270 @@
+#!/usr/bin/env python3
+"""Asks a Meridian service for random routes on a map, and judges them by the map's own tags.
+
+    scripts/check-routes.py MAP.osm.pbf --url http://127.0.0.1:7080
+
+It shares no code with the loader, and needs osmium. Half the routes are between nodes and half
+between positions on roads. It then counts the pairs of buildings that have no route. The exit
+status is 1 if a route breaks a tag, or if 0.5% of those pairs have none.
+"""
+
+import argparse
+import collections
+import json
+import math
+import random
+import re
+import subprocess
+import sys
+import urllib.error
+import urllib.request
+import xml.etree.ElementTree as ElementTree
+
+MODES = ["motorcar", "motor_vehicle", "vehicle", "access"]
+FREE = {"yes", "permissive", "designated", "official", "public"}
+LOCAL = {"destination", "customers", "customer", "discouraged"}
+ROADS = re.compile(
+    "(motorway|trunk|primary|secondary|tertiary)(_link)?"
+    "|unclassified|residential|living_street|service|road"
+)
+OPENINGS = re.compile(
+    "no|entrance|arch|sally_port|cattle_grid|toll_booth|border_control|height_restrictor"
+    "|sliding_beam|((lift|swing|sliding|bump)_)?gate"
+)
+CAR = {"maxwidth": 1.9, "maxheight": 2, "maxlength": 4.8, "maxweight": 2}
+
+
+def permission(tags, direction=""):
+    """free, local or none, or else None where no tag speaks of cars."""
+    for key in (key for mode in MODES for key in (f"{mode}:{direction}", mode)):
+        if key in tags:
+            values = {value.strip() for value in tags[key].split(";")}
+            return "free" if values & FREE else "local" if values & LOCAL else "none"
+    return None
+
+
+def too_small(tags):
+    limits = {key: re.fullmatch(r"(\d+\.?\d*) ?[mt]?", tags.get(key, "")) for key in CAR}
+    return any(limit and 0 < float(limit[1]) < CAR[key] for key, limit in limits.items())
+
+
+def use_of(tags, direction):
+    """How a car may use a way in one direction: free, local or none."""
+    said = permission(tags, direction)
+    one_way = tags.get("oneway")
+    if one_way is None and (
+        tags.get("highway") == "motorway" or tags.get("junction") in ("roundabout", "circular")
+    ):
+        one_way = "yes"
+    against = ("-1", "reverse") if direction == "forward" else ("yes", "true", "1")
+    is_road = ROADS.fullmatch(tags.get("highway", "")) or tags.get("route") == "ferry"
+    invited = tags.get("highway") == "track" or any(mode in tags for mode in MODES[:3])
+    if (
+        one_way in (*against, "reversible")
+        or too_small(tags)
+        or tags.get("area") == "yes"
+        or tags.get("smoothness") == "impassable"
+        or (tags.get("service") == "emergency_access" and not invited)
+    ):
+        return "none"
+    return (said or "free") if is_road else said if said and invited else "none"
+
+
+def blocks(tags):
+    said = permission(tags)
+    kind = tags.get("barrier", "no")
+    low_kerb = kind == "kerb" and (
+        tags.get("kerb") in ("lowered", "flush", "rolled", "no") or "highway" in tags
+    )
+    shut = said == "none" if said else not (OPENINGS.fullmatch(kind) or low_kerb)
+    return shut or too_small(tags) or tags.get("locked") == "yes"
+
+
+class Map:
+    def __init__(self, file):
+        self.at, self.blocked, self.buildings, self.rules = {}, set(), [], []
+        self.ways = collections.defaultdict(set)  # The ways that a car may drive each segment by.
+        self.free = set()
+        self.neighbours = collections.defaultdict(set)
+        with subprocess.Popen(["osmium", "cat", file, "-f", "osm"], stdout=subprocess.PIPE) as cat:
+            for _, element in ElementTree.iterparse(cat.stdout):
+                if element.tag in ("node", "way", "relation"):
+                    tags = {tag.get("k"): tag.get("v") for tag in element.iter("tag")}
+                    getattr(self, "read_" + element.tag)(int(element.get("id")), tags, element)
+                    element.clear()
+        self.network = self.open_network()
+
+    def read_node(self, node, tags, element):
+        self.at[node] = (float(element.get("lon")), float(element.get("lat")))
+        if blocks(tags):
+            self.blocked.add(node)
+
+    def read_way(self, way, tags, element):
+        nodes = [int(nd.get("ref")) for nd in element.iter("nd")]
+        known = [self.at[node] for node in nodes if node in self.at]
+        if "building" in tags and known:
+            self.buildings.append([sum(axis) / len(known) for axis in zip(*known)])
+        if "highway" not in tags and "route" not in tags:
+            return
+        for direction, line in (("forward", nodes), ("backward", nodes[::-1])):
+            use = use_of(tags, direction)
+            for one, other in zip(line, line[1:]):
+                if use != "none" and one in self.at and other in self.at:
+                    self.ways[one, other].add(way)
+                    self.neighbours[one].add(other)
+                    self.neighbours[other].add(one)
+                    if use == "free":
+                        self.free.add((one, other))
+
+    def read_relation(self, relation, tags, element):
+        kind = tags.get("restriction:motorcar", tags.get("restriction", ""))
+        exempt = set(tags.get("except", "").split(";")) & set(MODES)
+        if tags.get("type") == "restriction" and re.match("no_|only_", kind) and not exempt:
+            members = collections.defaultdict(set)
+            for member in element.iter("member"):
+                members[member.get("role"), member.get("type")].add(int(member.get("ref")))
+            self.rules.append((relation, kind, members))
+
+    def open_network(self):
+        """The largest set of nodes that open roads join both ways, from a few tries."""
+        onward, back = collections.defaultdict(list), collections.defaultdict(list)
+        for one, other in self.free:
+            if one not in self.blocked and other not in self.blocked:
+                onward[one].append(other)
+                back[other].append(one)
+        tries = random.Random(0).choices(sorted(onward), k=10)
+        return max((flood(node, onward) & flood(node, back) for node in tries), key=len)
+
+    def faults(self, path, partial):
+        """What a path breaks. With `partial`, its first and last nodes need not be reached."""
+        steps = list(zip(path, path[1:]))
+        for step in steps:
+            if step not in self.ways:
+                yield f"no road for cars leads from {step[0]} to {step[1]}"
+                return
+        for before, node, after in zip(path, path[1:], path[2:]):
+            if node in self.blocked and before != after:
+                yield f"passes the barrier at {node}"
+            goes_on = sum((node, other) in self.ways for other in self.neighbours[node]) == 2
+            middle = len(self.neighbours[node]) == 2 and goes_on and node not in self.blocked
+            if before == after and middle:
+                yield f"turns round in the middle of a road, at {node}"
+        inner = steps[1:-1] if partial else steps
+        on_network = [
+            i for i, step in enumerate(inner) if step in self.free and set(step) <= self.network
+        ]
+        for step in inner[on_network[0] : on_network[-1]] if on_network else []:
+            if step not in self.free:
+                yield f"cuts through the destination-only road at {step[0]}"
+        for relation, kind, members in self.rules:
+            if self.breaks(steps, kind, members):
+                yield f"breaks the {kind} of relation {relation}"
+
+    def breaks(self, steps, kind, members):
+        via_ways = members["via", "way"]
+        for i, step in enumerate(steps[:-1]):
+            if not self.ways[step] & members["from", "way"]:
+                continue
+            if not via_ways and step[1] not in members["via", "node"]:
+                continue
+            end, driven = i + 1, set()
+            while end < len(steps) and self.ways[steps[end]] & via_ways:
+                driven |= self.ways[steps[end]] & via_ways
+                end += 1
+            meets_via = any(
+                self.ways.get((step[1], n), set()) & via_ways for n in self.neighbours[step[1]]
+            )
+            if end == len(steps) or (via_ways and not meets_via):
+                continue
+            follows = driven == via_ways and bool(self.ways[steps[end]] & members["to", "way"])
+            if members["from", "way"] == members["to", "way"] and "u_turn" in kind:
+                follows = follows and steps[end][1] == step[0]
+            if follows == kind.startswith("no_"):
+                return True
+        return False
+
+
+def flood(start, links):
+    seen, waiting = {start}, [start]
+    while waiting:
+        for node in links[waiting.pop()]:
+            if node not in seen:
+                seen.add(node)
+                waiting.append(node)
+    return seen
+
+
+def ask(url, start, end):
+    places = [p if isinstance(p, int) else f"{p[0]:.6f},{p[1]:.6f}" for p in (start, end)]
+    try:
+        with urllib.request.urlopen(
+            f"{url}/v1/route?from={places[0]}&to={places[1]}&path=true"
+        ) as reply:
+            return json.load(reply)
+    except urllib.error.HTTPError as error:
+        if error.code not in (400, 404):
+            raise
+        return json.load(error)
+
+
+def check_routes(roads, url, count, dice):
+    segments = sorted(roads.ways)
+
+    def place(partial):
+        one, other = dice.choice(segments)
+        share = dice.random()
+        along = [a + share * (b - a) for a, b in zip(roads.at[one], roads.at[other])]
+        return along if partial else one
+
+    judged = broken = 0
+    for attempt in range(20 * count):
+        if judged == count:
+            break
+        partial = attempt % 2 == 1
+        start, end = place(partial), place(partial)
+        path = ask(url, start, end).get("path")
+        if path:
+            faults = list(roads.faults(path, partial))
+            judged += 1
+            broken += bool(faults)
+            if faults and broken <= 10:
+                print(f"from {start} to {end}: {faults[0]}", file=sys.stderr)
+    print(f"{broken} of {judged} routes break a tag")
+    return broken == 0 and judged == count
+
+
+def check_buildings(roads, url, count, dice):
+    outcomes, distances = collections.Counter(), []
+    for _ in range(count if len(roads.buildings) > 1 else 0):
+        reply = ask(url, *dice.sample(roads.buildings, 2))
+        outcomes[reply.get("error") or reply["reachable"]] += 1
+        distances += [reply[end]["distance"] for end in ("from_snap", "to_snap") if end in reply]
+    print(
+        f"{outcomes[False]} of {outcomes.total()} pairs of buildings have no route;"
+        f" {outcomes['too_far']} more have an end too far from any road"
+    )
+    if distances:
+        distances.sort()
+        median, high = (distances[math.ceil(len(distances) * p) - 1] for p in (0.5, 0.99))
+        print(f"a building is {median} m from its road at the median, and {high} m at p99")
+    return outcomes[False] <= 0.005 * outcomes.total()
+
+
+def main():
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("map")
+    parser.add_argument("--url", required=True)
+    parser.add_argument("--routes", type=int, default=2000)
+    parser.add_argument("--seed", type=int, default=1)
+    args = parser.parse_args()
+    roads, dice = Map(args.map), random.Random(args.seed)
+    checks = [
+        check(roads, args.url, args.routes, dice) for check in (check_routes, check_buildings)
+    ]
+    return 0 if all(checks) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
