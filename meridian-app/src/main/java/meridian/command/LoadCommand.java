@@ -2,6 +2,7 @@ package meridian.command;
 
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
+import blackboard.client.Match;
 import blackboard.wire.control.ControlRequest;
 import java.nio.file.Path;
 import java.util.List;
@@ -9,6 +10,8 @@ import meridian.graph.Graph;
 import meridian.graph.Origin;
 import meridian.graph.OriginsCsv;
 import meridian.index.Loader;
+import meridian.rules.Meridian;
+import meridian.rules.Standing;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -61,9 +64,10 @@ public final class LoadCommand implements Runnable {
         new Loader(connected, cluster.space, deployment, progress)
             .load(graph, origins, replace, leftovers);
       }
+      long held = connected.space(cluster.space, new Meridian()).count(Match.of(Standing.class));
       System.out.printf(
           "Loaded %,d vertices, %,d edges and %,d origins in %.1f s%n",
-          graph.vertexCount(), graph.edgeCount(), origins.size(), progress.seconds());
+          graph.vertexCount(), graph.edgeCount(), held, progress.seconds());
     }
   }
 }

@@ -76,6 +76,40 @@ class CsvTest {
     assertThat(rows).containsExactly(new TrafficCsv.Speed(1, 2, 12.5, false));
   }
 
+  private static List<String> speeds(String lines) {
+    var seen = new ArrayList<String>();
+    var in = new ByteArrayInputStream(lines.replace('/', '\n').getBytes(UTF_8));
+    TrafficCsv.readSpeeds(in, "s.csv", seen::add, (row, _) -> seen.add(row.toCsv().strip()));
+    return seen;
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"from,to,speed/1,2,50", "speed_kmh,from_node,to_node/50,1,2", "1,2,50.0,1.5"})
+  void readsSpeedsUnderTheUsualHeaders(String lines) {
+    assertThat(speeds(lines)).containsExactly("1,2,50.0");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "1,2,50d | the speed",
+        "1,2,0x1p4 | the speed",
+        "from,to,speed_mph/1,2,50 | the header must name",
+        "from,to,weight/1,2,50 | the header must name",
+        "from,via,to,speed/1,2,3,4 | marks turns",
+        "25001,25002,25003,7.5 | turn penalties"
+      })
+  void refusesWhatOnlyLooksLikeASpeed(String lines, String message) {
+    assertThatThrownBy(() -> speeds(lines)).hasMessageContainingAll("line 1", message);
+  }
+
+  @Test
+  void namesTheColumnsThatItIgnores() {
+    assertThat(speeds("from,to,kmh,Expires/1,2,0,2020-01-01").getFirst()).contains("\"expires\"");
+  }
+
   @Test
   void pointsOutNamesThatDifferOnlyInCase() {
     var origins = origins("depots,1,\nport,2,\nDepots,3,".getBytes(UTF_8));

@@ -10,9 +10,12 @@ import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
 import blackboard.client.Space;
 import blackboard.node.Embedded;
+import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +37,7 @@ import meridian.graph.TrafficRow;
 import meridian.index.Leftovers;
 import meridian.index.Loader;
 import meridian.index.RoadIndex;
+import meridian.osm.OpenStreetMap;
 import meridian.rules.Catalog;
 import meridian.rules.Clique;
 import meridian.rules.IdPage;
@@ -53,6 +57,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
@@ -423,6 +428,66 @@ class ReleaseTest {
     post("traffic", "1,1300,1 2,1301,1");
     assertThat(time(1, 1300)).isEqualTo(1);
     assertThat(call("POST", "/v1/traffic", far, null).body()).contains("room for 9,998");
+  }
+
+  /** Ways 1-2, 2-3, 2-4 and 5-2. A restriction splits node 2, and so its segments. */
+  private static Graph junction(Path folder, String restriction) throws IOException {
+    var xml = new StringBuilder("<osm version='0.6'>");
+    double[][] places = {{0, 0}, {0.001, 0}, {0.002, 0}, {0.001, 0.001}, {0.001, -0.001}};
+    for (int i = 0; i < places.length; i++) {
+      xml.append(
+          "<node id='%d' version='1' lon='%s' lat='%s'/>"
+              .formatted(i + 1, places[i][0], places[i][1]));
+    }
+    for (int end : new int[] {1, 3, 4, 5}) {
+      xml.append("<way id='%d' version='1'><nd ref='%d'/><nd ref='2'/>".formatted(end, end))
+          .append("<tag k='highway' v='residential'/></way>");
+    }
+    if (!restriction.isEmpty()) {
+      xml.append("<relation id='1' version='1'><member type='way' ref='1' role='from'/>")
+          .append("<member type='node' ref='2' role='via'/><member type='way' ref='4' role='to'/>")
+          .append(
+              "<tag k='type' v='restriction'/><tag k='restriction' v='"
+                  + restriction
+                  + "'/></relation>");
+    }
+    return OpenStreetMap.read(
+        Files.writeString(folder.resolve("map.osm"), xml + "</osm>"), _ -> {});
+  }
+
+  @Test
+  void aSegmentKeepsItsTrafficHoweverItsNodesAreSplit(@TempDir Path folder) throws IOException {
+    load(junction(folder, ""));
+    assertThat(post("traffic", "1,3,5").path("rejected").toString()).contains("add=true");
+    assertThat(post("traffic?add=true", "4,5,5").path("warnings").toString()).contains("adds it");
+    post("traffic", "1,2,100 5,2,200 2,3,7 2,1,9 2,1,closed");
+    for (String restriction : List.of("no_left_turn", "no_left_turn", "")) {
+      load(junction(folder, restriction));
+      assertThat(List.of(time(1, 3), time(5, 3), time(2, 3), time(5, 1)))
+          .containsExactly(107L, 207L, 7L, -1L);
+    }
+    post("traffic", "2,1,open");
+    assertThat(time(5, 1)).isEqualTo(209);
+    assertThat(leftOver).containsExactly("4,5,5");
+  }
+
+  @Test
+  void aFeedsRowsApplyWhileItsPipeIsOpen() throws IOException {
+    String launcher = Path.of(System.getProperty("blackboard.home"), "meridian").toString();
+    Process feed = new ProcessBuilder(launcher, "traffic", "-", "--url=" + service.url()).start();
+    try (var rows = feed.outputWriter()) {
+      for (int weight = 31; weight < 34; weight++) {
+        rows.write("1,2," + weight + (weight == 32 ? "\r\n" : "\n"));
+        rows.flush();
+        while (time(1, 2) != weight) {
+          assertThat(feed.isAlive()).isTrue();
+        }
+      }
+      rows.write("1,2,slow\n");
+    }
+    assertThat(feed.inputReader().readLine()).startsWith("Saved 3 rows");
+    assertThat(feed.errorReader().lines()).anyMatch(line -> line.contains("line 4"));
+    assertThat(feed.onExit().join().exitValue()).isNotZero();
   }
 
   @Test

@@ -3,6 +3,7 @@ package meridian.service;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.client.Backup;
+import blackboard.client.Deployment;
 import blackboard.client.Restore;
 import blackboard.node.Embedded;
 import java.io.IOException;
@@ -19,6 +20,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Random;
+import java.util.stream.Stream;
+import meridian.graph.Dimacs;
+import meridian.graph.Graph;
+import meridian.index.Loader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -53,6 +58,36 @@ class ReleasedSpaceTest {
         }
       }
     }
+  }
+
+  /** No service opens the space first, so the loader meets the old rules. */
+  @Test
+  void aReleaseOverItKeepsItsTrafficAndOrigins() throws Exception {
+    Path zip = Path.of(getClass().getResource("/" + FIXTURE).toURI());
+    try (FileSystem fixture = FileSystems.newFileSystem(zip);
+        Embedded node = Embedded.start()) {
+      Restore.from(fixture.getPath("backup"), node.client(), Optional.empty(), OptionalInt.empty());
+      Graph graph = Dimacs.read(writeGraph(), folder.resolve("g.co"));
+      new Loader(node.client(), SPACE, Deployment.DEFAULT, _ -> {}).load(graph, List.of(), true);
+      List<String> lines = Files.readAllLines(fixture.getPath("exchanges"));
+      try (Service service = serve(node)) {
+        // The edge that traffic had added is not in the file, so it is sent again.
+        String first = traffic().split(" ", -1)[2];
+        assertThat(answer(service, "POST /v1/traffic " + first)).contains("\"rejected\":[]");
+        for (int i = 0; i < lines.size(); i += 2) {
+          assertThat(sorted(answer(service, lines.get(i)), lines.get(i)))
+              .as(lines.get(i))
+              .isEqualTo(sorted(lines.get(i + 1), lines.get(i)));
+        }
+      }
+    }
+  }
+
+  /** Lists come in the order of the cells, which is the loader's to choose. */
+  private static List<String> sorted(String answer, String request) {
+    return request.startsWith("GET /v1/traffic") || request.startsWith("GET /v1/reach")
+        ? Stream.of(answer.split("\\W+", -1)).sorted().toList()
+        : List.of(answer);
   }
 
   private static Service serve(Embedded node) throws IOException, InterruptedException {
@@ -105,7 +140,7 @@ class ReleasedSpaceTest {
   }
 
   /** A grid with one-way streets and a hub. Weights are from a wide range, so no routes tie. */
-  private void load(Embedded node) throws IOException, InterruptedException {
+  private Path writeGraph() throws IOException {
     List<String> graph = new ArrayList<>();
     List<String> places = new ArrayList<>();
     for (int v = 1; v <= VERTICES; v++) {
@@ -123,6 +158,11 @@ class ReleasedSpaceTest {
     graph.addFirst("p sp %d %d".formatted(VERTICES, graph.size()));
     Files.write(folder.resolve("g.gr"), graph);
     Files.write(folder.resolve("g.co"), places);
+    return folder.resolve("g.gr");
+  }
+
+  private void load(Embedded node) throws IOException, InterruptedException {
+    writeGraph();
     Files.writeString(folder.resolve("o.csv"), "near,500,2500000\nset,3,\nset,2000,\nfree,77,\n");
     String launcher = Path.of(System.getProperty("blackboard.home"), "meridian").toString();
     var load =
