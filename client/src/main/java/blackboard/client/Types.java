@@ -87,9 +87,7 @@ final class Types {
     TupleType type = named(recordClass.getSimpleName());
     Layout.Type stored = deployed.types().get(type.id());
     List<Layout.Field> fields = Layout.fieldsOf(recordClass);
-    if (fields.size() < stored.required()
-        || fields.size() > stored.fields().size()
-        || !fields.equals(stored.fields().subList(0, fields.size()))) {
+    if (!stored.covers(fields)) {
       throw new Refused(
           Reason.INVALID,
           "%s has the fields %s, but in %s it has %s"

@@ -3,6 +3,8 @@ package blackboard.client;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.wire.Digests;
@@ -35,12 +37,19 @@ import org.jspecify.annotations.Nullable;
 public final class Upgrade {
   private static final long NO_VERSION = -1;
 
+  /** A partition regroups its bags in one log entry. */
+  private static final long MAX_REGROUPED_BYTES = 32 << 20;
+
+  private static final int TUPLE_OVERHEAD_BYTES = 24;
+
   private final Client client;
   private final SpaceSpec old;
   private final byte[] jar;
   private final Schema next;
   private final @Nullable Schema present;
+  private final List<Layout.Type> stored;
   private final List<Integer> doubted;
+  private final Map<Integer, Long> regroupedBytes = new ConcurrentHashMap<>();
 
   private Upgrade(Client client, SpaceSpec old, byte[] jar, Schema next, @Nullable Schema present) {
     this.client = client;
@@ -48,12 +57,12 @@ public final class Upgrade {
     this.jar = jar;
     this.next = next;
     this.present = present;
-    int storedTypes = Layout.decode(old.layout()).types().size();
+    stored = Layout.decode(old.layout()).types();
     boolean sameJar = HexFormat.of().formatHex(Digests.sha256().digest(jar)).equals(old.program());
     doubted =
         next.types().stream()
-            .filter(type -> !sameJar && type.id() < storedTypes)
-            .filter(type -> !type.surelyPlacesLike(presentType(type.id())))
+            .filter(type -> !sameJar && type.id() < stored.size())
+            .filter(type -> !type.surelyPlacesLike(presentType(type.id())) || lacksConstants(type) || regroups(type.id()))
             .map(TupleType::id)
             .toList();
   }
@@ -76,6 +85,15 @@ public final class Upgrade {
     return present == null ? null : present.type(id);
   }
 
+  private boolean lacksConstants(TupleType type) {
+    return !next.layout().types().get(type.id()).startsWith(Layout.fieldsOf(type.recordClass()));
+  }
+
+  /** Whether a bag gains or loses its merge. */
+  private boolean regroups(int type) {
+    return stored.get(type).kind() != next.layout().types().get(type).kind();
+  }
+
   private CompletableFuture<SpaceSpec> run() {
     if (doubted.isEmpty()) return commit(old);
     return client
@@ -94,7 +112,10 @@ public final class Upgrade {
   /** In runs a fresh one may never come, as when a faulty rule has been paused. */
   private CompletableFuture<Long> recentVersion(OpenSpace open) {
     long millis = client.settings.timeoutMillis();
-    if (present == null) return completedFuture(NO_VERSION);
+    // Only the held space can show that no tuple is leased.
+    if (present == null || doubted.stream().anyMatch(this::regroups)) {
+      return completedFuture(NO_VERSION);
+    }
     return (next.inRuns()
             ? open.partitions.ask(
                 0, new Request.LatestVersion(0, 0), Reply.Version.class, 0, millis)
@@ -152,6 +173,7 @@ public final class Upgrade {
     for (Content content : contents) {
       if (content instanceof Content.WaitingRemoval) continue;
       TupleType type = Objects.requireNonNull(next.type(content.type()));
+      if (regroups(type.id())) judgeRegrouping(content, type);
       Optional<Position> place = type.placeOf(content.bytes());
       if (place.isPresent() && liesAt(content, type, place.get())) continue;
       // What the present program gets just as wrong is not this change's doing.
@@ -164,19 +186,36 @@ public final class Upgrade {
     }
   }
 
-  /** A plain bag's rows are only numbers, and what a merge refused lies in a row of its own. */
+  private void judgeRegrouping(Content content, TupleType type) {
+    int partition = type.partitionOf(content.position().key(), old.partitions());
+    long bytes = (long) content.bytes().length + TUPLE_OVERHEAD_BYTES;
+    String why;
+    if (content instanceof Content.Stored tuple && tuple.leasing() != Content.Leasing.NONE) {
+      why = "one of its tuples is leased; stop its workers first";
+    } else if (regroupedBytes.merge(partition, bytes, Long::sum) > MAX_REGROUPED_BYTES) {
+      why = "a partition holds over %d MiB of it; let it drain first".formatted(MAX_REGROUPED_BYTES >> 20);
+    } else {
+      return;
+    }
+    throw new Refused(Reason.INVALID, type.name() + " cannot gain or lose a merge while " + why);
+  }
+
+  /** A plain bag's rows are only numbers, and a merged one parks tuples in rows of their own. */
   private boolean liesAt(Content content, TupleType type, Position place) {
-    boolean refusedByMerge =
-        content instanceof Content.Stored stored
-            && stored.parked().filter(it -> it.rule().equals("merge " + type.name())).isPresent();
+    boolean mayLieAside =
+        type.isBag()
+            && content instanceof Content.Stored tuple
+            && tuple.parked().isPresent()
+            && content.position().row() < Long.MIN_VALUE / 4;
+    boolean rowCounts = type.hasRows() && !mayLieAside && !regroups(type.id());
     return place.key().equals(content.position().key())
-        && (!type.hasRows() || refusedByMerge || place.row() == content.position().row());
+        && (!rowCounts || place.row() == content.position().row());
   }
 
   private static String objection(
       Content content, TupleType type, Optional<Position> place, @Nullable TupleType before) {
     String tuple = (before == null ? type : before).describe(content.bytes());
-    if (place.isEmpty()) return "the program cannot compute the place of the stored " + tuple;
+    if (place.isEmpty()) return "the program would fail on the stored " + tuple;
     boolean sameKey = place.get().key().equals(content.position().key());
     return "the stored %s would get another %s".formatted(tuple, sameKey ? "row" : "key");
   }

@@ -5,6 +5,9 @@ public final class Trees {
   /** One row: the partition's phase, clock and counters. */
   public static final int META = 0;
 
+  /** Also in {@link #META}, at (this, 0, type): whether a bag's tuples lie merged. */
+  public static final long META_BAGS = 1;
+
   /** (partition, 0, sequence): chunks that were sent and are not yet acknowledged. */
   public static final int OUTBOX = 1;
 

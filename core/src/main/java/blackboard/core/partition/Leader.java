@@ -207,6 +207,7 @@ final class Leader {
   private void follow(Loaded loaded) {
     int needed = Math.max(1, ledger.phase().revision());
     if (engineRevision < needed && loaded.spec().revision() >= needed) {
+      Regrouping.prepare(context, loaded.schema());
       var next =
           new Engine(context, senders, room, loaded.schema(), loaded.spec().pausedRules(), calls);
       engine = next;

@@ -1,7 +1,9 @@
 package blackboard.wire.program;
 
-import blackboard.wire.codec.Codec;
+import java.util.stream.IntStream;
+import java.util.ArrayList;
 import blackboard.wire.space.Key;
+import blackboard.wire.codec.Codec;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -42,28 +44,71 @@ public record Layout(boolean inRuns, List<Type> types) {
       return Keying.placing(keys).partitionOf(key.high(), partitions);
     }
 
+    /** Whether a record with these fields is this type at some time in its life. */
+    public boolean covers(List<Field> own) {
+      return own.size() >= required
+          && own.size() <= fields.size()
+          && IntStream.range(0, own.size())
+              .allMatch(i -> fields.get(i).join(own.get(i)).equals(Optional.of(fields.get(i))));
+    }
+
+    /** Whether a record with these fields knows all the constants of their enums. */
+    public boolean startsWith(List<Field> own) {
+      return own.equals(fields.subList(0, own.size()));
+    }
+
     /** This type joined with what a new program declares, if no stored tuple would be misread. */
     Type evolve(Type next) {
-      refuseIf(kind != next.kind, "it was " + kind.words + " and would become " + next.kind.words);
-      refuseIf(!keys.equals(next.keys), "its keys would change from " + keys + " to " + next.keys);
-      for (int i = 0; i < Math.min(fields.size(), next.fields.size()); i++) {
-        refuseIf(
-            !fields.get(i).equals(next.fields.get(i)),
-            "field %d is stored as `%s` and would become `%s`; fields can only be added at the end"
-                .formatted(i + 1, fields.get(i), next.fields.get(i)));
-      }
+      boolean gainsOrLosesMerge =
+          kind != next.kind
+              && kind.isBag()
+              && next.kind.isBag()
+              && (kind == Kind.BAG || next.kind == Kind.BAG);
+      refuseIf(
+          kind != next.kind && !gainsOrLosesMerge,
+          "it was " + kind.words + " and would become " + next.kind.words);
+      Optional<String> allKeys = Shapes.join(keys, next.keys);
+      refuseIf(allKeys.isEmpty(), "its keys would change from " + keys + " to " + next.keys);
+      List<Field> all = joinFields(next.fields);
       if (next.fields.size() < required) {
         refuseIf(true, "it would lose the field `" + fields.get(next.fields.size()) + "`");
       }
+      // With other constants the made-up tuples are others, and only the stored ones can tell.
+      int shared = Math.min(fields.size(), next.fields.size());
+      boolean sameProbes = startsWith(next.fields.subList(0, shared));
       boolean otherField =
           !keyField.isEmpty() && !next.keyField.isEmpty() && !keyField.equals(next.keyField);
       refuseIf(
-          otherField || Probes.differ(keyProbes, next.keyProbes),
+          otherField || (sameProbes && Probes.differ(keyProbes, next.keyProbes)),
           "its key would be computed differently");
-      refuseIf(Probes.differ(rowProbes, next.rowProbes), "its row would be computed differently");
-      var longer = next.fields.size() > fields.size() ? next.fields : fields;
+      refuseIf(
+          sameProbes && Probes.differ(rowProbes, next.rowProbes),
+          "its row would be computed differently");
+      boolean gainsConstants = !startsWith(all.subList(0, shared));
       return new Type(
-          id, name, kind, keys, keyField, keyProbes, rowProbes, fixedWidth, required, longer);
+          id,
+          name,
+          next.kind,
+          allKeys.orElseThrow(),
+          keyField,
+          gainsConstants ? List.of() : keyProbes,
+          gainsConstants || gainsOrLosesMerge ? List.of() : rowProbes,
+          fixedWidth,
+          required,
+          all);
+    }
+
+    private List<Field> joinFields(List<Field> next) {
+      var all = new ArrayList<>(next.size() > fields.size() ? next : fields);
+      for (int i = 0; i < Math.min(fields.size(), next.size()); i++) {
+        Optional<Field> joined = fields.get(i).join(next.get(i));
+        refuseIf(
+            joined.isEmpty(),
+            "field %d is stored as `%s` and would become `%s`; fields and constants can only be added at the end"
+                .formatted(i + 1, fields.get(i), next.get(i)));
+        all.set(i, joined.orElseThrow());
+      }
+      return List.copyOf(all);
     }
 
     private void refuseIf(boolean unsafe, String reason) {
@@ -77,6 +122,13 @@ public record Layout(boolean inRuns, List<Type> types) {
 
   /** A field's name, and the whole structure of its type. */
   public record Field(String name, String type) {
+    /** The same field with the constants of both, if they differ in nothing else. */
+    Optional<Field> join(Field other) {
+      return Shapes.join(type, other.type)
+          .filter(_ -> name.equals(other.name))
+          .map(both -> new Field(name, both));
+    }
+
     @Override
     public String toString() {
       return type + " " + name;

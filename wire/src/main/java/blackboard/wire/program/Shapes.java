@@ -1,5 +1,8 @@
 package blackboard.wire.program;
 
+import java.util.regex.Pattern;
+import java.util.Optional;
+import java.util.Arrays;
 import blackboard.api.Field;
 import blackboard.wire.codec.Codec;
 import java.lang.invoke.MethodType;
@@ -15,6 +18,8 @@ import java.util.StringJoiner;
 
 /** Facts about the Java types of tuples and keys. */
 final class Shapes {
+  private static final Pattern CONSTANTS = Pattern.compile("[^(),]+");
+
   private Shapes() {}
 
   /**
@@ -57,6 +62,31 @@ final class Shapes {
       }
     }
     return parts.toString();
+  }
+
+  /**
+   * Joins two descriptions that differ only in constants at the ends of enums, so that each enum
+   * has its longer list. Empty if they differ in anything else.
+   */
+  static Optional<String> join(String one, String other) {
+    int at = Arrays.mismatch(one.toCharArray(), other.toCharArray());
+    if (at < 0) {
+      return Optional.of(one);
+    }
+    boolean oneIsShorter = one.startsWith(")", at);
+    String shorter = oneIsShorter ? one : other;
+    String longer = oneIsShorter ? other : one;
+    int open = shorter.lastIndexOf('(', at);
+    int close = longer.indexOf(')', at);
+    if (open < 0
+        || close < 0
+        || !shorter.startsWith(")", at)
+        || !longer.startsWith(" | ", at)
+        || !CONSTANTS.matcher(longer).region(open + 1, close).matches()) {
+      return Optional.empty();
+    }
+    return join(shorter.substring(at), longer.substring(close))
+        .map(rest -> longer.substring(0, close) + rest);
   }
 
   private static String describeName(Type raw) {

@@ -46,6 +46,25 @@ class LayoutTest {
 
   @ParameterizedTest
   @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          E(A | B);                 E(A | B | C | D);          E(A | B | C | D)
+          R(E(A) a, F(X | Y) b);    R(E(A | B) a, F(X) b);     R(E(A | B) a, F(X | Y) b)
+          E(A | B);                 E(A | BC);
+          E(A | B);                 E(A | C | B);
+          E(A | B);                 E(B);
+          R(long a);                R(long a, long b);
+          S(A() | B());             S(A() | B() | C());
+          S(A(long a));             S(A(long a) | E(X));
+          """)
+  void onlyConstantsAtTheEndOfAnEnumMayDiffer(String one, String other, String joined) {
+    assertThat(Shapes.join(one, other).orElse(null)).isEqualTo(joined);
+    assertThat(Shapes.join(other, one).orElse(null)).isEqualTo(joined);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
       delimiter = '|',
       textBlock =
           """
