@@ -33,7 +33,8 @@ lambdas, so there is no declaration to compare.
 - Allowing only plain accessors rules out computed keys such as a constant or a cell number.
 - **Running both functions on the same eight made-up tuples** compares what they do. The layout
   stores the results, so the old program is not needed. A field's made-up value depends only on its
-  position, so appending a field changes nothing. A change that affects only rare values passes.
+  position, so appending a field changes nothing. A change that affects only rare values passes this,
+  so [the stored tuples are judged too](judging-keys-on-stored-tuples.md).
 
 The layout only grows. After a rollback it still lists the newer fields, since stored tuples still
 hold their bytes; otherwise a third revision could read them as a different field.

@@ -3,8 +3,6 @@ package blackboard.client;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.wire.Digests;
@@ -21,9 +19,11 @@ import blackboard.wire.space.SpaceSpec;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +62,10 @@ public final class Upgrade {
     doubted =
         next.types().stream()
             .filter(type -> !sameJar && type.id() < stored.size())
-            .filter(type -> !type.surelyPlacesLike(presentType(type.id())) || lacksConstants(type) || regroups(type.id()))
+            .filter(type ->
+                !type.surelyPlacesLike(presentType(type.id()))
+                    || lacksConstants(type)
+                    || regroups(type.id()))
             .map(TupleType::id)
             .toList();
   }
@@ -193,7 +196,9 @@ public final class Upgrade {
     if (content instanceof Content.Stored tuple && tuple.leasing() != Content.Leasing.NONE) {
       why = "one of its tuples is leased; stop its workers first";
     } else if (regroupedBytes.merge(partition, bytes, Long::sum) > MAX_REGROUPED_BYTES) {
-      why = "a partition holds over %d MiB of it; let it drain first".formatted(MAX_REGROUPED_BYTES >> 20);
+      why =
+          "a partition holds over %d MiB of it; let it drain first"
+              .formatted(MAX_REGROUPED_BYTES >> 20);
     } else {
       return;
     }

@@ -59,7 +59,8 @@ class GrowingProgramsTest {
       if (inRuns) rules.inRuns();
       var keys = rules.hashed(Long.class);
       var hits = rules.bag(Hit.class, keys, Hit::key);
-      if (merged) hits.merge(Hit::page, (a, b) -> new Hit(a.key(), a.page(), a.count() + b.count()));
+      if (merged)
+        hits.merge(Hit::page, (a, b) -> new Hit(a.key(), a.page(), a.count() + b.count()));
       rules
           .rule("check", hits)
           .when(hit -> hit.count() < 0)
@@ -109,7 +110,8 @@ class GrowingProgramsTest {
     script.await(script.space.write(new Hit(0, 0, -1)));
     script.finish();
     Client client = script.clients.operator();
-    script.await(script.clients.pause(script.spec, "unlatch", true).thenCompose(client::awaitRevision));
+    script.await(
+        script.clients.pause(script.spec, "unlatch", true).thenCompose(client::awaitRevision));
     script.await(script.space.write(new Latch(0)));
     script.await(script.space.await(Duration.ofSeconds(1)));
     script.await(script.space.write(hits));

@@ -72,7 +72,8 @@ record Regrouping(Context context, Schema schema, TupleType type) {
     }
     // A merged tuple is as old as the first that went into it.
     byte[] arrived = before.get(Trees.arrived(id), row.high(), row.low(), row.row());
-    if (arrived != null && !store.contains(Trees.arrived(id), row.high(), row.low(), placed.row())) {
+    if (arrived != null
+        && !store.contains(Trees.arrived(id), row.high(), row.low(), placed.row())) {
       store.put(Trees.arrived(id), row.high(), row.low(), placed.row(), arrived);
     }
   }

@@ -1,13 +1,13 @@
 package blackboard.wire.program;
 
-import java.util.stream.IntStream;
-import java.util.ArrayList;
-import blackboard.wire.space.Key;
 import blackboard.wire.codec.Codec;
+import blackboard.wire.space.Key;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 
 /**
  * All that a space's stored tuples depend on. It only ever grows: a type or a field stays here

@@ -1,8 +1,5 @@
 package blackboard.wire.program;
 
-import java.util.regex.Pattern;
-import java.util.Optional;
-import java.util.Arrays;
 import blackboard.api.Field;
 import blackboard.wire.codec.Codec;
 import java.lang.invoke.MethodType;
@@ -10,11 +7,14 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.regex.Pattern;
 
 /** Facts about the Java types of tuples and keys. */
 final class Shapes {
