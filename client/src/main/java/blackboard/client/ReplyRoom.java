@@ -107,7 +107,8 @@ public final class ReplyRoom implements AutoCloseable {
     Charge working = (memory == null ? new Account(0) : memory).open(Use.QUERIES);
     if (memory == null || working.tryAdd(bytes)) return working;
     synchronized (this) {
-      if (memory.heldBytes(Use.QUERIES) == 0) {
+      boolean reserved = charge != null && !closed && charge.bytes() - usedBytes >= bytes;
+      if (reserved || memory.heldBytes(Use.QUERIES) == 0) {
         working.add(bytes);
         return working;
       }

@@ -20,10 +20,13 @@ final class Pins {
   private static final long MAX_MILLIS = 10 * 60_000;
   private static final int PIN_BYTES = 128;
 
+  /** A replica may hear one pin twice, which is no renewal. */
+  private static final long REPEAT_NANOS = 2_000_000_000L;
+
   /** Pins that hold less are not worth ending. */
   private static final int LITTLE_BYTES = 16 << 10;
 
-  private record Pin(long version, long endNanos, boolean renewed) {}
+  private record Pin(long version, long firstNanos, long endNanos, boolean renewed) {}
 
   private static final class Kept {
     final Snapshot snapshot;
@@ -70,10 +73,13 @@ final class Pins {
       estimate(byVersion.lowerEntry(snapshot.version));
       estimate(byVersion.floorEntry(snapshot.version));
     }
-    boolean renewed = byHolder.containsKey(holder);
+    Pin old = byHolder.get(holder);
+    long firstNanos = old == null ? nowNanos : old.firstNanos;
     release(holder);
     long endNanos = nowNanos + Math.min(millis, MAX_MILLIS) * 1_000_000;
-    byHolder.put(holder, new Pin(snapshot.version, endNanos, renewed));
+    byHolder.put(
+        holder,
+        new Pin(snapshot.version, firstNanos, endNanos, nowNanos - firstNanos > REPEAT_NANOS));
     settle();
   }
 

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** The clock stands still here, as it would on an infinitely fast machine. */
+/** Unless a test moves it, the clock stands still, as it would on an infinitely fast machine. */
 class OldVersionsTest {
   private static final int KEPT_BYTES = 8 << 20;
   private static final int TREE = Trees.tuples(0);
@@ -19,8 +19,10 @@ class OldVersionsTest {
 
   private final Account memory = new Account(48L * KEPT_BYTES);
 
+  private long nanos;
+
   private final class Replica {
-    final Snapshots snapshots = new Snapshots(() -> 0, turnover, memory);
+    final Snapshots snapshots = new Snapshots(() -> nanos, turnover, memory);
     final Store store = new Store();
     long version;
 
@@ -91,9 +93,11 @@ class OldVersionsTest {
     for (int i = 0; i < 100; i++) {
       for (Replica replica : replicas) {
         replica.run(putRows(1, 1, KEPT_BYTES / 2));
-        replica.snapshots.pin(i, i, 1000);
-        replica.snapshots.pin(0, 0, 1000);
+        replica.snapshots.pin(i, i, 600_000);
+        replica.snapshots.pin(i, i, 600_000);
+        replica.snapshots.pin(0, 0, 600_000);
       }
+      nanos += 1_000_000_000;
       assertThat(memory.heldBytes()).isLessThan(memory.readersLimitBytes() * 3 / 4);
     }
     assertThat(replicas.stream().mapToLong(Replica::kept).sum()).isBetween(12L, 24L);
