@@ -65,7 +65,7 @@ final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--id",
       paramLabel = "N",
-      description = "Its id. Default: the data folder's, or else the next that is free.")
+      description = "Its id. Default: the data folder's, or else one that no node has had.")
   private int id;
 
   @Option(

@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Scanner;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
@@ -82,6 +83,34 @@ class NodeCommandTest {
       assertThat(get.apply("/metrics").body()).contains("blackboard_problems 1");
       assertThat(get.apply("/ready").body()).contains("not_ready", "waiting to join");
     }
+  }
+
+  @Test
+  void aNodeIsHealthyFromItsFirstAnswerUntilItIsReady() throws Exception {
+    int port = FreePorts.take(2);
+    Process node =
+        start(
+            "node --data one --create --listen 127.0.0.1:%d --http 127.0.0.1:%d"
+                .formatted(port, port + 1));
+    List<Integer> health = new ArrayList<>();
+    var http = HttpClient.newHttpClient();
+    Function<String, CompletableFuture<Integer>> get =
+        path ->
+            http.sendAsync(
+                    HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + (port + 1) + path))
+                        .build(),
+                    HttpResponse.BodyHandlers.discarding())
+                .handle((reply, _) -> reply == null ? 0 : reply.statusCode());
+    // This finds the node's own port closed, and leaves the service's connection to it resting.
+    CompletableFuture<Integer> early = CompletableFuture.completedFuture(0);
+    do {
+      if (early.isDone()) early = get.apply("/v1/cluster/map");
+      health.add(get.apply("/health").join());
+    } while (get.apply("/ready").join() != 200 && node.isAlive());
+    health.add(get.apply("/health").join());
+    http.shutdownNow();
+
+    assertThat(health.stream().dropWhile(status -> status == 0)).containsOnly(200);
   }
 
   @Test
