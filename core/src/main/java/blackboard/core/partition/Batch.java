@@ -83,7 +83,7 @@ final class Batch {
           && intakeBytes < mostBytes
           && nowNanos - startNanos < MAX_NANOS) {
         intakeBytes += receivers.acceptNext(engine);
-      } else if (!engine.work() && (receivers.hasArrivals() || !engine.resume())) {
+      } else if (!engine.work() && ((takesIn && receivers.hasArrivals()) || !engine.resume())) {
         return;
       }
       step();

@@ -291,6 +291,9 @@ public final class Partition implements Machine {
     // Nobody reads the old state any more, and a full node could not hold both.
     practice = null;
     committed.replace(new Store());
+    if (isShortOfRoom()) {
+      snapshots.trim(0);
+    }
     return new Restore() {
       @Override
       public void add(byte[] piece) {
