@@ -83,7 +83,13 @@ public final class Loader {
     if (loaded.isPresent()) {
       MeridianSpace.deployRules(cluster, space.spec());
       var plan = new Release.Plan(graph, origins, dealt, sizes.widestBoundary());
-      Release.run(space, plan, progress, percentages(BUILDING, graph), leftovers);
+      Release.run(
+          space,
+          new Headroom(cluster.client(), space.spec()),
+          plan,
+          progress,
+          percentages(BUILDING, graph),
+          leftovers);
     } else {
       loadFirst(space, graph, new Builder(graph, origins, dealt, sizes.widestBoundary()));
     }

@@ -75,6 +75,7 @@ final class Release {
 
   private final Space space;
   private final Mirror mirror;
+  private final Headroom headroom;
   private final Plan plan;
   private final Consumer<String> progress;
   private final long loader = UUID.randomUUID().getLeastSignificantBits();
@@ -82,9 +83,11 @@ final class Release {
   private final Succession succession;
   private final OriginCarrier origins;
 
-  private Release(Space space, Mirror mirror, Plan plan, Consumer<String> progress) {
+  private Release(
+      Space space, Mirror mirror, Headroom headroom, Plan plan, Consumer<String> progress) {
     this.space = space;
     this.mirror = mirror;
+    this.headroom = headroom;
     this.plan = plan;
     this.progress = progress;
     progress.accept("matching the served map's vertices");
@@ -102,9 +105,14 @@ final class Release {
    * @param built told of each count of vertices whose cell is finished
    */
   static void run(
-      Space space, Plan plan, Consumer<String> progress, IntConsumer built, Leftovers leftovers) {
+      Space space,
+      Headroom headroom,
+      Plan plan,
+      Consumer<String> progress,
+      IntConsumer built,
+      Leftovers leftovers) {
     try (Mirror mirror = space.mirror(CACHE_BYTES, RoadIndex.TABLES)) {
-      new Release(space, mirror, plan, progress).run(built, leftovers);
+      new Release(space, mirror, headroom, plan, progress).run(built, leftovers);
     }
   }
 
@@ -132,6 +140,7 @@ final class Release {
             TimeUnit.SECONDS);
     Catalog catalog;
     try {
+      headroom.requireRoomFor(plan.graph());
       space.write(roster);
       listOldMap();
       catalog = upload(next, built);
@@ -192,7 +201,13 @@ final class Release {
 
   private Catalog upload(Builder next, IntConsumer built) {
     progress.accept(Loader.BUILDING);
-    Upload upload = new Upload(space.async()::write, BATCHES_IN_FLIGHT);
+    Upload upload =
+        new Upload(
+            tuples -> {
+              headroom.check();
+              return space.async().write(tuples);
+            },
+            BATCHES_IN_FLIGHT);
     Catalog catalog = next.build(upload::add, built);
     upload.finish();
     own(next.map());

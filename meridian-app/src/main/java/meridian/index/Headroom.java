@@ -1,0 +1,100 @@
+package meridian.index;
+
+import blackboard.client.Client;
+import blackboard.wire.control.Member;
+import blackboard.wire.control.NodeLoad;
+import blackboard.wire.control.NodeReply;
+import blackboard.wire.control.NodeRequest;
+import blackboard.wire.control.NodeStatus;
+import blackboard.wire.space.SpaceSpec;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import meridian.graph.BadInputException;
+import meridian.graph.Graph;
+import meridian.graph.SplitMap;
+
+/**
+ * Stops a release before it fills a node. A full node would refuse the served map's traffic too,
+ * and the writes by which the release takes itself back.
+ */
+final class Headroom {
+  /** What a road map's index takes, with the names that the old cells need of it. */
+  private static final long BYTES_PER_EDGE = 62;
+
+  private static final double MOST_FILL = 0.9;
+  private static final long INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** Nodes report their sizes a little late, and an abandoned map may have just been deleted. */
+  private static final int LOOKS = 4;
+
+  private final Client client;
+  private final SpaceSpec space;
+  private long nextLookNanos = System.nanoTime();
+
+  Headroom(Client client, SpaceSpec space) {
+    this.client = client;
+    this.space = space;
+  }
+
+  /** Refuses a graph whose index is not likely to fit. */
+  void requireRoomFor(Graph graph) {
+    SplitMap split = graph.split();
+    long bytes = BYTES_PER_EDGE * (split == null ? graph : split.graph()).edgeCount();
+    for (int look = 1; look < LOOKS && shortage(bytes).isPresent(); look++) {
+      LockSupport.parkNanos(INTERVAL_NANOS);
+    }
+    refuseIfShort(bytes);
+  }
+
+  /** For the upload to call often, since a graph without small cuts takes more than was guessed. */
+  synchronized void check() {
+    if (System.nanoTime() - nextLookNanos >= 0) {
+      refuseIfShort(0);
+      nextLookNanos = System.nanoTime() + INTERVAL_NANOS;
+    }
+  }
+
+  private void refuseIfShort(long bytes) {
+    Optional<String> shortage = shortage(bytes);
+    if (shortage.isPresent()) {
+      throw new BadInputException(
+          "the old map is still served, because the new one does not fit beside it: %s. Add nodes or memory, or wait if another release ended in the last 11 minutes"
+              .formatted(shortage.get()));
+    }
+  }
+
+  /** A node that does not answer refuses no write either. */
+  private Optional<String> shortage(long bytes) {
+    List<CompletableFuture<Optional<String>>> answers =
+        client.map().join().members().stream()
+            .filter(Member::up)
+            .map(member ->
+                client
+                    .node(member.address(), new NodeRequest.GetStatus())
+                    .thenApply(reply ->
+                        reply instanceof NodeReply.Status(NodeStatus status)
+                            ? shortage(status, bytes)
+                            : Optional.<String>empty())
+                    .orTimeout(INTERVAL_NANOS, TimeUnit.NANOSECONDS)
+                    .exceptionally(_ -> Optional.empty()))
+            .toList();
+    return answers.stream().flatMap(answer -> answer.join().stream()).findFirst();
+  }
+
+  private Optional<String> shortage(NodeStatus node, long bytes) {
+    NodeLoad.Holdings holdings = node.load().holdings();
+    long ours = node.replicas().stream().filter(one -> one.group().space() == space.id()).count();
+    long held = node.replicas().stream().mapToLong(NodeStatus.Replica::sizeBytes).sum();
+    long needed = held + bytes * ours / space.partitions();
+    long room = (long) (holdings.capacityBytes() * MOST_FILL);
+    return ours == 0 || holdings.capacityBytes() == 0 || needed <= room
+        ? Optional.empty()
+        : Optional.of(
+            "node %d would hold at least %,d MiB, and may hold %,d"
+                .formatted(node.node(), needed >> 20, room >> 20));
+  }
+}
