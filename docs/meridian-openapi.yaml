@@ -45,8 +45,13 @@ paths:
   /v1/traffic:
     post:
       operationId: sendTraffic
-      summary: Set, close or reset edges, with rows of from,to,weight.
-      parameters: [{ $ref: "#/components/parameters/key" }]
+      summary: Set, close, open or reset edges, with rows of from,to,weight.
+      parameters:
+        - $ref: "#/components/parameters/key"
+        - name: add
+          in: query
+          description: On an OpenStreetMap map, accept rows that name none of its segments.
+          schema: { type: boolean, default: false }
       requestBody: { $ref: "#/components/requestBodies/Csv" }
       responses:
         "200": { $ref: "#/components/responses/Receipt" }
@@ -287,6 +292,15 @@ components:
                   required: [row, reason]
                   properties:
                     row: { type: integer, minimum: 1 }
+                    reason: { type: string }
+              warnings:
+                description: Saved rows that name an edge that was not loaded; as row 0, ignored columns.
+                type: array
+                items:
+                  type: object
+                  required: [row, reason]
+                  properties:
+                    row: { type: integer, minimum: 0 }
                     reason: { type: string }
     Saved:
       description: The change is saved, and answers include it from this run.
