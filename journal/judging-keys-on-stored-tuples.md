@@ -32,7 +32,8 @@ and accessor, and which has no rows. A row function is not serializable, so noth
 those types are always read. The price is that such a deploy takes two revisions and reads those types once.
 
 A tuple that the present program misplaces in just the same way is let pass. Otherwise a space that 0.2.0 had damaged
-could never be deployed to again.
+could never be deployed to again. And if the present program no longer loads at all, no partition can be read or held, so
+its replacement faces only the made-up tuples.
 
 ## What the hold made easy
 

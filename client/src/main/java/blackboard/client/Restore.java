@@ -148,6 +148,11 @@ public final class Restore {
 
   /** Until the last step, even a call whose outcome is unknown cannot make the space appear. */
   private static Throwable certain(Throwable failure) {
+    if (Futures.isRefusal(failure, Reason.NOT_FOUND)) {
+      return new Refused(
+          Reason.UNAVAILABLE,
+          "the cluster gave up this restore, since it fell silent or another took its name; start again");
+    }
     return Futures.cause(failure) instanceof Unknown unknown
         ? new Refused(unknown.reason(), unknown.getMessage())
         : Futures.cause(failure);

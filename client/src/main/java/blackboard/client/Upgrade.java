@@ -79,8 +79,11 @@ public final class Upgrade {
       Client client, SpaceSpec old, byte[] jar, Schema next) {
     return client
         .download(old)
-        // A program that no longer loads must still be replaceable.
-        .handle((present, _) -> new Upgrade(client, old, jar, next, present))
+        .thenApply(present -> new Upgrade(client, old, jar, next, present))
+        .exceptionallyCompose(failure ->
+            Futures.isRefusal(failure, Reason.INVALID)
+                ? completedFuture(new Upgrade(client, old, jar, next, null))
+                : failedFuture(failure))
         .thenCompose(Upgrade::run);
   }
 
@@ -99,6 +102,8 @@ public final class Upgrade {
 
   private CompletableFuture<SpaceSpec> run() {
     if (doubted.isEmpty()) return commit(old);
+    // No partition can be held or read with a program that does not load, yet it must be replaced.
+    if (present == null && doubted.stream().noneMatch(this::regroups)) return commit(old);
     return client
         .currentMap()
         .thenCompose(_ ->
@@ -116,7 +121,7 @@ public final class Upgrade {
   private CompletableFuture<Long> recentVersion(OpenSpace open) {
     long millis = client.settings.timeoutMillis();
     // Only the held space can show that no tuple is leased.
-    if (present == null || doubted.stream().anyMatch(this::regroups)) {
+    if (doubted.stream().anyMatch(this::regroups)) {
       return completedFuture(NO_VERSION);
     }
     return (next.inRuns()

@@ -6,6 +6,7 @@ import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /** Makes messages of any type that are well formed and absurd, and damages their bytes. */
@@ -50,7 +51,11 @@ record Nonsense(Dice dice) {
     if (plain.isInterface()) {
       return value(dice.pick(List.of(plain.getPermittedSubclasses())));
     }
+    if (plain.isEnum()) {
+      return dice.pick(List.of(plain.getEnumConstants()));
+    }
     return switch (plain.getSimpleName()) {
+      case "OptionalLong" -> dice.nextBoolean() ? OptionalLong.of(number()) : OptionalLong.empty();
       case "long", "Long" -> Long.valueOf(number());
       case "int", "Integer" ->
           Integer.valueOf(Math.clamp(number(), Integer.MIN_VALUE, Integer.MAX_VALUE));
