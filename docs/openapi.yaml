@@ -144,15 +144,51 @@ paths:
       - { $ref: "#/components/parameters/type" }
     post:
       operationId: lease
-      summary: Sets a match aside until the lease is completed or runs out.
+      summary: Sets a match aside, or several from one partition, each until its lease is completed or runs out.
       parameters:
         - { $ref: "#/components/parameters/fields" }
         - { $ref: "#/components/parameters/at_key" }
         - { $ref: "#/components/parameters/wait_ms" }
         - { $ref: "#/components/parameters/lease_ms" }
+        - { $ref: "#/components/parameters/max_tuples" }
         - { $ref: "#/components/parameters/idempotency_key" }
       responses:
         "200": { description: Done., content: { application/json: { schema: { $ref: "#/components/schemas/Leased" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/spaces/{space}/leases/complete:
+    parameters:
+      - { $ref: "#/components/parameters/space" }
+    post:
+      operationId: completeMany
+      summary: Completes many leases, each atomically by itself. Safe to repeat.
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Completions" } } } }
+      responses:
+        "200": { description: Done., content: { application/json: { schema: { $ref: "#/components/schemas/Expired" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/spaces/{space}/leases/renew:
+    parameters:
+      - { $ref: "#/components/parameters/space" }
+    post:
+      operationId: renewMany
+      summary: Makes many leases run out this long from now.
+      parameters:
+        - { $ref: "#/components/parameters/lease_ms" }
+        - { $ref: "#/components/parameters/idempotency_key" }
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Leases" } } } }
+      responses:
+        "200": { description: Done., content: { application/json: { schema: { $ref: "#/components/schemas/Expired" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/spaces/{space}/leases/release:
+    parameters:
+      - { $ref: "#/components/parameters/space" }
+    post:
+      operationId: releaseMany
+      summary: Returns many leased tuples to their bags.
+      parameters:
+        - { $ref: "#/components/parameters/idempotency_key" }
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Leases" } } } }
+      responses:
+        "200": { description: Done., content: { application/json: { schema: { $ref: "#/components/schemas/Expired" } } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/spaces/{space}/leases/{lease}/complete:
     parameters:
@@ -400,7 +436,23 @@ components:
       required: [tuples]
       properties:
         tuples: { $ref: "#/components/schemas/TupleArray" }
-        lease: { type: string }
+        lease: { type: string, description: "The one lease, unless max_tuples was over 1." }
+        leases: { $ref: "#/components/schemas/Leases" }
+        deliveries: { type: array, items: { type: integer }, description: "How often each tuple has been leased, this time included." }
+    Leases: { type: array, items: { type: string } }
+    Completions:
+      type: array
+      items:
+        type: object
+        required: [lease]
+        properties:
+          lease: { type: string }
+          outputs: { $ref: "#/components/schemas/Outputs" }
+    Expired:
+      type: object
+      required: [expired]
+      properties:
+        expired: { $ref: "#/components/schemas/Leases" }
     Events:
       type: object
       required: [cursor]

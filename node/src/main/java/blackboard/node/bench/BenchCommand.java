@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
       RelayBench.Hot.class,
       RelayBench.Uniform.class,
       BankBench.class,
+      LeaseBench.class,
       VerbsBench.class
     })
 public final class BenchCommand {}

@@ -159,31 +159,41 @@ public final class DataCommands {
             "Only sets it aside, and prints a lease with it. It returns unless 'complete' comes in time.")
     private Optional<Duration> lease = Optional.empty();
 
+    @Option(
+        names = "--limit",
+        paramLabel = "N",
+        description = "Takes up to this many, from one partition. Default: ${DEFAULT-VALUE}.")
+    private int limit = 1;
+
     @Override
     boolean run(Space space) {
       Space keyed = once.apply(space, "");
       Match<Record> match = where.match(json);
-      Optional<?> taken =
+      List<?> taken =
           lease.isPresent()
-              ? keyed.lease(match, lease.get(), wait.time)
-              : keyed.take(match, wait.time);
+              ? keyed.lease(match, limit, lease.get(), wait.time)
+              : keyed.take(match, limit, wait.time);
       try {
-        print(taken.stream().toList());
+        print(taken);
       } catch (CommandException e) {
-        taken.ifPresent(it -> note("This was taken: " + json.lines(List.of(it)).strip()));
+        if (!taken.isEmpty()) note("This was taken: " + json.lines(taken).strip());
         throw e;
       }
-      return taken.isPresent();
+      return !taken.isEmpty();
     }
   }
 
   /** {@code blackboard complete}. */
   @Command(
       name = "complete",
-      description = "Consumes a leased tuple and writes its outputs, all or nothing.")
+      description = {
+        "Consumes a leased tuple and writes its outputs, all or nothing.",
+        "With no LEASE, reads many from standard input, each as {\"lease\": ID, \"outputs\": {...}}."
+            + " It then prints those that had expired, and exits with 3 if there are any."
+      })
   public static final class Complete extends SpaceCommand {
-    @Parameters(index = "0", paramLabel = "LEASE", description = "From 'take --lease'.")
-    private String lease;
+    @Parameters(index = "0", arity = "0..1", paramLabel = "LEASE", description = "From 'take --lease'.")
+    private Optional<String> lease = Optional.empty();
 
     @Parameters(
         index = "1",
@@ -193,16 +203,26 @@ public final class DataCommands {
     private String outputs = "{}";
 
     @Override
-    boolean run(Space space) {
-      space.complete(lease, json.tuplesByType(utf8(outputs)));
-      return true;
+    boolean run(Space space) throws IOException {
+      if (lease.isPresent()) {
+        space.complete(lease.get(), json.tuplesByType(utf8(outputs)));
+        return true;
+      }
+      List<String> expired = space.complete(LeaseJson.completions(json, System.in.readAllBytes()));
+      print(List.of(object("expired", expired)));
+      return expired.isEmpty();
     }
   }
 
   /** {@code blackboard renew}. */
   @Command(name = "renew", description = "Extends a lease, or gives its tuple back.")
   public static final class Renew extends SpaceCommand {
-    @Parameters(index = "0", paramLabel = "LEASE", description = "From 'take --lease'.")
+    @Parameters(
+        index = "0",
+        paramLabel = "LEASE",
+        description =
+            "From 'take --lease'. With -, many are read from standard input as JSON strings; those"
+                + " that had expired are printed, and make it exit with 3.")
     private String lease;
 
     @Parameters(
@@ -213,9 +233,14 @@ public final class DataCommands {
     private Duration more;
 
     @Override
-    boolean run(Space space) {
-      space.renew(lease, more);
-      return true;
+    boolean run(Space space) throws IOException {
+      if (!lease.equals("-")) {
+        space.renew(lease, more);
+        return true;
+      }
+      List<String> expired = space.renew(LeaseJson.names(json, System.in.readAllBytes()), more);
+      print(List.of(object("expired", expired)));
+      return expired.isEmpty();
     }
   }
 

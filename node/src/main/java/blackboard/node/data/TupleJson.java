@@ -209,14 +209,32 @@ public final class TupleJson {
 
   /** Reads an object that has an array of tuples under each type's name. */
   public List<Record> tuplesByType(byte[] json) {
-    List<Record> tuples = new ArrayList<>();
     try {
-      JsonNode byType = mapper.readTree(json);
-      if (!byType.isObject() && !byType.isMissingNode())
-        throw invalid("expected an object such as {\"Type\": [{...}]}");
-      for (var entry : byType.properties())
-        tuples.addAll(tuples(entry.getKey(), mapper.writeValueAsBytes(entry.getValue())));
-      return tuples;
+      return tuplesByType(mapper.readTree(json));
+    } catch (JacksonException e) {
+      throw invalid("the JSON" + problem(e));
+    }
+  }
+
+  List<Record> tuplesByType(JsonNode byType) {
+    if (!byType.isObject() && !byType.isMissingNode())
+      throw invalid("expected an object such as {\"Type\": [{...}]}");
+    List<Record> tuples = new ArrayList<>();
+    for (var entry : byType.properties())
+      tuples.addAll(tuples(entry.getKey(), mapper.writeValueAsBytes(entry.getValue())));
+    return tuples;
+  }
+
+  /** Reads the values of an array, or values one after another. */
+  List<JsonNode> values(byte[] json) {
+    ObjectReader reader =
+        mapper.readerFor(JsonNode.class).without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+    try (JsonParser parser = mapper.createParser(json)) {
+      List<JsonNode> values = reader.<JsonNode>readValues(parser).readAll();
+      if (values.isEmpty()) throw invalid("expected a JSON array, but got nothing");
+      return values.size() == 1 && values.getFirst().isArray()
+          ? List.copyOf(values.getFirst().values())
+          : values;
     } catch (JacksonException e) {
       throw invalid("the JSON" + problem(e));
     }

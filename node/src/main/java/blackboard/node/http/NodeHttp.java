@@ -116,6 +116,9 @@ public final class NodeHttp implements AutoCloseable {
         .get(TUPLES + "/count", TEMPLATE, inSpace(TupleVerbs::count))
         .get(TUPLES + "/explain", TEMPLATE, inSpace(TupleVerbs::explain))
         .post(TUPLES + "/lease", TEMPLATE, inSpace(TupleVerbs::lease))
+        .post(SPACE + "/leases/complete", Takes.BODY, inSpace(TupleVerbs::completeMany))
+        .post(SPACE + "/leases/renew", Takes.BODY.and("lease_ms"), inSpace(TupleVerbs::renewMany))
+        .post(SPACE + "/leases/release", Takes.BODY, inSpace(TupleVerbs::releaseMany))
         .post(SPACE + "/leases/{lease}/complete", Takes.BODY, inSpace(TupleVerbs::complete))
         .post(
             SPACE + "/leases/{lease}/renew",

@@ -3,6 +3,8 @@ package blackboard.node.http;
 import static blackboard.node.data.Documents.object;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import blackboard.node.data.LeaseJson;
+import java.util.List;
 import blackboard.client.Leased;
 import blackboard.client.Match;
 import blackboard.client.Page;
@@ -80,12 +82,43 @@ final class TupleVerbs {
   }
 
   static CompletableFuture<Response> lease(SpaceCall to) {
-    return to.whileConnected(
-            to.once().lease(to.match("wait_ms", "lease_ms"), leaseTime(to), to.waiting(0)))
-        .thenCompose(leased ->
-            to.tuples(
-                leased.map(Leased::tuple).stream().toList(),
-                leased.map(held -> Map.of("lease", held.lease())).orElse(Map.of())));
+    Match<Record> match = to.match("wait_ms", "lease_ms", "max_tuples");
+    int most = to.count("max_tuples", 1);
+    return to.whileConnected(to.once().lease(match, most, leaseTime(to), to.waiting(0)))
+        .thenCompose(leased -> {
+          Map<String, Object> more =
+              object(
+                  "leases",
+                  leased.stream().map(Leased::lease).toList(),
+                  "deliveries",
+                  leased.stream().map(Leased::deliveries).toList());
+          if (most == 1 && !leased.isEmpty()) more.put("lease", leased.getFirst().lease());
+          return to.tuples(
+              leased.stream().map(Leased::tuple).toList(), leased.isEmpty() ? Map.of() : more);
+        });
+  }
+
+  static CompletableFuture<Response> completeMany(SpaceCall to) {
+    return expired(
+        to, to.withBody(body -> to.space().complete(LeaseJson.completions(to.json(), body))));
+  }
+
+  static CompletableFuture<Response> renewMany(SpaceCall to) {
+    return renewMany(to, leaseTime(to));
+  }
+
+  static CompletableFuture<Response> releaseMany(SpaceCall to) {
+    return renewMany(to, Duration.ZERO);
+  }
+
+  private static CompletableFuture<Response> renewMany(SpaceCall to, Duration more) {
+    return expired(
+        to, to.withBody(body -> to.once().renew(LeaseJson.names(to.json(), body), more)));
+  }
+
+  private static CompletableFuture<Response> expired(
+      SpaceCall to, CompletableFuture<List<String>> leases) {
+    return leases.thenApply(expired -> to.reply(object("expired", expired)));
   }
 
   private static Duration leaseTime(SpaceCall to) {

@@ -3,6 +3,9 @@ package blackboard.node.verbs;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.util.List;
 import blackboard.client.Match;
 import blackboard.client.Space;
 import blackboard.node.Main;
@@ -309,6 +312,52 @@ class HttpAndCommandsTest extends OnCluster {
   }
 
   @Test
+  void leasesAreSettledInBatches() throws Exception {
+    Space space = deploy(new Workshop());
+    String url = url(1, space);
+    post(url + "/tuples/Note", "{'id':1,'text':'a'} {'id':1,'text':'b'} {'id':1,'text':'c'}").ok();
+    JsonNode first = post(url + "/tuples/Note/lease?max_tuples=9", "").json();
+    assertThat(first.get("deliveries")).hasToString("[1,1,1]");
+    JsonNode leases = first.get("leases");
+    assertThat(post(url + "/leases/renew?lease_ms=60000", leases.toString()).ok())
+        .isEqualTo("{'expired':[]}");
+    post(url + "/leases/release", "[%s,%s]".formatted(leases.get(1), leases.get(2))).ok();
+    for (String bad :
+        List.of("", "[7]", "[{'lease':'x'}]", "[{'lease':%s,'output':{}}]", "[{'lease':%s}] x")) {
+      assertThat(post(url + "/leases/complete", bad.formatted(leases.get(0))).status())
+          .as(bad)
+          .isEqualTo(400);
+    }
+    String two =
+        "[{'lease':%s,'outputs':{'Note':[{'id':2,'text':'done'}]}},{'lease':%s}]"
+            .formatted(leases.get(0), leases.get(1));
+    assertThat(post(url + "/leases/complete", two).json().get("expired"))
+        .containsExactly(leases.get(1));
+
+    String name = "--space=" + space.spec().name();
+    String again = run(0, "take", name, "Note", "id=1", "--lease=60", "--limit=9");
+    assertThat(again.lines()).hasSize(2).allMatch(line -> line.contains("'deliveries':2"));
+    List<String> names =
+        again.lines().map(line -> line.replaceAll(".*'lease':('[^']+').*", "$1")).toList();
+    assertThat(runOn(String.join("\n", names), 0, "renew", name, "-", "60"))
+        .isEqualTo("{'expired':[]}");
+    String lines = "{'lease':%s}\n{'lease':%s}".formatted(names.get(0), leases.get(2));
+    assertThat(runOn(lines, 3, "complete", name)).contains(leases.get(2).asString());
+    assertThat(run(0, "read", name, "Note").lines())
+        .containsExactlyInAnyOrder("{'id':1,'text':'c'}", "{'id':2,'text':'done'}");
+  }
+
+  private static String runOn(String input, int exit, String... words) {
+    InputStream usual = System.in;
+    System.setIn(new ByteArrayInputStream(input.replace('\'', '"').getBytes(UTF_8)));
+    try {
+      return run(exit, words);
+    } finally {
+      System.setIn(usual);
+    }
+  }
+
+  @Test
   void aReadThatWaitsGivesEveryMatchOrNone() throws Exception {
     Space space = deploy(new Workshop());
     String name = "--space=" + space.spec().name();
@@ -359,5 +408,7 @@ class HttpAndCommandsTest extends OnCluster {
                 "--warm-up=0",
                 "--json"))
         .contains("'accounts_checked':1000");
+    assertThat(run(0, "bench", "lease", "--jobs=5000", "--warm-up=0", "--json"))
+        .contains("'jobs_checked':5000");
   }
 }
