@@ -94,7 +94,8 @@ class LeasesTest {
   void aBatchSpansPartitionsAndItsRepeatGivesTheSameResult() {
     for (boolean inRuns : List.of(false, true)) {
       Script script = new Script(3, 3, new Depot(inRuns));
-      script.await(script.space.write(LongStream.range(0, 90).mapToObj(i -> new Job(i, i)).toList()));
+      script.await(
+          script.space.write(LongStream.range(0, 90).mapToObj(i -> new Job(i, i)).toList()));
       List<Leased<Job>> held = new ArrayList<>();
       for (int i = 0; i < 3; i++) {
         held.addAll(script.await(script.space.lease(Match.of(Job.class), 90, TERM, Duration.ZERO)));
@@ -157,7 +158,8 @@ class LeasesTest {
   /** Two clusters with the same history stand for a space and its restored copy. */
   @Test
   void aLeaseOfOneCopyOfASpaceSettlesNothingInAnother() {
-    List<Script> copies = List.of(new Script(3, 1, new Depot(false)), new Script(3, 1, new Depot(false)));
+    List<Script> copies =
+        List.of(new Script(3, 1, new Depot(false)), new Script(3, 1, new Depot(false)));
     List<String> leases = new ArrayList<>();
     for (Script script : copies) {
       script.await(script.space.write(jobs(1)));
@@ -169,7 +171,8 @@ class LeasesTest {
     }
 
     Script second = copies.getLast();
-    assertThat(Depot.failureOf(second, second.space.complete(leases.getFirst(), List.of())).reason())
+    assertThat(
+            Depot.failureOf(second, second.space.complete(leases.getFirst(), List.of())).reason())
         .isEqualTo(Reason.EXPIRED);
     second.await(second.space.complete(leases.getLast(), List.of()));
   }

@@ -64,7 +64,8 @@ class RepeatsTest {
   void aCopyThatArrivesAfterItsReplyWasSweptChangesNothing() {
     var copies = new ArrayList<Runnable>();
     Script script =
-        new Script(3, 1, new Depot(false), Limits.forHeap(1L << 30), (_, it) -> copying(it, copies));
+        new Script(
+            3, 1, new Depot(false), Limits.forHeap(1L << 30), (_, it) -> copying(it, copies));
     var other = new SimClients("other", script.world, script.cluster);
     AsyncSpace space = script.await(other.operator().space("test"));
     copies.clear();

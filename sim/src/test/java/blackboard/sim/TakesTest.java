@@ -72,8 +72,7 @@ class TakesTest {
   void aTakeWhoseClientIsCutOffSoonTakesNothing() {
     Script script = new Script(3, 1, new Depot(true));
     var other = new SimClients("other", script.world, script.cluster);
-    var _ =
-        queueForALongRun(script, script.await(other.operator().space("test")).within(LONG));
+    var _ = queueForALongRun(script, script.await(other.operator().space("test")).within(LONG));
     List<String> nodes = script.cluster.nodes().stream().map(SimNode::address).toList();
     var _ = script.world.network().cut(List.of("other"), nodes);
     script.runFor(6 * SECONDS);

@@ -161,13 +161,13 @@ record Changes(
     if (take.leaseMillis() > 0) {
       refuseIfHeld();
     }
-    List<Row> found = turn.matches(search, context.store, take.most());
-    List<Row> rows = found.stream().filter(search.fitsIn(take.taker().fields())).toList();
-    if (rows.isEmpty() && !found.isEmpty()) {
+    search.narrowTo(take.taker().fields());
+    List<Row> rows = turn.matches(search, context.store, take.most());
+    if (rows.isEmpty() && search.passedOverWiderTuple()) {
       // A reply and not a Refusal, so that no later copy of the call takes another tuple.
       return new Reply.Refused(
           Reply.Why.INVALID,
-          ("this %s has data in fields that your record lacks, so taking it would lose them; add"
+          ("a matching %s has data in fields that your record lacks, so taking it would lose them; add"
                   + " the fields from %s on")
               .formatted(
                   type.name(), type.fields().get(Math.max(0, take.taker().fields())).getName()));

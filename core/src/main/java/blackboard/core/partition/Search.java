@@ -48,6 +48,9 @@ final class Search {
   /** Why some tuple that could otherwise have been taken cannot be decoded, or empty. */
   private String unreadable = "";
 
+  private Predicate<Object> fitsTaker = _ -> true;
+  private boolean anyTooWide;
+
   /** With {@code takeable}, tuples that are leased, parked or cannot be decoded do not match. */
   Search(Schema schema, Filter filter, boolean takeable) {
     type = type(schema, filter.type());
@@ -108,7 +111,11 @@ final class Search {
 
   private boolean isReadable(Row row) {
     return UserCode.orElse(
-        () -> type.codec().decode(row.bytes()) != null,
+        () -> {
+          boolean fits = fitsTaker.test(type.codec().decode(row.bytes()));
+          anyTooWide |= !fits;
+          return fits;
+        },
         error -> {
           unreadable = error;
           return false;
@@ -125,19 +132,19 @@ final class Search {
     }
   }
 
-  /** Tests whether a readable tuple has only defaults after its first so many fields. */
-  Predicate<Row> fitsIn(int fieldCount) {
+  /** From now on a takeable tuple must have only defaults after its first so many fields. */
+  void narrowTo(int fieldCount) {
     var defaults = new ArrayList<Filter.Equal>();
     for (int i = Math.max(0, fieldCount); i < type.fields().size(); i++) {
       int field = i;
       Defaults.of(type.fields().get(field).getType())
           .ifPresent(value -> defaults.add(type.equal(field, value)));
     }
-    if (defaults.isEmpty()) {
-      return _ -> true;
-    }
-    Predicate<Object> isBlank = type.matcher(new Filter(type.id(), key, defaults));
-    return row -> UserCode.orElse(() -> isBlank.test(type.codec().decode(row.bytes())), _ -> false);
+    fitsTaker = type.matcher(new Filter(type.id(), key, defaults));
+  }
+
+  boolean passedOverWiderTuple() {
+    return anyTooWide;
   }
 
   /** Visits the tuples that could match, from just after a position on. */

@@ -192,7 +192,11 @@ public final class DataCommands {
             + " It then prints those that had expired, and exits with 3 if there are any."
       })
   public static final class Complete extends SpaceCommand {
-    @Parameters(index = "0", arity = "0..1", paramLabel = "LEASE", description = "From 'take --lease'.")
+    @Parameters(
+        index = "0",
+        arity = "0..1",
+        paramLabel = "LEASE",
+        description = "From 'take --lease'.")
     private Optional<String> lease = Optional.empty();
 
     @Parameters(

@@ -3,16 +3,16 @@ package blackboard.node.http;
 import static blackboard.node.data.Documents.object;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import blackboard.node.data.LeaseJson;
-import java.util.List;
 import blackboard.client.Leased;
 import blackboard.client.Match;
 import blackboard.client.Page;
 import blackboard.node.data.Documents;
+import blackboard.node.data.LeaseJson;
 import blackboard.web.Call;
 import blackboard.web.Response;
 import java.net.URLEncoder;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
