@@ -32,15 +32,35 @@ public final class Checkers {
   private final Multiset<Value> tracedWrites = new Multiset<>();
   private final Multiset<Value> tracedRemovals = new Multiset<>();
   private final List<Record> taken;
+  private final Overwrites overwrites;
 
   private Checkers(History history, Lineage lineage, Ending ending, Verdict verdict) {
     this.history = history;
     this.lineage = lineage;
     this.ending = ending;
     this.verdict = verdict;
-    ending.events(TraceEvent.Wrote.class).forEach(e -> tracedWrites.add(Value.of(e.tuple())));
-    ending.events(TraceEvent.Removed.class).forEach(e -> tracedRemovals.add(Value.of(e.tuple())));
+    ending.trace().orElse(List.of()).forEach(this::tally);
+    overwrites = new Overwrites(history, ending, verdict);
     taken = history.takes.stream().map(History.Take::tuple).toList();
+  }
+
+  /** Retrying a failed merge is traced as a removal and a write, which no client made. */
+  private void tally(List<TraceEvent> events) {
+    for (int i = 0; i < events.size(); i++) {
+      if (events.get(i) instanceof TraceEvent.Wrote wrote) {
+        tracedWrites.add(Value.of(wrote.tuple()));
+      } else if (events.get(i) instanceof TraceEvent.Removed removed) {
+        Value value = Value.of(removed.tuple());
+        if (value.typeIn(ending.schema()).merge() != null
+            && i + 1 < events.size()
+            && events.get(i + 1) instanceof TraceEvent.Wrote again
+            && Value.of(again.tuple()).equals(value)) {
+          i++;
+        } else {
+          tracedRemovals.add(value);
+        }
+      }
+    }
   }
 
   /** Adds the findings of all five checkers to a verdict. */
@@ -50,7 +70,7 @@ public final class Checkers {
     checkers.nothingIsDoubled();
     checkers.readsAreFresh();
     checkers.finishesAreTrue();
-    SerialReplay.check(ending, verdict);
+    SerialReplay.check(ending, history.watches, verdict);
     checkers.noWriteLacksAMajority();
   }
 
@@ -88,7 +108,11 @@ public final class Checkers {
       return;
     }
     atMost(ATOMIC, values(written(Result.SAVED)), tracedWrites, "was saved, but never committed");
-    atMost(ATOMIC, tracedRemovals, values(taken), "was taken, but reached no client");
+    Multiset<Value> handedOut = new Multiset<>();
+    tracedRemovals.toList().stream()
+        .filter(it -> !overwrites.mayBeRemovedByKey(it))
+        .forEach(handedOut::add);
+    atMost(ATOMIC, handedOut, values(taken), "was taken, but reached no client");
   }
 
   /** Promise 2. The serial replay adds that each task's inputs were there to consume. */
@@ -108,6 +132,7 @@ public final class Checkers {
 
   /** Promise 3, and that no read sees less than one that ended before it began. */
   private void readsAreFresh() {
+    overwrites.check();
     record Known(long since, Record tuple) {}
     List<Known> known = new ArrayList<>();
     saved().forEach(write -> known.add(new Known(write.span().ended(), write.tuple())));

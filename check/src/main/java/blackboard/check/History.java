@@ -36,6 +36,9 @@ public final class History {
   /** A take that found nothing in its scope. */
   public record Miss(Span span, Predicate<Record> scope) {}
 
+  /** All that a watch of one type has seen, since before the space's first write. */
+  public record Watch(Class<? extends Record> type, List<Record> seen) {}
+
   /** An await that answered "finished", and what a read found straight afterwards. */
   public record Finish(Span span, List<Record> seen) {}
 
@@ -54,6 +57,11 @@ public final class History {
   }
 
   public final List<Write> writes = new ArrayList<>();
+
+  /** Removals by key. Each one's tuple only names the row. */
+  public final List<Write> removals = new ArrayList<>();
+
+  public final List<Watch> watches = new ArrayList<>();
   public final List<Take> takes = new ArrayList<>();
   public final List<Lease> leases = new ArrayList<>();
   public final List<Read> reads = new ArrayList<>();

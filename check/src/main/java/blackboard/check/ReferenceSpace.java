@@ -6,7 +6,6 @@ import blackboard.api.View;
 import blackboard.wire.program.Schema;
 import blackboard.wire.program.TupleType;
 import blackboard.wire.space.Key;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,12 +15,18 @@ import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** A whole space in plain maps, as the API describes it. It shares no code with the engine. */
 final class ReferenceSpace {
   /** The tuples of one type at one key. */
   record Place(int type, Key key) {}
+
+  final Arrivals arrivals;
+
+  /** Tuples whose merge threw. They are parked, each in a row of its own. */
+  final Multiset<Value> failedMerges = new Multiset<>();
 
   private final Schema schema;
   private final Map<Place, Multiset<Value>> bags = new LinkedHashMap<>();
@@ -31,6 +36,7 @@ final class ReferenceSpace {
 
   ReferenceSpace(Schema schema) {
     this.schema = schema;
+    arrivals = new Arrivals(schema, this);
   }
 
   Place placeOf(Value value) {
@@ -45,12 +51,18 @@ final class ReferenceSpace {
   void add(Value value) {
     TupleType type = value.typeIn(schema);
     var merge = type.merge();
+    arrivals.add(value);
     if (merge != null) {
-      rowsAt(placeOf(value))
-          .merge(
-              rowOf(value),
-              value,
-              (old, next) -> Value.of(type, merge.apply(old.decode(schema), next.decode(schema))));
+      try {
+        rowsAt(placeOf(value))
+            .merge(
+                rowOf(value),
+                value,
+                (old, next) ->
+                    Value.of(type, merge.apply(old.decode(schema), next.decode(schema))));
+      } catch (RuntimeException _) {
+        failedMerges.add(value);
+      }
     } else if (type.isBag()) {
       bags.computeIfAbsent(placeOf(value), _ -> new Multiset<>()).add(value);
     } else {
@@ -77,7 +89,7 @@ final class ReferenceSpace {
   }
 
   List<Value> all() {
-    List<Value> all = new ArrayList<>();
+    List<Value> all = failedMerges.toList();
     bags.values().forEach(bag -> all.addAll(bag.toList()));
     rows.values().forEach(table -> all.addAll(table.values()));
     return all;
@@ -85,14 +97,15 @@ final class ReferenceSpace {
 
   /** What a body gets for a table: it changes this space directly. */
   TableAt table(Schema of, Place place) {
-    return new TableAt(of, Objects.requireNonNull(of.type(place.type)), rowsAt(place));
+    return new TableAt(
+        of, Objects.requireNonNull(of.type(place.type)), rowsAt(place), arrivals::storing);
   }
 
   /** What a body gets for {@code all}. */
   static View<Object> viewOf(Schema of, TupleType type, List<Value> tuples) {
     TreeMap<Long, Value> numbered = new TreeMap<>();
     tuples.forEach(tuple -> numbered.put((long) numbered.size(), tuple));
-    return new TableAt(of, type, numbered);
+    return new TableAt(of, type, numbered, _ -> {});
   }
 
   private NavigableMap<Long, Value> rowsAt(Place place) {
@@ -100,7 +113,8 @@ final class ReferenceSpace {
   }
 
   /** The rows at one key. */
-  record TableAt(Schema schema, TupleType type, NavigableMap<Long, Value> rows)
+  record TableAt(
+      Schema schema, TupleType type, NavigableMap<Long, Value> rows, Consumer<Value> storing)
       implements Rows<Object>, Slot<Object> {
     @Override
     public Optional<Object> find(long row) {
@@ -124,7 +138,9 @@ final class ReferenceSpace {
 
     @Override
     public void put(Object row) {
-      rows.put(type.rowOf(row), Value.of(type, row));
+      Value value = Value.of(type, row);
+      storing.accept(value);
+      rows.put(type.rowOf(row), value);
     }
 
     @Override

@@ -50,6 +50,10 @@ final class SerialReplay {
   }
 
   static void check(Ending ending, Verdict verdict) {
+    check(ending, List.of(), verdict);
+  }
+
+  static void check(Ending ending, List<History.Watch> watches, Verdict verdict) {
     SerialReplay replay = new SerialReplay(ending, verdict);
     if (ending.trace().isEmpty()) {
       ending.values(ending.tuples()).forEach(replay.space::add);
@@ -57,6 +61,7 @@ final class SerialReplay {
       return;
     }
     replay.checkNothingIsEnabled();
+    watches.forEach(watch -> replay.space.arrivals.check(watch, verdict));
   }
 
   static void checkSnapshot(Ending snapshot, Verdict verdict) {
@@ -108,7 +113,8 @@ final class SerialReplay {
       }
       case TraceEvent.Removed removed -> {
         Value value = Value.of(removed.tuple());
-        yield isThere(value, event, "a client") && space.remove(value);
+        yield space.failedMerges.remove(value)
+            || (isThere(value, event, "a client") && space.remove(value));
       }
       case TraceEvent.Merged merged -> {
         Value value = Value.of(merged.tuple());
@@ -173,6 +179,7 @@ final class SerialReplay {
       }
       List<Value> emitted = task.run(chosen, fired.stage());
       List<Value> traced = fired.emitted().stream().map(Value::of).toList();
+      space.arrivals.endTask();
       emitted.forEach(this::send);
       return emitted.equals(traced)
           ? Optional.empty()
@@ -184,6 +191,9 @@ final class SerialReplay {
 
   private void checkNothingIsEnabled() {
     List<Value> parked = ending.values(ending.parked());
+    List<Value> unlisted = space.failedMerges.without(parked);
+    verdict.check(
+        SERIAL, unlisted.isEmpty(), () -> "not merged, and not parked: " + show(unlisted));
     for (Value value : Multiset.of(space.all()).without(parked)) {
       for (RuleDef rule : schema.rules()) {
         if (rule.trigger().id() == value.type()

@@ -14,9 +14,13 @@ import blackboard.client.Leased;
 import blackboard.client.Match;
 import blackboard.client.Saved;
 import blackboard.wire.Network;
+import blackboard.wire.program.TupleType;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -41,6 +45,11 @@ public final class Session {
   private final List<AsyncSpace> clients;
   private final Network loop;
   private final LongSupplier clock;
+  private final Set<Feature> reached = EnumSet.noneOf(Feature.class);
+  private final List<CompletableFuture<Boolean>> resting = new ArrayList<>();
+  private boolean hurried;
+  private boolean keysOnly;
+  private boolean leasing;
   private long keyCount;
   private long acknowledgedVersion;
   private String lastSetback = "none";
@@ -75,6 +84,43 @@ public final class Session {
     return woken;
   }
 
+  /** As {@link #sleep}, but only until the trial is told to stop. */
+  public CompletableFuture<Boolean> rest(long millis) {
+    CompletableFuture<Boolean> woken = sleep(hurried ? 0 : millis);
+    resting.removeIf(CompletableFuture::isDone);
+    resting.add(woken);
+    return woken;
+  }
+
+  void hurry() {
+    hurried = true;
+    List.copyOf(resting).forEach(woken -> loop.execute(() -> woken.complete(true)));
+  }
+
+  public boolean isHurried() {
+    return hurried;
+  }
+
+  /** For a trial in which a run may outlast the patience of any one call. */
+  public void changeOnlyUnderKeys() {
+    keysOnly = true;
+  }
+
+  /** Notes that a feature has taken effect, and returns true. */
+  public boolean reach(Feature feature) {
+    reached.add(feature);
+    return true;
+  }
+
+  public Set<Feature> reached() {
+    return EnumSet.copyOf(reached);
+  }
+
+  /** Whether a lease has been asked for, so that a tuple which is set aside may not be parked. */
+  public boolean hasLeased() {
+    return leasing;
+  }
+
   /** Any client, for calls that the history need not know of. */
   public AsyncSpace any() {
     return clients
@@ -104,6 +150,18 @@ public final class Session {
         .thenApply(this::noteVersion)
         .whenComplete((_, failure) ->
             noteWrite(began, tuples, failure == null ? Result.SAVED : Result.UNKNOWN));
+  }
+
+  /** Removes the table's row in which this tuple would lie. */
+  public CompletableFuture<?> removeRowOf(Record tuple) {
+    long began = clock.getAsLong();
+    TupleType type = any().type(tuple.getClass().getSimpleName());
+    Match<?> key = Match.of(tuple.getClass()).at(type.rawKeyOf(tuple));
+    return change(space -> space.remove(key, type.rowOf(tuple)))
+        .thenRun(() -> {
+          reach(Feature.REMOVE);
+          history.removals.add(new History.Write(since(began), tuple, Result.SAVED));
+        });
   }
 
   /** Reads every match from one state. The scope must say what the match says. */
@@ -140,18 +198,32 @@ public final class Session {
   public <T extends Record> CompletableFuture<Optional<T>> take(
       Match<T> match, Predicate<Record> scope, Duration wait) {
     long began = clock.getAsLong();
-    return change(space -> space.take(match, wait))
-        .thenApply(taken -> {
-          taken.ifPresentOrElse(
-              tuple -> history.takes.add(new History.Take(since(began), tuple)),
-              () -> history.misses.add(new History.Miss(since(began), scope)));
-          return taken;
-        });
+    return change(space -> space.take(match, wait)).thenApply(it -> noteTake(began, scope, it));
+  }
+
+  /** Takes under a key that the caller may use again. */
+  public <T extends Record> CompletableFuture<Optional<T>> takeUnder(
+      String key, Match<T> match, Duration wait) {
+    long began = clock.getAsLong();
+    return insist(space -> space.once(key).take(match, wait))
+        .thenApply(it -> noteTake(began, _ -> false, it));
+  }
+
+  private <T extends Record> Optional<T> noteTake(
+      long began, Predicate<Record> scope, Optional<T> taken) {
+    if (taken.isPresent()) {
+      reach(Feature.TAKE);
+      history.takes.add(new History.Take(since(began), taken.get()));
+    } else {
+      history.misses.add(new History.Miss(since(began), scope));
+    }
+    return taken;
   }
 
   public <T extends Record> CompletableFuture<Optional<Leased<T>>> lease(
       Match<T> match, Duration length, Duration wait) {
     long began = clock.getAsLong();
+    leasing = true;
     return change(space -> space.lease(match, length, wait))
         .thenApply(leased -> {
           leased.ifPresent(it -> history.leases.add(new History.Lease(since(began), it.tuple())));
@@ -172,6 +244,7 @@ public final class Session {
                         : failedFuture(failure)))
         .thenApply(inTime -> {
           if (inTime) {
+            reach(Feature.LEASE);
             history.takes.add(new History.Take(since(began), (Record) leased.tuple()));
           }
           noteWrite(began, outputs, inTime ? Result.SAVED : Result.REFUSED);
@@ -181,7 +254,7 @@ public final class Session {
 
   /** Makes a change whose result must be known: in one patient call, or again under one key. */
   private <T> CompletableFuture<T> change(Function<AsyncSpace, CompletableFuture<T>> call) {
-    if (random.nextBoolean()) {
+    if (keysOnly || random.nextBoolean()) {
       return once(call);
     }
     return call.apply(any().within(UNTIL_KNOWN))

@@ -27,7 +27,7 @@ public final class Trial {
   private final List<Schema> revisions = new ArrayList<>();
   private final Set<Integer> acting = new TreeSet<>();
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
-  private boolean stopping;
+
   private String phase = "preparing";
 
   /** Each actor rests for about {@code pauseMillis} between its calls. */
@@ -62,7 +62,7 @@ public final class Trial {
   }
 
   public void stop() {
-    stopping = true;
+    session.hurry();
   }
 
   /** What the trial is doing and what last held it up, for when it takes too long. */
@@ -74,7 +74,7 @@ public final class Trial {
   }
 
   private void repeat(Workload.Actor actor, int number) {
-    if (stopping) {
+    if (session.isHurried()) {
       acting.remove(number);
       if (acting.isEmpty()) {
         stopped.complete(true);
@@ -83,7 +83,7 @@ public final class Trial {
     }
     var _ =
         session
-            .sleep(session.random.nextLong(2 * pauseMillis + 1))
+            .rest(session.random.nextLong(2 * pauseMillis + 1))
             .thenCompose(_ -> actor.act(session))
             .whenComplete((_, failure) -> {
               if (failure == null || session.isSetback(failure)) {
@@ -131,6 +131,7 @@ public final class Trial {
                     session
                         .sleep(workload.timerWaitMillis())
                         .thenCompose(_ -> awaitFinish())
+                        .thenCompose(_ -> workload.catchUp(session))
                         .thenCompose(_ -> readState())
                         .thenCompose(ending ->
                             readTerms()

@@ -37,6 +37,11 @@ public interface Workload extends History.Lineage {
     return completedFuture(true);
   }
 
+  /** Runs once the space has finished, before its state is read: for watches to get the rest. */
+  default CompletableFuture<?> catchUp(Session session) {
+    return completedFuture(true);
+  }
+
   /** How long to wait at the end for every timer to fire; 0 leaves timers unchecked. */
   default long timerWaitMillis() {
     return 0;

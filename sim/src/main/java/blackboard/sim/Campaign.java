@@ -99,8 +99,11 @@ final class Campaign {
     StringBuilder table = new StringBuilder("%15s %9s\n".formatted("times", "seeds"));
     totals
         .counts()
-        .forEach((what, times) ->
-            table.append("%,15d %,9d  %s\n".formatted(times, seedsReaching.of(what), what)));
-    return table.toString();
+        .forEach((what, times) -> {
+          if (!what.startsWith(Pairs.PREFIX)) {
+            table.append("%,15d %,9d  %s\n".formatted(times, seedsReaching.of(what), what));
+          }
+        });
+    return table + Pairs.table(totals);
   }
 }

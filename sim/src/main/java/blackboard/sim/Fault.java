@@ -11,6 +11,8 @@ enum Fault {
   ISOLATE,
   SPLIT,
   CUT_ONE_LINK,
+  /** Some nodes cannot reach some others, and at least one reaches both. */
+  PARTIAL_CUT,
   CUT_CLIENTS,
   /** No two nodes can talk, while clients reach them all. */
   OUTAGE,

@@ -29,11 +29,13 @@ enum Focus {
   /** The cluster grows from its first voter, and its first space forms. */
   BIRTH,
   /** Disks go back in time, or fill, while replicas move. */
-  DISKS;
+  DISKS,
+  /** Storms of twenty minutes, with waits and runs that outlast an idempotency key's window. */
+  LONG;
 
   Plan apply(Plan drawn, Dice dice) {
     return switch (this) {
-      case NONE -> drawn;
+      case NONE, LONG -> drawn;
       case MEMBERS ->
           lean(
               drawn,

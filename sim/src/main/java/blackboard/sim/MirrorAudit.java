@@ -4,6 +4,7 @@ import static blackboard.check.Promise.FRESH;
 import static blackboard.check.Promise.SERIAL;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import blackboard.check.Feature;
 import blackboard.check.Session;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Mirror;
@@ -43,6 +44,7 @@ final class MirrorAudit {
   private final SimClients clients;
   private final Session session;
   private final Snapshots snapshots;
+  private final List<TupleType> types;
   private final List<TupleType> tables;
 
   /** Every key that has had a row, so that a row which lingers is looked for too. */
@@ -64,6 +66,7 @@ final class MirrorAudit {
     this.clients = clients;
     this.session = session;
     this.snapshots = snapshots;
+    this.types = types;
     this.tables = types.stream().filter(type -> !type.isBag()).toList();
   }
 
@@ -131,6 +134,7 @@ final class MirrorAudit {
           }
         }
       }
+      checkParked(view);
     } catch (Snapshots.UnavailableException _) {
       world.coverage().count("mirror: no replica had a view's version");
       return;
@@ -146,6 +150,31 @@ final class MirrorAudit {
     }
   }
 
+  /** Only a run has an exact count. A snapshot shows a leased tuple as it does a parked one. */
+  private void checkParked(MirrorView view) {
+    if (!session.any().schema().inRuns()) {
+      return;
+    }
+    long least = 0;
+    long most = 0;
+    for (TupleType type : types) {
+      if (type.isBag()) {
+        int aside =
+            snapshots.scanAll(view.version(), type.id(), false).size()
+                - snapshots.scanAll(view.version(), type.id(), true).size();
+        most += aside;
+        least += session.hasLeased() && type.merge() == null ? 0 : aside;
+      }
+    }
+    String truth = least == most ? "" + most : least + " to " + most;
+    session.verdict.check(
+        SERIAL,
+        least <= view.parked() && view.parked() <= most,
+        () ->
+            "run %d was announced with %d parked tasks, and has %s"
+                .formatted(view.version(), view.parked(), truth));
+  }
+
   private void read(Shown shown, Place place) {
     var rows = shown.view.load(classOf(place.table), place.key);
     String kind =
@@ -157,6 +186,7 @@ final class MirrorAudit {
               List<ByteBuffer> bytes = new ArrayList<>();
               view.forEach(row -> bytes.add(ByteBuffer.wrap(place.table.codec().encode(row))));
               world.coverage().count("mirror: " + kind);
+              session.reach(Feature.MIRROR);
               session.verdict.check(
                   SERIAL,
                   bytes.equals(shown.truth.getOrDefault(place, List.of())),

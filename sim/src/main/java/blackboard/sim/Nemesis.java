@@ -135,6 +135,7 @@ final class Nemesis {
       case SPLIT -> split(cluster.nodes().stream().filter(_ -> dice.nextBoolean()).toList());
       case CUT_ONE_LINK ->
           cut(List.of(node.address()), List.of(dice.pick(cluster.nodes()).address()));
+      case PARTIAL_CUT -> cutAround(node);
       case CUT_CLIENTS -> cut(List.of(node.address()), List.of(clients.process.address()));
       case OUTAGE -> outage();
       case CLOCK_JUMP ->
@@ -168,6 +169,7 @@ final class Nemesis {
       case OLD_DISK -> backups.containsKey(node.id()) && maySpoil(node);
       case EMPTY_DISK, DAMAGED_DISK -> maySpoil(node);
       case OUTAGE -> isReplicated();
+      case PARTIAL_CUT -> cluster.staying().size() >= 3 && cluster.staying().contains(node);
       // A node that joined during an outage would be outside it.
       case JOIN -> cluster.nodes().size() < MAX_NODES && outages.stream().allMatch(this::isOver);
       case DRAIN -> isReplicated() && !node.isAskingForId() && operator.canSpare(node, leastNodes);
@@ -248,6 +250,21 @@ final class Nemesis {
   private void split(List<SimNode> side) {
     List<String> inside = side.stream().map(SimNode::address).toList();
     cut(inside, addresses().stream().filter(address -> !inside.contains(address)).toList());
+  }
+
+  private void cutAround(SimNode bridge) {
+    List<List<String>> sides = sidesAround(bridge);
+    cut(sides.getFirst(), sides.getLast());
+  }
+
+  /** The other members' addresses, in two halves. */
+  List<List<String>> sidesAround(SimNode bridge) {
+    List<String> others =
+        new ArrayList<>(cluster.staying().stream().map(SimNode::address).toList());
+    others.remove(bridge.address());
+    Collections.shuffle(others, dice);
+    int half = others.size() / 2;
+    return List.of(others.subList(0, half), others.subList(half, others.size()));
   }
 
   /** Cuts both directions, or only one. */

@@ -52,7 +52,7 @@ record RandomProgram(long seed, int revision, int keyCount, boolean inRuns, bool
   /** A bag with one merged tuple at a key. */
   record Summed(long key, int fuel, long value) implements Cell {}
 
-  /** A bag merged by row, in a way that depends on the order of arrival. */
+  /** A bag merged by row, in a way that depends on the order of arrival and may throw. */
   record Folded(long key, int fuel, long value, long row) implements Cell {}
 
   /** A table with one row at a key, large enough to be logged as a patch. */
@@ -68,6 +68,9 @@ record RandomProgram(long seed, int revision, int keyCount, boolean inRuns, bool
 
   /** A table with one row of primitives at a key, which the engine may keep decoded. */
   record Flat(long key, int fuel, long value) implements Cell {}
+
+  /** A bag that no rule uses. */
+  record Rare(long key, long id, int copy) {}
 
   static final List<Class<? extends Record>> TYPES =
       List.of(
@@ -153,10 +156,15 @@ record RandomProgram(long seed, int revision, int keyCount, boolean inRuns, bool
           rules
               .bag(Folded.class, keys, Folded::key)
               .merge(
-                  Folded::row, (a, b) -> new Folded(a.key, b.fuel, mix(a.value, b.value), a.row)));
+                  Folded::row,
+                  (a, b) -> {
+                    failIf(seed % 3 != 0 && mix(a.value, b.value) % 3 == 0);
+                    return new Folded(a.key, b.fuel, mix(a.value, b.value), a.row);
+                  }));
       types.add(rules.table(Single.class, keys, Single::key));
       types.add(rules.table(Many.class, keys, Many::key, Many::row));
       types.add(rules.table(Flat.class, keys, Flat::key));
+      rules.bag(Rare.class, keys, Rare::key);
     }
 
     void declareRules() {

@@ -3,14 +3,21 @@ package blackboard.sim;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.api.Program;
+import blackboard.check.Feature;
+import blackboard.check.Promise;
 import blackboard.check.Session;
+import blackboard.check.Watcher;
 import blackboard.check.Workload;
+import blackboard.client.AsyncSpace;
 import blackboard.client.Match;
+import blackboard.client.Parked;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Writes, reads and takes at random under a {@link RandomProgram}. The serial replay judges it. */
 final class RandomWorkload implements Workload {
@@ -20,14 +27,27 @@ final class RandomWorkload implements Workload {
   private final int mostTuplesPerWrite;
   private final int keyCount;
   private final boolean timed;
+  private final boolean lasting;
+  private final boolean leases;
+  private final List<Watcher> watchers = new ArrayList<>();
 
   RandomWorkload(Dice dice, int mostTuplesPerWrite) {
+    this(dice, mostTuplesPerWrite, false);
+  }
+
+  /** One that is {@code lasting} also has the clients of {@link LongWaits}. */
+  RandomWorkload(Dice dice, int mostTuplesPerWrite, boolean lasting) {
+    this.lasting = lasting;
+    leases = dice.chance(0.7);
+    for (int i = dice.nextInt(4); i > 0; i--) {
+      watchers.add(new Watcher(dice.pick(RandomProgram.TYPES)));
+    }
     this.mostTuplesPerWrite = mostTuplesPerWrite;
     long seed = dice.nextLong();
     keyCount = dice.nextInt(2, 12 + 4 * mostTuplesPerWrite);
     timed = dice.chance(0.25);
-    boolean inRuns = dice.chance(0.3);
-    int revisions = dice.pick(List.of(1, 1, 2, 4));
+    boolean inRuns = dice.chance(0.45);
+    int revisions = dice.pick(List.of(1, 2, 2, 4));
     for (int revision = 1; revision <= revisions; revision++) {
       programs.add(new RandomProgram(seed, revision, keyCount, inRuns, timed));
     }
@@ -44,15 +64,77 @@ final class RandomWorkload implements Workload {
   }
 
   @Override
+  public CompletableFuture<?> prepare(Session session) {
+    if (lasting) {
+      session.changeOnlyUnderKeys();
+    }
+    return allWatchers(watcher -> watcher.start(session));
+  }
+
+  @Override
+  public CompletableFuture<?> catchUp(Session session) {
+    return allWatchers(watcher -> watcher.catchUp(session));
+  }
+
+  private CompletableFuture<?> allWatchers(Function<Watcher, CompletableFuture<?>> call) {
+    return CompletableFuture.allOf(
+        watchers.stream().map(call).toArray(CompletableFuture<?>[]::new));
+  }
+
+  @Override
   public List<Actor> actors() {
-    return List.of(
-        this::write,
-        this::write,
-        session -> session.readAll(anyType(session)),
-        this::take,
-        this::work,
-        this::retryParked,
-        session -> session.any().await(Duration.ofMillis(200)));
+    List<Actor> actors =
+        new ArrayList<>(
+            List.of(
+                this::write,
+                this::write,
+                this::read,
+                this::take,
+                this::replaceAndLook,
+                this::retryParked,
+                session -> session.any().await(Duration.ofMillis(200))));
+    if (leases) {
+      actors.add(this::work);
+    }
+    for (Watcher watcher : watchers) {
+      actors.add(
+          session -> watcher.poll(session, Duration.ofMillis(session.random.nextInt(2) * 300L)));
+    }
+    if (lasting) {
+      LongWaits waits = new LongWaits();
+      actors.addAll(
+          List.of(
+              waits::takeAndRepeat, waits::takeAndRepeat, waits::hangUp, waits::completeInTime));
+    }
+    return actors;
+  }
+
+  private CompletableFuture<?> read(Session session) {
+    return session.readAll(anyType(session));
+  }
+
+  /** Changes one row twice, and at once looks at its key: chance alone seldom does. */
+  private CompletableFuture<?> replaceAndLook(Session session) {
+    var random = session.random;
+    int type = random.nextInt(RandomProgram.PLAIN_BAGS, RandomProgram.TYPES.size());
+    long key = random.nextInt(keyCount);
+    long value = random.nextLong(1L << 32);
+    Record first = RandomProgram.make(type, key, 0, value);
+    Record second = RandomProgram.make(type, key, 0, value + RandomProgram.ROWS_PER_KEY);
+    Match<? extends Record> match = Match.of(first.getClass()).where("key", key);
+    return session
+        .save(List.of(first))
+        .thenCompose(_ -> session.rest(random.nextLong(200)))
+        .thenCompose(_ ->
+            (type >= RandomProgram.BAGS && random.nextInt(3) == 0
+                    ? session.removeRowOf(first)
+                    : session.save(List.of(second)))
+                .thenApply(_ -> true))
+        .thenCompose(_ ->
+            (random.nextInt(3) == 0
+                    ? session.read(match, _ -> false)
+                    : session.take(match, _ -> false, Duration.ZERO))
+                .thenApply(_ -> true));
   }
 
   private static Class<? extends Record> anyType(Session session) {
@@ -72,9 +154,47 @@ final class RandomWorkload implements Workload {
   }
 
   private CompletableFuture<?> retryParked(Session session) {
-    return session.random.nextInt(10) == 0
-        ? session.insist(space -> space.unpark(Optional.empty(), false))
-        : completedFuture(true);
+    if (session.random.nextInt(4) != 0) {
+      return completedFuture(true);
+    }
+    return parked(session)
+        .thenCompose(tasks -> {
+          Optional<String> one =
+              tasks.stream()
+                  .map(Parked.Task::id)
+                  .findFirst()
+                  .filter(_ -> session.random.nextBoolean());
+          return session.insist(space -> space.unpark(one, false));
+        })
+        .thenApply(count -> count > 0 && session.reach(Feature.RETRY));
+  }
+
+  private static CompletableFuture<List<Parked.Task>> parked(Session session) {
+    return session
+        .insist(space -> space.parked(AsyncSpace.MAX_PAGE))
+        .thenApply(parked -> {
+          if (parked.tasks().stream().anyMatch(task -> task.rule().startsWith("merge"))) {
+            session.reach(Feature.FAILED_MERGE);
+          }
+          return parked.tasks();
+        });
+  }
+
+  /** Now and then discards all parked tasks, after which none of them may be left. */
+  @Override
+  public CompletableFuture<?> conclude(Session session, List<Record> tuples) {
+    return parked(session)
+        .thenCompose(before ->
+            before.isEmpty() || session.random.nextInt(4) != 0
+                ? completedFuture(true)
+                : session
+                    .insist(space -> space.unpark(Optional.empty(), true))
+                    .thenCompose(_ -> parked(session))
+                    .thenApply(after ->
+                        session.verdict.check(
+                            Promise.ATOMIC,
+                            Collections.disjoint(before, after),
+                            () -> "discarding all parked tasks left " + after)));
   }
 
   /** Leases a tuple that rules may want too. No revision tests the outputs' bag for absence. */

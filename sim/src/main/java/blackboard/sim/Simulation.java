@@ -3,9 +3,9 @@ package blackboard.sim;
 import static blackboard.sim.SimClients.PROGRESS_NANOS;
 import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.api.Program;
+import blackboard.check.Feature;
 import blackboard.check.Promise;
 import blackboard.check.Session;
 import blackboard.check.Trial;
@@ -16,12 +16,10 @@ import blackboard.check.workload.Jobs;
 import blackboard.check.workload.Relay;
 import blackboard.check.workload.Tally;
 import blackboard.core.machine.Machine;
-import blackboard.wire.program.Schema;
-import blackboard.wire.space.SpaceSpec;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -32,6 +30,7 @@ import java.util.function.UnaryOperator;
  */
 final class Simulation {
   private static final String SPACE = "trial";
+  private static final double LONG_SHARE = 0.008;
 
   /**
    * What is to happen. A seed draws all of it; a scripted test may then change some.
@@ -63,6 +62,19 @@ final class Simulation {
           idle ? 40 * SECONDS : dice.spread(2 * SECONDS, 8 * SECONDS),
           idle ? dice.spread(3000, 20_000) : dice.spread(wide ? 200 : 30, 300),
           dice.chance(0.15));
+    }
+
+    /** A storm that outlasts the time for which replies are kept. It costs forty of the others. */
+    static Plan drawLong(Dice dice) {
+      return new Plan(
+          dice.pick(List.of(1, 3, 3, 3, 4)),
+          dice.nextInt(1, 4),
+          new RandomWorkload(dice, 4, true),
+          Arrays.stream(Fault.values()).filter(_ -> dice.nextBoolean()).toList(),
+          dice.spread(20 * SECONDS, 200 * SECONDS),
+          LongWaits.STORM_MILLIS * MILLIS,
+          dice.spread(20_000, 60_000),
+          false);
     }
 
     private static Workload drawWorkload(Dice dice) {
@@ -111,6 +123,11 @@ final class Simulation {
 
   static Simulation of(long seed, Focus focus, Consumer<String> log) {
     World world = World.of(seed, log);
+    if (focus == Focus.LONG || (focus == Focus.NONE && world.dice().chance(LONG_SHARE))) {
+      // Keys are promised only to clocks that gain less than a minute in ten.
+      world.weather().keepClocksTrue();
+      return new Simulation(world, Plan.drawLong(world.dice()));
+    }
     return new Simulation(world, focus.apply(Plan.draw(world.dice()), world.dice()));
   }
 
@@ -184,10 +201,13 @@ final class Simulation {
                   var mirror =
                       new MirrorAudit(
                           world, clients, session, snapshots, trial.revisions().getFirst().types());
-                  if (world.dice().chance(0.4)) {
+                  if (world.dice().chance(0.5)) {
                     mirror.start();
                   }
-                  var revised = revise(spec, new ArrayList<>(trial.revisions()));
+                  var revised =
+                      new Reviser(
+                              world, clients, session, trial.revisions(), plan.stormNanos / MILLIS)
+                          .run(spec);
                   return new Running(
                       session, trial, mirror, CompletableFuture.allOf(trial.start(), revised));
                 }));
@@ -207,36 +227,6 @@ final class Simulation {
         });
   }
 
-  /** Now and then pauses a rule for a moment, or deploys the next revision, up to the last. */
-  private CompletableFuture<SpaceSpec> revise(SpaceSpec spec, List<Schema> remaining) {
-    Dice dice = world.dice();
-    if (remaining.size() == 1 && (stopping || dice.chance(0.75))) {
-      return spec.revision() == 1
-          ? completedFuture(spec)
-          : clients.insist(() -> clients.operator().awaitRevision(spec));
-    }
-    long stormMillis = plan.stormNanos / MILLIS;
-    return clients
-        .sleep(stopping ? 0 : dice.nextLong(stormMillis / remaining.size()))
-        .thenCompose(_ -> {
-          if (remaining.size() > 1 && dice.chance(0.8)) {
-            remaining.removeFirst();
-            world.coverage().count("program: upgrade");
-            return clients.upgrade(spec, remaining.getFirst().program());
-          }
-          world.coverage().count("program: rule paused");
-          return pauseBriefly(spec, dice.pick(remaining.getFirst().rules()).name());
-        })
-        .thenCompose(next -> revise(next, remaining));
-  }
-
-  private CompletableFuture<SpaceSpec> pauseBriefly(SpaceSpec spec, String rule) {
-    return clients
-        .pause(spec, rule, true)
-        .thenCompose(_ -> clients.sleep(world.dice().nextLong(500)))
-        .thenCompose(_ -> clients.pause(spec, rule, false));
-  }
-
   private void count(Session session, Verdict verdict) {
     Coverage coverage = world.coverage();
     coverage.count("workload: " + plan.workload.getClass().getSimpleName());
@@ -245,6 +235,11 @@ final class Simulation {
     coverage.add("client: takes", session.history.takes.size());
     coverage.add("client: leases", session.history.leases.size());
     coverage.add("client: finishes seen under load", session.history.finishes.size());
+    Set<Feature> reached = session.reached();
+    if (coverage.of("fault: partial cut") > 0) {
+      reached.add(Feature.PARTIAL_CUT);
+    }
+    Pairs.count(coverage, reached, session.any().schema().inRuns());
     for (Promise promise : Promise.values()) {
       coverage.add("checks of promise " + promise.number(), verdict.checked(promise));
     }

@@ -8,9 +8,11 @@ import blackboard.api.Program;
 import blackboard.check.Session;
 import blackboard.check.Workload;
 import blackboard.check.workload.TallyProgram.Add;
+import blackboard.check.workload.TallyProgram.Notice;
 import blackboard.check.workload.TallyProgram.Sum;
 import blackboard.check.workload.TallyProgram.Total;
 import blackboard.client.Match;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -40,8 +42,22 @@ public final class Tally implements Workload {
     return List.of(
         this::add,
         this::add,
+        this::takeNotice,
         session -> read(session, Total.class, Total::amount),
         session -> read(session, Sum.class, Sum::amount));
+  }
+
+  /** The writes lie on other partitions than the row that is taken. */
+  private CompletableFuture<?> takeNotice(Session session) {
+    long acknowledged = addedByRun.values().stream().mapToLong(it -> it).sum();
+    return session
+        .take(Match.of(Notice.class).at(TallyProgram.KEYS - 1L), _ -> false, Duration.ZERO)
+        .thenAccept(taken ->
+            taken.ifPresent(notice ->
+                session.verdict.check(
+                    FRESH,
+                    notice.amount() >= acknowledged,
+                    () -> "a take got " + notice + " after " + acknowledged + " had been added")));
   }
 
   private CompletableFuture<?> add(Session session) {

@@ -29,6 +29,9 @@ public final class TallyProgram implements Program {
 
   public record Total(long home, long amount) {}
 
+  /** A copy of the total, for clients to take. */
+  public record Notice(long home, long amount) {}
+
   @Override
   public void define(Rules rules) {
     rules.inRuns();
@@ -40,6 +43,7 @@ public final class TallyProgram implements Program {
     var filed = rules.table(Filed.class, keys, Filed::home, Filed::key);
     var closes = rules.bag(Close.class, keys, Close::home).merge((old, _) -> old);
     var totals = rules.table(Total.class, keys, Total::home);
+    var notices = rules.table(Notice.class, keys, Notice::home);
     rules
         .rule("add", adds)
         .priority(Add::hops)
@@ -73,12 +77,14 @@ public final class TallyProgram implements Program {
         .stage(_ -> 3)
         .with(filed.rows())
         .with(totals.slot())
-        .fire((close, rows, total, _) -> {
+        .with(notices.slot())
+        .fire((close, rows, total, notice, _) -> {
           long amount = 0;
           for (Filed row : rows) {
             amount += row.amount();
           }
           total.set(new Total(close.home(), amount));
+          notice.set(new Notice(close.home(), amount));
         });
   }
 }
