@@ -28,6 +28,8 @@ enum Fault {
   DRAIN,
   /** A node is gone for good, or seems so, and the operator removes it. */
   LOSE_NODE,
+  /** A node leaves the map, a new machine joins, and then the old one starts again. */
+  RETURN,
   /** Another space is created and dropped. */
   PASSING_SPACE
 }

@@ -11,6 +11,7 @@ import static blackboard.sim.Fault.OLD_DISK;
 import static blackboard.sim.Fault.PASSING_SPACE;
 import static blackboard.sim.Fault.POWER_CUT;
 import static blackboard.sim.Fault.POWER_CUT_ALL;
+import static blackboard.sim.Fault.RETURN;
 import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 
@@ -43,7 +44,14 @@ enum Focus {
               dice.nextInt(3, 7),
               false,
               List.of(
-                  JOIN, DRAIN, LOSE_NODE, POWER_CUT, POWER_CUT_ALL, PASSING_SPACE, CRASH_MID_STEP));
+                  JOIN,
+                  DRAIN,
+                  LOSE_NODE,
+                  RETURN,
+                  POWER_CUT,
+                  POWER_CUT_ALL,
+                  PASSING_SPACE,
+                  CRASH_MID_STEP));
       case BIRTH ->
           lean(
               drawn,

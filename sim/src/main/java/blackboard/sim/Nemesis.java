@@ -19,10 +19,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Nemesis {
   static final int MAX_NODES = 8;
+  static final String RETURNED = "control: a node came back after it had left the map";
   private static final long THICK_NANOS = 200 * MILLIS;
 
   private static final List<Fault> NEED_THREE_REPLICAS =
-      List.of(Fault.OLD_DISK, Fault.EMPTY_DISK, Fault.DAMAGED_DISK, Fault.LOSE_NODE);
+      List.of(Fault.OLD_DISK, Fault.EMPTY_DISK, Fault.DAMAGED_DISK, Fault.LOSE_NODE, Fault.RETURN);
 
   private final World world;
   private final Dice dice;
@@ -160,6 +161,7 @@ final class Nemesis {
       case JOIN -> cluster.add();
       case DRAIN -> operator.drain(node);
       case LOSE_NODE -> lose(node);
+      case RETURN -> replaceAndReturn(node);
       case PASSING_SPACE -> operator.passThroughASpace();
     }
   }
@@ -170,13 +172,18 @@ final class Nemesis {
       case EMPTY_DISK, DAMAGED_DISK -> maySpoil(node);
       case OUTAGE -> isReplicated();
       case PARTIAL_CUT -> cluster.staying().size() >= 3 && cluster.staying().contains(node);
-      // A node that joined during an outage would be outside it.
-      case JOIN -> cluster.nodes().size() < MAX_NODES && outages.stream().allMatch(this::isOver);
+
+      case JOIN -> mayJoin();
       case DRAIN -> isReplicated() && !node.isAskingForId() && operator.canSpare(node, leastNodes);
-      case LOSE_NODE -> maySpoil(node) && operator.canSpare(node, 3);
+      case LOSE_NODE, RETURN -> maySpoil(node) && operator.canSpare(node, 3);
       case PASSING_SPACE -> isReplicated();
       default -> true;
     };
+  }
+
+  /** A node that joined during an outage would be outside it. */
+  private boolean mayJoin() {
+    return cluster.nodes().size() < MAX_NODES && outages.stream().allMatch(this::isOver);
   }
 
   private boolean isOver(Span outage) {
@@ -184,8 +191,7 @@ final class Nemesis {
   }
 
   private boolean maySpoil(SimNode node) {
-    return isReplicated()
-        && (spoilt == null || spoilt.id() == node.id() || cluster.isSound(spoilt));
+    return isReplicated() && (spoilt == null || spoilt.equals(node) || cluster.isSound(spoilt));
   }
 
   /** Whether every group has had three voters. Only {@link #leastNodes} lets one fall below. */
@@ -210,6 +216,23 @@ final class Nemesis {
       node.destroy();
     }
     operator.remove(node);
+  }
+
+  private void replaceAndReturn(SimNode node) {
+    spoilt = node;
+    node.destroy();
+    operator.remove(node);
+    operator.onceGone(
+        node,
+        () -> {
+          if (mayJoin()) {
+            cluster.add();
+          }
+          later(() -> {
+            world.coverage().count(RETURNED);
+            node.comeBack();
+          });
+        });
   }
 
   private void crash(SimNode node, Consumer<SimNode> how) {

@@ -51,12 +51,16 @@ final class Operator {
 
   void drain(SimNode node) {
     cluster.markDrained(node.id());
-    requests.add(askToDrain(node));
+    requests.add(askToLeave(node.id(), false));
   }
 
-  private CompletableFuture<Boolean> askToDrain(SimNode node) {
+  private CompletableFuture<Boolean> askToLeave(int id, boolean forGood) {
+    long token = world.dice().nextLong();
     return clients
-        .change(new ControlRequest.Drain(world.dice().nextLong(), List.of(node.id()), true))
+        .change(
+            forGood
+                ? new ControlRequest.Remove(token, List.of(id), false)
+                : new ControlRequest.Drain(token, List.of(id), true))
         .thenApply(_ -> true)
         .exceptionallyCompose(failure -> {
           if (!(failure.getCause() instanceof Refused refused)) {
@@ -66,7 +70,7 @@ final class Operator {
           // other node seems to be down.
           return refused.reason() == Reason.NOT_FOUND
               ? completedFuture(true)
-              : clients.sleep(1000).thenCompose(_ -> askToDrain(node));
+              : clients.sleep(1000).thenCompose(_ -> askToLeave(id, forGood));
         });
   }
 
@@ -94,25 +98,37 @@ final class Operator {
   /** Removes a node that is gone for good, trying again until it is no member. */
   void remove(SimNode lost) {
     cluster.markDrained(lost.id());
-    requests.add(askToDrain(lost));
+    int id = lost.id();
+    requests.add(askToLeave(id, world.dice().nextBoolean()));
     world
         .timeline()
-        .after(world.dice().spread(SECONDS / 4, 2 * SECONDS), () -> abandon(lost, new HashSet<>()));
+        .after(world.dice().spread(SECONDS / 4, 2 * SECONDS), () -> abandon(id, new HashSet<>()));
   }
 
-  private void abandon(SimNode lost, Set<Group> told) {
+  /** Runs a job once the node's present id has left the map. */
+  void onceGone(SimNode node, Runnable job) {
+    requests.add(gone(node.id()).thenRun(job));
+  }
+
+  private CompletableFuture<Boolean> gone(int id) {
+    return cluster.map().orElseThrow().member(id).isEmpty()
+        ? completedFuture(true)
+        : clients.sleep(100).thenCompose(_ -> gone(id));
+  }
+
+  private void abandon(int lost, Set<Group> told) {
     List<NodeStatus> statuses =
         cluster.nodes().stream().flatMap(node -> node.status().stream()).toList();
-    List<Integer> gone = List.of(lost.id());
+    List<Integer> gone = List.of(lost);
     cluster
         .liveMap()
         .map(map -> Health.of(map, statuses))
         .map(health ->
-            health.nodes().containsKey(lost.id())
+            health.nodes().containsKey(lost)
                 ? Removal.resume(health, gone, told)
                 : Removal.plan(health, gone))
         .ifPresent(removal -> tell(lost, removal, told));
-    if (cluster.map().orElseThrow().member(lost.id()).isPresent()) {
+    if (cluster.map().orElseThrow().member(lost).isPresent()) {
       world.timeline().after(SECONDS, () -> abandon(lost, told));
     }
   }
@@ -121,13 +137,18 @@ final class Operator {
    * Always accepts the risk to saved data. The lost disk is the only bad one, so nothing may in
    * fact be lost.
    */
-  private void tell(SimNode lost, Removal removal, Set<Group> told) {
+  private void tell(int lost, Removal removal, Set<Group> told) {
     world.coverage().add("control: a group gave up a lost node", removal.waiting().size());
     told.addAll(removal.waitingGroups());
     for (int node : removal.survivors()) {
       world.note(
-          "node " + node + " is told that " + lost + " is gone from " + removal.waitingGroups());
-      var abandon = new NodeRequest.Abandon(List.of(lost.id()), removal.waiting());
+          "node "
+              + node
+              + " is told that node "
+              + lost
+              + " is gone from "
+              + removal.waitingGroups());
+      var abandon = new NodeRequest.Abandon(List.of(lost), removal.waiting());
       var _ = clients.operator().node(cluster.node(node).address(), abandon);
     }
   }

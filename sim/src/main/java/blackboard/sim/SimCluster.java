@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -37,6 +38,9 @@ final class SimCluster {
   private final Map<Loading, Schema> schemas = new HashMap<>();
   private final Set<Integer> drained = new TreeSet<>();
   private Optional<ClusterMap> newestMap = Optional.empty();
+  private final Map<Integer, SimNode> byId = new HashMap<>();
+  private boolean mayPickIds;
+  private boolean picksIds;
   private boolean created;
 
   SimCluster(World world, Sizes sizes, int nodeCount, UnaryOperator<Machine> tamper) {
@@ -50,18 +54,40 @@ final class SimCluster {
 
   SimNode add() {
     SimNode node = new SimNode(nodes.size() + 1, this, world);
+    if (!picksIds()) {
+      assign(nodes.size() + 1, node);
+    }
     nodes.add(node);
     node.start();
     return node;
   }
 
-  /** Every node that there has been, by id from 1. */
+  /** Has machines start without being told an id, once all that were told one have joined. */
+  void letPickIds() {
+    mayPickIds = true;
+  }
+
+  boolean picksIds() {
+    picksIds = picksIds || (mayPickIds && nodes.stream().allMatch(SimNode::hasServed));
+    return picksIds;
+  }
+
+  /** No id may ever stand for two machines. */
+  void assign(int id, SimNode machine) {
+    SimNode owner = byId.computeIfAbsent(id, _ -> machine);
+    if (!owner.equals(machine)) {
+      throw new Failure(machine.address() + " was given the id " + id + " of " + owner.address());
+    }
+    machine.noteId(id);
+  }
+
+  /** Every machine that there has been, oldest first. */
   List<SimNode> nodes() {
     return nodes;
   }
 
   SimNode node(int id) {
-    return nodes.get(id - 1);
+    return Objects.requireNonNull(byId.get(id));
   }
 
   /** The nodes that have not been asked to leave. */
@@ -95,8 +121,10 @@ final class SimCluster {
 
   /** Stands in for a program's jar: nodes here share the program itself. */
   byte[] jarOf(Program program) {
-    programs.add(program);
-    return Integer.toString(programs.size() - 1).getBytes(UTF_8);
+    if (!programs.contains(program)) {
+      programs.add(program);
+    }
+    return Integer.toString(programs.indexOf(program)).getBytes(UTF_8);
   }
 
   Schema load(byte[] jar, Layout layout) {
@@ -110,6 +138,11 @@ final class SimCluster {
     List<ClusterMap> maps = new ArrayList<>(newestMap.stream().toList());
     nodes.forEach(node -> node.map().ifPresent(maps::add));
     newestMap = maps.stream().max(Comparator.comparingLong(ClusterMap::version));
+    for (Member member : newestMap.map(ClusterMap::members).orElse(List.of())) {
+      nodes.stream()
+          .filter(node -> node.address().equals(member.address()))
+          .forEach(node -> assign(member.id(), node));
+    }
     return newestMap;
   }
 

@@ -21,13 +21,14 @@ import org.jspecify.annotations.Nullable;
 final class SimNode {
   final SimDisk disk;
 
-  private final int id;
+  private final int number;
   private final SimCluster cluster;
   private final World world;
   private final Map<Group, Auditor.Replica> replicas = new TreeMap<>();
   private @Nullable SimProcess process;
   private @Nullable Node node;
   private List<SimNode> seeds = List.of();
+  private int id;
   private boolean served;
   private boolean serving;
   private boolean askingForId;
@@ -42,8 +43,8 @@ final class SimNode {
   private int stepsToLive;
   private Runnable whenStepsRunOut = () -> {};
 
-  SimNode(int id, SimCluster cluster, World world) {
-    this.id = id;
+  SimNode(int number, SimCluster cluster, World world) {
+    this.number = number;
     this.cluster = cluster;
     this.world = world;
     heapBytes = cluster.sizes().heapBytes();
@@ -52,16 +53,25 @@ final class SimNode {
     disk = new SimDisk(world.dice(), world.coverage());
   }
 
+  /** The newest id that the machine has had, or 0 while it waits for its first. */
   int id() {
     return id;
   }
 
-  String address() {
-    return addressOf(id);
+  void noteId(int given) {
+    id = Math.max(id, given);
   }
 
-  static String addressOf(int id) {
-    return "node" + id + ":7000";
+  boolean hasServed() {
+    return served;
+  }
+
+  String address() {
+    return addressOf(number);
+  }
+
+  static String addressOf(int number) {
+    return "node" + number + ":7000";
   }
 
   boolean isRunning() {
@@ -113,6 +123,12 @@ final class SimNode {
     started.execute(() -> boot(started));
   }
 
+  /** Starts a machine that was thought to be gone for good, on the disk that it had. */
+  void comeBack() {
+    left = false;
+    start();
+  }
+
   private void boot(SimProcess self) {
     Weather weather = world.weather();
     Sizes sizes = cluster.sizes();
@@ -132,20 +148,20 @@ final class SimNode {
     world
         .coverage()
         .count(storage.doubt().isPresent() ? "node: started unsure" : "node: started sure");
-    seeds = cluster.nodes().stream().filter(other -> other.id != id).toList();
+    seeds = cluster.nodes().stream().filter(other -> other.number != number).toList();
     List<String> others = seeds.stream().map(SimNode::address).toList();
     askingForId = mayGoByAddress() && dice.nextBoolean();
-    toldItsId = !askingForId;
-    boolean create = id == 1 && !cluster.isCreated();
+    toldItsId = !askingForId && !cluster.picksIds();
+    boolean create = number == 1 && !cluster.isCreated();
     node =
         new Node(
             new Node.Config(
-                askingForId ? 0 : id,
+                toldItsId ? id : 0,
                 create,
                 create ? List.of() : others,
                 address(),
                 "",
-                "host" + id,
+                "host" + number,
                 "",
                 1,
                 sizes.partitionQueueBytes(),
@@ -279,7 +295,8 @@ final class SimNode {
   /** Whether the group has other voters, and none could have heard this node since then. */
   boolean isAloneSince(long nanos, Group group) {
     for (SimNode other : cluster.nodes()) {
-      if (other.id != id && !world.network().isCutSince(address(), other.address(), nanos)) {
+      if (other.number != number
+          && !world.network().isCutSince(address(), other.address(), nanos)) {
         return false;
       }
     }
@@ -303,16 +320,17 @@ final class SimNode {
 
   @Override
   public String toString() {
-    return "node " + id;
+    return id == number ? "node " + id : "node " + id + " at " + address();
   }
 
   private final class Events implements Node.Events {
     @Override
     public void serving(int given) {
       world.note(SimNode.this + " serves");
-      if (given != id) {
+      if (given != id && !cluster.picksIds()) {
         throw new Failure(SimNode.this + " was given the id " + given);
       }
+      cluster.assign(given, SimNode.this);
       served = true;
       serving = true;
       askingForId = false;
@@ -329,11 +347,11 @@ final class SimNode {
       stop("has left", false);
     }
 
-    /** A machine here keeps its number, so it asks for that again. */
+    /** Unless the cluster picks ids, a machine keeps its number and so asks for that again. */
     @Override
     public void departed(int oldId) {
       world.coverage().count("control: a departed node joined anew");
-      if (!toldItsId) {
+      if (!toldItsId && !cluster.picksIds()) {
         kill();
         start();
       }

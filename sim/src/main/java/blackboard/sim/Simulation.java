@@ -128,7 +128,11 @@ final class Simulation {
       world.weather().keepClocksTrue();
       return new Simulation(world, Plan.drawLong(world.dice()));
     }
-    return new Simulation(world, focus.apply(Plan.draw(world.dice()), world.dice()));
+    var simulation = new Simulation(world, focus.apply(Plan.draw(world.dice()), world.dice()));
+    if (world.dice().chance(0.7)) {
+      simulation.cluster.letPickIds();
+    }
+    return simulation;
   }
 
   /** Returns the checkers' verdict, or throws a {@link Failure} if it never gets that far. */
@@ -238,6 +242,9 @@ final class Simulation {
     Set<Feature> reached = session.reached();
     if (coverage.of("fault: partial cut") > 0) {
       reached.add(Feature.PARTIAL_CUT);
+    }
+    if (coverage.of(Nemesis.RETURNED) > 0) {
+      reached.add(Feature.RETURN);
     }
     Pairs.count(coverage, reached, session.any().schema().inRuns());
     for (Promise promise : Promise.values()) {
