@@ -56,8 +56,8 @@ final class Calls implements Audience {
   private static final int MAX_SEARCHES = 32;
 
   /**
-   * A take that waits for a run or a key goes back to its caller after this long, since a caller
-   * may die without a word.
+   * A call that waits for a run, or a take that waits for a key, goes back to its caller after this
+   * long, since a caller may die without a word, and its calls would fill the queue.
    */
   private static final long MAX_HOLD_MILLIS = 5000;
 
@@ -80,7 +80,7 @@ final class Calls implements Audience {
   private final Set<Call> queuingForKeys = new LinkedHashSet<>();
   private final SequencedSet<Call> waitingForRun = new LinkedHashSet<>();
 
-  /** The takes that have joined one of those two queues, whether or not they are still in it. */
+  /** The calls that have joined one of those two queues, whether or not they are still in it. */
   private final PriorityQueue<Hold> holds =
       new PriorityQueue<>(Comparator.comparingLong(Hold::endMillis));
 
@@ -128,7 +128,7 @@ final class Calls implements Audience {
     /** Whether a match may have arrived among the tuples that it had already passed. */
     boolean overtaken;
 
-    /** Whether it is a take that has queued for as long as it may. */
+    /** Whether it has queued for as long as it may. */
     boolean heldTooLong;
 
     /** What an explain has found in its earlier stretches. */
@@ -318,13 +318,15 @@ final class Calls implements Audience {
   }
 
   private void hold(Call call) {
+    long endMillis = context.clockMillis + MAX_HOLD_MILLIS;
     if (call.request instanceof Request.Take) {
-      holds.add(
-          new Hold(call, Math.min(call.deadlineMillis, context.clockMillis + MAX_HOLD_MILLIS)));
+      holds.add(new Hold(call, Math.min(call.deadlineMillis, endMillis)));
+    } else if (waitingForRun.contains(call)) {
+      holds.add(new Hold(call, endMillis));
     }
   }
 
-  /** Answers the takes that have queued for too long, and returns when the next will have. */
+  /** Answers the calls that have queued for too long, and returns when the next will have. */
   private long endHolds(Engine engine) {
     while (!holds.isEmpty()) {
       Call call = holds.element().call;
@@ -426,6 +428,11 @@ final class Calls implements Audience {
     } else if (change instanceof Request.Take && !mayStillTake(call)) {
       answerOnce(call, change.id(), new Reply.Untaken());
     } else if (mustWaitForRun(change, turn)) {
+      if (call.heldTooLong) {
+        throw new Refusal(
+            Reply.Why.BUSY,
+            "partition %d waits for the present run to end".formatted(context.partition));
+      }
       scout(change, turn);
       waitingForRun.add(call);
       hold(call);
