@@ -7,6 +7,9 @@ import blackboard.client.MirrorView;
 import blackboard.client.Space;
 import blackboard.web.Call;
 import blackboard.web.HttpError;
+import blackboard.wire.memory.Account;
+import blackboard.wire.memory.Charge;
+import blackboard.wire.memory.Use;
 import blackboard.wire.space.SpaceSpec;
 import java.time.Duration;
 import java.util.List;
@@ -16,11 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -36,8 +35,6 @@ import org.jspecify.annotations.Nullable;
  * gives each request the run that it asks for, and bounds how many requests may wait.
  */
 final class Link implements AutoCloseable {
-  private static final int MAX_WAITING = 50_000;
-  private static final int MAX_LONG_JOBS = 64;
   private static final int USUAL_WAIT_MILLIS = 15_000;
   private static final int LONGEST_WAIT_MILLIS = 600_000;
   private static final Duration POLL = Duration.ofMillis(200);
@@ -54,12 +51,10 @@ final class Link implements AutoCloseable {
   private final Thread follower =
       Thread.ofPlatform().daemon().name("follow-space").unstarted(this::follow);
   private final CountDownLatch firstWarming = new CountDownLatch(1);
-  private final ThreadLocal<Crowding> crowding =
-      ThreadLocal.withInitial(() -> new Crowding(System::nanoTime));
-  private final AtomicInteger waiting = new AtomicInteger();
-  private final Semaphore longJobs = new Semaphore(MAX_LONG_JOBS);
-  private final ExecutorService longJobThreads =
-      Executors.newFixedThreadPool(2, Thread.ofPlatform().daemon().name("long-job").factory());
+  private final Account memory;
+  private final Charge cache;
+  private final Admission admission;
+  private final LongJobs longJobs = new LongJobs();
   private final Searchers searchers;
   private volatile @Nullable Open open;
   private volatile String trouble = "the graph is being loaded";
@@ -74,12 +69,16 @@ final class Link implements AutoCloseable {
       Blackboard cluster,
       String name,
       Service.Options options,
+      Account memory,
       Consumer<String> log,
       Consumer<List<String>> rehearse) {
     this.cluster = cluster;
     this.name = name;
     this.options = options;
     this.log = log;
+    this.memory = memory;
+    cache = memory.open(Use.TUPLES);
+    admission = new Admission(memory);
     this.rehearse = rehearse;
     searchers = new Searchers(options.threads());
   }
@@ -97,6 +96,7 @@ final class Link implements AutoCloseable {
         warmUp();
         warmAhead();
         firstWarming.countDown();
+        cache.set(cachedBytes());
         Thread.sleep(POLL);
         refresh();
       }
@@ -213,7 +213,7 @@ final class Link implements AutoCloseable {
   }
 
   int waitingCount() {
-    return waiting.get();
+    return admission.waitingCount();
   }
 
   Space space() {
@@ -223,12 +223,14 @@ final class Link implements AutoCloseable {
   /** Saves a request's rows. A {@code large} one is translated as a long job. */
   CompletableFuture<Writer.Outcome> write(
       Call call, boolean large, Writer.Translator translator, Writer.Saver saver) {
-    Writer.Runner runner = large ? this::longJobOn : MirrorView::compute;
+    Writer.Runner runner =
+        new Writer.Runner() {
+          @Override
+          public <T> CompletableFuture<T> run(MirrorView view, Function<MirrorView, T> body) {
+            return large ? longJobs.run(call, view, body) : view.compute(body);
+          }
+        };
     return new Writer(opened(), call.idempotencyKey(), translator, runner, saver).write();
-  }
-
-  private <T> CompletableFuture<T> longJobOn(MirrorView view, Function<MirrorView, T> body) {
-    return longJob(CompletableFuture.completedFuture(view), body);
   }
 
   Mirror mirror() {
@@ -274,38 +276,25 @@ final class Link implements AutoCloseable {
         });
   }
 
-  /** Runs a computation that would hold up the other connections of an HTTP thread. */
-  <T> CompletableFuture<T> longJob(
-      CompletableFuture<MirrorView> view, Function<MirrorView, T> body) {
-    if (!longJobs.tryAcquire()) {
-      throw HttpError.busy("too many large requests are in progress; retry soon");
-    }
-    return view.thenComposeAsync(v -> v.compute(body), longJobThreads)
-        .whenComplete((_, _) -> longJobs.release());
+  /** Runs a large read, at the run that it asks for. */
+  <T> CompletableFuture<T> longJob(Call call, Function<MirrorView, T> body) {
+    return admit(call, () -> view(call).thenCompose(view -> longJobs.run(call, view, body)));
   }
 
   /** Starts a request unless too many are waiting already. */
   <T> CompletableFuture<T> admit(Call call, Supplier<CompletableFuture<T>> request) {
-    if (crowding.get().isTooMany(call.executor())) {
-      throw HttpError.busy(
-          "this service has more requests than it can answer; retry soon, or run another");
-    }
-    if (waiting.get() >= MAX_WAITING) {
-      throw HttpError.busy("too many requests are waiting for the cluster; retry soon");
-    }
-    CompletableFuture<T> result = request.get();
-    if (!result.isDone()) {
-      waiting.incrementAndGet();
-      var _ = result.whenComplete((_, _) -> waiting.decrementAndGet());
-    }
-    return result;
+    return admission.admit(call, request);
+  }
+
+  Account memory() {
+    return memory;
   }
 
   @Override
   public void close() {
     closed = true;
     follower.interrupt();
-    longJobThreads.shutdown();
+    longJobs.close();
     searchers.close();
     forget();
   }

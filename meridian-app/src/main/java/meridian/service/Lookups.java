@@ -112,7 +112,7 @@ final class Lookups {
               .formatted(MAX_TABLE_SIDE, MAX_TABLE_CELLS));
     }
     return link.longJob(
-        link.view(call),
+        call,
         view -> {
           RoadIndex index = RoadIndex.of(view);
           Ends ends = Ends.of(index, from, to, radius);

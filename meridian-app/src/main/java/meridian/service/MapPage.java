@@ -43,7 +43,7 @@ final class MapPage {
             Place.latitude(sides[3]));
     int most = (int) call.number("most", 1, MAX_ROADS).orElse(10_000);
     return link.longJob(
-        link.view(call),
+        call,
         view -> {
           List<Road> roads = RoadIndex.of(view).roads(box, most);
           return Response.json(

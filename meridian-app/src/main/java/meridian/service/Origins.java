@@ -9,6 +9,8 @@ import blackboard.client.Space;
 import blackboard.web.Call;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
+import blackboard.wire.memory.Charge;
+import blackboard.wire.memory.Use;
 import java.io.ByteArrayInputStream;
 import java.net.URLEncoder;
 import java.time.Duration;
@@ -37,20 +39,26 @@ final class Origins {
   /** This many vertices are read at once and kept, so that their pages all come from one run. */
   private static final int SLAB_VERTICES = 1_000_000;
 
-  private static final int SLABS_KEPT = 8;
+  private static final long KEPT_BYTES = 128 << 20;
 
   private static final Duration FRESH_WAIT = Duration.ofSeconds(30);
   private static final int MOST_PAUSES = 100;
   private static final Executor AFTER_A_PAUSE =
       CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS);
 
-  private record Slab(int space, String origin, long run, ReachPage reach) {}
+  private record Slab(int space, String origin, long run, ReachPage reach) {
+    long bytes() {
+      return 1024 + 2L * Long.BYTES * reach.vertices().length;
+    }
+  }
 
   private final Link link;
+  private final Charge charge;
   private final ArrayDeque<Slab> slabs = new ArrayDeque<>();
 
   Origins(Link link) {
     this.link = link;
+    charge = link.memory().open(Use.PINS);
   }
 
   CompletableFuture<Response> list(Call call) {
@@ -136,7 +144,7 @@ final class Origins {
                 origin,
                 view.version(),
                 RoadIndex.of(view).reach(origin, start, SLAB_VERTICES));
-    return link.longJob(link.view(call), read).thenApply(slab -> page(keep(slab), 0, size));
+    return link.longJob(call, read).thenApply(slab -> page(keep(slab), 0, size));
   }
 
   private synchronized Optional<Slab> find(
@@ -149,9 +157,11 @@ final class Origins {
   }
 
   private synchronized Slab keep(Slab slab) {
-    if (slabs.size() == SLABS_KEPT) {
-      slabs.removeFirst();
+    long most = Math.min(KEPT_BYTES, link.memory().readersRoomBytes() / 4);
+    while (!slabs.isEmpty() && charge.bytes() + slab.bytes() > most) {
+      charge.add(-slabs.removeFirst().bytes());
     }
+    charge.add(slab.bytes());
     slabs.add(slab);
     return slab;
   }

@@ -12,6 +12,8 @@ import blackboard.web.Routes;
 import blackboard.web.Takes;
 import blackboard.web.WebServer;
 import blackboard.wire.memory.Account;
+import blackboard.wire.memory.Use;
+import io.prometheus.metrics.model.snapshots.Labels;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
@@ -105,7 +107,7 @@ public final class Service implements AutoCloseable {
     this.memory = memory;
     capacity = new Capacity(Account.forHeap(Runtime.getRuntime().maxMemory()), 3, log);
     threads = new WebServer.Threads(options.threads(), capacity);
-    link = new Link(cluster, space, options, log, this::rehearse);
+    link = new Link(cluster, space, options, capacity.memory(), log, this::rehearse);
     lookups = new Lookups(link);
     traffic = new Traffic(link);
     memory.follow().accept(link::cachedBytes);
@@ -216,6 +218,13 @@ public final class Service implements AutoCloseable {
         "meridian_waiting_requests", "Requests waiting for the cluster.", link.waitingCount());
     metrics.gauge("meridian_cache_bytes", "The size of the cache.", link.cachedBytes());
     metrics.gauge("meridian_ready", "1 once the cache is warm.", link.isWarm() ? 1 : 0);
+    for (Use use : List.of(Use.TUPLES, Use.PINS, Use.REPLIES)) {
+      metrics.gauge(
+          "meridian_memory_bytes",
+          "Memory charged: the cache, reach sets being paged, and requests.",
+          Labels.of("use", use.label()),
+          capacity.memory().heldBytes(use));
+    }
     capacity.addTo(metrics, "meridian_");
     metrics.counter("process_cpu_seconds", "Processor time used.", cpuSeconds());
     if (link.isWarm()) {

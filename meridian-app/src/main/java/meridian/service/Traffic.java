@@ -112,7 +112,7 @@ final class Traffic {
   CompletableFuture<Response> changes(Call call) {
     var start = call.number("start", 0, Long.MAX_VALUE);
     return link.longJob(
-        link.view(call),
+        call,
         view -> {
           ChangePage page = RoadIndex.of(view).changes(start, CHANGES_PER_PAGE);
           Map<String, Object> reply = new LinkedHashMap<>();

@@ -228,7 +228,7 @@ class ServiceTest {
   }
 
   @Test
-  void tooManyLargeRequestsGet429AndSmallOnesStillWork() {
+  void largeRequestsThatWaitForARunHoldUpNoOthers() {
     String waiting = "/v1/table?from=1&to=2&stale=ok&min_run=99999999&wait_ms=4000";
     var request = HttpRequest.newBuilder(one.resolve(waiting)).build();
     var replies =
@@ -236,8 +236,8 @@ class ServiceTest {
             .limit(80)
             .toList();
     assertThat(get("/v1/route?from=1&to=2").status()).isEqualTo(200);
-    assertThat(replies).extracting(reply -> reply.join().statusCode()).containsOnly(429, 503);
     assertThat(get("/v1/table?from=1&to=2").status()).isEqualTo(200);
+    assertThat(replies).extracting(reply -> reply.join().statusCode()).containsOnly(503);
   }
 
   @Test

@@ -58,9 +58,14 @@ final class Shell implements AutoCloseable {
   }
 
   Served serve(String flags) throws IOException {
+    return serve(flags, "");
+  }
+
+  Served serve(String flags, String javaOptions) throws IOException {
     Path log = Files.createTempFile(folder, "serve", ".txt");
-    Process process =
-        command("serve --cluster c --port 0 " + flags).redirectError(log.toFile()).start();
+    ProcessBuilder command = command("serve --cluster c --port 0 " + flags);
+    command.environment().merge("BLACKBOARD_JAVA_OPTS", javaOptions, (a, b) -> a + " " + b);
+    Process process = command.redirectError(log.toFile()).start();
     services.add(process);
     String line = process.inputReader().readLine();
     assertThat(line).as(Files.readString(log)).startsWith("Serving on ");

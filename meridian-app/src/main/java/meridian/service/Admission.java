@@ -1,0 +1,71 @@
+package meridian.service;
+
+import blackboard.web.Call;
+import blackboard.web.HttpError;
+import blackboard.wire.memory.Account;
+import blackboard.wire.memory.Charge;
+import blackboard.wire.memory.Use;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+
+/**
+ * Decides whether a request may start. Those that wait for the cluster pile up while it is cut, and
+ * all end at once when it heals. They have a bound of their own and are refused first, so that
+ * lookups with {@code stale=ok} go on through both.
+ */
+final class Admission {
+  /** A request's futures and parameters. */
+  private static final int WAITING_BYTES = 2 << 10;
+
+  /** A body becomes rows, tuples and their encoding. */
+  private static final int BODY_COPIES = 4;
+
+  /** A lookup that waits for rows has a stack and a half-done search. */
+  private static final int FETCHING_BYTES = 8 << 10;
+
+  private final Account memory;
+  private final Charge forCluster;
+  private final Charge forRows;
+  private final AtomicInteger waiting = new AtomicInteger();
+  private final ThreadLocal<Crowding> crowding =
+      ThreadLocal.withInitial(() -> new Crowding(System::nanoTime));
+
+  Admission(Account memory) {
+    this.memory = memory;
+    forCluster = memory.open(Use.REPLIES);
+    forRows = memory.open(Use.REPLIES);
+  }
+
+  int waitingCount() {
+    return waiting.get();
+  }
+
+  <T> CompletableFuture<T> admit(Call call, Supplier<CompletableFuture<T>> request) {
+    boolean atOnce = call.query("stale").isPresent() && call.query("min_run").isEmpty();
+    Crowding thread = crowding.get();
+    boolean writes = call.body().length > 0;
+    if (writes ? thread.isTooManyToWrite(call.executor()) : thread.isTooMany(call.executor())) {
+      throw HttpError.busy(
+          "this service has more requests than it can answer; retry soon, or run another");
+    }
+    Charge charge = atOnce ? forRows : forCluster;
+    if (charge.bytes() > memory.readersLimitBytes() / 2) {
+      throw HttpError.busy("too many requests are waiting for the cluster; retry soon");
+    }
+    CompletableFuture<T> result = request.get();
+    if (!result.isDone()) {
+      long bytes =
+          atOnce ? FETCHING_BYTES : WAITING_BYTES + (long) BODY_COPIES * call.body().length;
+      charge.add(bytes);
+      waiting.incrementAndGet();
+      var _ =
+          result.whenComplete((_, _) -> {
+            charge.add(-bytes);
+            waiting.decrementAndGet();
+            if (writes) thread.writeEnded();
+          });
+    }
+    return result;
+  }
+}

@@ -1,0 +1,34 @@
+package meridian.service;
+
+import blackboard.client.MirrorView;
+import blackboard.web.Call;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+
+/**
+ * Computations that would hold up the other connections of an HTTP thread. One that lacks a row
+ * goes on beside the others on a virtual thread, so it is memory that bounds how many run.
+ */
+final class LongJobs implements AutoCloseable {
+  /** The largest is a million vertices of a reach set, while their arrays are being copied. */
+  private static final long JOB_BYTES = 40 << 20;
+
+  private static final Duration PATIENCE = Duration.ofSeconds(15);
+
+  private final ExecutorService threads =
+      Executors.newFixedThreadPool(2, Thread.ofPlatform().daemon().name("long-job").factory());
+
+  <T> CompletableFuture<T> run(Call call, MirrorView view, Function<MirrorView, T> body) {
+    return call.reserve(JOB_BYTES, PATIENCE)
+        .thenComposeAsync(_ -> view.compute(body), threads)
+        .whenComplete((_, _) -> call.charge().close());
+  }
+
+  @Override
+  public void close() {
+    threads.shutdown();
+  }
+}
