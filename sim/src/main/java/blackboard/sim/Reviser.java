@@ -58,7 +58,7 @@ final class Reviser {
     world.coverage().count(feature == Feature.UPGRADE ? "program: upgrade" : "program: rollback");
     session.reach(feature);
     current = index;
-    return clients.upgrade(spec, programs.get(index).program());
+    return clients.upgradeJudged(spec.id(), programs.get(index).program());
   }
 
   /** In a long storm a pause may hold up one run for longer than replies are kept. */

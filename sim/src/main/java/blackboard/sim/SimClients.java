@@ -8,6 +8,7 @@ import blackboard.api.Program;
 import blackboard.check.Session;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Client;
+import blackboard.client.Upgrade;
 import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.program.Layout;
@@ -58,6 +59,10 @@ final class SimClients {
     return clients.getFirst();
   }
 
+  Client any() {
+    return world.dice().pick(clients);
+  }
+
   /** Makes a change of the control group's, however long it takes. */
   CompletableFuture<ControlReply> change(ControlRequest.Change change) {
     return insist(() -> operator().control(change));
@@ -83,6 +88,18 @@ final class SimClients {
     return deploy(
         new ControlRequest.UpgradeSpace(
             world.dice().nextLong(), from.id(), from.revision(), cluster.jarOf(program), layout));
+  }
+
+  /** As the command does it, which may hold the space while it judges the stored tuples' keys. */
+  CompletableFuture<SpaceSpec> upgradeJudged(int space, Program program) {
+    return insist(() ->
+        operator()
+            .currentMap()
+            .thenCompose(map -> {
+              SpaceSpec now = map.space(space).orElseThrow().spec();
+              Schema next = Schema.of(program, Layout.decode(now.layout()));
+              return Upgrade.to(operator(), now, cluster.jarOf(program), next);
+            }));
   }
 
   CompletableFuture<SpaceSpec> pause(SpaceSpec space, String rule, boolean paused) {

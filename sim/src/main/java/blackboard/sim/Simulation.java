@@ -3,6 +3,7 @@ package blackboard.sim;
 import static blackboard.sim.SimClients.PROGRESS_NANOS;
 import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.api.Program;
 import blackboard.check.Feature;
@@ -15,7 +16,9 @@ import blackboard.check.workload.Bank;
 import blackboard.check.workload.Jobs;
 import blackboard.check.workload.Relay;
 import blackboard.check.workload.Tally;
+import blackboard.client.AsyncSpace;
 import blackboard.core.machine.Machine;
+import blackboard.wire.space.SpaceSpec;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -95,7 +98,11 @@ final class Simulation {
   }
 
   private record Running(
-      Session session, Trial trial, MirrorAudit mirror, CompletableFuture<?> stopped) {}
+      SpaceSpec spec,
+      Session session,
+      Trial trial,
+      MirrorAudit mirror,
+      CompletableFuture<?> stopped) {}
 
   final World world;
 
@@ -159,20 +166,75 @@ final class Simulation {
     running.mirror.stop();
     running.session.history.outages.addAll(nemesis.outages());
     Verdict verdict = conclude(running);
+    if (verdict.passed() && world.dice().chance(0.1)) {
+      workAroundACut(running.session);
+    }
+    if (verdict.passed() && world.dice().chance(0.25)) {
+      succeed(running);
+    }
     count(running.session, verdict);
     if (verdict.passed()) {
-      clients.await(operator.granted(), () -> "the operator's requests");
-      cluster.await(
-          "rest",
-          PROGRESS_NANOS,
-          () -> {
-            operator.drainReturners();
-            operator.restartStranded();
-            return cluster.unrest();
-          });
+      rest();
       cluster.checkReplicasAgree();
     }
     return verdict;
+  }
+
+  private void rest() {
+    clients.await(operator.granted(), () -> "the operator's requests");
+    cluster.await(
+        "rest",
+        PROGRESS_NANOS,
+        () -> {
+          operator.drainReturners();
+          operator.restartStranded();
+          return cluster.unrest();
+        });
+  }
+
+  /** With one node on neither side of a cut, every group has a majority, so work must go on. */
+  private void workAroundACut(Session session) {
+    rest();
+    if (cluster.staying().size() < 3) {
+      return;
+    }
+    List<List<String>> sides = nemesis.sidesAround(world.dice().pick(cluster.staying()));
+    world.note("cut " + sides.getFirst() + " <-> " + sides.getLast() + " until work has gone on");
+    Runnable out = world.network().cut(sides.getFirst(), sides.getLast());
+    Runnable back = world.network().cut(sides.getLast(), sides.getFirst());
+    for (int i = 0; i < 3; i++) {
+      world.timeline().runFor(world.dice().nextLong(2 * SECONDS));
+      clients.await(
+          session.insist(AsyncSpace::freshVersion),
+          () -> "a partial cut; " + session.lastSetback());
+    }
+    world.coverage().count("network: versions were made around a cut");
+    session.reach(Feature.PARTIAL_CUT);
+    out.run();
+    back.run();
+  }
+
+  /** A second, short storm, in which another space takes the finished one's name. */
+  private void succeed(Running running) {
+    var succession =
+        new Succession(
+            world, clients, running.session, running.spec, running.trial.revisions().getLast());
+    clients.await(succession.prepare(), () -> "backing up the finished space");
+    nemesis.rage(plan.faults, Math.min(plan.faultGapNanos, SECONDS / 2));
+    world.timeline().runFor(world.dice().nextLong(SECONDS));
+    CompletableFuture<?> replaced = succession.run();
+    world.timeline().runUntil(replaced::isDone, 3 * SECONDS);
+    nemesis.heal();
+    clients.await(replaced, () -> "replacing the space");
+    clients.await(succession.judge(), () -> "reading the space's successor");
+  }
+
+  private CompletableFuture<?> copy(Session session, Snapshots snapshots) {
+    return plan.workload.traced() && world.dice().chance(0.2)
+        ? session
+            .rest(world.dice().nextLong(plan.stormNanos / MILLIS))
+            .thenCompose(_ -> new CopyAudit(world, clients, session, snapshots).run())
+        : completedFuture(true);
   }
 
   /** A stall must not hide a wrong answer, so a broken promise is reported before it. */
@@ -213,7 +275,11 @@ final class Simulation {
                               world, clients, session, trial.revisions(), plan.stormNanos / MILLIS)
                           .run(spec);
                   return new Running(
-                      session, trial, mirror, CompletableFuture.allOf(trial.start(), revised));
+                      spec,
+                      session,
+                      trial,
+                      mirror,
+                      CompletableFuture.allOf(trial.start(), revised, copy(session, snapshots)));
                 }));
   }
 
