@@ -1,17 +1,13 @@
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.Deployment;
 import blackboard.client.Space;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,10 +33,7 @@ class PagesTest {
 
   @BeforeAll
   static void needsABrowser() {
-    assumeTrue(
-        Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
-            .anyMatch(each -> Files.isExecutable(Path.of(each, "chromium"))),
-        "needs chromium on the PATH");
+    Browser.assumeInstalled();
   }
 
   @Test
@@ -107,21 +100,7 @@ class PagesTest {
    */
   private String browse(String url) {
     List<String> command =
-        new ArrayList<>(
-            List.of(
-                "chromium",
-                "--headless",
-                "--disable-gpu",
-                "--disable-quic",
-                "--no-first-run",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--disable-sync",
-                "--user-data-dir=" + folder.resolve("browser"),
-                "--virtual-time-budget=3000",
-                "--dump-dom",
-                url));
-    if (System.getProperty("user.name").equals("root")) command.add(1, "--no-sandbox");
+        Browser.command(folder.resolve("browser"), "--virtual-time-budget=3000", "--dump-dom", url);
     return Command.run(new ProcessBuilder(command)).ok();
   }
 }

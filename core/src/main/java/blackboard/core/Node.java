@@ -153,13 +153,13 @@ public final class Node implements Network.Receiver, AutoCloseable {
     if (agent != null) {
       agent.host().frame(from, frame);
     } else if (!Handshake.isHandshake(frame)
-        && Codec.of(Envelope.class).decode(frame) instanceof Envelope.ToNode(long call, byte[] body)
-        && enrolment
-                .answer(Codec.of(NodeRequest.class).decodeAtMost(Envelope.MAX_ITEMS, body))
-                .orElse(null)
-            instanceof NodeReply reply) {
-      byte[] answer = Codec.of(NodeReply.class).encode(reply);
-      from.send(Codec.of(Envelope.class).encode(new Envelope.Answer(call, answer)));
+        && Codec.of(Envelope.class).decode(frame)
+            instanceof Envelope.ToNode(long call, byte[] body)) {
+      enrolment
+          .answer(Codec.of(NodeRequest.class).decodeAtMost(Envelope.MAX_ITEMS, body))
+          .map(reply -> new Envelope.Answer(call, Codec.of(NodeReply.class).encode(reply)))
+          .ifPresentOrElse(
+              answer -> from.send(Codec.of(Envelope.class).encode(answer)), from::close);
     } else {
       from.close();
     }
