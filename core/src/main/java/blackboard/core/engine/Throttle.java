@@ -119,7 +119,7 @@ final class Throttle {
       return false;
     }
     Outputs outputs = attempt.outputs;
-    long mostBytes = outputs.bytes() + (long) outputs.tuples() * weights.heaviestBytes;
+    long mostBytes = 2 * outputs.bytes() + (long) outputs.tuples() * weights.heaviestBytes;
     creditBytes -= mostBytes;
     if (creditBytes < 0 && !chargeSlice()) {
       creditBytes += mostBytes;

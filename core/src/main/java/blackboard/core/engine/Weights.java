@@ -33,6 +33,11 @@ public final class Weights {
     heaviestBytes = Store.ROW_OVERHEAD_BYTES + Arrays.stream(taskBytes).max().orElse(0);
   }
 
+  /** A tuple of any type, with one task. */
+  public static long usual(int length) {
+    return (long) Store.arrayBytes(length) + USUAL_BYTES;
+  }
+
   /** The tasks that a store's tuples trigger. */
   public long ofTasks(Store store) {
     long bytes = 0;
@@ -44,7 +49,7 @@ public final class Weights {
 
   /** One stored tuple with its tasks. */
   long of(int type, int length) {
-    return (long) length
+    return (long) Store.arrayBytes(length)
         + Store.ROW_OVERHEAD_BYTES
         + (type < taskBytes.length ? taskBytes[type] : 0);
   }

@@ -318,7 +318,7 @@ record Changes(
   }
 
   private static long weight(List<Tuple> tuples) {
-    return tuples.stream().mapToLong(tuple -> tuple.bytes().length + Weights.USUAL_BYTES).sum();
+    return tuples.stream().mapToLong(tuple -> Weights.usual(tuple.bytes().length)).sum();
   }
 
   /** On a full node a worker may still complete leases, if that leaves no more than it takes. */
@@ -330,7 +330,7 @@ record Changes(
           context.store.get(
               Trees.tuples(spot.type()), spot.high(), spot.low(), lease.getKey().row());
       bytes += weight(complete.completions().get(lease.getValue()).outputs());
-      bytes -= leased == null ? 0 : leased.length + Weights.USUAL_BYTES;
+      bytes -= leased == null ? 0 : Weights.usual(leased.length);
     }
     if (bytes > 0) {
       admit(bytes);

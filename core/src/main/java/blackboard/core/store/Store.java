@@ -17,6 +17,9 @@ public final class Store {
   /** Roughly what a row costs besides its bytes. */
   public static final int ROW_OVERHEAD_BYTES = 40;
 
+  /** An eighth of the collector's smallest region. */
+  private static final int SNUG_BYTES = 128 << 10;
+
   /** Roughly what a copy of a page costs, which is from 0.3 to 5 KB. */
   private static final int PAGE_BYTES = 2048;
 
@@ -41,6 +44,14 @@ public final class Store {
     this.roots = roots;
     this.rowCounts = rowCounts;
     this.byteCounts = byteCounts;
+  }
+
+  /**
+   * The heap that an array may take. The collector keeps arrays within regions of a power of two
+   * bytes, so a large one can waste as much again.
+   */
+  public static int arrayBytes(int length) {
+    return length <= SNUG_BYTES ? length : Integer.highestOneBit(length + ROW_OVERHEAD_BYTES) * 2;
   }
 
   /** Sees rows in order. It must not change the store that it scans. */
