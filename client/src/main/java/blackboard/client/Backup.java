@@ -125,7 +125,7 @@ public final class Backup {
             open,
             version,
             types,
-            page -> {
+            (_, page) -> {
               List<Content> contents = page.stream().filter(it -> !isConsumed(it)).toList();
               file.add(new BackupFile.Contents(contents));
               count(contents);

@@ -34,6 +34,10 @@ final class Decoding {
 
   private Decoding() {}
 
+  static <T extends Record> Decoded<T> one(Types.Binding binding, Class<T> as, byte[] encoded) {
+    return decode(binding, as, List.of(encoded), false);
+  }
+
   static <T extends Record> CompletableFuture<Decoded<T>> with(
       Types types, Match<T> match, List<byte[]> encoded, Executor background) {
     return start(types, match, encoded, false, background);

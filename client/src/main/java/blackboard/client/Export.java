@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -24,16 +23,20 @@ final class Export {
   private static final long REPIN_MILLIS = 10_000;
   private static final long UNPIN_TIMEOUT_MILLIS = 1000;
 
+  interface Reader {
+    void read(int partition, List<Content> page);
+  }
+
   private interface Pages
       extends BiFunction<Integer, Optional<Content.Cursor>, CompletableFuture<Reply.Exported>> {}
 
   private final OpenSpace open;
   private final Pages pages;
-  private final Consumer<List<Content>> reader;
+  private final Reader reader;
   private final AtomicInteger nextPartition = new AtomicInteger();
   private volatile boolean over;
 
-  private Export(OpenSpace open, Pages pages, Consumer<List<Content>> reader) {
+  private Export(OpenSpace open, Pages pages, Reader reader) {
     this.open = open;
     this.pages = pages;
     this.reader = reader;
@@ -62,7 +65,7 @@ final class Export {
   }
 
   static CompletableFuture<?> ofSnapshot(
-      OpenSpace open, long version, List<Integer> types, Consumer<List<Content>> reader) {
+      OpenSpace open, long version, List<Integer> types, Reader reader) {
     long millis = open.client.settings.timeoutMillis();
     Pages pages =
         (partition, after) ->
@@ -73,11 +76,7 @@ final class Export {
 
   /** Reads a space that is held at a revision, perhaps without what a version had too. */
   static CompletableFuture<?> ofHeld(
-      OpenSpace open,
-      int revision,
-      long since,
-      List<Integer> types,
-      Consumer<List<Content>> reader) {
+      OpenSpace open, int revision, long since, List<Integer> types, Reader reader) {
     long millis = open.client.settings.timeoutMillis();
     Pages pages =
         (partition, after) ->
@@ -108,7 +107,7 @@ final class Export {
         .thenComposeAsync(
             page -> {
               if (over) return completedFuture(false);
-              if (!page.contents().isEmpty()) reader.accept(page.contents());
+              if (!page.contents().isEmpty()) reader.read(partition, page.contents());
               return page.next().isPresent() ? read(partition, page.next()) : readNextPartition();
             },
             open.client.background);

@@ -39,7 +39,10 @@ final class Inspection {
           for (int i = 0; i < replies.size(); i++) {
             for (Reply.Explanation each : replies.get(i).tuples()) {
               if (all.size() == most) return all;
-              T tuple = binding.decode(each.tuple().bytes(), match.resultType);
+              T tuple =
+                  Decoding.one(binding, match.resultType, each.tuple().bytes())
+                      .orThrow()
+                      .getFirst();
               all.add(new Explanation<>(tuple, search.first() + i, each.reasons()));
             }
           }
@@ -68,7 +71,11 @@ final class Inspection {
     Types.Binding binding = types.bind(task.type());
     var id =
         new Tokens.ParkedTask(partitions.space, partition, task.type(), task.trigger().position());
-    Record trigger = binding.decode(task.trigger().bytes(), Record.class);
+    var decoded = Decoding.one(binding, Record.class, task.trigger().bytes());
+    Record trigger =
+        decoded.refused().isEmpty()
+            ? decoded.tuples().getFirst()
+            : new Parked.Unreadable(decoded.error());
     return new Parked.Task(
         Tokens.write(id), partition, task.rule(), binding.type().name(), trigger, task.error());
   }

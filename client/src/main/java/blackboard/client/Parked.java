@@ -15,4 +15,7 @@ public record Parked(long total, List<Task> tasks) {
    */
   public record Task(
       String id, int partition, String rule, String type, Record trigger, String error) {}
+
+  /** Stands for a trigger that the program's record no longer accepts. */
+  public record Unreadable(String why) {}
 }

@@ -65,7 +65,8 @@ public final class Upgrade {
             .filter(type ->
                 !type.surelyPlacesLike(presentType(type.id()))
                     || lacksConstants(type)
-                    || regroups(type.id()))
+                    || regroups(type.id())
+                    || becomesSeenWhole(type))
             .map(TupleType::id)
             .toList();
   }
@@ -93,6 +94,12 @@ public final class Upgrade {
 
   private boolean lacksConstants(TupleType type) {
     return !next.layout().types().get(type.id()).startsWith(Layout.fieldsOf(type.recordClass()));
+  }
+
+  /** In runs, a lease's outputs set out as their run begins, too late for a rule that reads all. */
+  private boolean becomesSeenWhole(TupleType type) {
+    TupleType before = presentType(type.id());
+    return next.inRuns() && type.isBag() && type.guarded() && (before == null || !before.guarded());
   }
 
   /** Whether a bag gains or loses its merge. */
@@ -177,11 +184,19 @@ public final class Upgrade {
         .thenApply(reply -> ((ControlReply.Deployed) reply).spec());
   }
 
-  private void judge(List<Content> contents) {
+  private void judge(int partition, List<Content> contents) {
     for (Content content : contents) {
       if (content instanceof Content.WaitingRemoval) continue;
       TupleType type = Objects.requireNonNull(next.type(content.type()));
       if (regroups(type.id())) judgeRegrouping(content, type);
+      if (becomesSeenWhole(type)
+          && type.partitionOf(content.position().key(), old.partitions()) != partition) {
+        throw new Refused(
+            Reason.BUSY,
+            ("no rule can begin to read %s with all() while workers complete leases into it; stop"
+                    + " them, and let the next run finish")
+                .formatted(type.name()));
+      }
       Optional<Position> place = type.placeOf(content.bytes());
       if (place.isPresent() && liesAt(content, type, place.get())) continue;
       // What the present program gets just as wrong is not this change's doing.

@@ -4,17 +4,25 @@ import static blackboard.sim.Depot.JOBS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.api.Program;
+import blackboard.api.Rules;
 import blackboard.client.BlackboardException.Reason;
+import blackboard.client.Client;
 import blackboard.client.Completion;
 import blackboard.client.Leased;
 import blackboard.client.Match;
+import blackboard.client.Upgrade;
 import blackboard.sim.Depot.Done;
 import blackboard.sim.Depot.Job;
 import blackboard.sim.Depot.Total;
 import blackboard.wire.Group;
+import blackboard.wire.program.Layout;
+import blackboard.wire.program.Schema;
+import blackboard.wire.space.SpaceSpec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -128,6 +136,42 @@ class LeasesTest {
     }
     assertThat(script.await(script.space.complete(completions(held)))).isEmpty();
     assertThat(script.readAll(Done.class)).hasSize(2);
+  }
+
+  /** Its rule would run before the outputs of a lease that was completed long before had come. */
+  record Auditing() implements Program {
+    @Override
+    public void define(Rules rules) {
+      rules.inRuns();
+      var keys = rules.hashed(Long.class);
+      rules.bag(Job.class, keys, Job::queue);
+      rules
+          .rule("chore", rules.bag(Depot.Chore.class, keys, Depot.Chore::id))
+          .with(rules.bag(Done.class, keys, Done::number).all(Depot.Chore::id))
+          .fire((_, _, _) -> {});
+    }
+  }
+
+  @Test
+  void noRuleBeginsToReadAllOfABagWhileOutputsForItWaitForARun() {
+    Script script = new Script(3, 3, new Depot(true));
+    script.await(script.space.write(jobs(9)));
+    List<Leased<Job>> held = script.await(script.space.lease(JOBS, 9, TERM, Duration.ZERO));
+    Depot.beginLongRun(script);
+    script.await(script.space.complete(completions(held)));
+
+    assertThat(Depot.failureOf(script, deploy(script, new Auditing())))
+        .hasMessageContaining("with all()");
+    Depot.endLongRun(script);
+    script.await(deploy(script, new Auditing()));
+    assertThat(script.readAll(Done.class)).hasSize(9);
+  }
+
+  private static CompletableFuture<SpaceSpec> deploy(Script script, Program program) {
+    Client client = script.clients.operator();
+    SpaceSpec old = script.await(client.currentMap()).space(script.spec.id()).orElseThrow().spec();
+    Schema next = Schema.of(program, Layout.decode(old.layout()));
+    return Upgrade.to(client, old, script.cluster.jarOf(program), next);
   }
 
   @Test

@@ -10,8 +10,10 @@ import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
 import blackboard.client.Leased;
 import blackboard.client.Match;
+import blackboard.client.Parked;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** A take consumes only what its caller's record can hold. */
@@ -44,6 +46,14 @@ class TakesAcrossUpgradesTest {
     @Override
     public void define(Rules rules) {
       rules.bag(Job.class, rules.hashed(Long.class), Job::queue);
+    }
+  }
+
+  record StrictWithRule() implements Program {
+    @Override
+    public void define(Rules rules) {
+      var jobs = rules.bag(Strict.Job.class, rules.hashed(Long.class), Strict.Job::queue);
+      rules.rule("work", jobs).fire((_, _) -> {});
     }
   }
 
@@ -107,6 +117,18 @@ class TakesAcrossUpgradesTest {
         .isInstanceOf(Unknown.class);
     assertThat(script.await(script.space.once("k").take(Match.of(Plain.Job.class))))
         .contains(new Plain.Job(1, 0));
+  }
+
+  @Test
+  void aParkedTriggerThatTheProgramNoLongerAcceptsIsListedAndCanBeDiscarded() {
+    writeAmounts();
+    AsyncSpace space = upgrade(new StrictWithRule());
+    script.finish();
+
+    Parked.Task task = script.await(space.parked(10)).tasks().getFirst();
+    assertThat(task.trigger()).isInstanceOf(Parked.Unreadable.class);
+    assertThat(script.await(space.unpark(Optional.of(task.id()), true))).isEqualTo(1);
+    assertThat(script.await(space.count(ANY))).isZero();
   }
 
   private void writeAmounts() {

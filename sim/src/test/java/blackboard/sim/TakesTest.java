@@ -44,20 +44,17 @@ class TakesTest {
   @Test
   void aTakeThatIsCancelledWhileItQueuesForARunTakesNothing() {
     Script script = new Script(3, 1, new Depot(true));
-    String watch = script.await(script.space.watch(JOBS));
-    CompletableFuture<?> take = queueForALongRun(script, script.space);
+    // Under a key nothing is given back, so only the withdrawal can save the tuple.
+    CompletableFuture<?> take = queueForALongRun(script, script.space.once("k"));
     take.cancel(false);
     script.runFor(100 * MILLIS);
     Depot.endLongRun(script);
 
     assertThat(script.readAll(Job.class)).containsExactly(new Job(1, 7));
-    assertThat(script.await(script.space.poll(watch, Job.class, Duration.ZERO)).tuples())
-        .as("it was never taken and given back")
-        .hasSize(1);
   }
 
   @Test
-  void aTakeWhoseClientIsKilledTakesNothing() {
+  void aTakeWhoseClientClosesTakesNothing() {
     Script script = new Script(3, 1, new Depot(true));
     var other = new SimClients("other", script.world, script.cluster);
     var _ = queueForALongRun(script, script.await(other.operator().space("test")));
@@ -110,6 +107,7 @@ class TakesTest {
   @Test
   void aTupleThatIsTakenJustAsItsCallerLeavesGoesBack() {
     Script script = new Script(3, 1, new Depot(false));
+    String watch = script.await(script.space.watch(JOBS));
     script.await(script.space.write(new Job(1, 1), new Rate(1, 100), new Rate(2, 100)));
     List<String> nodes = script.cluster.nodes().stream().map(SimNode::address).toList();
     Runnable mend = script.world.network().cut(nodes, List.of("clients"));
@@ -128,6 +126,8 @@ class TakesTest {
 
     assertThat(script.readAll(Job.class)).containsExactly(new Job(1, 1));
     assertThat(script.readAll(Rate.class)).containsExactly(new Rate(1, 100), new Rate(2, 200));
+    assertThat(script.await(script.space.poll(watch, Job.class, Duration.ZERO)).tuples())
+        .hasSize(1);
   }
 
   /** The take waits, and its match appears in a run that goes on. */

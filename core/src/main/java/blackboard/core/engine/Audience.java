@@ -6,4 +6,7 @@ public interface Audience {
   boolean isListening();
 
   void arrived(Parcel parcel);
+
+  /** A tuple that was told of before is in its place again. */
+  default void returned(Parcel parcel) {}
 }

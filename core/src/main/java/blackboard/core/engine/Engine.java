@@ -97,6 +97,12 @@ public final class Engine {
     matcher.add(parcel);
   }
 
+  /** The same for a tuple that has arrived before, so that no watch sees it twice. */
+  public void addAgain(Parcel parcel) {
+    matcher.place(parcel);
+    audience.returned(parcel);
+  }
+
   /** Adds a chunk's parcels in their order, by the end of the batch at the latest. */
   public void addAll(Input parcels) {
     intake.open(parcels);

@@ -70,6 +70,12 @@ final class Matcher {
 
   /** Adds a tuple to its bag, or stores a row in its table. */
   void add(Parcel parcel) {
+    place(parcel);
+    audience.arrived(parcel);
+  }
+
+  /** The same, telling nobody. */
+  void place(Parcel parcel) {
     Role role = plan.role(parcel.type());
     if (role == null) {
       Tuples.add(store, plan.schema, parcel, context::newNumber);
@@ -84,10 +90,9 @@ final class Matcher {
       schedule(role, placed);
       changed(parcel.type(), parcel.high(), parcel.low());
     }
-    audience.arrived(parcel);
   }
 
-  /** The same, sparing a table's row the copy. */
+  /** As {@link #add(Parcel)}, sparing a table's row the copy. */
   void add(ParcelView parcel) {
     Role role = plan.role(parcel.type);
     if (role == null || role.type().isBag()) {

@@ -167,7 +167,7 @@ final class Calls implements Audience {
             Math.clamp(WATCH_QUEUES * queueBytes, 1 << 20, MAX_WATCH_BYTES),
             surroundings.memory());
     changes =
-        new Changes(context, ledger, surroundings, leases, watches, this::available, isBacklogged);
+        new Changes(context, ledger, surroundings, leases, watches, this::returned, isBacklogged);
   }
 
   void add(Caller caller, Request request, int sizeBytes, long waitMillis) {
@@ -217,10 +217,11 @@ final class Calls implements Audience {
   @Override
   public void arrived(Parcel parcel) {
     watches.arrived(parcel);
-    available(parcel);
+    returned(parcel);
   }
 
-  private void available(Parcel parcel) {
+  @Override
+  public void returned(Parcel parcel) {
     peeks.arrived(parcel);
     if (!searching.isEmpty()) {
       for (Call call : searching) {

@@ -56,14 +56,18 @@ sealed interface Edit {
   /** A bag's tuple, and the partition of its key. */
   record Output(Parcel parcel, int partition) {}
 
-  /** Taken tuples that reached nobody. A row that was written meanwhile is newer, and stays. */
+  /**
+   * Tuples that were here before, such as taken ones that reached nobody. A row that was written
+   * meanwhile is newer, and stays.
+   */
   record GiveBack(List<Parcel> parcels) implements Edit {
     @Override
     public void make(Context context, Engine engine) {
       for (Parcel it : parcels) {
         if (engine.schema().layout().types().get(it.type()).kind().isBag()
             || !context.store.contains(Trees.tuples(it.type()), it.high(), it.low(), it.row())) {
-          new Add(List.of(it)).make(context, engine);
+          context.trace(time -> new TraceEvent.Wrote(time, it.tuple()));
+          engine.addAgain(it);
         }
       }
     }
