@@ -123,7 +123,7 @@ final class Link implements AutoCloseable {
                 new EdgeBudget());
       }
     } catch (BlackboardException | BadInputException e) {
-      report(e.getMessage());
+      report(String.valueOf(e.getMessage()));
     }
   }
 

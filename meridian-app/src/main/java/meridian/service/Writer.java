@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -171,19 +172,21 @@ final class Writer {
   /** The last run in which writes for a map count, or any such run that is at least this one. */
   private CompletableFuture<Long> lastRun(long map, long run, MirrorView latest) {
     return latest
-        .compute(view -> {
-          Releases releases = RoadIndex.releases(view);
-          if (RoadIndex.of(view).catalog().map() != map) {
-            return completedFuture(
-                releases.retirement(map).map(Releases.Retired::lastRun).orElse(0L));
-          }
-          return run <= releases.safeUntil(view.version())
-              ? completedFuture(run)
-              : open.mirror()
-                  .atLeast(view.version() + 1, PATIENCE)
-                  .thenCompose(later -> lastRun(map, run, later));
-        })
-        .thenCompose(Function.identity());
+        .compute(view -> knownLastRun(map, run, view))
+        .thenCompose(known ->
+            known.isPresent()
+                ? completedFuture(known.getAsLong())
+                : open.mirror()
+                    .atLeast(latest.version() + 1, PATIENCE)
+                    .thenCompose(later -> lastRun(map, run, later)));
+  }
+
+  private static OptionalLong knownLastRun(long map, long run, MirrorView view) {
+    Releases releases = RoadIndex.releases(view);
+    if (RoadIndex.of(view).catalog().map() != map) {
+      return OptionalLong.of(releases.retirement(map).map(Releases.Retired::lastRun).orElse(0L));
+    }
+    return run <= releases.safeUntil(view.version()) ? OptionalLong.of(run) : OptionalLong.empty();
   }
 
   private CompletableFuture<Outcome> settle(
