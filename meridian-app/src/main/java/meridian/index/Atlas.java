@@ -53,7 +53,7 @@ final class Atlas {
 
   Optional<Road> road(long from, long to) {
     Shape shape = tables.shape(Names.entry(from, to));
-    int slot = Nodes.slot(shape, from, to);
+    int slot = shape.slot(from, to);
     if (slot < 0) {
       return Optional.empty();
     }

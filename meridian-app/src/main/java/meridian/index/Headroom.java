@@ -14,8 +14,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import meridian.graph.BadInputException;
-import meridian.graph.Graph;
-import meridian.graph.SplitMap;
 
 /**
  * Stops a release before it fills a node. A full node would refuse the served map's traffic too,
@@ -41,9 +39,8 @@ final class Headroom {
   }
 
   /** Refuses a graph whose index is not likely to fit. */
-  void requireRoomFor(Graph graph) {
-    SplitMap split = graph.split();
-    long bytes = BYTES_PER_EDGE * (split == null ? graph : split.graph()).edgeCount();
+  void requireRoomFor(long edges) {
+    long bytes = BYTES_PER_EDGE * edges;
     for (int look = 1; look < LOOKS && shortage(bytes).isPresent(); look++) {
       LockSupport.parkNanos(INTERVAL_NANOS);
     }

@@ -54,19 +54,7 @@ record Nodes(Tables tables, Catalog catalog) implements Segment.Finder {
     }
     Shape shape = tables.shape(Names.entry(tail, head));
     return Segment.between(
-        copies(tail),
-        copies(head),
-        (one, other) -> {
-          int slot = slot(shape, one, other);
-          return slot >= 0 && shape.edges().loaded()[slot] >= 0;
-        });
-  }
-
-  /** The slot of the edge between two vertices in their entry cell, or -1. */
-  static int slot(Shape shape, long from, long to) {
-    int tail = shape.local(from);
-    int head = shape.local(to);
-    return tail < 0 || head < 0 ? -1 : shape.edges().slot(tail, head);
+        copies(tail), copies(head), (one, other) -> shape.loaded(one, other) >= 0);
   }
 
   /** A node's copies, or else its own vertex. */

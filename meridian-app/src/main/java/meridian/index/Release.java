@@ -26,6 +26,7 @@ import java.util.stream.LongStream;
 import meridian.graph.BadInputException;
 import meridian.graph.Graph;
 import meridian.graph.Origin;
+import meridian.graph.SplitMap;
 import meridian.graph.TrafficRow;
 import meridian.rules.Catalog;
 import meridian.rules.Change;
@@ -140,7 +141,8 @@ final class Release {
             TimeUnit.SECONDS);
     Catalog catalog;
     try {
-      headroom.requireRoomFor(plan.graph());
+      SplitMap split = plan.graph().split();
+      headroom.requireRoomFor((split == null ? plan.graph() : split.graph()).edgeCount());
       space.write(roster);
       listOldMap();
       catalog = upload(next, built);

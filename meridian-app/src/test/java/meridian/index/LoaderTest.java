@@ -160,6 +160,15 @@ class LoaderTest {
   }
 
   @Test
+  void aMapThatWouldFillANodeIsRefused() {
+    loader("roomy").load(road(1), List.of(), false);
+    var headroom = new Headroom(node.client().client(), space("roomy").spec());
+    headroom.requireRoomFor(2000);
+    assertThatThrownBy(() -> headroom.requireRoomFor(1L << 40))
+        .hasMessageContainingAll("does not fit", "node 1");
+  }
+
+  @Test
   void anotherProgramsSpaceIsNeverDropped() {
     Space notes = node.deploy("notes", new Notes(), Deployment.DEFAULT);
     notes.write(new Note(1));
