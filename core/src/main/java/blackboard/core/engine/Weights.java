@@ -1,6 +1,7 @@
 package blackboard.core.engine;
 
 import blackboard.core.store.Store;
+import blackboard.core.store.Waste;
 import blackboard.wire.program.InputDef;
 import blackboard.wire.program.RuleDef;
 import blackboard.wire.program.Schema;
@@ -35,7 +36,7 @@ public final class Weights {
 
   /** A tuple of any type, with one task. */
   public static long usual(int length) {
-    return (long) Store.arrayBytes(length) + USUAL_BYTES;
+    return (long) length + Waste.of(length) + USUAL_BYTES;
   }
 
   /** The tasks that a store's tuples trigger. */
@@ -49,7 +50,8 @@ public final class Weights {
 
   /** One stored tuple with its tasks. */
   long of(int type, int length) {
-    return (long) Store.arrayBytes(length)
+    return (long) length
+        + Waste.of(length)
         + Store.ROW_OVERHEAD_BYTES
         + (type < taskBytes.length ? taskBytes[type] : 0);
   }

@@ -59,7 +59,7 @@ final class Committed {
     store = newer;
   }
 
-  long sizeBytes() {
-    return store.sizeBytes() + unappliedBytes;
+  long unappliedBytes() {
+    return unappliedBytes;
   }
 }

@@ -203,14 +203,14 @@ public final class Partition implements Machine {
     long versionBytes = snapshots.recentBytesNotIn(applied);
     footprint.setEvents((term == null ? applied : term.log.newest()).sizeBytes(Trees.EVENTS));
     if (term == null) {
-      footprint.setSize(committed.sizeBytes() + taskBytes(applied));
+      footprint.setSize(committed.unappliedBytes() + heapBytes(applied));
       footprint.setRest(versionBytes, 0, 0);
     } else {
       Store newest = term.log.newest();
-      long sizeBytes = newest.sizeBytes() + taskBytes(newest);
+      long sizeBytes = heapBytes(newest);
       footprint.setSize(sizeBytes);
       // Leaders on two other nodes are growing this one's replicas too, presumably as fast.
-      long aheadBytes = Math.max(0, sizeBytes - applied.sizeBytes() - taskBytes(applied));
+      long aheadBytes = Math.max(0, sizeBytes - heapBytes(applied));
       footprint.setRest(
           versionBytes,
           term.log.bytesInFlight() + term.leader.arrivalBytes(),
@@ -219,13 +219,14 @@ public final class Partition implements Machine {
   }
 
   @SuppressWarnings("ReferenceEquality")
-  private long taskBytes(Store store) {
+  private long heapBytes(Store store) {
     Schema schema = surroundings.program().map(Surroundings.Loaded::schema).orElse(null);
     if (schema != null && schema != weighed) {
       weighed = schema;
       weights = new Weights(schema);
     }
-    return weights == null ? 0 : weights.ofTasks(store);
+    return store.heapBytes(surroundings.memory().regionBytes())
+        + (weights == null ? 0 : weights.ofTasks(store));
   }
 
   private boolean isShortOfRoom() {
@@ -300,7 +301,7 @@ public final class Partition implements Machine {
         var in = new Input(piece);
         EntryHeader.readFormat(in);
         Delta.apply(in, restored);
-        footprint.setSize(restored.sizeBytes());
+        footprint.setSize(heapBytes(restored));
       }
 
       @Override

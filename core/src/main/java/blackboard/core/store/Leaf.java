@@ -84,7 +84,7 @@ final class Leaf extends Page {
 
   /** Replaces a row of this owned page, and returns by how much it grew. */
   int overwrite(int index, byte[] array, int offset, int length) {
-    int growth = Store.arrayBytes(length) - Store.arrayBytes(length(index));
+    int growth = length - length(index);
     set(index, array, offset, length);
     return growth;
   }
@@ -193,7 +193,7 @@ final class Leaf extends Page {
     }
     index = ~index;
     change.rows = 1;
-    change.bytes = Store.arrayBytes(length);
+    change.bytes = length;
     ownEnds(count + 1);
     System.arraycopy(ends, index, ends, index + 1, count - index);
     ends[index] = start(index);
@@ -209,7 +209,7 @@ final class Leaf extends Page {
   void remove(long high, long low, long row, Change change) {
     int index = find(0, high, low, row);
     change.rows = -1;
-    change.bytes = -Store.arrayBytes(length(index));
+    change.bytes = -length(index);
     ownEnds(count);
     resize(index, 0);
     System.arraycopy(ends, index + 1, ends, index, count - index - 1);

@@ -17,9 +17,6 @@ public final class Store {
   /** Roughly what a row costs besides its bytes. */
   public static final int ROW_OVERHEAD_BYTES = 40;
 
-  /** An eighth of the collector's smallest region. */
-  private static final int SNUG_BYTES = 128 << 10;
-
   /** Roughly what a copy of a page costs, which is from 0.3 to 5 KB. */
   private static final int PAGE_BYTES = 2048;
 
@@ -29,6 +26,7 @@ public final class Store {
   private long[] rowCounts;
   private long[] byteCounts;
   private long putBytes;
+  private Waste waste = Waste.NONE;
 
   /** The part of {@link #putBytes} that took no room, since a row was patched in place. */
   private long sharedBytes;
@@ -44,14 +42,6 @@ public final class Store {
     this.roots = roots;
     this.rowCounts = rowCounts;
     this.byteCounts = byteCounts;
-  }
-
-  /**
-   * The heap that an array may take. The collector keeps arrays within regions of a power of two
-   * bytes, so a large one can waste as much again.
-   */
-  public static int arrayBytes(int length) {
-    return length <= SNUG_BYTES ? length : Integer.highestOneBit(length + ROW_OVERHEAD_BYTES) * 2;
   }
 
   /** Sees rows in order. It must not change the store that it scans. */
@@ -76,6 +66,7 @@ public final class Store {
     forgetShortcuts();
     var fork = new Store(roots.clone(), rowCounts.clone(), byteCounts.clone());
     fork.putBytes = putBytes;
+    fork.waste = waste;
     fork.sharedBytes = sharedBytes;
     fork.change.copiedPages = change.copiedPages;
     return fork;
@@ -137,9 +128,12 @@ public final class Store {
     int slot = Shortcuts.slot(tree, high, row);
     Leaf known = shortcuts.leaf(slot, tree, high, low, row);
     if (known != null) {
-      byteCounts[tree] += known.overwrite(shortcuts.index(slot), array, offset, length);
+      int growth = known.overwrite(shortcuts.index(slot), array, offset, length);
+      byteCounts[tree] += growth;
+      resized(tree, length - growth, length);
     } else {
       searchAndPut(tree, high, low, row, array, offset, length);
+      resized(tree, length - change.bytes, length);
     }
   }
 
@@ -188,6 +182,7 @@ public final class Store {
       root = branch.children[0];
     }
     changed(tree, root.count == 0 ? null : root);
+    resized(tree, -change.bytes, 0);
     return true;
   }
 
@@ -195,6 +190,7 @@ public final class Store {
     forgetShortcuts();
     if (tree < roots.length) {
       roots[tree] = null;
+      waste = waste.without(tree);
       rowCounts[tree] = 0;
       byteCounts[tree] = 0;
     }
@@ -279,6 +275,11 @@ public final class Store {
     return bytes;
   }
 
+  /** Its size, with what its large rows waste in a heap whose regions are this large. */
+  public long heapBytes(int regionBytes) {
+    return sizeBytes() + waste.bytes(regionBytes);
+  }
+
   /** Roughly the heap that an earlier state of this store holds and this one does not. */
   public long bytesReplacedSince(Store older) {
     long newBytes = putBytes - older.putBytes - (sharedBytes - older.sharedBytes);
@@ -333,6 +334,12 @@ public final class Store {
 
   void differences(int tree, Store older, Difference.Visitor visitor) {
     Difference.between(older.root(tree), root(tree), visitor);
+  }
+
+  private void resized(int tree, int oldLength, int newLength) {
+    if (!Leaf.packs(Math.max(oldLength, newLength))) {
+      waste = waste.replacing(tree, oldLength, newLength);
+    }
   }
 
   private void forgetShortcuts() {

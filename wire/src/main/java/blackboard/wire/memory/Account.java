@@ -40,6 +40,11 @@ public final class Account {
     return limitBytes - Math.min(limitBytes / 6, (512 << 20) + limitBytes / 32);
   }
 
+  /** The size of the regions into which G1 cuts a heap with this limit. */
+  public int regionBytes() {
+    return Math.clamp(Long.highestOneBit(limitBytes / 3 * 4 / 2048), 1 << 20, 32 << 20);
+  }
+
   /** How much more tuples may take; negative past the limit. Old versions give way to them. */
   public long freeTupleBytes() {
     return Math.min(
