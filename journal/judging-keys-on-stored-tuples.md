@@ -35,6 +35,9 @@ A tuple that the present program misplaces in just the same way is let pass. Oth
 could never be deployed to again. And if the present program no longer loads at all, no partition can be read or held, so
 its replacement faces only the made-up tuples.
 
+On three local nodes of one core each, on a loaded machine, deploying a changed key function over 2,000,000 rows took 3.7 s,
+compiling included. One client wrote throughout: none of its 77 writes failed, and the slowest took 0.74 s. That is one run.
+
 ## What the hold made easy
 
 - **An enum gains a constant.** The layout keeps the longer list. Going back is the risk, and the same scan refuses it while a
