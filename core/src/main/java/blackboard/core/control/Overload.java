@@ -47,7 +47,9 @@ final class Overload {
     Account account = parts.memory();
     return new NodeStatus.Memory(
         account.limitBytes(),
-        Stream.of(Use.values()).map(account::heldBytes).toList(),
+        Stream.of(Use.values())
+            .map(use -> new NodeStatus.Held(use.label(), account.heldBytes(use)))
+            .toList(),
         account.refusals(),
         List.copyOf(ofSpaces().values()));
   }

@@ -4,7 +4,6 @@ import blackboard.node.data.SpaceFigures;
 import blackboard.web.Metrics;
 import blackboard.web.Response;
 import blackboard.wire.control.NodeStatus;
-import blackboard.wire.memory.Use;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.List;
 import java.util.Map;
@@ -79,10 +78,9 @@ final class NodeMetrics {
         "The most that the node's account allows.",
         none,
         memory.limitBytes());
-    for (int i = 0; i < memory.heldBytes().size(); i++) {
-      Labels use = Labels.of("use", Use.values()[i].label());
-      gauge(
-          "memory_bytes", "What is charged to the node's account.", use, memory.heldBytes().get(i));
+    for (NodeStatus.Held held : memory.held()) {
+      Labels use = Labels.of("use", held.use());
+      gauge("memory_bytes", "What is charged to the node's account.", use, held.bytes());
     }
     counter("memory_refusals", "Times that a reader was refused memory.", none, memory.refusals());
     gauge(

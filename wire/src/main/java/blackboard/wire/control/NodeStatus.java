@@ -25,14 +25,15 @@ public record NodeStatus(
   /**
    * The node's account of its memory.
    *
-   * @param heldBytes one figure for each {@link blackboard.wire.memory.Use}, in order
    * @param refusals how often readers were refused memory
    * @param ofSpaces those of the node's problems that hold up one space and no other
    */
-  public record Memory(
-      long limitBytes, List<Long> heldBytes, long refusals, List<String> ofSpaces) {
+  public record Memory(long limitBytes, List<Held> held, long refusals, List<String> ofSpaces) {
     public static final Memory UNKNOWN = new Memory(0, List.of(), 0, List.of());
   }
+
+  /** What is charged for one use. */
+  public record Held(String use, long bytes) {}
 
   /**
    * One of the node's replicas.

@@ -1,7 +1,9 @@
 package blackboard.wire.memory;
 
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
  * The bytes that one process holds, by {@link Use}. Whoever is about to take memory charges it here
@@ -12,13 +14,16 @@ import java.util.concurrent.atomic.AtomicLongArray;
  */
 public final class Account {
   private final long limitBytes;
-  private final AtomicLongArray held = new AtomicLongArray(Use.values().length);
+  private final Map<Use, AtomicLong> held = new EnumMap<>(Use.class);
   private final AtomicLong total = new AtomicLong();
   private final AtomicLong forReaders = new AtomicLong();
   private final AtomicLong refusals = new AtomicLong();
 
   public Account(long limitBytes) {
     this.limitBytes = limitBytes;
+    for (Use use : Use.values()) {
+      held.put(use, new AtomicLong());
+    }
   }
 
   /** The rest of the heap is for the collector to work in. */
@@ -57,7 +62,7 @@ public final class Account {
   }
 
   public long heldBytes(Use use) {
-    return held.get(use.ordinal());
+    return counter(use).get();
   }
 
   /** The most that pins, watches, replies and queries may hold together. */
@@ -90,8 +95,12 @@ public final class Account {
     return true;
   }
 
+  private AtomicLong counter(Use use) {
+    return Objects.requireNonNull(held.get(use));
+  }
+
   void add(Use use, long bytes) {
-    held.addAndGet(use.ordinal(), bytes);
+    counter(use).addAndGet(bytes);
     total.addAndGet(bytes);
     if (use.isForReaders()) {
       forReaders.addAndGet(bytes);
