@@ -304,7 +304,7 @@ record Changes(
     } else {
       // Its merge failed, so it must arrive again.
       new Edit.Remove(spot, row).make(context, engine);
-      new Edit.GiveBack(List.of(new Parcel(type.id(), spot.high(), spot.low(), home, bytes)))
+      new Edit.Add(List.of(new Parcel(type.id(), spot.high(), spot.low(), home, bytes)))
           .make(context, engine);
     }
   }

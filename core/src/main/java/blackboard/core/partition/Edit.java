@@ -56,10 +56,7 @@ sealed interface Edit {
   /** A bag's tuple, and the partition of its key. */
   record Output(Parcel parcel, int partition) {}
 
-  /**
-   * Tuples that were here before, such as taken ones that reached nobody. A row that was written
-   * meanwhile is newer, and stays.
-   */
+  /** Taken tuples that reached nobody. A row that was written meanwhile is newer, and stays. */
   record GiveBack(List<Parcel> parcels) implements Edit {
     @Override
     public void make(Context context, Engine engine) {
