@@ -107,6 +107,10 @@ public final class Upgrade {
     return stored.get(type).kind() != next.layout().types().get(type).kind();
   }
 
+  private List<Integer> doubted(boolean regrouped) {
+    return doubted.stream().filter(type -> regroups(type) == regrouped).toList();
+  }
+
   private CompletableFuture<SpaceSpec> run() {
     if (doubted.isEmpty()) return commit(old);
     // No partition can be held or read with a program that does not load, yet it must be replaced.
@@ -127,10 +131,6 @@ public final class Upgrade {
   /** In runs a fresh one may never come, as when a faulty rule has been paused. */
   private CompletableFuture<Long> recentVersion(OpenSpace open) {
     long millis = client.settings.timeoutMillis();
-    // Only the held space can show that no tuple is leased.
-    if (doubted.stream().anyMatch(this::regroups)) {
-      return completedFuture(NO_VERSION);
-    }
     return (next.inRuns()
             ? open.partitions.ask(
                 0, new Request.LatestVersion(0, 0), Reply.Version.class, 0, millis)
@@ -144,7 +144,7 @@ public final class Upgrade {
             open,
             version,
             () ->
-                Export.ofSnapshot(open, version, doubted, this::judge)
+                Export.ofSnapshot(open, version, doubted(false), this::judge)
                     .thenCompose(_ -> judgeHeld(open, version)))
         .exceptionallyCompose(failure ->
             Futures.isRefusal(failure, Reason.EXPIRED)
@@ -166,7 +166,10 @@ public final class Upgrade {
     if (!held.program().equals(old.program()) || !Arrays.equals(held.layout(), old.layout())) {
       throw new Refused(Reason.BUSY, "someone else has changed " + old.name() + "; deploy again");
     }
-    return Export.ofHeld(open, held.revision(), since, doubted, this::judge)
+    // Only the held space can show that no tuple is leased, so a bag to regroup is read whole.
+    return Export.ofHeld(open, held.revision(), since, doubted(false), this::judge)
+        .thenCompose(
+            _ -> Export.ofHeld(open, held.revision(), NO_VERSION, doubted(true), this::judge))
         .thenCompose(_ -> commit(held));
   }
 
