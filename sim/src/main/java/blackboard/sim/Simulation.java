@@ -229,6 +229,12 @@ final class Simulation {
     clients.await(succession.judge(), () -> "reading the space's successor");
   }
 
+  private CompletableFuture<?> grow(Session session) {
+    return plan.stormNanos < 10 * SECONDS && world.dice().chance(0.99)
+        ? Growth.run(world, clients, session)
+        : completedFuture(true);
+  }
+
   private CompletableFuture<?> copy(Session session, Snapshots snapshots) {
     return plan.workload.traced() && world.dice().chance(0.2)
         ? session
@@ -279,7 +285,7 @@ final class Simulation {
                       session,
                       trial,
                       mirror,
-                      CompletableFuture.allOf(trial.start(), revised, copy(session, snapshots)));
+                      CompletableFuture.allOf(trial.start(), revised, copy(session, snapshots), grow(session)));
                 }));
   }
 
