@@ -1,5 +1,7 @@
 package blackboard.core.control;
 
+import blackboard.wire.control.ClusterMap;
+import java.util.function.Supplier;
 import blackboard.core.Node;
 import blackboard.core.host.GroupStatus;
 import blackboard.core.host.Host;
@@ -22,20 +24,25 @@ import java.util.TreeSet;
  *
  * <p>An unsure replica needs every voter's consent to lead, which proves nothing if its disk says
  * that it is the only voter: the group may have grown since. Such a replica waits until every node
- * that it was told to join has answered, and for good if one of them knows of other voters.
+ * that it was told to join has answered, and for good if one of them knows of other voters. The
+ * others know nothing of a space that has been dropped since, so a partition's replica also waits
+ * for a map as new as theirs.
  */
 final class LoneVoters {
   private final int self;
   private final long cluster;
   private final Network network;
   private final Host host;
-  private final long callMillis;
+  private final Supplier<ClusterMap> map;
+ private final long callMillis;
   private final Set<String> unheard = new TreeSet<>();
   private final Set<String> beingAsked = new TreeSet<>();
   private final Map<Group, Set<Integer>> votersHeardOf = new TreeMap<>();
   private final Set<Group> held = new TreeSet<>();
+ private long mapVersionHeardOf;
 
-  LoneVoters(int self, long cluster, Node.Config config, Network network, Host host) {
+  LoneVoters(int self, long cluster, Node.Config config, Network network, Host host, Supplier<ClusterMap> map) {
+ this.map = map;
     this.self = self;
     this.cluster = cluster;
     this.network = network;
@@ -70,7 +77,7 @@ final class LoneVoters {
   }
 
   private boolean release(Group group) {
-    boolean safe = unheard.isEmpty() && !isOutgrown(group);
+    boolean safe = unheard.isEmpty() && !isOutgrown(group) && !mayBeDropped(group);
     host.allowLeadingAlone(group, safe);
     return safe;
   }
@@ -79,6 +86,7 @@ final class LoneVoters {
     beingAsked.remove(address);
     if (reply.orElse(null) instanceof NodeReply.Status(NodeStatus status)
         && status.cluster() == cluster) {
+ mapVersionHeardOf = Math.max(mapVersionHeardOf, status.mapVersion());
       for (NodeStatus.Replica replica : status.replicas()) {
         votersHeardOf
             .computeIfAbsent(replica.group(), _ -> new TreeSet<>())
@@ -95,6 +103,11 @@ final class LoneVoters {
     List<Integer> learners = host.status(group).orElseThrow().learners();
     return votersHeardOf.getOrDefault(group, Set.of()).stream()
         .anyMatch(voter -> voter != self && !learners.contains(voter));
+  }
+
+  private boolean mayBeDropped(Group group) {
+    return !group.equals(Group.CONTROL)
+        && (map.get().version() < mapVersionHeardOf || map.get().placement(group).isEmpty());
   }
 
   private boolean isLone(Group group) {

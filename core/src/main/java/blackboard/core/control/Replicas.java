@@ -1,5 +1,6 @@
 package blackboard.core.control;
 
+import java.util.function.Supplier;
 import blackboard.core.Node;
 import blackboard.core.host.Founder;
 import blackboard.core.host.GroupStatus;
@@ -77,7 +78,7 @@ final class Replicas {
       Host host,
       Calls calls,
       Jars jars,
-      LoadMeter meter) {
+      LoadMeter meter, Supplier<ClusterMap> newestMap) {
     this.self = self;
     this.config = config;
     turnover = new Turnover(config.oldVersionBytes());
@@ -86,7 +87,7 @@ final class Replicas {
     this.calls = calls;
     this.jars = jars;
     this.meter = meter;
-    loneVoters = new LoneVoters(self, cluster, config, parts.network(), host);
+    loneVoters = new LoneVoters(self, cluster, config, parts.network(), host, newestMap);
     strays = new TreeSet<>(host.stored());
   }
 
