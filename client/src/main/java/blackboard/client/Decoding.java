@@ -1,5 +1,8 @@
 package blackboard.client;
 
+import blackboard.wire.program.TupleType;
+import java.util.TreeSet;
+import java.util.Iterator;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.client.BlackboardException.Reason;
@@ -25,7 +28,7 @@ final class Decoding {
    * @param refused the indexes of those, and {@code error} says why for one
    * @param cutShort whether some tuple has data past its record's last field
    */
-  record Decoded<T>(List<T> tuples, Set<Integer> refused, String error, boolean cutShort) {
+  record Decoded<T>(TupleType type, List<T> tuples, Set<Integer> refused, String error, boolean cutShort) {
     List<T> orThrow() {
       if (refused.isEmpty()) return tuples;
       throw new Refused(Reason.INVALID, error);
@@ -58,6 +61,25 @@ final class Decoding {
             first.refused().isEmpty() && !first.cutShort()
                 ? completedFuture(first)
                 : newest.get().thenCompose(it -> with(it, match, encoded, background)));
+  }
+
+  /** Also refuses the tuples that hold more than a rolled-back program's records can. */
+  static <T> Decoded<T> losingNothing(Decoded<T> decoded, List<byte[]> encoded) {
+    List<T> tuples = new ArrayList<>();
+    Set<Integer> refused = new TreeSet<>(decoded.refused());
+    String error = decoded.error();
+    Iterator<T> made = decoded.tuples().iterator();
+    for (int i = 0; i < encoded.size(); i++) {
+      if (decoded.refused().contains(i)) continue;
+      T tuple = made.next();
+      if (decoded.type().wouldLoseData(encoded.get(i))) {
+        refused.add(i);
+        error = "a stored %s has data in fields that the program lacks".formatted(decoded.type());
+      } else {
+        tuples.add(tuple);
+      }
+    }
+    return new Decoded<>(decoded.type(), tuples, refused, error, decoded.cutShort());
   }
 
   private static <T extends Record> CompletableFuture<Decoded<T>> start(
@@ -94,6 +116,6 @@ final class Decoding {
         budget.end();
       }
     }
-    return new Decoded<>(tuples, refused, error, cutShort);
+    return new Decoded<>(binding.type(), tuples, refused, error, cutShort);
   }
 }

@@ -165,12 +165,15 @@ record Changes(
     List<Row> rows = turn.matches(search, context.store, take.most());
     if (rows.isEmpty() && search.passedOverWiderTuple()) {
       // A reply and not a Refusal, so that no later copy of the call takes another tuple.
+      int fields = Math.max(0, take.taker().fields());
+      String remedy =
+          fields < type.fields().size()
+              ? "add the fields from %s on".formatted(type.fields().get(fields).getName())
+              : "the program was rolled back, so deploy one that has them";
       return new Reply.Refused(
           Reply.Why.INVALID,
-          ("a matching %s has data in fields that your record lacks, so taking it would lose them; add"
-                  + " the fields from %s on")
-              .formatted(
-                  type.name(), type.fields().get(Math.max(0, take.taker().fields())).getName()));
+          "a matching %s has data in fields that your record lacks, so taking it would lose them; %s"
+              .formatted(type.name(), remedy));
     }
     var tuples = new ArrayList<byte[]>();
     var granted = new ArrayList<Lease>();

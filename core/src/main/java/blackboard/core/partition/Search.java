@@ -1,5 +1,6 @@
 package blackboard.core.partition;
 
+import java.util.function.BiPredicate;
 import blackboard.core.engine.Parcel;
 import blackboard.core.engine.Trees;
 import blackboard.core.engine.Tuples;
@@ -48,7 +49,7 @@ final class Search {
   /** Why some tuple that could otherwise have been taken cannot be decoded, or empty. */
   private String unreadable = "";
 
-  private Predicate<Object> fitsTaker = _ -> true;
+  private BiPredicate<Object, byte[]> fitsTaker = (_, _) -> true;
   private boolean anyTooWide;
 
   /** With {@code takeable}, tuples that are leased, parked or cannot be decoded do not match. */
@@ -112,7 +113,7 @@ final class Search {
   private boolean isReadable(Row row) {
     return UserCode.orElse(
         () -> {
-          boolean fits = fitsTaker.test(type.codec().decode(row.bytes()));
+          boolean fits = fitsTaker.test(type.codec().decode(row.bytes()), row.bytes());
           anyTooWide |= !fits;
           return fits;
         },
@@ -140,7 +141,8 @@ final class Search {
       Defaults.of(type.fields().get(field).getType())
           .ifPresent(value -> defaults.add(type.equal(field, value)));
     }
-    fitsTaker = type.matcher(new Filter(type.id(), key, defaults));
+    Predicate<Object> narrow = type.matcher(new Filter(type.id(), key, defaults));
+ fitsTaker = (tuple, bytes) -> narrow.test(tuple) && !type.wouldLoseData(bytes);
   }
 
   boolean passedOverWiderTuple() {

@@ -1,5 +1,6 @@
 package blackboard.wire.program;
 
+import java.util.Arrays;
 import blackboard.api.Bag;
 import blackboard.api.Field;
 import blackboard.api.Rows;
@@ -277,6 +278,12 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
 
   void lack(AddedFields stored) {
     lacked = stored;
+  }
+
+  /** Whether a tuple has more than defaults, which are zeros, in fields that this program lacks. */
+  public boolean wouldLoseData(byte[] tuple) {
+    byte[] rest = lacked == null ? new byte[0] : lacked.after(fields.size(), tuple);
+    return !Arrays.equals(rest, new byte[rest.length]);
   }
 
   /** None unless a later program added fields that this one does not know. */
