@@ -370,7 +370,9 @@ public final class AsyncSpace {
                 var handover =
                     new Handover(this, search.filter().type(), outcome, idempotencyKey.isPresent());
                 List<byte[]> tuples = outcome.delivered().taken().tuples();
-                return Futures.guarded(() -> decodeWhole(match, tuples)).thenApply(it -> followsUpgrades(match) ? Decoding.losingNothing(it, tuples) : it)
+                return Futures.guarded(() -> decodeWhole(match, tuples))
+                    .thenApply(
+                        it -> followsUpgrades(match) ? Decoding.losingNothing(it, tuples) : it)
                     .handle((decoded, failure) ->
                         failure == null
                             ? handover.give(decoded, shape, result)

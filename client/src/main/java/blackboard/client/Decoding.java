@@ -1,18 +1,18 @@
 package blackboard.client;
 
-import blackboard.wire.program.TupleType;
-import java.util.TreeSet;
-import java.util.Iterator;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.wire.codec.Output;
 import blackboard.wire.program.Budget;
+import blackboard.wire.program.TupleType;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -28,7 +28,8 @@ final class Decoding {
    * @param refused the indexes of those, and {@code error} says why for one
    * @param cutShort whether some tuple has data past its record's last field
    */
-  record Decoded<T>(TupleType type, List<T> tuples, Set<Integer> refused, String error, boolean cutShort) {
+  record Decoded<T>(
+      TupleType type, List<T> tuples, Set<Integer> refused, String error, boolean cutShort) {
     List<T> orThrow() {
       if (refused.isEmpty()) return tuples;
       throw new Refused(Reason.INVALID, error);

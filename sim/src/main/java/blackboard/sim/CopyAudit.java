@@ -6,14 +6,17 @@ import static blackboard.check.Promise.ONCE;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.check.Feature;
+import blackboard.check.History;
 import blackboard.check.Session;
 import blackboard.client.AsyncSpace;
+import blackboard.wire.program.Schema;
 import blackboard.wire.program.TupleType;
 import blackboard.wire.space.SpaceSpec;
 import blackboard.wire.space.TraceEvent;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -83,8 +86,22 @@ record CopyAudit(World world, SimClients clients, Session session, Snapshots sna
         });
   }
 
+  /**
+   * In runs a completion waits like a write, and the copy gets its outputs in the tuple's place.
+   */
+  private boolean mayBeCompleted(Stored stored) {
+    Schema schema = session.any().schema();
+    TupleType type = Objects.requireNonNull(schema.type(stored.type));
+    return schema.inRuns()
+        && session.history.leases.stream()
+            .map(History.Lease::tuple)
+            .filter(type.recordClass()::isInstance)
+            .anyMatch(it -> ByteBuffer.wrap(type.codec().encode(it)).equals(stored.bytes));
+  }
+
   private void compare(List<Stored> truth, List<Stored> written, long waiting) {
-    long lost = truth.stream().filter(tuple -> !written.remove(tuple)).count();
+    long lost =
+        truth.stream().filter(tuple -> !written.remove(tuple) && !mayBeCompleted(tuple)).count();
     session.verdict.check(ATOMIC, lost == 0, () -> "a restore lost " + lost + " tuples");
     session.verdict.check(
         ONCE,

@@ -67,6 +67,7 @@ final class Growth {
     // The takers begin under the first program.
     var takers = CompletableFuture.allOf(repeat(this::take), repeat(this::take));
     return deploy(new Wide(inRuns, false))
+        .thenCompose(_ -> clients.learnMaps())
         .thenCompose(_ -> session.save(accounts()))
         .thenCompose(_ -> CompletableFuture.allOf(repeat(this::write), repeat(this::revise)))
         .thenCompose(_ -> deploy(new Wide(inRuns, false)))
@@ -78,7 +79,9 @@ final class Growth {
   private CompletableFuture<Boolean> repeat(Supplier<CompletableFuture<?>> call) {
     return trial.isHurried()
         ? completedFuture(true)
-        : call.get().thenCompose(_ -> trial.rest(dice.spread(20, 600))).thenCompose(_ -> repeat(call));
+        : call.get()
+            .thenCompose(_ -> trial.rest(dice.spread(20, 600)))
+            .thenCompose(_ -> repeat(call));
   }
 
   private CompletableFuture<SpaceSpec> deploy(Program program) {
@@ -114,7 +117,8 @@ final class Growth {
     String key = "take " + takeCount++;
     Match<Record> any = Match.of("Parcel");
     Match<Record> match = dice.nextBoolean() ? any : any.at(dice.nextLong(ACCOUNTS));
-    return take(key, match, Duration.ofMillis(dice.nextLong(2000))).thenAccept(it -> it.ifPresent(taken::add));
+    return take(key, match, Duration.ofMillis(dice.nextLong(2000)))
+        .thenAccept(it -> it.ifPresent(taken::add));
   }
 
   /** An unknown outcome is repeated until a program runs that can receive the tuple. */

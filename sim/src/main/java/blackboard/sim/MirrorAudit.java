@@ -3,6 +3,7 @@ package blackboard.sim;
 import static blackboard.check.Promise.FRESH;
 import static blackboard.check.Promise.SERIAL;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import blackboard.check.Feature;
 import blackboard.check.Session;
@@ -75,12 +76,16 @@ final class MirrorAudit {
       return;
     }
     world.demand(
-        clients.insist(() -> open(session.any())),
-        mirror -> {
-          running = Optional.of(mirror);
+        clients
+            .insist(() -> open(session.any()))
+            .thenApply(Optional::of)
+            .exceptionallyCompose(this::emptyIfExcused),
+        opened -> {
+          running = opened;
           if (stopped) {
-            mirror.close();
+            stop();
           } else {
+            Mirror mirror = opened.orElseThrow();
             follow(mirror, mirror.latest());
             askForFresh(mirror);
           }
@@ -180,7 +185,7 @@ final class MirrorAudit {
     String kind =
         (rows.isDone() ? "hit" : "miss") + (shown.equals(held.getLast()) ? "" : " in an old view");
     world.demand(
-        rows.thenApply(Optional::of).exceptionallyCompose(SimClients::emptyIfPassing),
+        rows.thenApply(Optional::of).exceptionallyCompose(this::emptyIfExcused),
         found ->
             found.ifPresent(view -> {
               List<ByteBuffer> bytes = new ArrayList<>();
@@ -196,6 +201,13 @@ final class MirrorAudit {
             }));
   }
 
+  /** Once the audit has stopped, its space may be dropped under the calls that are still out. */
+  private <T> CompletableFuture<Optional<T>> emptyIfExcused(Throwable failure) {
+    return stopped || Session.isPassing(failure)
+        ? completedFuture(Optional.empty())
+        : failedFuture(failure);
+  }
+
   /** The wait is often longer than the space's timeout, which must not cut it short. */
   private void askForFresh(Mirror mirror) {
     if (stopped) {
@@ -208,7 +220,7 @@ final class MirrorAudit {
         mirror
             .fresh(Duration.ofMillis(waitMillis))
             .thenApply(Optional::of)
-            .exceptionallyCompose(SimClients::emptyIfPassing)
+            .exceptionallyCompose(this::emptyIfExcused)
             .thenCompose(view -> {
               long millis = (clients.process.nanos() - beganNanos) / Timeline.MILLIS;
               if (view.isPresent()) {

@@ -1,7 +1,6 @@
 package blackboard.sim;
 
 import static blackboard.sim.Timeline.SECONDS;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import blackboard.api.Program;
@@ -16,7 +15,6 @@ import blackboard.wire.program.Schema;
 import blackboard.wire.space.SpaceSpec;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -110,6 +108,14 @@ final class SimClients {
     return change(change).thenApply(reply -> ((ControlReply.Deployed) reply).spec());
   }
 
+  /** A client that has heard only from a node which is behind refuses an upgrade's new fields. */
+  CompletableFuture<?> learnMaps() {
+    return CompletableFuture.allOf(
+        clients.stream()
+            .map(client -> insist(client::currentMap))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
   /** Opens a space in every client. */
   CompletableFuture<Session> open(String name) {
     List<CompletableFuture<AsyncSpace>> opened =
@@ -135,10 +141,6 @@ final class SimClients {
             Session.isPassing(failure)
                 ? sleep(RETRY_MILLIS).thenCompose(_ -> insist(call))
                 : failedFuture(failure));
-  }
-
-  static <T> CompletableFuture<Optional<T>> emptyIfPassing(Throwable failure) {
-    return Session.isPassing(failure) ? completedFuture(Optional.empty()) : failedFuture(failure);
   }
 
   /** Runs the simulation until a call ends, which it must do soon. */

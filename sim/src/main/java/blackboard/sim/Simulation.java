@@ -230,7 +230,7 @@ final class Simulation {
   }
 
   private CompletableFuture<?> grow(Session session) {
-    return plan.stormNanos < 10 * SECONDS && world.dice().chance(0.99)
+    return plan.stormNanos < 10 * SECONDS && world.dice().chance(0.1)
         ? Growth.run(world, clients, session)
         : completedFuture(true);
   }
@@ -285,7 +285,8 @@ final class Simulation {
                       session,
                       trial,
                       mirror,
-                      CompletableFuture.allOf(trial.start(), revised, copy(session, snapshots), grow(session)));
+                      CompletableFuture.allOf(
+                          trial.start(), revised, copy(session, snapshots), grow(session)));
                 }));
   }
 

@@ -148,8 +148,8 @@ final class Succession {
             .map(History.Write::tuple)
             .filter(tuple ->
                 paused.stream()
-                    .anyMatch(
-                        it -> it.guard() == null && it.trigger().recordClass().isInstance(tuple)))
+                    .anyMatch(it ->
+                        !isInput(it.trigger()) && it.trigger().recordClass().isInstance(tuple)))
             .findFirst();
     if (trigger.isEmpty()) {
       return completedFuture(true);
@@ -161,6 +161,14 @@ final class Succession {
         .thenApply(progress ->
             session.verdict.check(
                 SERIAL, !progress.finished(), () -> "a copy finished past a rule that was paused"));
+  }
+
+  /** A rule that is not paused may then consume the trigger, and the copy rightly finish. */
+  private boolean isInput(TupleType type) {
+    return schema.rules().stream()
+        .filter(rule -> !paused.contains(rule))
+        .flatMap(rule -> rule.inputs().stream())
+        .anyMatch(input -> input.type().id() == type.id());
   }
 
   private CompletableFuture<Boolean> probe() {

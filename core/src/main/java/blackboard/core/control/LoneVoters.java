@@ -1,7 +1,5 @@
 package blackboard.core.control;
 
-import blackboard.wire.control.ClusterMap;
-import java.util.function.Supplier;
 import blackboard.core.Node;
 import blackboard.core.host.GroupStatus;
 import blackboard.core.host.Host;
@@ -9,6 +7,7 @@ import blackboard.wire.Envelope;
 import blackboard.wire.Group;
 import blackboard.wire.Network;
 import blackboard.wire.codec.Codec;
+import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.NodeStatus;
@@ -18,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 
 /**
  * Keeps an old copy of a one-node cluster's disk from starting a second history.
@@ -34,15 +34,21 @@ final class LoneVoters {
   private final Network network;
   private final Host host;
   private final Supplier<ClusterMap> map;
- private final long callMillis;
+  private final long callMillis;
   private final Set<String> unheard = new TreeSet<>();
   private final Set<String> beingAsked = new TreeSet<>();
   private final Map<Group, Set<Integer>> votersHeardOf = new TreeMap<>();
   private final Set<Group> held = new TreeSet<>();
- private long mapVersionHeardOf;
+  private long mapVersionHeardOf;
 
-  LoneVoters(int self, long cluster, Node.Config config, Network network, Host host, Supplier<ClusterMap> map) {
- this.map = map;
+  LoneVoters(
+      int self,
+      long cluster,
+      Node.Config config,
+      Network network,
+      Host host,
+      Supplier<ClusterMap> map) {
+    this.map = map;
     this.self = self;
     this.cluster = cluster;
     this.network = network;
@@ -86,7 +92,7 @@ final class LoneVoters {
     beingAsked.remove(address);
     if (reply.orElse(null) instanceof NodeReply.Status(NodeStatus status)
         && status.cluster() == cluster) {
- mapVersionHeardOf = Math.max(mapVersionHeardOf, status.mapVersion());
+      mapVersionHeardOf = Math.max(mapVersionHeardOf, status.mapVersion());
       for (NodeStatus.Replica replica : status.replicas()) {
         votersHeardOf
             .computeIfAbsent(replica.group(), _ -> new TreeSet<>())

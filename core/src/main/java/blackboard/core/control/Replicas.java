@@ -1,6 +1,5 @@
 package blackboard.core.control;
 
-import java.util.function.Supplier;
 import blackboard.core.Node;
 import blackboard.core.host.Founder;
 import blackboard.core.host.GroupStatus;
@@ -21,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -78,7 +78,8 @@ final class Replicas {
       Host host,
       Calls calls,
       Jars jars,
-      LoadMeter meter, Supplier<ClusterMap> newestMap) {
+      LoadMeter meter,
+      Supplier<ClusterMap> newestMap) {
     this.self = self;
     this.config = config;
     turnover = new Turnover(config.oldVersionBytes());

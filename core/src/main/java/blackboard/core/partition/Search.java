@@ -1,6 +1,5 @@
 package blackboard.core.partition;
 
-import java.util.function.BiPredicate;
 import blackboard.core.engine.Parcel;
 import blackboard.core.engine.Trees;
 import blackboard.core.engine.Tuples;
@@ -18,6 +17,7 @@ import blackboard.wire.space.Reply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -142,7 +142,7 @@ final class Search {
           .ifPresent(value -> defaults.add(type.equal(field, value)));
     }
     Predicate<Object> narrow = type.matcher(new Filter(type.id(), key, defaults));
- fitsTaker = (tuple, bytes) -> narrow.test(tuple) && !type.wouldLoseData(bytes);
+    fitsTaker = (tuple, bytes) -> narrow.test(tuple) && !type.wouldLoseData(bytes);
   }
 
   boolean passedOverWiderTuple() {

@@ -1,6 +1,5 @@
 package blackboard.wire.program;
 
-import java.util.Arrays;
 import blackboard.api.Bag;
 import blackboard.api.Field;
 import blackboard.api.Rows;
@@ -18,6 +17,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.RecordComponent;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;

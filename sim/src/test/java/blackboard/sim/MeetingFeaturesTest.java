@@ -1,0 +1,89 @@
+package blackboard.sim;
+
+import static blackboard.sim.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.api.Program;
+import blackboard.client.Match;
+import blackboard.sim.GrowingProgram.Bump;
+import blackboard.sim.GrowingProgram.Narrow;
+import blackboard.sim.GrowingProgram.Wide;
+import blackboard.wire.control.ControlRequest;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Faults that seeds found where two features meet, written out so that they do not need one. */
+class MeetingFeaturesTest {
+  private static final Match<Record> PARCELS = Match.of("Parcel");
+
+  @Test
+  void retriesThatWaitForALongRunDoNotShutOtherCallsOut() {
+    Script script = new Script(3, 1, new Narrow(true));
+    script.await(script.clients.pause(script.spec, "bump", true));
+    script.await(script.space.write(new Bump(1, 1)));
+    script.runFor(SECONDS);
+    for (int i = 0; i < 1500; i++) {
+      var _ = script.space.within(Duration.ofMillis(200)).unpark(Optional.empty(), false);
+      script.runFor(SECONDS / 20);
+    }
+
+    var write = script.space.within(Duration.ofSeconds(5)).write(new Narrow.Parcel(1, 1));
+    assertThat(failureOf(script, write)).isEmpty();
+  }
+
+  @Test
+  void aTakeUnderARolledBackProgramLosesNoField() {
+    Script script = new Script(3, 1, new Narrow(false));
+    Wide.Parcel first = new Wide.Parcel(1, 1, 7);
+    Wide.Parcel second = new Wide.Parcel(1, 2, 7);
+    deploy(script, true);
+    script.await(script.space.write(first, second, new Wide.Parcel(1, 3, 0)));
+    assertThat(script.await(script.space.once("k").take(PARCELS))).contains(first);
+    deploy(script, false);
+
+    assertThat(script.await(script.space.take(PARCELS))).contains(new Narrow.Parcel(1, 3));
+    assertThat(failureOf(script, script.space.take(PARCELS))).contains("rolled back");
+    assertThat(failureOf(script, script.space.once("k").take(PARCELS))).contains("repeat the call");
+
+    deploy(script, true);
+    assertThat(script.await(script.space.once("k").take(PARCELS))).contains(first);
+    assertThat(script.await(script.space.take(PARCELS))).contains(second);
+  }
+
+  @Test
+  void aDiskFromWhenTheClusterHadOneNodeDoesNotReviveADroppedSpace() {
+    Script script = new Script(1, 2, new Narrow(false));
+    SimNode first = script.cluster.node(1);
+    script.await(script.space.write(new Narrow.Parcel(1, 1)));
+    Map<String, byte[]> copy = first.disk.copy();
+    script.cluster.add();
+    script.cluster.add();
+    script.rest();
+    script.await(script.clients.change(new ControlRequest.DropSpace(1, script.spec.id())));
+    script.rest();
+
+    first.cutPower();
+    first.disk.restore(copy);
+    first.slowDownDisk(20);
+    first.start();
+    script
+        .world
+        .timeline()
+        .runUntil(() -> script.cluster.leader(script.partition(0)).isPresent(), 10 * SECONDS);
+    assertThat(script.cluster.leader(script.partition(0))).isEmpty();
+  }
+
+  private static void deploy(Script script, boolean wide) {
+    Program program = wide ? new Wide(false, false) : new Narrow(false);
+    var spec = script.await(script.clients.upgradeJudged(script.spec.id(), program));
+    script.await(script.clients.operator().awaitRevision(spec));
+    script.await(script.clients.operator().space("test"));
+  }
+
+  private static String failureOf(Script script, CompletableFuture<?> call) {
+    return script.await(call.handle((_, failure) -> failure == null ? "" : failure.toString()));
+  }
+}
