@@ -64,7 +64,7 @@ final class Tracker {
 
   void waitFor(Caller caller, Request.LatestVersion latest, Loaded loaded) {
     Coordinator _ = coordinator(loaded);
-    waiters.add(caller, latest, new Goal.Readable(latest.least()), deadline(latest.waitMillis()));
+    waiters.add(caller, latest, new Goal.Version(latest.least()), deadline(latest.waitMillis()));
   }
 
   /** For a fresh version, or for the end. */

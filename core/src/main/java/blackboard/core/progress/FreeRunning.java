@@ -21,7 +21,7 @@ final class FreeRunning implements Protocol {
   @Override
   public Goal fresh(Phase phase) {
     wantedVersion = Math.max(wantedVersion, phase.version());
-    return new Goal.Readable(phase.version());
+    return new Goal.Version(phase.version());
   }
 
   /** A deposed leader gets no answer to a question that is yet to be asked. */

@@ -10,7 +10,7 @@ package blackboard.core.progress;
 public record Frontier(Ending readable, long quietQuestion, long parkedWhenQuiet) {
   public boolean hasReached(Goal goal) {
     return switch (goal) {
-      case Goal.Readable(long version) -> readable.version() >= Math.max(0, version);
+      case Goal.Version(long version) -> readable.version() >= Math.max(0, version);
       case Goal.Quiet(long question) -> quietQuestion >= question;
     };
   }

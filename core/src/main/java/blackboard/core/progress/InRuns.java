@@ -16,7 +16,7 @@ final class InRuns implements Protocol {
   @Override
   public Goal fresh(Phase phase) {
     wantedRun = Math.max(wantedRun, phase.nextRun());
-    return new Goal.Readable(phase.nextRun());
+    return new Goal.Version(phase.nextRun());
   }
 
   @Override
