@@ -27,7 +27,8 @@ upgrade defaults to, and a retry may cross an upgrade.
 Logging only a take's choice of partition is not enough. A repeat would replay the first, empty try,
 look at a snapshot, and answer "none" although the second try had taken a tuple. So "wait" and "none"
 are logged as steps too. Two attempts at once could then outbid each other with "wait" for ever, so one
-that loses a step proposes its own choice again. Both were found on paper.
+that loses a step proposes its own choice again. Both were found on paper. Only the latest step is
+kept; [takes that lose nothing](takes-that-lose-nothing.md) says why.
 
 ## Silence
 
