@@ -11,8 +11,15 @@ import java.util.List;
  * this counts those that this service has taken since.
  */
 final class EdgeBudget {
-  private static final long LEAST_LIMIT = 10_000;
+  /** A far edge takes 10 to 25 KB, so these let an index grow by about half. */
+  private static final long LEAST_LIMIT = 3000;
+
   private static final long LOADED_FOR_EACH = 1000;
+
+  /** So few cells open before they grow large. */
+  private static final long SMALL_GRAPH_VERTICES = 10_000;
+
+  private static final long SMALL_GRAPH_LIMIT = 10_000;
 
   /** The new edges of one request. */
   static final class Taken {
@@ -31,8 +38,9 @@ final class EdgeBudget {
 
   private final List<Taken> uncounted = new ArrayList<>();
 
-  static long limit(long loadedEdges) {
-    return Math.max(LEAST_LIMIT, loadedEdges / LOADED_FOR_EACH);
+  static long limit(long vertices, long edges) {
+    long least = vertices <= SMALL_GRAPH_VERTICES ? SMALL_GRAPH_LIMIT : LEAST_LIMIT;
+    return Math.max(least, edges / LOADED_FOR_EACH);
   }
 
   /** Takes some of the room that there was at a run, or throws the reply. */
