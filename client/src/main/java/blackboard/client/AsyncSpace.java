@@ -370,14 +370,15 @@ public final class AsyncSpace {
                 var handover =
                     new Handover(this, search.filter().type(), outcome, idempotencyKey.isPresent());
                 List<byte[]> tuples = outcome.delivered().taken().tuples();
-                return Futures.guarded(() -> decodeWhole(match, tuples))
-                    .thenApply(
-                        it -> followsUpgrades(match) ? Decoding.losingNothing(it, tuples) : it)
-                    .handle((decoded, failure) ->
-                        failure == null
-                            ? handover.give(decoded, shape, result)
-                            : handover.fail(failure))
-                    .thenCompose(Function.identity());
+                var decoded =
+                    Futures.guarded(() -> decodeWhole(match, tuples))
+                        .thenApply(
+                            it -> followsUpgrades(match) ? Decoding.losingNothing(it, tuples) : it);
+                return Futures.ended(List.of(decoded))
+                    .thenCompose(well ->
+                        well
+                            ? handover.give(decoded.resultNow(), shape, result)
+                            : handover.fail(decoded.exceptionNow()));
               });
         }),
         result,
