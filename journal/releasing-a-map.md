@@ -71,7 +71,7 @@ Random pairs of vertices, added to a million edges with an index of 55 MB:
 | Index, MB | 70 | 79 | 86 | 172 and 247 |
 
 The first limit, 10,000, was a guess and too high: in one of two tries tasks failed on nodes of 1,000 MB, and on a cluster that was
-84% full the run stopped. On 10,000 vertices the same edges make an index of 6 MB, because its few cells open. The limit counts edges and not the
+84% full the run stopped. On 10,000 vertices the same edges make an index of 6 MB, because its few cells open. On 10 million edges, 10,000 add 149 MB. The limit counts edges and not the
 cluster's free memory, so a nearly full cluster can still be filled within it.
 
 ## Retrying a failed task
