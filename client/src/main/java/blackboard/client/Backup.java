@@ -70,7 +70,8 @@ public final class Backup {
       }
       return summary;
     } catch (UncheckedIOException e) {
-      throw new IOException("cannot write the backup: " + e.getCause().getMessage(), e);
+      throw new IOException(
+          "cannot write the backup: " + Objects.requireNonNull(e.getCause()).getMessage(), e);
     } finally {
       Files.deleteIfExists(partial);
     }
