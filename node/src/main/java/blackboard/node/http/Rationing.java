@@ -37,7 +37,7 @@ final class Rationing {
     if (open.bytes() > memory.readersLimitBytes() / 2) {
       throw HttpError.busy("this node has too many requests open; retry soon");
     }
-    long bytes = OPEN_BYTES + call.body().length;
+    long bytes = (long) OPEN_BYTES + call.body().length;
     open.add(bytes);
     // A take cannot be refused once its tuples have come, so its reply may overdraw the account.
     boolean overdrawn = memory.heldBytes(Use.REPLIES) > memory.readersLimitBytes();
