@@ -24,7 +24,7 @@ class ArchitectureTest {
     "api, ''",
     "wire, api",
     "net, wire",
-    "web, net",
+    "web, wire net",
     "client, api wire net",
     "cli, net client",
     "core, api wire",
