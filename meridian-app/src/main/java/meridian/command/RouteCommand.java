@@ -37,7 +37,7 @@ public final class RouteCommand implements Callable<Integer> {
   @Option(
       names = "--radius",
       paramLabel = "METRES",
-      description = "How far a position may be from a road. Default: 1000.")
+      description = "How far a position may be from a road. Default: 10000.")
   private @Nullable Integer radius;
 
   @Option(names = "--path", description = "Print the vertices too.")

@@ -9,7 +9,8 @@ import meridian.index.Snap;
 
 /** One end of a trip as a request names it: a vertex id, or {@code longitude,latitude}. */
 sealed interface Place {
-  int USUAL_RADIUS_METRES = 1000;
+  /** Mountain huts, and houses by an extract's edge, are a few kilometres from a connected road. */
+  int USUAL_RADIUS_METRES = 10_000;
 
   /** Half the way round the Earth, which is as good as no limit. */
   int LARGEST_RADIUS_METRES = 20_100_000;

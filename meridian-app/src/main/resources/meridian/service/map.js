@@ -4,6 +4,14 @@ const POLL_MS = 200;
 const METRES_PER_DEGREE = 111195;
 const HUB_DEGREE = 100;
 const CLICK_PIXELS = 14;
+const DOUBLE_CLICK_MS = 250;
+const STATUS_TIMEOUT_MS = 3000;
+const WRITE_TIMEOUT_MS = 8000;
+const LOOKUP_TIMEOUT_MS = 20000;
+// After this long without a new run, the page asks whether the cluster can still finish one.
+const QUIET_MS = 4000;
+// An end this far from its road is worth a mention.
+const NOTABLE_METRES = 30;
 
 const element = (id) => document.getElementById(id);
 const canvas = element("map");
@@ -14,6 +22,8 @@ const colour = (name) => getComputedStyle(document.documentElement).getPropertyV
 const view = { lon: 0, lat: 0, scale: 0 };
 const state = {
   run: -1,
+  runSeenAt: 0,
+  bounds: null,
   roads: [],
   roadsRun: -1,
   roadsDue: 0,
@@ -33,16 +43,21 @@ const toDegrees = (x, y) => [
 ];
 const metres = (a, b) => Math.hypot((a[0] - b[0]) * squeeze(), a[1] - b[1]) * METRES_PER_DEGREE;
 
-async function call(target, options) {
-  const response = await fetch(new URL(target, location.origin), options);
+async function call(target, timeoutMs = LOOKUP_TIMEOUT_MS, options = {}) {
+  const signal = AbortSignal.timeout(timeoutMs);
+  const response = await fetch(new URL(target, location.origin), { ...options, signal });
   const reply = await response.json();
   if (!response.ok) throw new Error(reply.message, { cause: response.status });
   return reply;
 }
 
+// Only a refusal has a cause, which is its status.
+const isSilence = (error) => error instanceof TypeError || error instanceof DOMException;
+
 function complain(error) {
-  element("problem").textContent =
-    error instanceof TypeError ? "The service does not answer." : error.message;
+  element("problem").textContent = isSilence(error)
+    ? "The service does not answer, so this page is out of date."
+    : error.message;
 }
 
 // Wraps a task so that it runs once at a time, and once more if it was asked for meanwhile.
@@ -150,8 +165,29 @@ const loadRoads = coalesced(async () => {
 function describe(route) {
   if (!route.reachable) return "No route";
   const seconds = Math.round(route.time / 1000);
-  const length = route.geometry.reduce((sum, at, i, all) => sum + metres(all[i - 1] ?? at, at), 0);
-  return `${Math.floor(seconds / 60)} min ${seconds % 60} s, ${(length / 1000).toFixed(1)} km`;
+  return `${Math.floor(seconds / 60)} min ${seconds % 60} s, ${(route.length / 1000).toFixed(1)} km`;
+}
+
+// Which ends have no way to or from the middle of the map, if that tells them apart.
+async function cutOffEnds(route, [from, to]) {
+  const flagged = [route.from_snap, route.to_snap].map((snap) => !snap.connected);
+  if (flagged.includes(true)) return flagged;
+  const [west, south, east, north] = state.bounds;
+  const middle = [(west + east) / 2, (south + north) / 2];
+  const trips = [`from=${from}&to=${middle}`, `from=${middle}&to=${to}`];
+  const replies = await Promise.all(
+    trips.map((trip) => call(`/v1/route?${trip}&radius=20000000&${knownRun()}`)),
+  );
+  return replies.map((reply, i) => !reply.reachable && replies[1 - i].reachable);
+}
+
+async function describeEnds(route, ends) {
+  const cutOff = route.reachable ? [] : await cutOffEnds(route, ends);
+  const notes = [route.from_snap, route.to_snap].flatMap(({ distance }, i) => [
+    cutOff[i] && `${"AB"[i]} is cut off from the other roads.`,
+    distance >= NOTABLE_METRES && `${"AB"[i]} is ${Math.round(distance)} m from its road.`,
+  ]);
+  return notes.filter(Boolean).join(" ");
 }
 
 const loadRoute = coalesced(async () => {
@@ -165,8 +201,11 @@ const loadRoute = coalesced(async () => {
     if (ends !== state.ends) return;
     state.ends = [];
     element("answer").textContent = error.message;
+    draw();
   });
+  const notes = route ? await describeEnds(route, ends) : "";
   if (ends !== state.ends) return;
+  element("ends").textContent = notes;
   if (state.route && `${state.route.geometry}` !== `${route.geometry}`) {
     state.before = state.route;
     element("change").textContent = `Before run ${route.run}: ${describe(state.before)}`;
@@ -181,6 +220,7 @@ function pickEnd(x, y) {
   Object.assign(state, { ends, route: null, before: null });
   element("answer").textContent = ends.length === 1 ? "Now click where to go." : "…";
   element("change").textContent = "";
+  element("ends").textContent = "";
   history.replaceState(
     null,
     "",
@@ -222,8 +262,22 @@ async function toggleRoad(x, y) {
   const road = roadAt(x, y, roads);
   if (!road) return;
   const both = roads.filter((r) => r === road || (r.from === road.to && r.to === road.from));
-  const body = both.map((r) => `${r.from},${r.to},${road.weight < 0 ? "open" : "closed"}`);
-  const reply = await call("/v1/traffic?add=true", { method: "POST", body: body.join("\n") });
+  const [word, done] = road.weight < 0 ? ["open", "reopened"] : ["closed", "closed"];
+  const body = [...new Set(both.map((r) => `${r.from},${r.to},${word}`))].join("\n");
+  // Polling leaves this message alone: it stands until the next write.
+  const tell = (text) => {
+    element("write").textContent = text;
+  };
+  tell(`The road is not ${done} yet…`);
+  const reply = await call("/v1/traffic", WRITE_TIMEOUT_MS, { method: "POST", body }).catch(
+    (error) => {
+      const unknown = isSilence(error) || error.cause === 429 || error.cause === 503;
+      const why = isSilence(error) ? "no answer came" : error.message;
+      tell(`The road ${unknown ? "may not have been" : "was not"} ${done}: ${why}.`);
+    },
+  );
+  if (!reply) return;
+  tell(reply.rejected.length > 0 ? `The road was not ${done}: ${reply.rejected[0].reason}.` : "");
   state.run = Math.max(state.run, ...reply.runs);
   loadRoute();
   loadRoads();
@@ -252,24 +306,54 @@ function zoom(factor, x = innerWidth / 2, y = innerHeight / 2) {
   moved();
 }
 
-function fit([west, south, east, north]) {
+function fit() {
+  const [west, south, east, north] = state.bounds;
+  Object.assign(view, { lon: (west + east) / 2, lat: (south + north) / 2 });
+  const wide = innerWidth / ((east - west) * squeeze());
+  view.scale = Math.min(1e6, 0.94 * Math.min(wide, innerHeight / (north - south)));
+}
+
+// Shows the view that the address names, or the whole map if it names none that exists.
+function followAddress() {
   const [lon, lat, scale] = location.hash.slice(1).split(",").map(Number);
-  if (scale > 0) {
+  if (Math.abs(lon) <= 180 && Math.abs(lat) < 90 && scale > 0 && scale <= 1e6) {
     Object.assign(view, { lon, lat, scale });
   } else {
-    Object.assign(view, { lon: (west + east) / 2, lat: (south + north) / 2 });
-    const wide = innerWidth / ((east - west) * squeeze());
-    view.scale = Math.min(1e6, 0.94 * Math.min(wide, innerHeight / (north - south)));
+    fit();
   }
+}
+
+// A service answers from its cache even while the cluster is down. Only a fresh lookup tells.
+async function watchRuns() {
+  if (state.bounds && !document.hidden && performance.now() - state.runSeenAt > QUIET_MS) {
+    try {
+      await call(`/v1/roads?box=0,0,0,0&most=1&wait_ms=${STATUS_TIMEOUT_MS}`);
+      noteFresh();
+    } catch (error) {
+      if (error.cause === 503) {
+        element("stale").textContent =
+          `The cluster is not finishing runs, so answers are stale: they are from run ${state.run}.`;
+      }
+    }
+  }
+  setTimeout(watchRuns, QUIET_MS / 4);
+}
+
+function noteFresh() {
+  state.runSeenAt = performance.now();
+  element("stale").textContent = "";
 }
 
 async function poll() {
   try {
-    const status = await call("/v1/status");
+    const status = await call("/v1/status", STATUS_TIMEOUT_MS);
     if (!status.bounds) throw new Error("This graph has no coordinates; load it with --coords.");
     element("problem").textContent = "";
     element("status").textContent = `Run ${status.run}, ${status.edges.toLocaleString("en")} edges`;
-    if (view.scale === 0) fit(status.bounds);
+    element("credit").hidden = !status.map;
+    state.bounds = status.bounds;
+    if (view.scale === 0) followAddress();
+    if (status.run > state.run) noteFresh();
     state.run = status.run;
     if (status.run !== state.route?.run) loadRoute();
     const due = !document.hidden && performance.now() > state.roadsDue;
@@ -280,8 +364,32 @@ async function poll() {
   setTimeout(poll, POLL_MS);
 }
 
+function click({ x, y, shiftKey }) {
+  if (element("closing").checked || shiftKey) toggleRoad(x, y).catch(complain);
+  else pickEnd(x, y);
+}
+
+// A click waits to see whether it is half of a double one, which zooms in.
+let pending = null;
+function clickOrZoom(event) {
+  const first = pending;
+  clearTimeout(first?.timer);
+  pending = null;
+  if (first && Math.hypot(event.x - first.event.x, event.y - first.event.y) <= 4) {
+    zoom(2, event.x, event.y);
+    return;
+  }
+  if (first) click(first.event);
+  const timer = setTimeout(() => {
+    pending = null;
+    click(event);
+  }, DOUBLE_CLICK_MS);
+  pending = { event, timer };
+}
+
 let drag = null;
 canvas.addEventListener("pointerdown", (event) => {
+  if (event.button !== 0) return;
   drag = { x: event.x, y: event.y, lon: view.lon, lat: view.lat, moved: false };
   canvas.setPointerCapture(event.pointerId);
 });
@@ -293,10 +401,7 @@ canvas.addEventListener("pointermove", (event) => {
   moved();
 });
 canvas.addEventListener("pointerup", (event) => {
-  if (drag && !drag.moved && view.scale > 0) {
-    if (element("closing").checked || event.shiftKey) toggleRoad(event.x, event.y).catch(complain);
-    else pickEnd(event.x, event.y);
-  }
+  if (drag && !drag.moved && view.scale > 0) clickOrZoom(event);
   drag = null;
 });
 canvas.addEventListener("wheel", (event) => {
@@ -305,9 +410,20 @@ canvas.addEventListener("wheel", (event) => {
 });
 element("zoom-in").addEventListener("click", () => zoom(2));
 element("zoom-out").addEventListener("click", () => zoom(0.5));
+for (const [target, type, show] of [
+  [element("fit"), "click", fit],
+  [window, "hashchange", followAddress],
+]) {
+  target.addEventListener(type, () => {
+    if (!state.bounds) return;
+    show();
+    moved();
+  });
+}
 addEventListener("resize", moved);
 const linked = new URLSearchParams(location.search);
 if (linked.has("from") && linked.has("to")) {
   state.ends = ["from", "to"].map((end) => linked.get(end).split(",").map(Number));
 }
 poll();
+watchRuns();

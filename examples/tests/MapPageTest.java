@@ -1,0 +1,89 @@
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The map, kept open in a real browser while its ends, its service and its cluster go wrong. */
+class MapPageTest {
+  /** A street, and a scrap of road 22 km to the north of it. */
+  private static final String MAP =
+      """
+      <osm version="0.6">
+        <node id="1" lon="7" lat="0"/><node id="2" lon="7.01" lat="0"/><node id="3" lon="7.02" lat="0"/>
+        <node id="4" lon="7" lat="0.2"/><node id="5" lon="7.01" lat="0.2"/>
+        <way id="1"><nd ref="1"/><nd ref="2"/><nd ref="3"/><tag k="highway" v="road"/></way>
+        <way id="2"><nd ref="4"/><nd ref="5"/><tag k="highway" v="road"/></way>
+      </osm>
+      """;
+
+  @TempDir Path folder;
+
+  @Test
+  void thePageSaysWhatIsWrong() throws IOException, InterruptedException {
+    Browser.assumeInstalled();
+    Path map = Files.writeString(folder.resolve("map.osm"), MAP);
+    Command.run(meridian("load", map.toString(), "--partitions", "2")).ok();
+    Process service =
+        meridian("serve", "--port", "0", "--warm-up", "0")
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    String url = service.inputReader().readLine().replace("Serving on ", "");
+    try (var page = new Browser(url + "/?from=7.005,0.001&to=7.005,0.2#x,y,5")) {
+      page.awaitText("#ends", "A is 111 m from its road. B is cut off");
+      page.awaitText("#credit", "OpenStreetMap");
+      page.click("#fit");
+      page.await("location.hash.startsWith('#7.010000,0.100000,')");
+      page.run("location.hash = '#7.01,0,5e4'");
+      page.await("location.hash === '#7.010000,0.000000,50000'");
+      page.run("document.querySelector('canvas').setPointerCapture = () => {}");
+      page.run(press("button: 2") + press("") + press(""));
+      page.await("location.hash.endsWith(',100000')");
+      assertThat(page.text("#answer")).isEqualTo("No route");
+
+      signal("STOP", service);
+      page.awaitText("#problem", "out of date");
+      signal("CONT", service);
+      page.await("document.querySelector('#problem').innerText === ''");
+
+      Cluster.shared().kill(1, 2);
+      try {
+        page.run(press("shiftKey: true"));
+        page.awaitText("#stale", "answers are stale");
+        page.awaitText("#write", "may not have been closed");
+      } finally {
+        Cluster.shared().restart();
+      }
+      page.await("document.querySelector('#stale').innerText === ''");
+      assertThat(page.text("#write")).contains("may not have been closed");
+    } finally {
+      service.destroyForcibly();
+      Cluster.shared().client.drop("map-page");
+    }
+  }
+
+  /** A press and a release in the middle of the map. */
+  private static String press(String options) {
+    return """
+    for (const type of ["pointerdown", "pointerup"]) document.querySelector("canvas").dispatchEvent(
+      new PointerEvent(type, {clientX: innerWidth / 2, clientY: innerHeight / 2, %s}));
+    """
+        .formatted(options);
+  }
+
+  private static void signal(String name, Process process) {
+    Command.run(new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid())).ok();
+  }
+
+  private static ProcessBuilder meridian(String... arguments) {
+    var builder = new ProcessBuilder(Cluster.HOME.resolve("meridian").toString());
+    builder.command().addAll(List.of(arguments));
+    builder.command().addAll(List.of("--space", "map-page"));
+    builder.environment().put("BLACKBOARD_CLUSTER", Cluster.shared().folder.toString());
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    return builder;
+  }
+}
