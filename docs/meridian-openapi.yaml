@@ -17,6 +17,7 @@ paths:
         - { name: from, in: query, schema: { $ref: "#/components/schemas/Place" } }
         - { name: origin, in: query, schema: { type: string } }
         - { name: to, in: query, required: true, schema: { $ref: "#/components/schemas/Place" } }
+        - { name: radius, in: query, description: Metres from a position to a road., schema: { type: integer, minimum: 0, default: 10000 } }
         - { name: path, in: query, schema: { type: boolean, default: false } }
         - { name: geometry, in: query, schema: { type: boolean, default: false } }
         - $ref: "#/components/parameters/stale"
@@ -36,9 +37,12 @@ paths:
                   time: { $ref: "#/components/schemas/WholeOrNull" }
                   from: { $ref: "#/components/schemas/Whole", description: Only if a place was a position. }
                   to: { $ref: "#/components/schemas/Whole", description: Only if a place was a position. }
+                  from_snap: { $ref: "#/components/schemas/Snap" }
+                  to_snap: { $ref: "#/components/schemas/Snap" }
+                  length: { type: number, description: "Metres. Given with a position or geometry, and on a map with a path." }
                   path: { $ref: "#/components/schemas/Wholes" }
                   geometry:
-                    description: The longitude and latitude of each vertex of the path.
+                    description: The longitude and latitude of each vertex of the path, with its ends where they snapped.
                     type: array
                     items: { type: array, items: { type: number }, minItems: 2, maxItems: 2 }
         default: { $ref: "#/components/responses/Error" }
@@ -95,6 +99,7 @@ paths:
       parameters:
         - { name: from, in: query, required: true, schema: { type: string }, example: "1,2" }
         - { name: to, in: query, required: true, schema: { type: string }, example: "7.42,43.73|7.43,43.74" }
+        - { name: radius, in: query, description: Metres from a position to a road., schema: { type: integer, minimum: 0, default: 10000 } }
         - $ref: "#/components/parameters/stale"
         - $ref: "#/components/parameters/min_run"
         - $ref: "#/components/parameters/wait_ms"
@@ -110,6 +115,8 @@ paths:
                   run: { $ref: "#/components/schemas/Whole" }
                   from: { $ref: "#/components/schemas/Wholes" }
                   to: { $ref: "#/components/schemas/Wholes" }
+                  from_snap_distances: { type: array, items: { type: number }, description: "Metres, if a start was a position." }
+                  to_snap_distances: { type: array, items: { type: number }, description: "Metres, if an end was a position." }
                   times:
                     type: array
                     items: { type: array, items: { $ref: "#/components/schemas/WholeOrNull" } }
@@ -221,6 +228,7 @@ paths:
                   vertices: { $ref: "#/components/schemas/Whole" }
                   edges: { $ref: "#/components/schemas/Whole" }
                   bounds: { description: "West, south, east and north.", type: array, items: { type: number } }
+                  map: { type: boolean, description: Whether the graph came from OpenStreetMap. }
                   warm: { type: boolean }
                   pid: { $ref: "#/components/schemas/Whole" }
                   cpu_seconds: { type: number }
@@ -323,6 +331,14 @@ components:
               error: { type: string }
               message: { type: string }
   schemas:
+    Snap:
+      description: Where a position was put, how many metres away, and whether that road is part of a connected network.
+      type: object
+      required: [position, distance, connected]
+      properties:
+        position: { type: array, items: { type: number }, minItems: 2, maxItems: 2 }
+        distance: { type: number }
+        connected: { type: boolean }
     Whole: { type: integer, format: int64, minimum: 0 }
     WholeOrNull: { type: [integer, "null"], format: int64, minimum: 0 }
     Wholes: { type: array, items: { $ref: "#/components/schemas/Whole" } }
