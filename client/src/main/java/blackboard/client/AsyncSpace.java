@@ -115,12 +115,18 @@ public final class AsyncSpace {
         return failedFuture(refused);
       }
       return newestTypes()
-          .exceptionally(_ -> types)
+          .exceptionallyCompose(
+              failure -> isOutdated(types) ? failedFuture(failure) : completedFuture(types))
           .thenCompose(newer ->
               newer.spec.revision() > types.spec.revision()
                   ? call.apply(newer)
                   : failedFuture(refused));
     }
+  }
+
+  /** Then a refusal by these types proves nothing, and must not be passed on as final. */
+  private boolean isOutdated(Types types) {
+    return client.knownSpec(partitions.space).orElse(types.spec).revision() > types.spec.revision();
   }
 
   private CompletableFuture<Types> newestTypes() {
