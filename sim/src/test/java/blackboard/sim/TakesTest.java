@@ -5,6 +5,7 @@ import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.api.Program;
 import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Match;
@@ -128,6 +129,31 @@ class TakesTest {
     assertThat(script.readAll(Rate.class)).containsExactly(new Rate(1, 100), new Rate(2, 200));
     assertThat(script.await(script.space.poll(watch, Job.class, Duration.ZERO)).tuples())
         .hasSize(1);
+  }
+
+  record Reading(long sensor, long value) {}
+
+  @Test
+  void aTupleThatGoesBackIsMergedAsTheOlder() {
+    Program latest =
+        rules ->
+            rules
+                .bag(Reading.class, rules.hashed(Long.class), Reading::sensor)
+                .merge((_, arrived) -> arrived);
+    Script script = new Script(3, 1, latest);
+    script.await(script.space.write(new Reading(1, 100)));
+    List<String> nodes = script.cluster.nodes().stream().map(SimNode::address).toList();
+    Runnable mend = script.world.network().cut(nodes, List.of("clients"));
+    var take = script.space.take(Match.of(Reading.class).at(1L));
+    script.runFor(100 * MILLIS);
+    var newer = script.space.write(new Reading(1, 200));
+    script.runFor(100 * MILLIS);
+    take.cancel(false);
+    mend.run();
+    script.await(newer);
+    script.runFor(10 * SECONDS);
+
+    assertThat(script.readAll(Reading.class)).containsExactly(new Reading(1, 200));
   }
 
   /** The take waits, and its match appears in a run that goes on. */

@@ -26,6 +26,8 @@ class UnknownFieldsTest {
 
     record Latest(long id, long value) {}
 
+    record Ticket(long desk, long copies) {}
+
     @Override
     public void define(Rules rules) {
       if (inRuns) rules.inRuns();
@@ -39,6 +41,15 @@ class UnknownFieldsTest {
           .fire((bump, account, _) -> {
             account.set(new Account(bump.id(), -1_000_000 - account.get().count()));
             account.set(new Account(bump.id(), -1_000_000 - account.get().count() + 1));
+          });
+      var tickets = rules.bag(Ticket.class, keys, Ticket::desk);
+      rules
+          .rule("pass on", tickets)
+          .when(ticket -> ticket.desk() < LAST_DESK)
+          .fire((ticket, out) -> {
+            for (int copy = 0; copy < ticket.copies(); copy++) {
+              out.emit(tickets, new Ticket(ticket.desk() + 1, 1));
+            }
           });
       rules
           .rule("reset", rules.bag(Reset.class, keys, Reset::id))
@@ -62,12 +73,15 @@ class UnknownFieldsTest {
 
   record Latest(long id, long value, String note) {}
 
+  record Ticket(long desk, long copies, String note) {}
+
   record Last(boolean inRuns) implements Program {
     @Override
     public void define(Rules rules) {
       if (inRuns) rules.inRuns();
       var keys = rules.hashed(Long.class);
       rules.table(Account.class, keys, Account::id);
+      rules.bag(Ticket.class, keys, Ticket::desk);
       rules
           .bag(Sum.class, keys, Sum::id)
           .merge((a, b) -> new Sum(a.id(), a.cents() + b.cents(), a.items() + b.items()));
@@ -75,6 +89,7 @@ class UnknownFieldsTest {
     }
   }
 
+  private static final long LAST_DESK = 9;
   private static final List<String> TAGS = List.of("gold");
 
   private Script script;
@@ -140,5 +155,26 @@ class UnknownFieldsTest {
     assertThat(script.await(script.space.unpark(Optional.empty(), false))).isEqualTo(1);
     assertThat(script.readAll(Sum.class)).containsExactly(new Sum(1, 115, 3));
     assertThat(script.readAll(Latest.class)).containsExactly(new Latest(1, 3, "kept"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRolledBackRuleThatPassesATupleOnKeepsThemOrIsParked(boolean inRuns) {
+    start(inRuns);
+    var plain = new Ticket(LAST_DESK, 1, "");
+    write(
+        new Ticket(0, 1, "passed on"),
+        new Ticket(1, 2, "split"),
+        new Ticket(2, 0, "finished"),
+        new Ticket(3, 2, ""));
+    deploy(new First(inRuns));
+    script.finish();
+
+    assertThat(script.readAll(Ticket.class))
+        .containsExactlyInAnyOrder(
+            new Ticket(LAST_DESK, 1, "passed on"), new Ticket(1, 2, "split"), plain, plain);
+    assertThat(script.await(script.space.parked(10)).tasks())
+        .singleElement()
+        .satisfies(task -> assertThat(task.error()).contains("splits or joins Ticket"));
   }
 }

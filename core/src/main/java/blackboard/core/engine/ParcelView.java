@@ -44,6 +44,14 @@ public final class ParcelView {
     place(tupleType, tuple);
   }
 
+  /** For the same tuple with more fields. Throws if that is too large. */
+  void replaceBytes(TupleType tupleType, byte[] longer) {
+    Outputs.checkSize(tupleType, longer.length);
+    array = longer;
+    offset = 0;
+    length = longer.length;
+  }
+
   /** Shows only a tuple's key and row. */
   void place(TupleType tupleType, Object tuple) {
     Object rawKey = tupleType.rawKeyOf(tuple);

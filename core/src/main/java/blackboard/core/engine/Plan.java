@@ -18,6 +18,9 @@ final class Plan {
   /** The types that would trigger a paused rule. */
   final List<TupleType> pausedTriggers;
 
+  /** The bags to which a later program added fields that this one does not know. */
+  final TupleType[] narrowedBags;
+
   private final @Nullable Role[] roles = new Role[Schema.MAX_TYPES];
 
   /**
@@ -65,6 +68,10 @@ final class Plan {
                           || input.kind() == InputDef.Kind.EXISTING);
       roles[type.id()] = new Role(type, rules, shared, timed, fleeting, staysDecoded);
     }
+    narrowedBags =
+        schema.types().stream()
+            .filter(type -> type.isBag() && type.lackedFields() != null)
+            .toArray(TupleType[]::new);
     pausedTriggers =
         schema.rules().stream()
             .filter(r -> pausedRules.contains(r.name()))

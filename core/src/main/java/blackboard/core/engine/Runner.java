@@ -3,6 +3,7 @@ package blackboard.core.engine;
 import blackboard.core.engine.Attempt.Placed;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.Output;
+import blackboard.wire.program.TupleType;
 import blackboard.wire.space.TraceEvent;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -167,7 +168,18 @@ final class Runner {
               .formatted(Letter.Grant.MAX_BYTES));
     }
     tally.sample(role.type(), trigger);
-    return attempt.fire(trigger) ? Step.FIRED : Step.BLOCKED;
+    if (!attempt.fire(trigger)) {
+      return Step.BLOCKED;
+    }
+    for (TupleType narrowed : plan.narrowedBags) {
+      CarriedFields.carry(attempt, narrowed, triggerBytes(attempt));
+    }
+    return Step.FIRED;
+  }
+
+  private byte[] triggerBytes(Attempt attempt) {
+    findTrigger(attempt.task, attempt.input);
+    return attempt.input.raw(attempt.input.remaining());
   }
 
   private void commit(Attempt attempt, @Nullable Round round) {
@@ -216,8 +228,7 @@ final class Runner {
   }
 
   private void trace(Attempt attempt) {
-    findTrigger(attempt.task, attempt.input);
-    byte[] trigger = attempt.input.raw(attempt.input.remaining());
+    byte[] trigger = triggerBytes(attempt);
     var emitted =
         IntStream.range(0, attempt.outputs.emittedCount())
             .mapToObj(i -> attempt.outputs.emitted(i).copy().tuple())

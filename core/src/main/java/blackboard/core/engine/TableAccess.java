@@ -176,10 +176,7 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
             ? store.get(tree(), high, low, parcel.row)
             : changed.map(ParcelView::bytes).orElse(null);
     if (replaced != null) {
-      parcel.array = lacked.complete(parcel.bytes(), replaced);
-      parcel.offset = 0;
-      parcel.length = parcel.array.length;
-      Outputs.checkSize(type, parcel.length);
+      parcel.replaceBytes(type, lacked.complete(parcel.bytes(), replaced));
     }
   }
 

@@ -8,6 +8,9 @@ public final class Trees {
   /** Also in {@link #META}, at (this, 0, type): whether a bag's tuples lie merged. */
   public static final long META_BAGS = 1;
 
+  /** Also in {@link #META}, at (this, 0, 0): the last revision that regrouped a bag. */
+  public static final long META_REGROUPED = 2;
+
   /** (partition, 0, sequence): chunks that were sent and are not yet acknowledged. */
   public static final int OUTBOX = 1;
 

@@ -7,6 +7,7 @@ import blackboard.core.engine.Spot;
 import blackboard.core.engine.Trees;
 import blackboard.core.engine.Tuples;
 import blackboard.wire.codec.Codec;
+import blackboard.wire.program.Layout;
 import blackboard.wire.space.TraceEvent;
 import blackboard.wire.space.Tuple;
 import java.util.List;
@@ -56,17 +57,32 @@ sealed interface Edit {
   /** A bag's tuple, and the partition of its key. */
   record Output(Parcel parcel, int partition) {}
 
-  /** Taken tuples that reached nobody. A row that was written meanwhile is newer, and stays. */
+  /**
+   * Taken tuples that reached nobody. What was written in their place meanwhile is newer: a row
+   * stays, and a merged bag's tuple is folded in after them.
+   */
   record GiveBack(List<Parcel> parcels) implements Edit {
     @Override
     public void make(Context context, Engine engine) {
       for (Parcel it : parcels) {
-        if (engine.schema().layout().types().get(it.type()).kind().isBag()
-            || !context.store.contains(Trees.tuples(it.type()), it.high(), it.low(), it.row())) {
-          context.trace(time -> new TraceEvent.Wrote(time, it.tuple()));
-          engine.addAgain(it);
+        Layout.Kind kind = engine.schema().layout().types().get(it.type()).kind();
+        byte[] newer =
+            kind == Layout.Kind.BAG
+                ? null
+                : context.store.get(Trees.tuples(it.type()), it.high(), it.low(), it.row());
+        if (newer == null) {
+          addAgain(it, context, engine);
+        } else if (kind.isBag()) {
+          new Remove(it.spot(), it.row()).make(context, engine);
+          addAgain(it, context, engine);
+          addAgain(new Parcel(it.type(), it.high(), it.low(), it.row(), newer), context, engine);
         }
       }
+    }
+
+    private static void addAgain(Parcel parcel, Context context, Engine engine) {
+      context.trace(time -> new TraceEvent.Wrote(time, parcel.tuple()));
+      engine.addAgain(parcel);
     }
   }
 }

@@ -206,8 +206,9 @@ final class Leader {
    */
   private void follow(Loaded loaded) {
     int needed = Math.max(1, ledger.phase().revision());
-    if (engineRevision < needed && loaded.spec().revision() >= needed) {
-      Regrouping.prepare(context, loaded.schema());
+    if (engineRevision < needed
+        && loaded.spec().revision() >= Math.max(needed, Regrouping.leastRevision(context.store))) {
+      Regrouping.prepare(context, loaded.schema(), loaded.spec().revision());
       var next =
           new Engine(context, senders, room, loaded.schema(), loaded.spec().pausedRules(), calls);
       engine = next;

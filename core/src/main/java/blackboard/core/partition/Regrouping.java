@@ -8,6 +8,7 @@ import blackboard.core.engine.Tuples;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.wire.codec.Codec;
+import blackboard.wire.program.Layout;
 import blackboard.wire.program.Schema;
 import blackboard.wire.program.TupleType;
 import blackboard.wire.space.Position;
@@ -20,17 +21,31 @@ import java.util.List;
  */
 record Regrouping(Context context, Schema schema, TupleType type) {
   private static final Codec<Boolean> MERGED = Codec.of(Boolean.class);
+  private static final Codec<Integer> REVISIONS = Codec.of(Integer.class);
+
+  /**
+   * The oldest revision that may see a store. A leader that restarts can be ahead of its space, and
+   * its successor must not regroup back what has been written and leased since.
+   */
+  static int leastRevision(Store store) {
+    byte[] noted = store.get(Trees.META, Trees.META_REGROUPED, 0, 0);
+    return noted == null ? 0 : REVISIONS.decode(noted);
+  }
 
   /** To be called before an engine of this program sees the store. */
-  static void prepare(Context context, Schema schema) {
-    for (TupleType type : schema.types()) {
-      boolean merged = type.merge() != null;
-      byte[] noted = context.store.get(Trees.META, Trees.META_BAGS, 0, type.id());
-      if (type.isBag() && (noted == null || MERGED.decode(noted) != merged)) {
-        context.store.put(Trees.META, Trees.META_BAGS, 0, type.id(), MERGED.encode(merged));
-        if (noted != null) {
-          new Regrouping(context, schema, type).regroup();
-        }
+  static void prepare(Context context, Schema schema, int revision) {
+    Store store = context.store;
+    // A bag that the program has left out is noted too, since it may come back as the other kind.
+    for (Layout.Type stored : schema.layout().types()) {
+      boolean merged = stored.kind() != Layout.Kind.BAG;
+      byte[] noted = store.get(Trees.META, Trees.META_BAGS, 0, stored.id());
+      TupleType type = schema.type(stored.id());
+      if (noted == null && stored.kind().isBag()) {
+        store.put(Trees.META, Trees.META_BAGS, 0, stored.id(), MERGED.encode(merged));
+      } else if (noted != null && type != null && MERGED.decode(noted) != merged) {
+        store.put(Trees.META, Trees.META_BAGS, 0, stored.id(), MERGED.encode(merged));
+        store.put(Trees.META, Trees.META_REGROUPED, 0, 0, REVISIONS.encode(revision));
+        new Regrouping(context, schema, type).regroup();
       }
     }
   }
