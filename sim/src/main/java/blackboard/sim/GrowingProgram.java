@@ -4,6 +4,7 @@ import blackboard.api.Program;
 import blackboard.api.Rules;
 
 /** One program before and after its records gain a field. */
+@SuppressWarnings("SameNameButDifferent") // A type keeps its name through an upgrade.
 final class GrowingProgram {
   static final long RARE_ID = 77_777;
 

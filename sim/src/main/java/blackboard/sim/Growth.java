@@ -65,7 +65,7 @@ final class Growth {
 
   private CompletableFuture<?> act() {
     // The takers begin under the first program.
-    var takers = CompletableFuture.allOf(repeat(this::take), repeat(this::take));
+    var takers = repeat(this::take).thenCombine(repeat(this::take), Boolean::logicalAnd);
     return deploy(new Wide(inRuns, false))
         .thenCompose(_ -> clients.learnMaps())
         .thenCompose(_ -> session.save(accounts()))

@@ -105,7 +105,7 @@ final class Succession {
   }
 
   CompletableFuture<?> run() {
-    var probing = CompletableFuture.allOf(probe(), probe());
+    var probing = probe().thenCombine(probe(), Boolean::logicalAnd);
     return backups
         .drop(old.name())
         .thenRun(() -> dropped = true)
