@@ -96,7 +96,7 @@ class ReleasedSpaceTest {
 
   /**
    * A request is a method, a target and any rows of its body. Runs' numbers are left out, and so
-   * are warnings, which 0.1.0 did not give.
+   * are warnings, snaps and lengths, which 0.1.0 did not give.
    */
   private String answer(Service service, String request) throws IOException, InterruptedException {
     String[] parts = (request + " ").split(" ", 3);
@@ -109,6 +109,7 @@ class ReleasedSpaceTest {
     return response
         .body()
         .replaceAll("\"run\":\\d+,?|\"runs\":\\[[^]]*],|,\"warnings\":\\[[^]]*]", "")
+        .replaceAll(",\"(from|to)_snap\":\\{[^}]*}|,\"length\":[\\d.]+", "")
         .strip();
   }
 
