@@ -108,11 +108,14 @@ public final class Checkers {
       return;
     }
     atMost(ATOMIC, values(written(Result.SAVED)), tracedWrites, "was saved, but never committed");
-    Multiset<Value> handedOut = new Multiset<>();
-    tracedRemovals.toList().stream()
-        .filter(it -> !overwrites.mayBeRemovedByKey(it))
-        .forEach(handedOut::add);
-    atMost(ATOMIC, handedOut, values(taken), "was taken, but reached no client");
+    Multiset<Value> lost =
+        Multiset.of(overwrites.notRemovedByKey(tracedRemovals.without(values(taken).toList())));
+    for (Value value : tracedRemovals.distinct()) {
+      verdict.check(
+          ATOMIC,
+          lost.count(value) == 0,
+          () -> value.decode(ending.schema()) + " was taken, but reached no client");
+    }
   }
 
   /** Promise 2. The serial replay adds that each task's inputs were there to consume. */

@@ -65,12 +65,19 @@ final class Overwrites {
     }
   }
 
-  /** Whether a client may have removed this tuple by its key, and so was not handed it. */
-  boolean mayBeRemovedByKey(Value value) {
-    Optional<Row> row = rowOf((Record) value.decode(ending.schema()));
-    return row.isPresent()
-        && history.removals.stream()
-            .anyMatch(it -> it.result() != Result.REFUSED && rowOf(it.tuple()).equals(row));
+  /** Those of some removed tuples that are left once each removal by key has accounted for one. */
+  List<Value> notRemovedByKey(List<Value> tuples) {
+    Multiset<Row> removals = new Multiset<>();
+    history.removals.stream()
+        .filter(it -> it.result() != Result.REFUSED)
+        .forEach(it -> removals.add(rowOf(it.tuple()).orElseThrow()));
+    List<Value> left = new ArrayList<>();
+    for (Value tuple : tuples) {
+      if (!rowOf((Record) tuple.decode(ending.schema())).map(removals::remove).orElse(false)) {
+        left.add(tuple);
+      }
+    }
+    return left;
   }
 
   private void note(Write write, Row row) {
