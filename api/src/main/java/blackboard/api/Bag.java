@@ -16,7 +16,7 @@ public interface Bag<K, B> {
   Bag<K, B> merge(ToLongFunction<B> row, BinaryOperator<B> waitingThenNew);
 
   /**
-   * Lets no tuple overtake a parked one. Those that arrived after it at its key are not gathered,
+   * Lets no tuple overtake a parked one. Those that arrived after it at its key cannot be taken,
    * and are parked too when their turn comes, so retrying them all keeps their order.
    */
   Bag<K, B> inOrder();

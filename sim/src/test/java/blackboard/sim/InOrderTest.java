@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.Match;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -51,6 +54,44 @@ class InOrderTest {
     script.await(script.space.unpark(Optional.empty(), false));
     script.finish();
     assertThat(texts(script)).containsExactlyInAnyOrder(ordered ? "abc" : "bca", "x");
+  }
+
+  record Fetch(long from, long key) {}
+
+  record Fetching() implements Program {
+    @Override
+    public void define(Rules rules) {
+      var keys = rules.hashed(Long.class);
+      var words = rules.bag(Word.class, keys, Word::key).inOrder();
+      rules
+          .rule("refuse", words)
+          .when(word -> word.text().equals("bad"))
+          .fire((_, _) -> {
+            throw new IllegalStateException("bad");
+          });
+      rules
+          .rule("fetch", rules.bag(Fetch.class, keys, Fetch::from))
+          .with(words.take(Fetch::key))
+          .fire((_, _, _) -> {});
+    }
+  }
+
+  @Test
+  void neitherAClientNorATaskOnAnyPartitionTakesATupleFromBehindAParkedOne() {
+    Script script = new Script(3, 3, new Fetching());
+    List<Word> behind = Collections.nCopies(20, new Word(1, "later"));
+    script.await(script.space.write(new Word(1, "bad")));
+    script.finish();
+    script.await(script.space.write(behind));
+    script.await(
+        script.space.write(LongStream.range(0, 20).mapToObj(i -> new Fetch(i, 1)).toList()));
+    script.finish();
+    assertThat(script.readAll(Fetch.class)).hasSize(20);
+    assertThat(script.await(script.space.take(Match.of(Word.class)))).isEmpty();
+
+    script.await(script.space.unpark(Optional.empty(), true));
+    script.finish();
+    assertThat(script.readAll(Word.class)).isEmpty();
   }
 
   private static List<String> texts(Script script) {

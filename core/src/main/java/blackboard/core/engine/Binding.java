@@ -172,14 +172,6 @@ final class Binding {
     scan(
         need,
         row -> {
-          if (Tuples.isHeldBack(
-              attempt.storeOf(need.partition()),
-              rule.inputs().get(index).type(),
-              row.high(),
-              row.low(),
-              row.row())) {
-            return false;
-          }
           if (isFree(need, row, takenBefore, true)) {
             if (!isTrigger(need, row)) {
               attempt.taken.add(placed(need, row));
@@ -229,7 +221,7 @@ final class Binding {
     Store store = attempt.storeOf(need.partition());
     return !isAmong(attempt.taken.subList(0, takenCount), need, row)
         && !(toTake && isAmong(read, need, row))
-        && !Tuples.isAside(store, need.spot().type(), row.high(), row.low(), row.row());
+        && !Tuples.isWithheld(store, rule.inputs().get(need.input()).type(), row);
   }
 
   private static boolean isAmong(List<Placed> tuples, Need need, Row row) {

@@ -61,7 +61,7 @@ public final class Engine {
     plan = new Plan(schema, pausedRules);
     agenda = new Agenda(schema.rules().size());
     blocked = new Blocked(schema.rules().size(), this::noLongerWaitedOn);
-    reservations = new Reservations(context, locks, post);
+    reservations = new Reservations(context, schema, locks, post);
     rounds = new Rounds(context, locks, post, this::decide);
     tally = new Tally(schema);
     matcher = new Matcher(context, plan, agenda, blocked, locks, reservations, audience);

@@ -6,6 +6,8 @@ import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Output;
+import blackboard.wire.program.Schema;
+import blackboard.wire.program.TupleType;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -33,12 +35,14 @@ final class Reservations {
   private static final long GRANTED = 1;
 
   private final Context context;
+  private final Schema schema;
   private final Store store;
   private final Locks locks;
   private final Post post;
   private final Map<Name, Locks.Claim> claims = new HashMap<>();
 
-  Reservations(Context context, Locks locks, Post post) {
+  Reservations(Context context, Schema schema, Locks locks, Post post) {
+    this.schema = schema;
     this.context = context;
     this.store = context.store;
     this.locks = locks;
@@ -145,7 +149,7 @@ final class Reservations {
         spot.low(),
         Long.MIN_VALUE,
         row -> {
-          if (wanted.most() == Wanted.ALL || !isAside(spot, row)) {
+          if (wanted.most() == Wanted.ALL || !isWithheld(spot, row)) {
             rows.add(row);
             bytes[0] += row.bytes().length + ROW_OVERHEAD_BYTES;
           }
@@ -156,7 +160,7 @@ final class Reservations {
     }
     for (Row row : rows) {
       grant.add(Trees.tuples(spot.type()), row);
-      if (isAside(spot, row)) {
+      if (isWithheld(spot, row)) {
         // The round need only know that it may not take this tuple, not why.
         grant.add(Trees.leased(spot.type()), new Row(row.high(), row.low(), row.row(), NOTHING));
       }
@@ -164,7 +168,10 @@ final class Reservations {
     return true;
   }
 
-  private boolean isAside(Spot spot, Row row) {
-    return Tuples.isAside(store, spot.type(), row.high(), row.low(), row.row());
+  private boolean isWithheld(Spot spot, Row row) {
+    TupleType type = schema.type(spot.type());
+    return type == null
+        ? Tuples.isAside(store, spot.type(), row.high(), row.low(), row.row())
+        : Tuples.isWithheld(store, type, row);
   }
 }

@@ -166,6 +166,12 @@ public final class Tuples {
         || store.contains(Trees.leased(type), high, low, row);
   }
 
+  /** Whether nobody may take a tuple, since it is aside or behind one that is parked. */
+  public static boolean isWithheld(Store store, TupleType type, Row row) {
+    return isAside(store, type.id(), row.high(), row.low(), row.row())
+        || isHeldBack(store, type, row.high(), row.low(), row.row());
+  }
+
   /** Whether a tuple must stay behind an older one that is parked at its key. */
   static boolean isHeldBack(Store store, TupleType type, long high, long low, long row) {
     if (!type.keepsOrder() || store.isEmpty(Trees.parked(type.id()))) {

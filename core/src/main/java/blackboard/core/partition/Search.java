@@ -104,7 +104,7 @@ final class Search {
   }
 
   boolean matches(Store store, Row row) {
-    if (takeable && Tuples.isAside(store, type.id(), row.high(), row.low(), row.row())) {
+    if (takeable && Tuples.isWithheld(store, type, row)) {
       return false;
     }
     return fields.test(row.bytes()) && (!takeable || isReadable(row));
