@@ -7,18 +7,19 @@
   <packaging>pom</packaging>
 
   <modules>
-    <module>api</module>
-    <module>wire</module>
-    <module>net</module>
-    <module>web</module>
-    <module>core</module>
-    <module>client</module>
-    <module>cli</module>
-    <module>check</module>
-    <module>node</module>
-    <module>sim</module>
-    <module>meridian-rules</module>
-    <module>meridian-app</module>
+    <module>runtime/api</module>
+    <module>runtime/wire</module>
+    <module>runtime/program</module>
+    <module>runtime/net</module>
+    <module>runtime/web</module>
+    <module>runtime/core</module>
+    <module>runtime/client</module>
+    <module>runtime/cli</module>
+    <module>tools/check</module>
+    <module>runtime/node</module>
+    <module>tools/sim</module>
+    <module>apps/meridian/rules</module>
+    <module>apps/meridian/app</module>
     <module>examples</module>
   </modules>
 

@@ -47,8 +47,8 @@ maven() {
 # A folder's time changes when a file in it is deleted or renamed, so folders count too.
 is_built() {
   local stamp=$home/target/builds/current/started
-  [[ -e $stamp && -z $(find "$home"/pom.xml "$home"/*/pom.xml "$home"/*/src/main \
-    -path "$home/sim" -prune -o -path "$home/sim/*" -prune -o -newer "$stamp" -print -quit) ]]
+  [[ -e $stamp && -z $(find "$home"/pom.xml "$home"/{runtime/*,apps/*/*,tools/check}/{pom.xml,src/main} \
+    -newer "$stamp" -print -quit) ]]
 }
 
 # Prints each process's id and command line. A minimal system has no ps.
@@ -91,16 +91,16 @@ build() (
   chmod 755 "$fresh"
   touch "$fresh/started"
   # Jars of an earlier version have other names, and would stay on the class path.
-  rm -rf "$home"/*/target/launcher/{lib,*.jar}
+  rm -rf "$home"/{runtime/*,apps/*/*,tools/*}/target/launcher/{lib,*.jar}
   if ! maven -q -T4 -Plaunchers -Dblackboard.build=target/launcher -Dmaven.test.skip \
-    -pl node,meridian-app -am package </dev/null >"$builds/log" 2>&1; then
+    -pl :blackboard-node,:meridian-app -am package </dev/null >"$builds/log" 2>&1; then
     cat "$builds/log" >&2
     rm -rf "$fresh"
     die "the build failed"
   fi
   mkdir -p "$fresh"/lib/{blackboard,meridian}
-  cp "$home"/node/target/launcher/{,lib/}*.jar "$fresh/lib/blackboard"
-  cp "$home"/meridian-app/target/launcher/{,lib/}*.jar "$fresh/lib/meridian"
+  cp "$home"/runtime/node/target/launcher/{,lib/}*.jar "$fresh/lib/blackboard"
+  cp "$home"/apps/meridian/app/target/launcher/{,lib/}*.jar "$fresh/lib/meridian"
   ln -sfn "${fresh##*/}" "$builds/current"
   remove_unused_builds
 )

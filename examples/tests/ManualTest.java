@@ -1,9 +1,9 @@
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.client.Deployment;
-import blackboard.wire.program.ProgramJar;
-import blackboard.wire.program.Programs;
-import blackboard.wire.program.RuleDef;
+import blackboard.program.ProgramJar;
+import blackboard.program.Programs;
+import blackboard.program.RuleDef;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

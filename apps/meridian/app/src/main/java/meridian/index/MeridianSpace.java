@@ -1,0 +1,48 @@
+package meridian.index;
+
+import blackboard.client.Blackboard;
+import blackboard.client.Deployment;
+import blackboard.client.Space;
+import blackboard.program.Layout;
+import blackboard.program.ProgramJar;
+import blackboard.wire.Digests;
+import blackboard.wire.space.SpaceSpec;
+import java.util.HexFormat;
+import java.util.stream.Stream;
+import meridian.graph.BadInputException;
+import meridian.rules.Catalog;
+import meridian.rules.Change;
+import meridian.rules.Meridian;
+import meridian.rules.Releases;
+import meridian.rules.Shape;
+
+/** Opens a space of Meridian's, whichever version loaded it. */
+public final class MeridianSpace {
+  private MeridianSpace() {}
+
+  /**
+   * First upgrades the rules if they are from before 0.3.0. Their tuples stay as they are.
+   *
+   * @throws BadInputException if the space runs another program
+   */
+  public static Space open(Blackboard cluster, SpaceSpec spec) {
+    Layout layout = Layout.decode(spec.layout());
+    if (Stream.of(Catalog.class, Shape.class, Change.class)
+        .anyMatch(type -> layout.type(type.getSimpleName()).isEmpty())) {
+      throw new BadInputException(
+          "the space " + spec.name() + " runs another program; choose another with --space");
+    }
+    if (layout.type(Releases.class.getSimpleName()).isEmpty()) {
+      cluster.deploy(spec.name(), Meridian.class, Deployment.DEFAULT);
+    }
+    return cluster.space(spec.name(), new Meridian());
+  }
+
+  /** Deploys this build's rules unless they run already, since nodes compile new ones afresh. */
+  static void deployRules(Blackboard cluster, SpaceSpec spec) {
+    byte[] jar = ProgramJar.of(Meridian.class);
+    if (!HexFormat.of().formatHex(Digests.sha256().digest(jar)).equals(spec.program())) {
+      cluster.deploy(spec.name(), jar, Deployment.DEFAULT);
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package meridian.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.program.Schema;
+import blackboard.program.TupleType;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import meridian.rules.Meridian;
+import meridian.rules.Names;
+import meridian.rules.Shape;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DealerTest {
+  private static final TupleType SHAPES = Schema.of(new Meridian(), null).type(Shape.class);
+
+  private int cellCount;
+
+  /** Eight children a cell, down to subtrees of 10,000 vertices. */
+  private CellTree tree(int level) {
+    boolean local = level == Names.LOCAL_LEVEL;
+    List<CellTree> children = Stream.generate(() -> tree(level - 1)).limit(local ? 0 : 8).toList();
+    return CellTree.of(
+        Names.cell(cellCount++, level), new int[local ? 10_000 : 12 << level], children);
+  }
+
+  /** The same, but down to leaves of 200. */
+  private CellTree wholeTree(int level) {
+    List<CellTree> children =
+        Stream.generate(() -> wholeTree(level - 1)).limit(level == 0 ? 0 : 8).toList();
+    return CellTree.of(Names.cell(cellCount++, level), new int[200], children);
+  }
+
+  private static Stream<CellTree> cells(CellTree tree) {
+    return Stream.concat(Stream.of(tree), tree.children().stream().flatMap(DealerTest::cells));
+  }
+
+  private Map<Integer, List<Integer>> levelsByPartition(int partitions) {
+    return cells(Dealer.deal(tree(6), partitions))
+        .collect(
+            Collectors.groupingBy(
+                tree -> SHAPES.partitionOf(Names.key(tree.cell()), partitions),
+                Collectors.mapping(tree -> Names.level(tree.cell()), Collectors.toList())));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {600, 1000, 1024})
+  void noTwoUpperCellsShareOneOfManyPartitionsAndTheFirstHasNone(int partitions) {
+    var levels = levelsByPartition(partitions);
+    assertThat(levels).hasSize(partitions);
+    assertThat(levels.get(0)).containsOnly(Names.LOCAL_LEVEL);
+    assertThat(levels.values())
+        .allSatisfy(held -> assertThat(held.stream().filter(l -> l > 2)).hasSizeLessThan(2));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 1", "12, 1", "16, 8", "32, 8", "64, 1"})
+  void aTownIsSplitOnlyWhereItWouldOutweighAPartitionsShare(int partitions, int pieces) {
+    CellTree town = Dealer.deal(wholeTree(4), partitions).children().get(3).children().get(5);
+    assertThat(
+            town.children().stream()
+                .flatMap(DealerTest::cells)
+                .map(tree -> SHAPES.partitionOf(Names.key(tree.cell()), partitions))
+                .distinct())
+        .hasSize(pieces);
+    assertThat(cells(town))
+        .allMatch(tree ->
+            tree.children().stream()
+                .allMatch(c -> Names.level(c.cell()) < Names.level(tree.cell())));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 7, 12})
+  void aFewPartitionsShareTheFirstStageEvenly(int partitions) {
+    int share = 4096 / partitions;
+    assertThat(levelsByPartition(partitions).values())
+        .hasSize(partitions)
+        .allSatisfy(held ->
+            assertThat(held.stream().filter(l -> l == 2)).hasSizeBetween(share - 5, share + 5));
+  }
+}

@@ -1,0 +1,559 @@
+package blackboard.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.program.Schema;
+import blackboard.program.TupleType;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.space.Filter;
+import blackboard.wire.space.Found;
+import blackboard.wire.space.Position;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.RequestId;
+import blackboard.wire.space.SpaceSpec;
+import blackboard.wire.space.TraceEvent;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * The verbs of a space, without blocking. {@link Space} documents each of them, and {@link Client}
+ * says on which threads the futures complete. Cancelling a take's future makes it stop waiting.
+ */
+public final class AsyncSpace {
+  /** The most tuples on one page, or in one take. */
+  public static final int MAX_PAGE = 100_000;
+
+  private static final int SCAN_PAGE = 10_000;
+  private static final long MAX_MILLIS = Duration.ofDays(3650).toMillis();
+
+  final OpenSpace open;
+  final long timeoutMillis;
+  final ReplyRoom room;
+  private final ProgramCopy program;
+  private final Optional<String> idempotencyKey;
+  private final Client client;
+  private final Partitions partitions;
+
+  AsyncSpace(OpenSpace open, ProgramCopy program) {
+    this(
+        open, program, open.client.settings.timeoutMillis(), Optional.empty(), ReplyRoom.UNBOUNDED);
+  }
+
+  private AsyncSpace(
+      OpenSpace open,
+      ProgramCopy program,
+      long timeoutMillis,
+      Optional<String> idempotencyKey,
+      ReplyRoom room) {
+    this.room = room;
+    this.open = open;
+    this.program = program;
+    this.timeoutMillis = timeoutMillis;
+    this.idempotencyKey = idempotencyKey;
+    this.client = open.client;
+    this.partitions = open.partitions;
+  }
+
+  public SpaceSpec spec() {
+    return types().spec;
+  }
+
+  /** The program as this client has it. */
+  public Schema schema() {
+    return types().schema;
+  }
+
+  /** The type with this name; throws {@link Refused} if there is none. */
+  public TupleType type(String name) {
+    return types().named(name);
+  }
+
+  public AsyncSpace once(String idempotencyKey) {
+    return new AsyncSpace(open, program, timeoutMillis, Optional.of(idempotencyKey), room);
+  }
+
+  public AsyncSpace within(Duration timeout) {
+    return new AsyncSpace(open, program, Math.max(1, millis(timeout)), idempotencyKey, room);
+  }
+
+  /** For a server: the space, with what its pages, polls and queries fetch charged to a room. */
+  public AsyncSpace charging(ReplyRoom replyRoom) {
+    return new AsyncSpace(open, program, timeoutMillis, idempotencyKey, replyRoom);
+  }
+
+  /** The newest program that is loaded. If the map shows a newer one, that starts to load. */
+  Types types() {
+    Types last = program.last();
+    Optional<SpaceSpec> spec = client.knownSpec(partitions.space);
+    if (spec.isPresent() && spec.get().revision() > last.spec.revision()) {
+      var _ = program.at(spec.get());
+    }
+    return last;
+  }
+
+  /**
+   * Starts a call. If it throws for a type or field that is not known, an upgrade may have added
+   * it.
+   */
+  private <T> CompletableFuture<T> typed(Function<Types, CompletableFuture<T>> call) {
+    Types types = types();
+    try {
+      return call.apply(types);
+    } catch (Refused refused) {
+      if (refused.reason() != Reason.NOT_FOUND && refused.reason() != Reason.INVALID) {
+        return failedFuture(refused);
+      }
+      return newestTypes()
+          .exceptionallyCompose(
+              failure -> isOutdated(types) ? failedFuture(failure) : completedFuture(types))
+          .thenCompose(newer ->
+              newer.spec.revision() > types.spec.revision()
+                  ? call.apply(newer)
+                  : failedFuture(refused));
+    }
+  }
+
+  /** Then a refusal by these types proves nothing, and must not be passed on as final. */
+  private boolean isOutdated(Types types) {
+    return client.knownSpec(partitions.space).orElse(types.spec).revision() > types.spec.revision();
+  }
+
+  private CompletableFuture<Types> newestTypes() {
+    return client
+        .map()
+        .thenCompose(_ -> program.at(client.knownSpec(partitions.space).orElse(spec())));
+  }
+
+  /**
+   * The program that wrote a tuple which this one cannot hold whole. Any node's map may be behind.
+   * But after a rollback such tuples are common, and are not worth a call to the control group
+   * each.
+   */
+  private CompletableFuture<Types> newerThan(Types types, int type) {
+    boolean rolledBack =
+        types.schema.layout().types().get(type).fields().size()
+            > types.bind(type).type().fields().size();
+    return (rolledBack ? client.map() : client.currentMap().exceptionallyCompose(_ -> client.map()))
+        .thenCompose(map ->
+            program.at(map.space(partitions.space).map(ClusterMap.Space::spec).orElse(spec())));
+  }
+
+  /** Runs a call on the network's thread, under the idempotency key if there is one. */
+  private <T> CompletableFuture<T> changing(
+      Supplier<Replay.Content> content, Function<Optional<Replay>, CompletableFuture<T>> call) {
+    if (idempotencyKey.isEmpty()) return client.onLoop(() -> call.apply(Optional.empty()));
+    String key = idempotencyKey.get();
+    var replay = new Replay(partitions, key, content.get().add(key).finish());
+    return client.onLoop(
+        () -> replay.check(timeoutMillis).thenCompose(_ -> call.apply(Optional.of(replay))));
+  }
+
+  private <R extends Reply> CompletableFuture<R> changeOne(
+      int partition,
+      Supplier<Replay.Content> content,
+      Function<RequestId, Request.Change> change,
+      Class<R> reply) {
+    return changing(
+        content,
+        replay ->
+            replay.isPresent()
+                ? replay.get().change(1, partition, change, reply, timeoutMillis)
+                : partitions.change(partition, change, reply, timeoutMillis));
+  }
+
+  public CompletableFuture<Saved> write(Record... tuples) {
+    return write(Arrays.asList(tuples));
+  }
+
+  /** Refused as {@code BUSY} while the client has too many bytes of unfinished writes. */
+  public CompletableFuture<Saved> write(List<? extends Record> tuples) {
+    return typed(types -> write(types.batch(tuples)));
+  }
+
+  private CompletableFuture<Saved> write(Batch batch) {
+    long bytes = batch.bytes();
+    long before = client.pendingBytes.getAndAdd(bytes);
+    if (before > 0 && before + bytes > client.settings.pendingBytes()) {
+      client.pendingBytes.addAndGet(-bytes);
+      return failedFuture(
+          new Refused(
+              Reason.BUSY,
+              "this client has " + before + " bytes of unfinished writes; wait for some"));
+    }
+    return changing(
+            batch::content,
+            replay ->
+                replay.isPresent()
+                    ? open.writes.write(batch, replay.get(), timeoutMillis)
+                    : open.writes.write(batch, timeoutMillis))
+        .whenComplete((_, _) -> client.pendingBytes.addAndGet(-bytes))
+        .copy();
+  }
+
+  public CompletableFuture<Long> remove(Match<?> key, long row) {
+    return typed(types -> {
+      Search search = types.search(key);
+      Filter filter = search.filter();
+      if (types.bind(key).type().isBag()
+          || filter.key().isEmpty()
+          || key.fields.size() + (key.key == null ? 0 : 1) > 1) {
+        throw new Refused(
+            Reason.INVALID,
+            "name a table and its key alone; to remove by other fields, or from a bag, take");
+      }
+      Function<RequestId, Request.Change> remove =
+          id -> new Request.Remove(id, filter.type(), new Position(filter.key().get(), row));
+      if (idempotencyKey.isEmpty()) {
+        return client.onLoop(() -> open.writes.inTurn(search.first(), remove, timeoutMillis));
+      }
+      return changeOne(
+              search.first(),
+              () -> new Replay.Content("remove").add(search.identity()).add(row),
+              remove,
+              Reply.Saved.class)
+          .thenApply(Reply.Saved::version);
+    });
+  }
+
+  public <T extends Record> CompletableFuture<Optional<T>> read(Match<T> match) {
+    return read(match, Duration.ZERO);
+  }
+
+  public <T extends Record> CompletableFuture<Optional<T>> read(Match<T> match, Duration wait) {
+    var result = new CompletableFuture<Optional<T>>();
+    Futures.pipe(
+        typed(types -> {
+          Search search = types.search(match);
+          long waitMillis = millis(wait);
+          return client
+              .onLoop(() ->
+                  open.hints.read(
+                      search, types.schema.inRuns(), waitMillis, timeoutMillis, result::isDone))
+              .thenCompose(found -> decodeWhole(match, bytesOf(found)))
+              .thenApply(decoded -> decoded.orThrow().stream().findFirst());
+        }),
+        result);
+    return result;
+  }
+
+  public <T extends Record> CompletableFuture<Page<T>> page(
+      Match<T> match, int most, Optional<String> cursor) {
+    return typed(types -> {
+      Search search = types.search(match);
+      requireCount(most);
+      Optional<Tokens.ScanCursor> from =
+          cursor.map(text -> Tokens.read(text, Tokens.ScanCursor.class, "a cursor", partitions));
+      return client
+          .onLoop(() ->
+              from.isPresent()
+                  ? open.reads.nextPage(search, from.get(), most, timeoutMillis, room)
+                  : open.reads.firstPage(search, most, timeoutMillis, room))
+          .thenCompose(slice ->
+              decode(types, match, bytesOf(slice.found()))
+                  .thenApply(tuples ->
+                      new Page<>(slice.version(), tuples, slice.next().map(Tokens::write))));
+    });
+  }
+
+  /**
+   * The first page, once there is a match or the wait is over. A match that ended the wait, and has
+   * gone since, is the page's only tuple. Cancelling the future ends the wait.
+   */
+  public <T extends Record> CompletableFuture<Page<T>> firstPage(
+      Match<T> match, int most, Duration wait) {
+    if (wait.isZero()) return page(match, most, Optional.empty());
+    CompletableFuture<Optional<T>> awaited = read(match, wait);
+    CompletableFuture<Page<T>> result =
+        awaited.thenCompose(seen -> {
+          var alone = new Page<>(-1, seen.stream().toList(), Optional.empty());
+          return seen.isEmpty()
+              ? completedFuture(alone)
+              : page(match, most, Optional.empty())
+                  .thenApply(page -> page.tuples().isEmpty() ? alone : page);
+        });
+    var _ = result.whenComplete((_, _) -> awaited.cancel(false));
+    return result;
+  }
+
+  public <T extends Record> CompletableFuture<List<T>> readAll(Match<T> match) {
+    var result = new CompletableFuture<List<T>>();
+    gather(match, Optional.empty(), new ArrayList<>(), result);
+    return result;
+  }
+
+  private <T extends Record> void gather(
+      Match<T> match, Optional<String> cursor, List<T> tuples, CompletableFuture<List<T>> result) {
+    Futures.then(
+        page(match, SCAN_PAGE, cursor),
+        result,
+        page -> {
+          tuples.addAll(page.tuples());
+          if (page.next().isPresent()) {
+            gather(match, page.next(), tuples, result);
+          } else {
+            result.complete(tuples);
+          }
+        });
+  }
+
+  public CompletableFuture<Long> count(Match<?> match) {
+    return typed(types -> {
+      Search search = types.search(match);
+      return client.onLoop(() -> open.reads.count(search, timeoutMillis));
+    });
+  }
+
+  public <T extends Record> CompletableFuture<Optional<T>> take(Match<T> match) {
+    return take(match, Duration.ZERO);
+  }
+
+  public <T extends Record> CompletableFuture<Optional<T>> take(Match<T> match, Duration wait) {
+    return taking(match, 1, 0, wait, taken -> taken.stream().findFirst().map(Leased::tuple));
+  }
+
+  public <T extends Record> CompletableFuture<List<T>> take(
+      Match<T> match, int most, Duration wait) {
+    return taking(match, most, 0, wait, taken -> taken.stream().map(Leased::tuple).toList());
+  }
+
+  public <T extends Record> CompletableFuture<Optional<Leased<T>>> lease(
+      Match<T> match, Duration lease, Duration wait) {
+    return leasing(match, 1, lease, wait, taken -> taken.stream().findFirst());
+  }
+
+  public <T extends Record> CompletableFuture<List<Leased<T>>> lease(
+      Match<T> match, int most, Duration lease, Duration wait) {
+    return leasing(match, most, lease, wait, List::copyOf);
+  }
+
+  private <T extends Record, R> CompletableFuture<R> leasing(
+      Match<T> match, int most, Duration lease, Duration wait, Function<List<Leased<T>>, R> shape) {
+    return millis(lease) < 1
+        ? failedFuture(new Refused(Reason.INVALID, "a lease lasts at least a millisecond"))
+        : taking(match, most, millis(lease), wait, shape);
+  }
+
+  private <T extends Record, R> CompletableFuture<R> taking(
+      Match<T> match,
+      int most,
+      long leaseMillis,
+      Duration wait,
+      Function<List<Leased<T>>, R> shape) {
+    var result = new CompletableFuture<R>();
+    Futures.then(
+        typed(types -> {
+          requireCount(most);
+          Search search = types.search(match);
+          int fields =
+              followsUpgrades(match)
+                  ? Request.Taker.ALL_FIELDS
+                  : types.bind(match).recordClass().getRecordComponents().length;
+          var order =
+              new Taking.Order(
+                  search,
+                  most,
+                  leaseMillis,
+                  fields,
+                  types.schema.inRuns(),
+                  millis(wait),
+                  timeoutMillis);
+          return changing(
+                  () ->
+                      new Replay.Content("take").add(search.identity()).add(most).add(leaseMillis),
+                  replay -> new Taking(open, order, replay, result).run())
+              .thenCompose(outcome -> {
+                var handover =
+                    new Handover(this, search.filter().type(), outcome, idempotencyKey.isPresent());
+                List<byte[]> tuples = outcome.delivered().taken().tuples();
+                var decoded =
+                    Futures.guarded(() -> decodeWhole(match, tuples))
+                        .thenApply(
+                            it -> followsUpgrades(match) ? Decoding.losingNothing(it, tuples) : it);
+                return Futures.ended(List.of(decoded))
+                    .thenCompose(well ->
+                        well
+                            ? handover.give(decoded.resultNow(), shape, result)
+                            : handover.fail(decoded.exceptionNow()));
+              });
+        }),
+        result,
+        _ -> {});
+    return result;
+  }
+
+  public CompletableFuture<Void> complete(String lease, List<? extends Record> outputs) {
+    return complete(List.of(new Completion(lease, outputs))).thenAccept(Settling::refuseIfAny);
+  }
+
+  public CompletableFuture<List<String>> complete(List<Completion> completions) {
+    return typed(types -> {
+      Settling settling = Settling.ofCompletions(partitions, types, completions);
+      return client.onLoop(() -> settling.complete(timeoutMillis));
+    });
+  }
+
+  public CompletableFuture<Void> renew(String lease, Duration more) {
+    return renew(List.of(lease), more).thenAccept(Settling::refuseIfAny);
+  }
+
+  public CompletableFuture<List<String>> renew(List<String> leases, Duration more) {
+    return Futures.guarded(() -> {
+      Settling settling = Settling.ofLeases(partitions, leases);
+      long millis = millis(more);
+      return changing(
+          () -> {
+            var content = new Replay.Content("renew");
+            leases.forEach(content::add);
+            return content.add(millis);
+          },
+          replay -> settling.renew(millis, replay, timeoutMillis));
+    });
+  }
+
+  public CompletableFuture<String> watch(Match<?> match) {
+    return typed(types -> {
+      Search search = types.search(match);
+      return client
+          .onLoop(() -> open.watches.start(search, timeoutMillis))
+          .thenApply(Tokens::write);
+    });
+  }
+
+  /** With {@code Record.class}, the events are the program's own records. */
+  public <T extends Record> CompletableFuture<Events<T>> poll(
+      String cursor, Class<T> type, Duration wait) {
+    return typed(types -> {
+      Tokens.WatchCursor from = watchOf(cursor);
+      TupleType watched = types.bind(from.type()).type();
+      Match<T> match = Match.of(watched.name(), type);
+      if (types.bind(match).type().id() != watched.id()) {
+        throw new Refused(
+            Reason.INVALID, "this watch is of " + watched + ", not " + type.getSimpleName());
+      }
+      long waitMillis = millis(wait);
+      return client
+          .onLoop(() -> open.watches.poll(from, waitMillis, timeoutMillis, room))
+          .thenCompose(events ->
+              decodeWhole(match, events.tuples())
+                  .thenApply(all -> new Events<>(all.orThrow(), Tokens.write(events.next()))));
+    });
+  }
+
+  public CompletableFuture<Void> unwatch(String cursor) {
+    return client.onLoop(() -> open.watches.stop(watchOf(cursor), timeoutMillis)).thenRun(() -> {});
+  }
+
+  private Tokens.WatchCursor watchOf(String cursor) {
+    return Tokens.read(cursor, Tokens.WatchCursor.class, "a watch's cursor", partitions);
+  }
+
+  public CompletableFuture<Reply.Progress> await(Duration wait) {
+    return client.onLoop(() -> open.reads.await(millis(wait), timeoutMillis));
+  }
+
+  public CompletableFuture<Reply.Version> freshVersion() {
+    return client.onLoop(() -> open.reads.fresh(timeoutMillis));
+  }
+
+  public CompletableFuture<Reply.Version> latestVersion(long least, Duration wait) {
+    long waitMillis = millis(wait);
+    var request = new Request.LatestVersion(least, waitMillis);
+    return client.onLoop(
+        () -> partitions.ask(0, request, Reply.Version.class, waitMillis, timeoutMillis));
+  }
+
+  /** The query's code waits for the cluster, so it runs on the given threads. */
+  public <R> CompletableFuture<R> query(Record question, Class<R> answer, Executor mayBlock) {
+    return typed(types -> Query.of(this, types, question).run(answer, mayBlock));
+  }
+
+  public <T extends Record> CompletableFuture<List<Explanation<T>>> explain(
+      Match<T> match, int most) {
+    return typed(types -> {
+      requireCount(most);
+      return new Inspection(this).explain(types, match, most);
+    });
+  }
+
+  public CompletableFuture<Parked> parked(int most) {
+    return newestTypes()
+        .thenCompose(types -> {
+          requireCount(most);
+          return new Inspection(this).parked(types, most);
+        });
+  }
+
+  /** Retries or discards one parked task, or all. Gives how many there were. */
+  public CompletableFuture<Long> unpark(Optional<String> task, boolean discard) {
+    return newestTypes().thenCompose(types -> new Inspection(this).unpark(types, task, discard));
+  }
+
+  /** By partition. */
+  public CompletableFuture<List<Reply.Stats>> stats() {
+    return client.onLoop(() -> partitions.onAll(this::stats));
+  }
+
+  public CompletableFuture<Reply.Stats> stats(int partition) {
+    return client.onLoop(() ->
+        partitions.ask(partition, new Request.GetStats(), Reply.Stats.class, 0, timeoutMillis));
+  }
+
+  /** By partition, from a fresh snapshot. */
+  public CompletableFuture<List<List<TraceEvent>>> trace() {
+    return new Inspection(this).trace();
+  }
+
+  private <T extends Record> CompletableFuture<List<T>> decode(
+      Types types, Match<T> match, List<byte[]> encoded) {
+    return Decoding.with(types, match, encoded, client.background)
+        .thenApply(Decoding.Decoded::orThrow);
+  }
+
+  /** For the verbs that wait. */
+  private <T extends Record> CompletableFuture<Decoding.Decoded<T>> decodeWhole(
+      Match<T> match, List<byte[]> encoded) {
+    Types types = types();
+    return followsUpgrades(match)
+        ? Decoding.whole(
+            types,
+            match,
+            encoded,
+            () -> newerThan(types, types.bind(match).type().id()),
+            client.background)
+        : Decoding.with(types, match, encoded, client.background);
+  }
+
+  /** Whether the caller gets the records of whichever program is deployed. */
+  private boolean followsUpgrades(Match<?> match) {
+    return match.resultType == Record.class && program.equals(open.downloaded);
+  }
+
+  private static List<byte[]> bytesOf(List<Found> found) {
+    return found.stream().map(Found::bytes).toList();
+  }
+
+  private static void requireCount(int most) {
+    if (most < 1 || most > MAX_PAGE) {
+      throw new Refused(
+          Reason.INVALID, "ask for 1 to " + MAX_PAGE + " tuples at a time, not " + most);
+    }
+  }
+
+  /** Clamped so that sums of times cannot overflow, even in nanoseconds. */
+  static long millis(Duration duration) {
+    return duration.compareTo(Duration.ofMillis(MAX_MILLIS)) > 0
+        ? MAX_MILLIS
+        : Math.max(0, duration.toMillis());
+  }
+}

@@ -1,0 +1,150 @@
+package blackboard.client;
+
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.program.Layout;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.space.Content;
+import blackboard.wire.space.SpaceSpec;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Saves one snapshot of a live space: its program, the tuples of every type that it has ever had,
+ * those in flight included, which are parked, how long they have waited, and the writes that wait
+ * for a later run. Leases, watches and request ids belong to the space's clients and are not saved.
+ */
+public final class Backup {
+  /**
+   * What a backup holds.
+   *
+   * @param version the snapshot's; in a space that works in runs, its run
+   * @param waiting the tuples and removals that waited for a later run
+   */
+  public record Summary(String space, long version, long tuples, long waiting) {
+    Summary plus(List<Content> contents) {
+      long stored = contents.stream().filter(Content.Stored.class::isInstance).count();
+      return new Summary(space, version, tuples + stored, waiting + contents.size() - stored);
+    }
+  }
+
+  private final OpenSpace open;
+  private final SpaceSpec spec;
+  private final long version;
+  private final OutputStream out;
+  private Summary summary;
+  private volatile boolean begun;
+
+  private Backup(OpenSpace open, SpaceSpec spec, long version, OutputStream out) {
+    this.open = open;
+    this.spec = spec;
+    this.version = version;
+    this.out = out;
+    summary = new Summary(spec.name(), version, 0, 0);
+  }
+
+  /** Replaces the file only once the whole backup is on its disk. */
+  public static Summary save(Blackboard cluster, String name, Path file) throws IOException {
+    Path whole = file.toAbsolutePath();
+    if (Files.isDirectory(whole)) throw new IOException(file + " is a folder; name a file");
+    Path folder = Objects.requireNonNull(whole.getParent());
+    if (!Files.isDirectory(folder)) throw new IOException("there is no folder " + folder);
+    Path partial = Files.createTempFile(folder, whole.getFileName() + ".", ".partial");
+    try (var channel = FileChannel.open(partial, StandardOpenOption.WRITE)) {
+      Summary summary =
+          Futures.await(save(cluster.client(), name, Channels.newOutputStream(channel)));
+      channel.force(true);
+      Files.move(partial, whole, StandardCopyOption.ATOMIC_MOVE);
+      try (var entries = FileChannel.open(folder)) {
+        entries.force(true);
+      }
+      return summary;
+    } catch (UncheckedIOException e) {
+      throw new IOException(
+          "cannot write the backup: " + Objects.requireNonNull(e.getCause()).getMessage(), e);
+    } finally {
+      Files.deleteIfExists(partial);
+    }
+  }
+
+  /** Writes to a stream, on the client's background threads, and leaves it open. */
+  public static CompletableFuture<Summary> save(Client client, String name, OutputStream out) {
+    return client
+        .currentMap()
+        .thenCompose(map -> client.awaitRevision(Client.specIn(map, name)))
+        .thenCompose(spec ->
+            client.onLoop(() -> {
+              OpenSpace open = client.open(spec);
+              return open.reads
+                  .fresh(client.settings.timeoutMillis())
+                  .thenCompose(fresh -> new Backup(open, spec, fresh.version(), out).run());
+            }));
+  }
+
+  /** Starts afresh if the snapshot or its revision has gone before anything was written. */
+  private CompletableFuture<Summary> run() {
+    Client client = open.client;
+    return Export.pinning(
+            open,
+            version,
+            () ->
+                client
+                    .currentMap()
+                    .thenAccept(this::checkRevision)
+                    .thenCompose(_ -> client.jar(spec))
+                    .thenComposeAsync(this::write, client.background))
+        .exceptionallyCompose(failure ->
+            !begun && Futures.isRefusal(failure, Reason.EXPIRED)
+                ? save(client, spec.name(), out)
+                : CompletableFuture.failedFuture(failure));
+  }
+
+  /** The snapshot must be of the program that is saved with it. */
+  private void checkRevision(ClusterMap map) {
+    if (map.space(spec.id()).filter(now -> now.spec().revision() == spec.revision()).isEmpty()) {
+      throw new Refused(Reason.EXPIRED, "the space has changed");
+    }
+  }
+
+  private CompletableFuture<Summary> write(byte[] jar) {
+    begun = true;
+    var file = new BackupFile.Writer(out);
+    file.add(new BackupFile.Head(spec, version, jar));
+    List<Integer> types =
+        Layout.decode(spec.layout()).types().stream().map(Layout.Type::id).toList();
+    return Export.ofSnapshot(
+            open,
+            version,
+            types,
+            (_, page) -> {
+              List<Content> contents = page.stream().filter(it -> !isConsumed(it)).toList();
+              file.add(new BackupFile.Contents(contents));
+              count(contents);
+            })
+        .thenApplyAsync(
+            _ -> {
+              file.add(new BackupFile.End());
+              return summary;
+            },
+            open.client.background);
+  }
+
+  private static boolean isConsumed(Content content) {
+    return content instanceof Content.Stored stored
+        && stored.leasing() == Content.Leasing.COMPLETED;
+  }
+
+  private synchronized void count(List<Content> contents) {
+    summary = summary.plus(contents);
+  }
+}

@@ -1,0 +1,274 @@
+package blackboard.client;
+
+import blackboard.api.Program;
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.net.Address;
+import blackboard.net.Credentials;
+import blackboard.net.Fatal;
+import blackboard.net.NioNetwork;
+import blackboard.program.Layout;
+import blackboard.program.ProgramException;
+import blackboard.program.ProgramJar;
+import blackboard.program.Programs;
+import blackboard.program.RuleDef;
+import blackboard.program.Schema;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.ControlReply;
+import blackboard.wire.control.ControlRequest;
+import blackboard.wire.space.SpaceSpec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection to a cluster, to be shared by all of a process's threads.
+ *
+ * {@snippet :
+ * try (var cluster = Blackboard.connect("127.0.0.1:7100")) {
+ *   Space bank = cluster.space("bank");
+ *   bank.write(new Transfer(1, 7, 8, 100));
+ *   bank.take(Match.of(Receipt.class).where(Receipt::id, 1L), Duration.ofSeconds(5));
+ * }
+ * }
+ */
+public final class Blackboard implements AutoCloseable {
+  /** Long enough for a node's first answer, short enough to tell a user soon that none is there. */
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final int QUERY_THREADS = 16;
+
+  private final NioNetwork network;
+  private final ExecutorService background =
+      pool("blackboard-client-work", Runtime.getRuntime().availableProcessors());
+  private final ExecutorService queries = pool("blackboard-query", QUERY_THREADS);
+  private final Client client;
+
+  private Blackboard(
+      List<String> seeds, Optional<Credentials> credentials, Client.Settings settings) {
+    network = NioNetwork.start("blackboard-client", credentials, this::failed);
+    client =
+        new Client(
+            network,
+            seeds,
+            new SplittableRandom(new SecureRandom().nextLong()),
+            background,
+            Programs::load,
+            settings);
+  }
+
+  /**
+   * Connects to a local cluster's folder, or to {@code host:port,...} of any nodes, with the
+   * credentials that {@code BLACKBOARD_CREDENTIALS} names, if any.
+   */
+  public static Blackboard connect(String cluster) {
+    return connect(cluster, Credentials.find(null));
+  }
+
+  public static Blackboard connect(String cluster, Optional<Credentials> credentials) {
+    Blackboard connection = open(cluster, credentials, Client.Settings.DEFAULT);
+    try {
+      Futures.await(connection.client.map(CONNECT_TIMEOUT));
+      return connection;
+    } catch (BlackboardException e) {
+      connection.close();
+      throw e;
+    }
+  }
+
+  /** Like {@link #connect}, but it reaches for a node only when it is first used. */
+  public static Blackboard open(
+      String cluster, Optional<Credentials> credentials, Client.Settings settings) {
+    return new Blackboard(addresses(cluster), credentials, settings);
+  }
+
+  private static List<String> addresses(String cluster) {
+    Path listing = Path.of(cluster, "addresses");
+    try {
+      if (Files.exists(listing))
+        return Files.readAllLines(listing).stream().filter(line -> !line.isBlank()).toList();
+    } catch (IOException e) {
+      throw new Refused(Reason.INVALID, "cannot read " + listing + ": " + e.getMessage());
+    }
+    if (!cluster.contains(":")) {
+      throw new Refused(
+          Reason.INVALID,
+          "'%s' is neither a cluster's folder nor host:port; 'blackboard cluster up' makes a cluster"
+              .formatted(cluster));
+    }
+    return Arrays.stream(cluster.split(","))
+        .map(each -> Address.parse(each.strip()).toString())
+        .toList();
+  }
+
+  private static ExecutorService pool(String name, int threads) {
+    return Executors.newFixedThreadPool(
+        threads, Thread.ofPlatform().name(name + "-", 0).daemon().factory());
+  }
+
+  private void failed(Throwable cause) {
+    Fatal.failed(cause);
+    System.getLogger(Blackboard.class.getName())
+        .log(System.Logger.Level.ERROR, "the client has stopped", cause);
+    client.close();
+  }
+
+  /** The same connection, with calls that return futures. */
+  public Client client() {
+    return client;
+  }
+
+  /**
+   * A space. Its tuples may be given as any records with the names and fields of the deployed
+   * program's, which is downloaded to compute their keys. It follows upgrades.
+   */
+  public Space space(String name) {
+    return new Space(Futures.await(client.space(name)), queries);
+  }
+
+  /**
+   * A space, with this process's own copy of its program, so that nothing is downloaded or copied.
+   */
+  public Space space(String name, Program program) {
+    return new Space(Futures.await(client.space(name, program)), queries);
+  }
+
+  public List<SpaceSpec> spaces() {
+    return currentMap().specs();
+  }
+
+  public Optional<SpaceSpec> find(String name) {
+    return currentMap().space(name).map(ClusterMap.Space::spec);
+  }
+
+  private ClusterMap currentMap() {
+    return Futures.await(client.currentMap());
+  }
+
+  /** Deploys a program that is on the class path. */
+  public SpaceSpec deploy(String name, Class<? extends Program> program, Deployment options) {
+    return deploy(name, ProgramJar.of(program), options);
+  }
+
+  /** Creates or upgrades a space, and returns once every partition runs the program. */
+  public SpaceSpec deploy(String name, byte[] jar, Deployment options) {
+    if (jar.length > ControlRequest.MAX_PROGRAM_BYTES) {
+      throw new Refused(
+          Reason.TOO_LARGE,
+          "the program takes %d bytes, and may have %d"
+              .formatted(jar.length, ControlRequest.MAX_PROGRAM_BYTES));
+    }
+    if (options.partitions().orElse(1) < 1)
+      throw new Refused(Reason.INVALID, "a space needs at least one partition");
+    Optional<SpaceSpec> existing = find(name);
+    if (existing.isEmpty()) {
+      byte[] layout = check(jar, null).layout().encode();
+      int partitions = options.partitions().orElse(0);
+      return revise(token ->
+          new ControlRequest.CreateSpace(
+              token, name, partitions, options.traced(), 0, jar, layout, List.of()));
+    }
+    SpaceSpec old = existing.get();
+    if (options.partitions().orElse(old.partitions()) != old.partitions()) {
+      throw new Refused(
+          Reason.INVALID,
+          "%s has %d partitions, which cannot change; back it up and restore it with another count"
+              .formatted(name, old.partitions()));
+    }
+    if (options.traced() && !old.traced()) {
+      throw new Refused(Reason.INVALID, name + " exists, and only a new space can be traced");
+    }
+    return upgrade(old, jar);
+  }
+
+  private SpaceSpec upgrade(SpaceSpec old, byte[] jar) {
+    Schema next = check(jar, Layout.decode(old.layout()));
+    return Futures.await(Upgrade.to(client, old, jar, next).thenCompose(client::awaitRevision));
+  }
+
+  private static Schema check(byte[] jar, @Nullable Layout previous) {
+    try {
+      return Programs.load(jar, previous);
+    } catch (ProgramException e) {
+      throw new Refused(Reason.INVALID, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private SpaceSpec revise(LongFunction<ControlRequest.Change> change) {
+    var deployed = (ControlReply.Deployed) Futures.await(client.change(change));
+    return Futures.await(client.awaitRevision(deployed.spec()));
+  }
+
+  /** The last revisions that changed a space's program, oldest first. */
+  public List<SpaceSpec> history(String name) {
+    int space = Client.specIn(currentMap(), name).id();
+    return ((ControlReply.History)
+            Futures.await(client.control(new ControlRequest.GetHistory(space))))
+        .revisions();
+  }
+
+  /** Goes back to the program before the present one, or to that of a revision in the history. */
+  public SpaceSpec rollback(String name, OptionalInt revision) {
+    SpaceSpec now = Client.specIn(currentMap(), name);
+    List<SpaceSpec> history = history(name);
+    List<Integer> revisions = history.stream().map(SpaceSpec::revision).toList();
+    int index =
+        revision.isPresent() ? revisions.indexOf(revision.getAsInt()) : revisions.size() - 2;
+    if (index < 0) {
+      throw new Refused(
+          Reason.NOT_FOUND,
+          "%s has no such earlier program; its history has revisions %s"
+              .formatted(name, revisions));
+    }
+    var jar =
+        (ControlReply.Jar)
+            Futures.await(client.control(new ControlRequest.GetJar(history.get(index).program())));
+    return upgrade(now, jar.bytes());
+  }
+
+  /** Stops a rule from firing, or lets it go on. Its triggers wait meanwhile. */
+  public SpaceSpec pauseRule(String name, String rule, boolean paused) {
+    SpaceSpec spec = Client.specIn(currentMap(), name);
+    List<String> rules =
+        Futures.await(client.download(spec)).rules().stream().map(RuleDef::name).toList();
+    if (!rules.contains(rule) && !spec.pausedRules().contains(rule)) {
+      throw new Refused(
+          Reason.NOT_FOUND, "%s has no rule '%s'; it has %s".formatted(name, rule, rules));
+    }
+    return revise(token -> new ControlRequest.PauseRule(token, spec.id(), rule, paused));
+  }
+
+  /**
+   * Deletes a space and all its tuples, and returns once no node can serve it. If too many of its
+   * nodes do not answer, this ends as {@link BlackboardException.Unknown}, and the name stays taken
+   * until it is dropped again.
+   */
+  public void drop(String name) {
+    Futures.await(Dropping.of(client, name, false));
+  }
+
+  /** As {@link #drop}, on the caller's word that the nodes which do not answer are stopped. */
+  public void forceDrop(String name) {
+    Futures.await(Dropping.of(client, name, true));
+  }
+
+  /** Calls that have not ended fail as {@link BlackboardException.Unknown}. */
+  @Override
+  public void close() {
+    client.close();
+    network.close();
+    background.shutdown();
+    queries.shutdown();
+  }
+}

@@ -1,0 +1,331 @@
+package blackboard.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import blackboard.api.Program;
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.client.BlackboardException.Unknown;
+import blackboard.program.Layout;
+import blackboard.program.ProgramException;
+import blackboard.program.Schema;
+import blackboard.wire.Envelope;
+import blackboard.wire.Group;
+import blackboard.wire.Network;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.ControlReply;
+import blackboard.wire.control.ControlRequest;
+import blackboard.wire.control.NodeReply;
+import blackboard.wire.control.NodeRequest;
+import blackboard.wire.space.SpaceSpec;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * A client of one cluster that never blocks. It has no thread, clock or randomness of its own.
+ *
+ * <p>Any thread may call it. Its futures complete on the network's thread or on the background
+ * executor, so what follows them must not block. They fail with a {@link BlackboardException}.
+ */
+public final class Client implements AutoCloseable {
+  /**
+   * The client's limits.
+   *
+   * @param timeoutMillis how long a call is retried, on top of any wait that it asks for
+   * @param silenceMillis how long a node may be silent before it is taken for dead
+   * @param pendingBytes the most bytes of writes that may be unfinished at once
+   */
+  public record Settings(long timeoutMillis, long silenceMillis, long pendingBytes) {
+    public static final Settings DEFAULT = new Settings(30_000, 1000, 256 << 20);
+  }
+
+  /** How long a name waits for the control group before the nodes themselves are asked. */
+  private static final Duration CONFIRM = Duration.ofSeconds(1);
+
+  final Network network;
+  final Executor background;
+  final Settings settings;
+  final RandomGenerator random;
+  final AtomicLong pendingBytes = new AtomicLong();
+
+  private final BiFunction<byte[], Layout, Schema> loader;
+  private final Links links;
+  private final Directory directory;
+  private final Confirmations confirmations;
+  private final Router router;
+  private final Map<Integer, OpenSpace> spaces = new HashMap<>();
+  private final Set<CompletableFuture<?>> unfinished = ConcurrentHashMap.newKeySet();
+  private volatile boolean closed;
+
+  /**
+   * Makes a client, which connects when it is first used.
+   *
+   * @param seeds the {@code host:port} of some nodes
+   * @param random used only on the network's thread
+   * @param background loads programs and decodes large replies
+   */
+  public Client(
+      Network network,
+      List<String> seeds,
+      RandomGenerator random,
+      Executor background,
+      BiFunction<byte[], Layout, Schema> loader,
+      Settings settings) {
+    this.network = network;
+    this.random = random;
+    this.background = background;
+    this.loader = loader;
+    this.settings = settings;
+    this.links = new Links(network, settings.silenceMillis());
+    this.directory = new Directory(network, links, seeds, this::mapChanged);
+    this.confirmations =
+        new Confirmations(network, directory, () -> control(new ControlRequest.GetMap(), CONFIRM));
+    this.router = new Router(network, links, directory, confirmations, random);
+  }
+
+  private void mapChanged(ClusterMap map) {
+    if (spaces.keySet().removeIf(id -> map.space(id).isEmpty())) router.forgetDroppedSpaces(map);
+  }
+
+  /** Starts a call on the network's thread. */
+  @SuppressWarnings("UndefinedEquals") // Futures are told apart by identity.
+  <T> CompletableFuture<T> onLoop(Supplier<CompletableFuture<T>> call) {
+    var result = new CompletableFuture<T>();
+    unfinished.add(result);
+    var _ = result.whenComplete((_, _) -> unfinished.remove(result));
+    if (closed) {
+      result.completeExceptionally(new Refused(Reason.UNAVAILABLE, "the client is closed"));
+    } else {
+      network.execute(() -> Futures.pipe(Futures.guarded(call), result));
+    }
+    return result;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  Optional<SpaceSpec> knownSpec(int space) {
+    return directory.known().flatMap(map -> map.space(space)).map(ClusterMap.Space::spec);
+  }
+
+  /** The cluster map as some node has it. This needs no majority, and may be a little behind. */
+  public CompletableFuture<ClusterMap> map() {
+    return map(Duration.ofMillis(settings.timeoutMillis()));
+  }
+
+  public CompletableFuture<ClusterMap> map(Duration timeout) {
+    return onLoop(() -> directory.refresh(timeout.toMillis()));
+  }
+
+  /** The cluster map with every change acknowledged so far. */
+  public CompletableFuture<ClusterMap> currentMap() {
+    return control(new ControlRequest.GetMap())
+        .thenApply(reply -> ((ControlReply.Current) reply).map());
+  }
+
+  /** A space whose tuples are the deployed program's records, or the caller's look-alikes. */
+  public CompletableFuture<AsyncSpace> space(String name) {
+    return open(name, space -> space.downloaded);
+  }
+
+  /** A space whose tuples are the records of the caller's own copy of its program. */
+  public CompletableFuture<AsyncSpace> space(String name, Program program) {
+    var copy =
+        new ProgramCopy(
+            spec -> define(spec, () -> Schema.of(program, Layout.decode(spec.layout()))));
+    return open(name, _ -> copy);
+  }
+
+  private CompletableFuture<AsyncSpace> open(
+      String name, Function<OpenSpace, ProgramCopy> program) {
+    Function<SpaceSpec, CompletableFuture<AsyncSpace>> load =
+        spec ->
+            onLoop(() -> {
+              OpenSpace space = open(spec);
+              ProgramCopy copy = program.apply(space);
+              return copy.at(spec).thenApply(_ -> new AsyncSpace(space, copy));
+            });
+    // A node that is far behind may name a program that the cluster no longer keeps.
+    return spec(name)
+        .thenCompose(spec ->
+            load.apply(spec)
+                .exceptionallyCompose(failure ->
+                    Futures.isRefusal(failure, Reason.NOT_FOUND)
+                        ? currentMap().thenApply(map -> specIn(map, name)).thenCompose(load)
+                        : CompletableFuture.failedFuture(failure)));
+  }
+
+  /** On the network's thread. */
+  OpenSpace open(SpaceSpec spec) {
+    return spaces.computeIfAbsent(
+        spec.id(),
+        _ -> new OpenSpace(this, new Partitions(network, random, router, directory, spec)));
+  }
+
+  /** What the cluster holds about a space. Only the control group can say that there is none. */
+  public CompletableFuture<SpaceSpec> spec(String name) {
+    return directory
+        .known()
+        .map(CompletableFuture::completedFuture)
+        .orElseGet(this::map)
+        .thenCompose(_ -> onLoop(() -> confirmations.mapFor(name)))
+        .thenCompose(map -> map.space(name).isPresent() ? completedFuture(map) : currentMap())
+        .thenApply(map -> specIn(map, name));
+  }
+
+  static SpaceSpec specIn(ClusterMap map, String name) {
+    return map.space(name)
+        .orElseThrow(() -> {
+          List<String> names = map.specs().stream().map(SpaceSpec::name).toList();
+          String others =
+              names.isEmpty()
+                  ? "deploy a program first"
+                  : "the cluster has " + String.join(", ", names);
+          return new Refused(Reason.NOT_FOUND, "there is no space " + name + "; " + others);
+        })
+        .spec();
+  }
+
+  CompletableFuture<Schema> download(SpaceSpec spec) {
+    return jar(spec)
+        .thenCompose(jar -> define(spec, () -> loader.apply(jar, Layout.decode(spec.layout()))));
+  }
+
+  private CompletableFuture<Schema> define(SpaceSpec spec, Supplier<Schema> schema) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return schema.get();
+          } catch (ProgramException e) {
+            throw new Refused(
+                Reason.INVALID, "the program does not fit " + spec.name() + ": " + e.getMessage());
+          }
+        },
+        background);
+  }
+
+  /** The jar of a revision. A node's own copy serves even while the control group is down. */
+  public CompletableFuture<byte[]> jar(SpaceSpec spec) {
+    return map()
+        .thenComposeAsync(
+            map -> {
+              String holder =
+                  map.placement(new Group(spec.id(), 0)).orElse(map.control()).holders().stream()
+                      .flatMap(node -> map.member(node).stream())
+                      .filter(member -> member.up() && links.isLively(member.address()))
+                      .findFirst()
+                      .orElse(map.members().getFirst())
+                      .address();
+              return node(holder, new NodeRequest.GetJar(spec.program()));
+            },
+            network)
+        .handle((reply, _) ->
+            reply instanceof NodeReply.Jar(byte[] jar)
+                ? Optional.of(jar)
+                : Optional.<byte[]>empty())
+        .thenCompose(jar ->
+            jar.isPresent()
+                ? completedFuture(jar.get())
+                : control(new ControlRequest.GetJar(spec.program()))
+                    .thenApply(reply -> ((ControlReply.Jar) reply).bytes()));
+  }
+
+  /** Calls the control group's leader. A refusal fails the future. */
+  public CompletableFuture<ControlReply> control(ControlRequest request) {
+    return control(request, Duration.ofMillis(settings.timeoutMillis()));
+  }
+
+  public CompletableFuture<ControlReply> control(ControlRequest request, Duration timeout) {
+    byte[] body = Codec.of(ControlRequest.class).encode(request);
+    var errand =
+        new Router.Errand<>(
+            Group.CONTROL,
+            new Router.Leader(),
+            _ -> body,
+            Codec.of(ControlReply.class),
+            Client::judge,
+            request instanceof ControlRequest.Change,
+            0);
+    return onLoop(() ->
+        router
+            .send(errand, timeout.toMillis())
+            .thenApply(reply -> {
+              if (reply instanceof ControlReply.Current(ClusterMap map)) directory.learn(map);
+              return reply;
+            }));
+  }
+
+  private static Optional<Router.Setback> judge(ControlReply reply) {
+    if (!(reply instanceof ControlReply.Refused(ControlReply.Why why, String message))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        switch (why) {
+          case INVALID -> new Router.Setback(Reason.INVALID, message, Router.Remedy.NONE_EVER);
+          case NOT_FOUND -> new Router.Setback(Reason.NOT_FOUND, message, Router.Remedy.NONE_EVER);
+          case CONFLICT -> new Router.Setback(Reason.BUSY, message, Router.Remedy.NONE_EVER);
+          case NOT_YET -> new Router.Setback(Reason.UNAVAILABLE, message, Router.Remedy.WAIT);
+        });
+  }
+
+  /** Calls one node, once. */
+  public CompletableFuture<NodeReply> node(String address, NodeRequest request) {
+    byte[] body = Codec.of(NodeRequest.class).encode(request);
+    return onLoop(() -> {
+      var outcome = new CompletableFuture<Links.Outcome>();
+      long deadlineNanos = network.nanos() + settings.timeoutMillis() * 1_000_000;
+      links.call(
+          address, call -> new Envelope.ToNode(call, body), deadlineNanos, outcome::complete);
+      return outcome.thenApply(ended ->
+          switch (ended) {
+            case Links.Answered(byte[] answer) -> Codec.of(NodeReply.class).decode(answer);
+            case Links.Redirected(int _, String reason) -> new NodeReply.Refused(reason);
+            case Links.Unread(boolean _, String reason) -> new NodeReply.Refused(reason);
+            case Links.Lost(boolean _, String reason) ->
+                throw new Refused(Reason.UNAVAILABLE, address + ": " + reason);
+          });
+    });
+  }
+
+  /** Makes a change of the control group's under a fresh token. */
+  public CompletableFuture<ControlReply> change(LongFunction<ControlRequest.Change> withToken) {
+    return onLoop(() -> control(withToken.apply(random.nextLong())));
+  }
+
+  /** Waits until every partition runs a revision or a later one. */
+  public CompletableFuture<SpaceSpec> awaitRevision(SpaceSpec spec) {
+    // Every node loads the program, and a space with many partitions may have many on one machine.
+    long millis = settings.timeoutMillis() + 200L * spec.partitions();
+    return currentMap()
+        .thenCompose(_ -> onLoop(() -> Revisions.await(open(spec).partitions, spec, millis)));
+  }
+
+  /** Fails the calls that have not ended, and closes the connections. The network stays. */
+  @Override
+  public void close() {
+    closed = true;
+    network.execute(() -> {
+      router.close();
+      links.close();
+    });
+    for (CompletableFuture<?> call : unfinished) {
+      call.completeExceptionally(
+          new Unknown(Reason.UNAVAILABLE, "the client was closed during the call"));
+    }
+  }
+}

@@ -1,0 +1,134 @@
+package blackboard.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import blackboard.program.TupleType;
+import blackboard.wire.space.Position;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.TraceEvent;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** The verbs that look into a space's tasks rather than at its tuples. */
+final class Inspection {
+  private final OpenSpace open;
+  private final Partitions partitions;
+  private final long timeoutMillis;
+
+  Inspection(AsyncSpace space) {
+    this.open = space.open;
+    this.partitions = space.open.partitions;
+    this.timeoutMillis = space.timeoutMillis;
+  }
+
+  <T extends Record> CompletableFuture<List<Explanation<T>>> explain(
+      Types types, Match<T> match, int most) {
+    Search search = types.search(match);
+    Types.Binding binding = types.bind(match);
+    var request = new Request.Explain(search.filter(), most);
+    return open.client
+        .onLoop(() ->
+            Futures.all(
+                search.onEach(
+                    p -> partitions.ask(p, request, Reply.Explained.class, 0, timeoutMillis))))
+        .thenApply(replies -> {
+          List<Explanation<T>> all = new ArrayList<>();
+          for (int i = 0; i < replies.size(); i++) {
+            for (Reply.Explanation each : replies.get(i).tuples()) {
+              if (all.size() == most) return all;
+              T tuple =
+                  Decoding.one(binding, match.resultType, each.tuple().bytes())
+                      .orThrow()
+                      .getFirst();
+              all.add(new Explanation<>(tuple, search.first() + i, each.reasons()));
+            }
+          }
+          return all;
+        });
+  }
+
+  CompletableFuture<Parked> parked(Types types, int most) {
+    var request = new Request.ListParked(most);
+    return open.client
+        .onLoop(() ->
+            partitions.onAll(
+                p -> partitions.ask(p, request, Reply.ParkedTasks.class, 0, timeoutMillis)))
+        .thenApply(replies -> {
+          List<Parked.Task> tasks = new ArrayList<>();
+          for (int p = 0; p < replies.size(); p++) {
+            for (Reply.ParkedTask task : replies.get(p).tasks()) {
+              if (tasks.size() < most) tasks.add(describe(types, p, task));
+            }
+          }
+          return new Parked(replies.stream().mapToLong(Reply.ParkedTasks::total).sum(), tasks);
+        });
+  }
+
+  private Parked.Task describe(Types types, int partition, Reply.ParkedTask task) {
+    Types.Binding binding = types.bind(task.type());
+    var id =
+        new Tokens.ParkedTask(partitions.space, partition, task.type(), task.trigger().position());
+    var decoded = Decoding.one(binding, Record.class, task.trigger().bytes());
+    Record trigger =
+        decoded.refused().isEmpty()
+            ? decoded.tuples().getFirst()
+            : new Parked.Unreadable(decoded.error());
+    return new Parked.Task(
+        Tokens.write(id), partition, task.rule(), binding.type().name(), trigger, task.error());
+  }
+
+  CompletableFuture<Long> unpark(Types types, Optional<String> id, boolean discard) {
+    Optional<Tokens.ParkedTask> one =
+        id.map(text -> Tokens.read(text, Tokens.ParkedTask.class, "a parked task", partitions));
+    return open.client
+        .onLoop(() -> {
+          if (one.isPresent()) {
+            Tokens.ParkedTask task = one.get();
+            return Futures.all(
+                List.of(
+                    unpark(task.partition(), task.type(), Optional.of(task.position()), discard)));
+          }
+          List<CompletableFuture<Reply.Counted>> calls = new ArrayList<>();
+          // A merge parks tuples too, and so may a rule that has gone since.
+          for (TupleType type : types.schema.types().stream().filter(TupleType::isBag).toList()) {
+            for (int p = 0; p < partitions.count; p++)
+              calls.add(unpark(p, type.id(), Optional.empty(), discard));
+          }
+          return Futures.all(calls);
+        })
+        .thenApply(counts -> counts.stream().mapToLong(Reply.Counted::count).sum());
+  }
+
+  private CompletableFuture<Reply.Counted> unpark(
+      int partition, int type, Optional<Position> position, boolean discard) {
+    return partitions.change(
+        partition,
+        id -> new Request.Unpark(id, type, position, discard),
+        Reply.Counted.class,
+        timeoutMillis);
+  }
+
+  CompletableFuture<List<List<TraceEvent>>> trace() {
+    return open.client.onLoop(() ->
+        open.reads.onSnapshot(
+            0,
+            partitions.count,
+            timeoutMillis,
+            version -> partitions.onAll(p -> trace(p, version, 0, new ArrayList<>()))));
+  }
+
+  private CompletableFuture<List<TraceEvent>> trace(
+      int partition, long version, long from, List<TraceEvent> events) {
+    return partitions
+        .read(partition, new Request.ScanTrace(version, from), Reply.Traced.class, timeoutMillis)
+        .thenCompose(page -> {
+          events.addAll(page.events());
+          return page.next().isPresent()
+              ? trace(partition, version, page.next().getAsLong(), events)
+              : completedFuture(events);
+        });
+  }
+}

@@ -1,0 +1,81 @@
+package blackboard.client;
+
+import blackboard.api.Field;
+import blackboard.program.Accessors;
+import java.lang.invoke.MethodHandleInfo;
+import java.lang.invoke.SerializedLambda;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A template: the tuples of one type whose fields have given values, such as {@code
+ * Match.of(Account.class).where(Account::id, 1L)}. One that fixes the key goes to one partition.
+ */
+public final class Match<T extends Record> {
+  /** Field names by the class of the method reference, since reading one takes microseconds. */
+  private static final Map<Class<?>, String> FIELD_NAMES = new ConcurrentHashMap<>();
+
+  record Equal(String field, Object value) {}
+
+  final String typeName;
+  final Class<T> resultType;
+  final List<Equal> fields;
+  final @Nullable Object key;
+
+  private Match(String typeName, Class<T> resultType, List<Equal> fields, @Nullable Object key) {
+    this.typeName = typeName;
+    this.resultType = resultType;
+    this.fields = fields;
+    this.key = key;
+  }
+
+  /** Every tuple of a type. */
+  public static <T extends Record> Match<T> of(Class<T> type) {
+    return new Match<>(type.getSimpleName(), type, List.of(), null);
+  }
+
+  /** Every tuple of the type with this name, as records of the space's program. */
+  public static Match<Record> of(String type) {
+    return new Match<>(type, Record.class, List.of(), null);
+  }
+
+  static <T extends Record> Match<T> of(String type, Class<T> resultType) {
+    return new Match<>(type, resultType, List.of(), null);
+  }
+
+  /** Narrows by a field, named by its accessor. */
+  public <V> Match<T> where(Field<T, V> accessor, V value) {
+    return where(FIELD_NAMES.computeIfAbsent(accessor.getClass(), _ -> nameOf(accessor)), value);
+  }
+
+  /** Narrows by a field, named by a string. */
+  public Match<T> where(String field, Object value) {
+    var more = new ArrayList<>(fields);
+    more.add(new Equal(field, value));
+    return new Match<>(typeName, resultType, more, key);
+  }
+
+  /** Narrows to one key; needed only where the key is computed rather than a plain field. */
+  public Match<T> at(Object key) {
+    return new Match<>(typeName, resultType, fields, key);
+  }
+
+  private static String nameOf(Field<?, ?> accessor) {
+    return Accessors.describe(accessor)
+        .filter(lambda -> lambda.getImplMethodKind() == MethodHandleInfo.REF_invokeVirtual)
+        .map(SerializedLambda::getImplMethodName)
+        .orElseThrow(() ->
+            new IllegalArgumentException("name the field by its accessor, as in Account::id"));
+  }
+
+  @Override
+  public String toString() {
+    return fields.stream()
+        .map(equal -> equal.field() + "=" + equal.value())
+        .collect(Collectors.joining(", ", typeName + "(", key == null ? ")" : ") at " + key));
+  }
+}

@@ -1,0 +1,137 @@
+package blackboard.client;
+
+import blackboard.api.Bag;
+import blackboard.api.Snapshot;
+import blackboard.api.Table;
+import blackboard.api.View;
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.program.Budget;
+import blackboard.program.QueryDef;
+import blackboard.program.TupleType;
+import blackboard.wire.memory.Charge;
+import blackboard.wire.space.Key;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One question, answered by running the program's query here, over rows fetched from a snapshot.
+ */
+record Query(AsyncSpace space, Types types, QueryDef definition, Object question) {
+  /** Past this a query is weighed, and all that run are stopped if they hold too much together. */
+  private static final long WORKING_BYTES = Runtime.getRuntime().maxMemory() / 64;
+
+  static Query of(AsyncSpace space, Types types, Record question) {
+    String name = question.getClass().getSimpleName();
+    QueryDef definition = types.schema.query(name);
+    if (definition == null)
+      throw new Refused(Reason.NOT_FOUND, types.spec.name() + " has no query " + name);
+    return new Query(
+        space, types, definition, Types.convert(question, definition.question(), "the question"));
+  }
+
+  <R> CompletableFuture<R> run(Class<R> answer, Executor mayBlock) {
+    OpenSpace open = space.open;
+    return open.client
+        .onLoop(() ->
+            open.reads.onSnapshot(
+                0,
+                open.partitions.count,
+                space.timeoutMillis,
+                version ->
+                    CompletableFuture.supplyAsync(() -> answerAt(version), mayBlock)
+                        // Unpinning and trying again belong to the loop.
+                        .whenCompleteAsync((_, _) -> {}, open.client.network)))
+        .thenApply(result -> answer.cast(Types.convert(result, answer, "the answer")));
+  }
+
+  private Object answerAt(long version) {
+    Budget budget = Budget.current();
+    try (Charge _ = space.room.takeForQuery(WORKING_BYTES)) {
+      if (space.room.isBounded()) budget.weighAfter(WORKING_BYTES);
+      return answerAt(version, budget);
+    } finally {
+      budget.weighAfter(Long.MAX_VALUE);
+    }
+  }
+
+  private Object answerAt(long version, Budget budget) {
+    var snapshot = new Fetching(this, version);
+    budget.begin();
+    try {
+      Object answer =
+          Objects.requireNonNull(definition.body().apply(question, snapshot), "it returned null");
+      if (snapshot.failure == null) return answer;
+    } catch (RuntimeException | VirtualMachineError e) {
+      if (snapshot.failure == null)
+        throw new Refused(Reason.INVALID, "the query " + definition.name() + " failed: " + e);
+    } finally {
+      budget.end();
+    }
+    // Even if the query's code caught the failure, its answer lacks some rows.
+    throw Objects.requireNonNull(snapshot.failure);
+  }
+
+  private static final class Fetching implements Snapshot {
+    private record Place(int type, Key key) {}
+
+    private final Query query;
+    private final long version;
+    private final Map<Place, KeyRows<?>> fetched = new HashMap<>();
+    private @Nullable BlackboardException failure;
+
+    Fetching(Query query, long version) {
+      this.query = query;
+      this.version = version;
+    }
+
+    @Override
+    public long version() {
+      return version;
+    }
+
+    @Override
+    public <K, R> View<R> at(Table<K, R> table, K key) {
+      return rows((TupleType) table, key);
+    }
+
+    @Override
+    public <K, B> View<B> at(Bag<K, B> bag, K key) {
+      return rows((TupleType) bag, key);
+    }
+
+    @SuppressWarnings(
+        "unchecked") // The type's codec makes the records that its handle is declared with.
+    private <R> View<R> rows(TupleType type, Object key) {
+      return (View<R>)
+          fetched.computeIfAbsent(
+              new Place(type.id(), type.key(key)), place -> fetch(type, place.key()));
+    }
+
+    private KeyRows<?> fetch(TupleType type, Key key) {
+      OpenSpace open = query.space().open;
+      int partition = query.types().partitionOf(type, key);
+      var request = new Request.Fetch(version, -1, type.id(), List.of(key));
+      try {
+        Reply.Fetched reply =
+            Futures.await(
+                open.client.onLoop(() ->
+                    open.partitions.read(
+                        partition, request, Reply.Fetched.class, query.space().timeoutMillis)));
+        List<Reply.Row> rows = reply.keys().getFirst();
+        query.space().room.take(rows.stream().mapToLong(row -> row.bytes().length).sum());
+        return new KeyRows<>(type.codec(), version, rows, null);
+      } catch (BlackboardException e) {
+        failure = e;
+        throw e;
+      }
+    }
+  }
+}

@@ -1,0 +1,230 @@
+package blackboard.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.client.BlackboardException.Unknown;
+import blackboard.program.Layout;
+import blackboard.program.Schema;
+import blackboard.wire.control.ControlReply;
+import blackboard.wire.control.ControlRequest;
+import blackboard.wire.space.Content;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.SpaceSpec;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Makes a new space from a {@link Backup}. It is filled under a name that no client can open, with
+ * no task running, and gets its own in one step once it is whole. The control group drops it if
+ * this client falls silent before that. Its versions go on from the backup's.
+ */
+public final class Restore {
+  private static final int PARTS_IN_FLIGHT = 8;
+
+  /** A long restore is worth more patience than one call. */
+  private static final int TIMEOUTS = 10;
+
+  /** Counted for each tuple on top of its bytes, which bounds the count of tiny ones. */
+  private static final int TUPLE_OVERHEAD_BYTES = 24;
+
+  private final Client client;
+  private final OpenSpace open;
+  private final BackupFile.Reader file;
+  private final Schema schema;
+  private final ArrayDeque<CompletableFuture<?>> inFlight = new ArrayDeque<>();
+  private Backup.Summary summary;
+
+  private Restore(OpenSpace open, BackupFile.Reader file, Schema schema, Backup.Summary nothing) {
+    this.client = open.client;
+    this.open = open;
+    this.file = file;
+    this.schema = schema;
+    this.summary = nothing;
+  }
+
+  /**
+   * Restores a file whole, or leaves no space.
+   *
+   * @param name empty for the name that it had
+   * @param partitions empty for the count that it had
+   */
+  public static Backup.Summary from(
+      Path file, Blackboard cluster, Optional<String> name, OptionalInt partitions)
+      throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      var reader = new BackupFile.Reader(in, file.toString());
+      return Futures.await(from(cluster.client(), reader, name, partitions));
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  /**
+   * The same from a stream, which is read on the client's background threads and left open. After
+   * {@link Unknown} the space is either whole or absent.
+   */
+  public static CompletableFuture<Backup.Summary> from(
+      Client client, InputStream in, Optional<String> name, OptionalInt partitions) {
+    return from(client, new BackupFile.Reader(in, "the backup"), name, partitions);
+  }
+
+  private static CompletableFuture<Backup.Summary> from(
+      Client client, BackupFile.Reader file, Optional<String> name, OptionalInt partitions) {
+    if (partitions.orElse(1) < 1) {
+      return failedFuture(new Refused(Reason.INVALID, "a space needs at least one partition"));
+    }
+    return supplyAsync(file::head, client.background)
+        .thenCompose(head -> {
+          var nothing = new Backup.Summary(name.orElse(head.spec().name()), head.version(), 0, 0);
+          return start(client, head, nothing.space(), partitions.orElse(head.spec().partitions()))
+              .thenCompose(spec ->
+                  Attendance.during(
+                      client,
+                      spec.id(),
+                      () ->
+                          fill(client, spec, file, nothing)
+                              .exceptionallyCompose(failure -> abandon(client, spec, failure))
+                              .thenCompose(all -> finish(client, spec).thenApply(_ -> all))));
+        });
+  }
+
+  private static CompletableFuture<SpaceSpec> start(
+      Client client, BackupFile.Head head, String name, int partitions) {
+    SpaceSpec old = head.spec();
+    // The writes that waited belong to the run after the backup's, in the copy too.
+    long firstVersion = head.version() + (Layout.decode(old.layout()).inRuns() ? 1 : 0);
+    return client
+        .change(token ->
+            new ControlRequest.StartRestore(
+                new ControlRequest.CreateSpace(
+                    token,
+                    name,
+                    partitions,
+                    old.traced(),
+                    firstVersion,
+                    head.jar(),
+                    old.layout(),
+                    old.rulesPausedByName())))
+        .thenApply(reply -> ((ControlReply.Deployed) reply).spec())
+        .exceptionallyCompose(failure -> failedFuture(certain(failure)));
+  }
+
+  private static CompletableFuture<Backup.Summary> fill(
+      Client client, SpaceSpec spec, BackupFile.Reader file, Backup.Summary nothing) {
+    return client
+        .currentMap()
+        .thenCompose(_ -> client.download(spec))
+        .thenCompose(schema ->
+            client.onLoop(() -> {
+              var restore = new Restore(client.open(spec), file, schema, nothing);
+              long millis = client.settings.timeoutMillis() + 200L * spec.partitions();
+              return Revisions.awaitLeaders(restore.open.partitions, millis)
+                  .thenCompose(_ -> restore.copyRest());
+            }));
+  }
+
+  private static <T> CompletableFuture<T> abandon(
+      Client client, SpaceSpec spec, Throwable failure) {
+    return client
+        .change(token -> new ControlRequest.DropSpace(token, spec.id()))
+        .handle((_, _) -> certain(failure))
+        .thenCompose(CompletableFuture::failedFuture);
+  }
+
+  /** Until the last step, even a call whose outcome is unknown cannot make the space appear. */
+  private static Throwable certain(Throwable failure) {
+    if (Futures.isRefusal(failure, Reason.NOT_FOUND)) {
+      return new Refused(
+          Reason.UNAVAILABLE,
+          "the cluster gave up this restore, since it fell silent or another took its name; start again");
+    }
+    return Futures.cause(failure) instanceof Unknown unknown
+        ? new Refused(unknown.reason(), unknown.getMessage())
+        : Futures.cause(failure);
+  }
+
+  private static CompletableFuture<SpaceSpec> finish(Client client, SpaceSpec spec) {
+    return client
+        .change(token -> new ControlRequest.FinishRestore(token, spec.id()))
+        .exceptionallyCompose(failure ->
+            Futures.cause(failure) instanceof Unknown unknown
+                ? failedFuture(
+                    new Unknown(
+                        unknown.reason(),
+                        "the space is either whole or absent; 'blackboard spaces' will tell: "
+                            + unknown.getMessage()))
+                : abandon(client, spec, failure))
+        .thenApply(reply -> ((ControlReply.Deployed) reply).spec())
+        // It is whole by now. Waiting for it to start only spares its first callers the delay.
+        .thenCompose(whole -> client.awaitRevision(whole).exceptionally(_ -> whole));
+  }
+
+  private CompletableFuture<Backup.Summary> copyRest() {
+    return supplyAsync(file::next, client.background)
+        .thenComposeAsync(
+            part -> {
+              if (part instanceof BackupFile.End) return drain(0).thenApply(_ -> summary);
+              List<Content> contents = BackupParts.contentsOf(part, schema);
+              summary = summary.plus(contents);
+              inFlight.add(send(contents));
+              return drain(PARTS_IN_FLIGHT).thenCompose(_ -> copyRest());
+            },
+            client.background);
+  }
+
+  private CompletableFuture<?> drain(int leaving) {
+    return inFlight.size() <= leaving
+        ? completedFuture(true)
+        : inFlight.removeFirst().thenCompose(_ -> drain(leaving).thenApply(_ -> true));
+  }
+
+  /** Each partition gets its pieces in the file's order, which is their order at each key. */
+  private CompletableFuture<?> send(List<Content> contents) {
+    Map<Integer, List<Content>> byPartition = new TreeMap<>();
+    for (Content content : contents) {
+      Layout.Type type = schema.layout().types().get(content.type());
+      int partition = type.partitionOf(content.position().key(), open.partitions.count);
+      byPartition.computeIfAbsent(partition, _ -> new ArrayList<>()).add(content);
+    }
+    long millis = TIMEOUTS * client.settings.timeoutMillis();
+    return client.onLoop(() -> {
+      List<CompletableFuture<Long>> sent = new ArrayList<>();
+      byPartition.forEach((partition, all) -> {
+        for (List<Content> piece : pieces(all)) {
+          sent.add(open.writes.inTurn(partition, id -> new Request.Import(id, piece), millis));
+        }
+      });
+      return Futures.all(sent);
+    });
+  }
+
+  private static List<List<Content>> pieces(List<Content> contents) {
+    List<List<Content>> pieces = new ArrayList<>();
+    long bytes = Batch.PIECE_BYTES;
+    for (Content content : contents) {
+      int size = content.bytes().length + TUPLE_OVERHEAD_BYTES;
+      if (bytes + size > Batch.PIECE_BYTES) {
+        pieces.add(new ArrayList<>());
+        bytes = 0;
+      }
+      pieces.getLast().add(content);
+      bytes += size;
+    }
+    return pieces;
+  }
+}

@@ -1,0 +1,217 @@
+package blackboard.client;
+
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.program.AddedFields;
+import blackboard.program.Budget;
+import blackboard.program.Layout;
+import blackboard.program.Schema;
+import blackboard.program.TupleType;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.Output;
+import blackboard.wire.space.Filter;
+import blackboard.wire.space.Key;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.SpaceSpec;
+import blackboard.wire.space.Tuple;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/** One revision of a space's program, as it turns the caller's records into bytes and back. */
+final class Types {
+  /**
+   * A tuple type with the caller's class for it, which may be the program's own or another record
+   * of the same name and fields.
+   */
+  record Binding(TupleType type, Class<?> recordClass, Codec<Object> codec) {
+    <T> T decode(byte[] bytes, Class<T> as) {
+      return as.cast(codec.decode(bytes));
+    }
+  }
+
+  final SpaceSpec spec;
+  final Schema schema;
+  private final Layout deployed;
+  private final Map<Class<?>, Binding> bindings = new ConcurrentHashMap<>();
+
+  Types(SpaceSpec spec, Schema schema) {
+    this.spec = spec;
+    this.schema = schema;
+    this.deployed = Layout.decode(spec.layout());
+  }
+
+  TupleType named(String name) {
+    TupleType type = schema.type(name);
+    if (type == null || deployed.type(name).isEmpty()) {
+      List<String> names =
+          schema.types().stream()
+              .map(TupleType::name)
+              .filter(n -> deployed.type(n).isPresent())
+              .toList();
+      throw new Refused(
+          Reason.NOT_FOUND,
+          "%s has no tuple type %s; it has %s"
+              .formatted(spec.name(), name, String.join(", ", names)));
+    }
+    return type;
+  }
+
+  Binding bind(Class<?> recordClass) {
+    Binding known = bindings.get(recordClass);
+    return known != null ? known : bindings.computeIfAbsent(recordClass, this::check);
+  }
+
+  Binding bind(Match<?> match) {
+    return bind(
+        match.resultType == Record.class ? named(match.typeName).recordClass() : match.resultType);
+  }
+
+  Binding bind(int id) {
+    if (id < 0 || id >= deployed.types().size()) {
+      throw new Refused(Reason.NOT_FOUND, spec.name() + " has no tuple type number " + id);
+    }
+    return bind(named(deployed.types().get(id).name()).recordClass());
+  }
+
+  private Binding check(Class<?> recordClass) {
+    TupleType type = named(recordClass.getSimpleName());
+    Layout.Type stored = deployed.types().get(type.id());
+    List<Layout.Field> fields = Layout.fieldsOf(recordClass);
+    if (!stored.covers(fields)) {
+      throw new Refused(
+          Reason.INVALID,
+          "%s has the fields %s, but in %s it has %s"
+              .formatted(recordClass.getName(), fields, spec.name(), stored.fields()));
+    }
+    return new Binding(
+        type,
+        recordClass,
+        recordClass == type.recordClass()
+            ? type.codec()
+            : Codec.ofTuple(recordClass, stored.fixedWidth(), stored.required()));
+  }
+
+  Tuple encode(Record tuple, Output scratch) {
+    if (tuple instanceof Partial(Record whole, int fields)) {
+      Tuple encoded = encode(whole, scratch);
+      AddedFields added = schema.addedFields(encoded.type());
+      return added == null
+          ? encoded
+          : new Tuple(encoded.type(), added.first(fields, encoded.bytes()));
+    }
+    Binding binding = bind(tuple.getClass());
+    scratch.reset();
+    try {
+      binding.codec().write(tuple, scratch);
+    } catch (IllegalArgumentException e) {
+      throw new Refused(
+          Reason.INVALID, "cannot store this " + binding.type() + ": " + e.getMessage());
+    }
+    if (scratch.size() > Request.MAX_TUPLE_BYTES) {
+      throw new Refused(
+          Reason.TOO_LARGE,
+          "this %s takes %d bytes, and a tuple may have %d"
+              .formatted(binding.type(), scratch.size(), Request.MAX_TUPLE_BYTES));
+    }
+    return new Tuple(binding.type().id(), scratch.toArray());
+  }
+
+  Batch batch(List<? extends Record> tuples) {
+    var batch = new Batch(spec.partitions());
+    var scratch = new Output();
+    for (Record each : tuples) {
+      Tuple tuple = encode(each, scratch);
+      TupleType type = Objects.requireNonNull(schema.type(tuple.type()));
+      Key key =
+          programCode(
+              type,
+              () ->
+                  type.keyOf(
+                      type.recordClass().isInstance(each)
+                          ? each
+                          : type.codec().decode(tuple.bytes())));
+      batch.add(partitionOf(type, key), tuple);
+    }
+    return batch;
+  }
+
+  private static Key programCode(TupleType type, Supplier<Key> key) {
+    Budget budget = Budget.current();
+    budget.begin();
+    try {
+      return key.get();
+    } catch (RuntimeException | VirtualMachineError e) {
+      throw new Refused(Reason.INVALID, "cannot compute the key of this " + type + ": " + e);
+    } finally {
+      budget.end();
+    }
+  }
+
+  int partitionOf(TupleType type, Key key) {
+    try {
+      return type.partitionOf(key, spec.partitions());
+    } catch (IllegalArgumentException e) {
+      throw new Refused(Reason.INVALID, type + ": " + e.getMessage());
+    }
+  }
+
+  Key key(TupleType type, Object key) {
+    return type.key(convert(key, type.keyClass(), "the key of " + type));
+  }
+
+  Search search(Match<?> match) {
+    TupleType type = bind(match).type();
+    Optional<Key> key = Optional.ofNullable(match.key).map(given -> key(type, given));
+    List<Filter.Equal> fields = new ArrayList<>();
+    for (Match.Equal equal : match.fields) {
+      int index = field(type, equal.field());
+      RecordComponent field = type.fields().get(index);
+      Object value = convert(equal.value(), field.getGenericType(), type + "." + equal.field());
+      if (key.isEmpty() && type.keyField().equals(OptionalInt.of(index))) {
+        key = Optional.of(key(type, value));
+      }
+      fields.add(type.equal(index, value));
+    }
+    // The order in which a caller names the fields must not make it another request.
+    fields.sort(Comparator.comparingInt(Filter.Equal::field));
+    var filter = new Filter(type.id(), key, fields);
+    if (key.isEmpty()) return new Search(filter, 0, spec.partitions(), false);
+    int partition = partitionOf(type, key.get());
+    return new Search(filter, partition, partition + 1, !type.isBag() && !schema.inRuns());
+  }
+
+  private static int field(TupleType type, String name) {
+    List<String> names = type.fields().stream().map(RecordComponent::getName).toList();
+    if (names.contains(name)) return names.indexOf(name);
+    throw new Refused(
+        Reason.INVALID, type + " has no field " + name + "; it has " + String.join(", ", names));
+  }
+
+  /** A value as the program's type: a smaller integer is widened, a look-alike record copied. */
+  static Object convert(Object value, Type wanted, String what) {
+    if (!(wanted instanceof Class<?> plain)) return value;
+    Class<?> boxed = MethodType.methodType(plain).wrap().returnType();
+    if (boxed.isInstance(value)) return value;
+    if (boxed == Long.class && value instanceof Integer small) return small.longValue();
+    Class<?> given =
+        value instanceof Enum<?> constant ? constant.getDeclaringClass() : value.getClass();
+    if (given.getSimpleName().equals(plain.getSimpleName())
+        && (!plain.isRecord()
+            || (given.isRecord() && Layout.fieldsOf(given).equals(Layout.fieldsOf(plain))))) {
+      return Codec.ofType(plain).decode(Codec.ofType(given).encode(value));
+    }
+    throw new Refused(
+        Reason.INVALID,
+        "%s is a %s, not a %s".formatted(what, plain.getSimpleName(), given.getSimpleName()));
+  }
+}

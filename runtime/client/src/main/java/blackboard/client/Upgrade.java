@@ -1,0 +1,250 @@
+package blackboard.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.program.Layout;
+import blackboard.program.Schema;
+import blackboard.program.TupleType;
+import blackboard.wire.Digests;
+import blackboard.wire.control.ControlReply;
+import blackboard.wire.control.ControlRequest;
+import blackboard.wire.space.Content;
+import blackboard.wire.space.Position;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.SpaceSpec;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a space another program, unless that would look for a stored tuple at another key or row.
+ *
+ * <p>Where it could, the new functions are tried on a snapshot while the space works. Then the
+ * space is <em>held</em>: in a revision of its own, it starts no task and takes no write. What has
+ * changed since the snapshot is tried too, and the control group accepts the program only as the
+ * very next revision. So no tuple can slip in unjudged, even if this client stalls.
+ */
+public final class Upgrade {
+  private static final long NO_VERSION = -1;
+
+  /** A partition regroups its bags in one log entry. */
+  private static final long MAX_REGROUPED_BYTES = 32 << 20;
+
+  private static final int TUPLE_OVERHEAD_BYTES = 24;
+
+  private final Client client;
+  private final SpaceSpec old;
+  private final byte[] jar;
+  private final Schema next;
+  private final @Nullable Schema present;
+  private final List<Layout.Type> stored;
+  private final List<Integer> doubted;
+  private final Map<Integer, Long> regroupedBytes = new ConcurrentHashMap<>();
+
+  private Upgrade(Client client, SpaceSpec old, byte[] jar, Schema next, @Nullable Schema present) {
+    this.client = client;
+    this.old = old;
+    this.jar = jar;
+    this.next = next;
+    this.present = present;
+    stored = Layout.decode(old.layout()).types();
+    boolean sameJar = HexFormat.of().formatHex(Digests.sha256().digest(jar)).equals(old.program());
+    doubted =
+        next.types().stream()
+            .filter(type -> !sameJar && type.id() < stored.size())
+            .filter(type ->
+                !type.surelyPlacesLike(presentType(type.id()))
+                    || lacksConstants(type)
+                    || regroups(type.id())
+                    || becomesSeenWhole(type))
+            .map(TupleType::id)
+            .toList();
+  }
+
+  /**
+   * Completes once the revision is saved; its partitions may take a moment more.
+   *
+   * @param next the jar's program, defined on the layout of {@code old}
+   */
+  public static CompletableFuture<SpaceSpec> to(
+      Client client, SpaceSpec old, byte[] jar, Schema next) {
+    return client
+        .download(old)
+        .thenApply(present -> new Upgrade(client, old, jar, next, present))
+        .exceptionallyCompose(failure ->
+            Futures.isRefusal(failure, Reason.INVALID)
+                ? completedFuture(new Upgrade(client, old, jar, next, null))
+                : failedFuture(failure))
+        .thenCompose(Upgrade::run);
+  }
+
+  private @Nullable TupleType presentType(int id) {
+    return present == null ? null : present.type(id);
+  }
+
+  private boolean lacksConstants(TupleType type) {
+    return !next.layout().types().get(type.id()).startsWith(Layout.fieldsOf(type.recordClass()));
+  }
+
+  /** In runs, a lease's outputs set out as their run begins, too late for a rule that reads all. */
+  private boolean becomesSeenWhole(TupleType type) {
+    TupleType before = presentType(type.id());
+    return next.inRuns() && type.isBag() && type.guarded() && (before == null || !before.guarded());
+  }
+
+  /** Whether a bag gains or loses its merge. */
+  private boolean regroups(int type) {
+    return stored.get(type).kind() != next.layout().types().get(type).kind();
+  }
+
+  private List<Integer> doubted(boolean regrouped) {
+    return doubted.stream().filter(type -> regroups(type) == regrouped).toList();
+  }
+
+  private CompletableFuture<SpaceSpec> run() {
+    if (doubted.isEmpty()) return commit(old);
+    // No partition can be held or read with a program that does not load, yet it must be replaced.
+    if (present == null && doubted.stream().noneMatch(this::regroups)) return commit(old);
+    return client
+        .currentMap()
+        .thenCompose(_ ->
+            client.onLoop(() -> {
+              OpenSpace open = client.open(old);
+              return recentVersion(open)
+                  .thenCompose(version ->
+                      version == NO_VERSION
+                          ? judgeHeld(open, NO_VERSION)
+                          : judgeFrom(open, version));
+            }));
+  }
+
+  /** In runs a fresh one may never come, as when a faulty rule has been paused. */
+  private CompletableFuture<Long> recentVersion(OpenSpace open) {
+    long millis = client.settings.timeoutMillis();
+    return (next.inRuns()
+            ? open.partitions.ask(
+                0, new Request.LatestVersion(0, 0), Reply.Version.class, 0, millis)
+            : open.reads.fresh(millis))
+        .thenApply(Reply.Version::version);
+  }
+
+  /** Without the snapshot, all the tuples are judged while the space is held. */
+  private CompletableFuture<SpaceSpec> judgeFrom(OpenSpace open, long version) {
+    return Export.pinning(
+            open,
+            version,
+            () ->
+                Export.ofSnapshot(open, version, doubted(false), this::judge)
+                    .thenCompose(_ -> judgeHeld(open, version)))
+        .exceptionallyCompose(failure ->
+            Futures.isRefusal(failure, Reason.EXPIRED)
+                ? judgeHeld(open, NO_VERSION)
+                : failedFuture(failure));
+  }
+
+  private CompletableFuture<SpaceSpec> judgeHeld(OpenSpace open, long since) {
+    return hold(true)
+        .thenCompose(held ->
+            Attendance.during(client, old.id(), () -> judgeAndCommit(open, held, since))
+                .exceptionallyCompose(failure ->
+                    hold(false)
+                        .handle((_, _) -> failure)
+                        .thenCompose(CompletableFuture::failedFuture)));
+  }
+
+  private CompletableFuture<SpaceSpec> judgeAndCommit(OpenSpace open, SpaceSpec held, long since) {
+    if (!held.program().equals(old.program()) || !Arrays.equals(held.layout(), old.layout())) {
+      throw new Refused(Reason.BUSY, "someone else has changed " + old.name() + "; deploy again");
+    }
+    // Only the held space can show that no tuple is leased, so a bag to regroup is read whole.
+    return Export.ofHeld(open, held.revision(), since, doubted(false), this::judge)
+        .thenCompose(
+            _ -> Export.ofHeld(open, held.revision(), NO_VERSION, doubted(true), this::judge))
+        .thenCompose(_ -> commit(held));
+  }
+
+  private CompletableFuture<SpaceSpec> hold(boolean held) {
+    return client
+        .change(token -> new ControlRequest.PauseRule(token, old.id(), SpaceSpec.HOLD, held))
+        .thenApply(reply -> ((ControlReply.Deployed) reply).spec());
+  }
+
+  private CompletableFuture<SpaceSpec> commit(SpaceSpec from) {
+    byte[] layout = next.layout().encode();
+    return client
+        .change(token ->
+            new ControlRequest.UpgradeSpace(token, from.id(), from.revision(), jar, layout))
+        .thenApply(reply -> ((ControlReply.Deployed) reply).spec());
+  }
+
+  private void judge(int partition, List<Content> contents) {
+    for (Content content : contents) {
+      if (content instanceof Content.WaitingRemoval) continue;
+      TupleType type = Objects.requireNonNull(next.type(content.type()));
+      if (regroups(type.id())) judgeRegrouping(content, type);
+      if (becomesSeenWhole(type)
+          && type.partitionOf(content.position().key(), old.partitions()) != partition) {
+        throw new Refused(
+            Reason.BUSY,
+            ("no rule can begin to read %s with all() while workers complete leases into it; stop"
+                    + " them, and let the next run finish")
+                .formatted(type.name()));
+      }
+      Optional<Position> place = type.placeOf(content.bytes());
+      if (place.isPresent() && liesAt(content, type, place.get())) continue;
+      // What the present program gets just as wrong is not this change's doing.
+      TupleType before = presentType(type.id());
+      if (before != null && before.placeOf(content.bytes()).equals(place)) continue;
+      throw new Refused(
+          Reason.INVALID,
+          "%s cannot change in this way: %s. Add a type with another name, or use a new space"
+              .formatted(type.name(), objection(content, type, place, before)));
+    }
+  }
+
+  private void judgeRegrouping(Content content, TupleType type) {
+    int partition = type.partitionOf(content.position().key(), old.partitions());
+    long bytes = (long) content.bytes().length + TUPLE_OVERHEAD_BYTES;
+    String why;
+    if (content instanceof Content.Stored tuple && tuple.leasing() != Content.Leasing.NONE) {
+      why = "one of its tuples is leased; stop its workers first";
+    } else if (regroupedBytes.merge(partition, bytes, Long::sum) > MAX_REGROUPED_BYTES) {
+      why =
+          "a partition holds over %d MiB of it; let it drain first"
+              .formatted(MAX_REGROUPED_BYTES >> 20);
+    } else {
+      return;
+    }
+    throw new Refused(Reason.INVALID, type.name() + " cannot gain or lose a merge while " + why);
+  }
+
+  /** A plain bag's rows are only numbers, and a merged one parks tuples in rows of their own. */
+  private boolean liesAt(Content content, TupleType type, Position place) {
+    boolean mayLieAside =
+        type.isBag()
+            && content instanceof Content.Stored tuple
+            && tuple.parked().isPresent()
+            && content.position().row() < Long.MIN_VALUE / 4;
+    boolean rowCounts = type.hasRows() && !mayLieAside && !regroups(type.id());
+    return place.key().equals(content.position().key())
+        && (!rowCounts || place.row() == content.position().row());
+  }
+
+  private static String objection(
+      Content content, TupleType type, Optional<Position> place, @Nullable TupleType before) {
+    String tuple = (before == null ? type : before).describe(content.bytes());
+    if (place.isEmpty()) return "the program would fail on the stored " + tuple;
+    boolean sameKey = place.get().key().equals(content.position().key());
+    return "the stored %s would get another %s".formatted(tuple, sameKey ? "row" : "key");
+  }
+}

@@ -1,0 +1,47 @@
+package blackboard.core.channel;
+
+import blackboard.core.engine.Letter;
+import blackboard.core.engine.Parcel;
+import blackboard.core.engine.ParcelView;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.Input;
+import blackboard.wire.codec.Output;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * What one batch sent on one channel, or part of it: a header, then parcels to its end. The
+ * receiver takes the parcels first and then the letters.
+ */
+public final class Chunk {
+  /** The version and logical time of the batch that sent it, and its letters. */
+  public record Header(long version, long logicalTime, List<Letter> letters) {}
+
+  private static final Codec<Header> HEADERS = Codec.of(Header.class);
+
+  public final Header header;
+
+  /** Can be read once. */
+  final Input parcels;
+
+  public Chunk(byte[] bytes) {
+    parcels = new Input(bytes);
+    header = HEADERS.read(parcels);
+  }
+
+  public static byte[] encode(Header header, Output parcels) {
+    byte[] head = HEADERS.encode(header);
+    byte[] chunk = Arrays.copyOf(head, head.length + parcels.size());
+    System.arraycopy(parcels.array(), 0, chunk, head.length, parcels.size());
+    return chunk;
+  }
+
+  public void readParcels(Consumer<Parcel> reader) {
+    var view = new ParcelView();
+    while (parcels.hasRemaining()) {
+      view.read(parcels);
+      reader.accept(view.copy());
+    }
+  }
+}

@@ -1,0 +1,30 @@
+package blackboard.core.channel;
+
+import blackboard.core.progress.Phase;
+import blackboard.core.progress.Signal;
+import blackboard.core.room.Pressure;
+
+/** What the leaders of a space's partitions tell each other. Any may be lost, late or repeated. */
+public sealed interface Message {
+  /** A message as it travels, with its sender's phase. */
+  record Mail(Phase phase, Message message) {}
+
+  /**
+   * A channel's encoded {@link Chunk}, numbered from 0.
+   *
+   * @param committed how many chunks its sender has committed from the opposite channel, at least
+   */
+  record Data(long sequence, byte[] chunk, long committed) implements Message {}
+
+  /**
+   * How many chunks the receiver has committed, and how many it holds in all.
+   *
+   * @param resend whether the sender should go on from {@code held}, since later ones were lost
+   */
+  record Ack(long committed, long held, boolean resend, Pressure pressure) implements Message {}
+
+  /** Asks for an {@link Ack}, having sent this many chunks. */
+  record Poke(long sent) implements Message {}
+
+  record Progress(Signal signal) implements Message {}
+}

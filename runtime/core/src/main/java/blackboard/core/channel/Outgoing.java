@@ -1,0 +1,87 @@
+package blackboard.core.channel;
+
+import blackboard.core.machine.Caller;
+import blackboard.core.machine.Leadership;
+import blackboard.core.progress.Peers;
+import blackboard.core.progress.Phase;
+import blackboard.core.progress.Signal;
+import blackboard.wire.Group;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.space.Reply;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * All that a batch says to others. It is kept until the batch's entry is proposed, and the host
+ * then keeps it until that entry commits: nothing uncommitted leaves a leader.
+ */
+public final class Outgoing implements Peers {
+  public static final Codec<Message.Mail> MAIL = Codec.of(Message.Mail.class);
+  public static final Codec<Reply> REPLIES = Codec.of(Reply.class);
+
+  private record Addressed(int partition, Message message) {}
+
+  private record Answer(Caller caller, byte[] body, boolean confirmed) {}
+
+  private final Leadership leadership;
+  private final int space;
+  private final List<Addressed> messages = new ArrayList<>();
+  private final List<Answer> answers = new ArrayList<>();
+
+  public Outgoing(Leadership leadership, int space) {
+    this.leadership = leadership;
+    this.space = space;
+  }
+
+  void send(int partition, Message message) {
+    messages.add(new Addressed(partition, message));
+  }
+
+  /** For what stays true whoever leads, such as the outcome of a logged change. */
+  public void answer(Caller caller, Reply reply) {
+    answer(caller, REPLIES.encode(reply));
+  }
+
+  public void answer(Caller caller, byte[] reply) {
+    answers.add(new Answer(caller, reply, false));
+  }
+
+  /** For what was read from the present state, which a deposed leader would have wrong. */
+  public void answerIfLeading(Caller caller, Reply reply) {
+    answers.add(new Answer(caller, REPLIES.encode(reply), true));
+  }
+
+  @Override
+  public void signal(int partition, Signal signal) {
+    send(partition, new Message.Progress(signal));
+  }
+
+  @Override
+  public void whenConfirmed(Runnable job) {
+    leadership.whenConfirmed(job);
+  }
+
+  /** Messages on channels may linger; phases and reports never do. */
+  public void flush(Phase phase, int lingerMillis) {
+    for (Addressed addressed : messages) {
+      boolean prompt =
+          switch (addressed.message) {
+            case Message.Data _, Message.Ack _, Message.Poke _ -> false;
+            case Message.Progress _ -> true;
+          };
+      leadership.sendAfterCommit(
+          new Group(space, addressed.partition),
+          MAIL.encode(new Message.Mail(phase, addressed.message)),
+          prompt ? Leadership.DIRECT : lingerMillis);
+    }
+    messages.clear();
+    for (Answer answer : answers) {
+      if (answer.confirmed) {
+        leadership.answerConfirmed(answer.caller, answer.body);
+      } else {
+        leadership.answerAfterCommit(answer.caller, answer.body);
+      }
+    }
+    answers.clear();
+  }
+}

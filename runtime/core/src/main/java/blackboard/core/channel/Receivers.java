@@ -1,0 +1,222 @@
+package blackboard.core.channel;
+
+import blackboard.core.engine.Context;
+import blackboard.core.engine.Engine;
+import blackboard.core.engine.Letter;
+import blackboard.core.engine.Trees;
+import blackboard.core.ledger.Ledger;
+import blackboard.core.room.Pressure;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The receiving ends of a partition's channels. A chunk is accepted only in its turn, and its
+ * channel's new position commits with its effects, so it counts once however often it is sent.
+ *
+ * <p>Every chunk is accepted sooner or later, whether or not its tasks can run. So a full channel
+ * always drains while its receiver lives, and no cycle of rules can deadlock.
+ */
+public final class Receivers {
+  private static final long ACK_MILLIS = 40;
+
+  /** A paced partition will soon send on most channels, and each chunk acknowledges for free. */
+  private static final int ACK_SPANS = 8;
+
+  private static final long COMPLAINT_MILLIS = 20;
+
+  /** Behind a backlog chunks are cheapest left as they are, but some are taken this often. */
+  private static final long INTAKE_MILLIS = 100;
+
+  private record Arrival(Receiver receiver, long sequence, byte[] bytes, Chunk chunk) {}
+
+  private final Context context;
+  private final Ledger ledger;
+  private final Outgoing outgoing;
+  private final Pace pace;
+  private final long ackBytes;
+  private final long enoughBytes;
+  private final @Nullable Receiver[] receivers;
+  private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
+  private final SequencedSet<Receiver> owedAck = new LinkedHashSet<>();
+  private long arrivalBytes;
+  private int arrivalsWithLetters;
+  private long newestVersion;
+
+  /** How many arrivals were sent before the newest version that any arrival has had. */
+  private int olderArrivals;
+
+  /** What has been accepted since the engine was last short of work. */
+  private long unwantedBytes;
+
+  private long intakeMillis;
+  private Pressure pressure = Pressure.NONE;
+  private long nextAckMillis = Long.MAX_VALUE;
+
+  private static final class Receiver {
+    final int from;
+    long accepted;
+    long held;
+    long unacknowledgedBytes;
+    long owedSinceMillis;
+    long complainAfterMillis;
+
+    Receiver(int from, long accepted) {
+      this.from = from;
+      this.accepted = accepted;
+      this.held = accepted;
+    }
+  }
+
+  public Receivers(
+      Context context, Ledger ledger, Outgoing outgoing, Pace pace, long channelBytes) {
+    this.context = context;
+    this.ledger = ledger;
+    this.outgoing = outgoing;
+    this.pace = pace;
+    ackBytes = channelBytes / 16;
+    enoughBytes = channelBytes / 2;
+    receivers = new Receiver[context.partitions];
+    // What the last leader held and had not accepted is lost; its senders need not wait to find
+    // out.
+    ledger.forEachSource(from -> acknowledge(receiver(from), true));
+  }
+
+  public void arrived(int from, Message.Data data) {
+    Receiver receiver = receiver(from);
+    if (data.sequence() == receiver.held) {
+      var chunk = new Chunk(data.chunk());
+      if (chunk.header.version() > newestVersion) {
+        newestVersion = chunk.header.version();
+        olderArrivals = arrivals.size();
+      }
+      olderArrivals += chunk.header.version() < newestVersion ? 1 : 0;
+      arrivals.add(new Arrival(receiver, receiver.held++, data.chunk(), chunk));
+      arrivalsWithLetters += chunk.header.letters().isEmpty() ? 0 : 1;
+      arrivalBytes += data.chunk().length;
+    } else if (data.sequence() > receiver.held
+        && context.clockMillis >= receiver.complainAfterMillis) {
+      receiver.complainAfterMillis = context.clockMillis + COMPLAINT_MILLIS;
+      acknowledge(receiver, true);
+    }
+  }
+
+  public void poked(int from, Message.Poke poke) {
+    Receiver receiver = receiver(from);
+    acknowledge(receiver, receiver.held < poke.sent());
+  }
+
+  /** Sets what acknowledgements tell senders from now on. */
+  public void report(Pressure now) {
+    pressure = now;
+  }
+
+  public boolean hasArrivals() {
+    return !arrivals.isEmpty();
+  }
+
+  /** When to accept the next chunk, which may be in the past. */
+  public long nextIntakeMillis() {
+    if (arrivals.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    return arrivalsWithLetters > 0 || arrivalBytes > enoughBytes ? 0 : pace.restEndMillis();
+  }
+
+  public boolean hasDueArrivals() {
+    return nextIntakeMillis() <= context.clockMillis;
+  }
+
+  /** Whether a chunk must be accepted even behind a backlog: others may be waiting for it. */
+  public boolean hasUrgentArrivals() {
+    return arrivalsWithLetters > 0
+        || (hasDueArrivals() && context.clockMillis - intakeMillis >= INTAKE_MILLIS);
+  }
+
+  /**
+   * Whether to hurry a chunk that keeps a version from closing, and so a reader from its snapshot.
+   * Only so many are, or readers could keep a channel from ever holding back its sender.
+   */
+  public boolean hasLateArrivals() {
+    return (olderArrivals > 0 || newestVersion < ledger.version())
+        && unwantedBytes < enoughBytes
+        && hasDueArrivals();
+  }
+
+  public long arrivalBytes() {
+    return arrivalBytes;
+  }
+
+  /** Hands the oldest chunk to the engine, and returns its size. */
+  public int acceptNext(Engine engine) {
+    Arrival arrival = arrivals.remove();
+    Receiver receiver = arrival.receiver;
+    Chunk chunk = arrival.chunk;
+    arrivalsWithLetters -= chunk.header.letters().isEmpty() ? 0 : 1;
+    olderArrivals -= chunk.header.version() < newestVersion ? 1 : 0;
+    unwantedBytes = engine.wantsArrivals() ? 0 : unwantedBytes + arrival.bytes.length;
+    intakeMillis = context.clockMillis;
+    boolean late = chunk.header.version() < ledger.version();
+    ledger.noteAccepted(receiver.from, arrival.sequence, late);
+    if (late && !engine.schema().inRuns()) {
+      // The snapshot of the version that was left needs it, whatever happens to its tuples now.
+      context.store.put(Trees.LATE, 0, 0, context.newNumber(), arrival.bytes);
+    }
+    context.logicalTime = Math.max(context.logicalTime, chunk.header.logicalTime());
+    engine.addAll(chunk.parcels);
+    for (Letter letter : chunk.header.letters()) {
+      engine.receive(receiver.from, letter);
+    }
+    receiver.accepted++;
+    arrivalBytes -= arrival.bytes.length;
+    receiver.unacknowledgedBytes += arrival.bytes.length;
+    if (receiver.unacknowledgedBytes >= ackBytes || pressure != Pressure.NONE) {
+      acknowledge(receiver, false);
+    } else if (owedAck.add(receiver)) {
+      receiver.owedSinceMillis = context.clockMillis;
+      nextAckMillis = Math.min(nextAckMillis, context.clockMillis + ACK_MILLIS);
+    }
+    return arrival.bytes.length;
+  }
+
+  /** Sends the acknowledgements that are due, and returns when to do so next. */
+  public long acknowledge() {
+    if (context.clockMillis >= nextAckMillis) {
+      long sinceMillis = context.clockMillis - (long) ACK_SPANS * pace.spanMillis();
+      while (!owedAck.isEmpty() && owedAck.getFirst().owedSinceMillis <= sinceMillis) {
+        acknowledge(owedAck.getFirst(), false);
+      }
+      nextAckMillis =
+          owedAck.isEmpty() ? Long.MAX_VALUE : context.clockMillis + ACK_MILLIS + pace.spanMillis();
+    }
+    return nextAckMillis;
+  }
+
+  /** How many chunks were accepted from a partition, for a message that is going there anyway. */
+  long ackInPassing(int partition) {
+    Receiver receiver = receivers[partition];
+    if (receiver == null) {
+      return 0;
+    }
+    owedAck.remove(receiver);
+    receiver.unacknowledgedBytes = 0;
+    return receiver.accepted;
+  }
+
+  private void acknowledge(Receiver receiver, boolean resend) {
+    owedAck.remove(receiver);
+    receiver.unacknowledgedBytes = 0;
+    outgoing.send(
+        receiver.from, new Message.Ack(receiver.accepted, receiver.held, resend, pressure));
+  }
+
+  private Receiver receiver(int partition) {
+    Receiver receiver = receivers[partition];
+    if (receiver == null) {
+      receiver = new Receiver(partition, ledger.accepted(partition));
+      receivers[partition] = receiver;
+    }
+    return receiver;
+  }
+}

@@ -1,0 +1,290 @@
+package blackboard.core.channel;
+
+import blackboard.core.engine.Context;
+import blackboard.core.engine.Letter;
+import blackboard.core.engine.ParcelView;
+import blackboard.core.engine.Post;
+import blackboard.core.engine.Trees;
+import blackboard.core.ledger.Ledger;
+import blackboard.core.room.Pressure;
+import blackboard.core.store.Row;
+import blackboard.wire.codec.Output;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sending ends of a partition's channels. A chunk enters the outbox in the entry of the tasks
+ * that made it, and stays there, to be sent again by any leader, until its receiver has committed
+ * it.
+ */
+public final class Senders implements Post {
+  /** Small enough that a receiver can run a whole chunk's tasks in the batch that accepts it. */
+  private static final int CHUNK_BYTES = 32 << 10;
+
+  private static final long POKE_MILLIS = 200;
+
+  /** With very many channels in use answers are slow, and asking after each would make it worse. */
+  private static final long POKE_MILLIS_PER_CHANNEL = 4;
+
+  private static final long RESEND_MILLIS = 50;
+
+  private final Context context;
+  private final Ledger ledger;
+  private final Outgoing outgoing;
+  private final Receivers receivers;
+  private final long fullBytes;
+  private final @Nullable Sender[] senders;
+  private final List<Sender> filling = new ArrayList<>();
+  private final Set<Sender> unacknowledged = new LinkedHashSet<>();
+  private final Set<Sender> untrimmed = new LinkedHashSet<>();
+  private long nextPokeMillis = Long.MAX_VALUE;
+  private long unacknowledgedParcels;
+  private boolean hasRoom = true;
+
+  private static final class Sender {
+    final int to;
+    @Nullable Output parcels;
+    List<Letter> letters = new ArrayList<>(0);
+    int lastChunkBytes;
+    long sent;
+    long acknowledged;
+    long trimmed;
+    long unacknowledgedBytes;
+    long unacknowledgedParcels;
+    int unsealedParcels;
+    Pressure pressure = Pressure.NONE;
+    long heardMillis;
+    long resentFrom = -1;
+    long resentMillis;
+
+    Sender(int to, long sent) {
+      this.to = to;
+      this.sent = sent;
+      this.acknowledged = sent;
+      this.trimmed = sent;
+    }
+  }
+
+  public Senders(
+      Context context, Ledger ledger, Outgoing outgoing, Receivers receivers, long fullBytes) {
+    this.context = context;
+    this.ledger = ledger;
+    this.outgoing = outgoing;
+    this.receivers = receivers;
+    this.fullBytes = fullBytes;
+    senders = new Sender[context.partitions];
+    context.store.scan(
+        Trees.OUTBOX,
+        row -> {
+          Sender sender = sender((int) row.high());
+          sender.acknowledged = Math.min(sender.acknowledged, row.row());
+          sender.trimmed = sender.acknowledged;
+          sender.unacknowledgedBytes += row.bytes().length;
+          awaitAck(sender);
+          return true;
+        });
+    unacknowledged.forEach(sender -> outgoing.send(sender.to, new Message.Poke(sender.sent)));
+  }
+
+  @Override
+  public void send(int partition, ParcelView parcel) {
+    Sender sender = sender(partition);
+    Output parcels = open(sender);
+    parcel.write(parcels);
+    sender.unsealedParcels++;
+    if (parcels.size() >= CHUNK_BYTES) {
+      seal(sender, parcels);
+    }
+  }
+
+  @Override
+  public void send(int partition, Letter letter) {
+    Sender sender = sender(partition);
+    Output _ = open(sender);
+    sender.letters.add(letter);
+  }
+
+  @Override
+  public boolean isFull(int partition) {
+    Sender sender = senders[partition];
+    return sender != null
+        && (sender.unacknowledgedBytes > fullBytes
+            || sender.pressure == Pressure.NO_ROOM
+            || (sender.pressure == Pressure.NO_SPARE && hasRoom));
+  }
+
+  /** Says whether this partition is within its own quota. */
+  public void beginBatch(boolean withinQuota) {
+    hasRoom = withinQuota;
+  }
+
+  /** Whether a receiver has said that it is short of room. */
+  public boolean isPressed(int partition) {
+    return sender(partition).pressure != Pressure.NONE;
+  }
+
+  /** Roughly how many tuples this leader has sent that are not acknowledged. */
+  public long unacknowledgedParcels() {
+    return unacknowledgedParcels;
+  }
+
+  /** How many channels await an acknowledgement. */
+  public int busyCount() {
+    return unacknowledged.size();
+  }
+
+  /** Puts all that the batch sent into the outbox, and says whether there was anything. */
+  public boolean endBatch() {
+    boolean sent = !filling.isEmpty();
+    for (Sender sender : filling) {
+      Output parcels = Objects.requireNonNull(sender.parcels);
+      if (parcels.size() > 0 || !sender.letters.isEmpty()) {
+        seal(sender, parcels);
+      }
+      sender.parcels = null;
+    }
+    filling.clear();
+    return sent;
+  }
+
+  /** A receiver has committed this many chunks. */
+  public void committed(int receiver, long count) {
+    Sender sender = sender(receiver);
+    if (count > sender.acknowledged) {
+      // Only a deposed leader can hear of chunks that it has not sent.
+      long upTo = Math.min(count, sender.sent);
+      long bytesBefore = sender.unacknowledgedBytes;
+      forEachChunk(
+          sender,
+          sender.acknowledged,
+          upTo,
+          row -> sender.unacknowledgedBytes -= row.bytes().length);
+      double left = (double) sender.unacknowledgedBytes / Math.max(1, bytesBefore);
+      setParcels(sender, (long) (sender.unacknowledgedParcels * left));
+      sender.acknowledged = upTo;
+      sender.heardMillis = context.clockMillis;
+      untrimmed.add(sender);
+      if (upTo == sender.sent && sender.pressure == Pressure.NONE) {
+        unacknowledged.remove(sender);
+      }
+    }
+  }
+
+  public void acknowledged(int from, Message.Ack ack) {
+    committed(from, ack.committed());
+    Sender sender = sender(from);
+    sender.pressure = ack.pressure();
+    if (sender.pressure != Pressure.NONE) {
+      // So it is asked until it has room again.
+      awaitAck(sender);
+    } else if (sender.acknowledged == sender.sent) {
+      unacknowledged.remove(sender);
+    }
+    long start = Math.max(ack.held(), sender.acknowledged);
+    if (ack.resend()
+        && (start != sender.resentFrom
+            || context.clockMillis - sender.resentMillis >= RESEND_MILLIS)) {
+      sender.resentFrom = start;
+      sender.resentMillis = context.clockMillis;
+      forEachChunk(sender, start, sender.sent, row -> post(sender, row.row(), row.bytes()));
+    }
+  }
+
+  /** Asks silent receivers where they stand, and returns when to do so next. */
+  public long poke() {
+    if (context.clockMillis >= nextPokeMillis) {
+      long patienceMillis = Math.max(POKE_MILLIS, POKE_MILLIS_PER_CHANNEL * unacknowledged.size());
+      for (Sender sender : unacknowledged) {
+        if (context.clockMillis - sender.heardMillis >= patienceMillis) {
+          sender.heardMillis = context.clockMillis;
+          outgoing.send(sender.to, new Message.Poke(sender.sent));
+        }
+      }
+      nextPokeMillis =
+          unacknowledged.isEmpty() ? Long.MAX_VALUE : context.clockMillis + POKE_MILLIS / 2;
+    }
+    return nextPokeMillis;
+  }
+
+  public boolean canTrim() {
+    return !untrimmed.isEmpty();
+  }
+
+  /** Removes acknowledged chunks. It waits for an entry that is being written anyway. */
+  public void trim() {
+    for (Sender sender : untrimmed) {
+      for (; sender.trimmed < sender.acknowledged; sender.trimmed++) {
+        context.store.remove(Trees.OUTBOX, sender.to, 0, sender.trimmed);
+      }
+    }
+    untrimmed.clear();
+  }
+
+  private Sender sender(int partition) {
+    Sender sender = senders[partition];
+    if (sender == null) {
+      sender = new Sender(partition, ledger.sent(partition));
+      senders[partition] = sender;
+    }
+    return sender;
+  }
+
+  private Output open(Sender sender) {
+    if (sender.parcels == null) {
+      sender.parcels = new Output(sender.lastChunkBytes + sender.lastChunkBytes / 4 + 64);
+      filling.add(sender);
+    }
+    return sender.parcels;
+  }
+
+  private void seal(Sender sender, Output parcels) {
+    var header = new Chunk.Header(ledger.version(), context.logicalTime, sender.letters);
+    byte[] chunk = Chunk.encode(header, parcels);
+    sender.lastChunkBytes = Math.min(parcels.size(), CHUNK_BYTES);
+    parcels.reset();
+    sender.letters = new ArrayList<>(0);
+    long sequence = sender.sent++;
+    context.store.put(Trees.OUTBOX, sender.to, 0, sequence, chunk);
+    ledger.noteSent(sender.to, sequence);
+    sender.unacknowledgedBytes += chunk.length;
+    setParcels(sender, sender.unacknowledgedParcels + sender.unsealedParcels);
+    sender.unsealedParcels = 0;
+    awaitAck(sender);
+    post(sender, sequence, chunk);
+  }
+
+  private void setParcels(Sender sender, long count) {
+    unacknowledgedParcels += count - sender.unacknowledgedParcels;
+    sender.unacknowledgedParcels = count;
+  }
+
+  private void post(Sender sender, long sequence, byte[] chunk) {
+    outgoing.send(sender.to, new Message.Data(sequence, chunk, receivers.ackInPassing(sender.to)));
+  }
+
+  private void awaitAck(Sender sender) {
+    if (unacknowledged.add(sender)) {
+      sender.heardMillis = context.clockMillis;
+      nextPokeMillis = Math.min(nextPokeMillis, context.clockMillis + POKE_MILLIS);
+    }
+  }
+
+  private void forEachChunk(Sender sender, long from, long to, Consumer<Row> visitor) {
+    context.store.scanAt(
+        Trees.OUTBOX,
+        sender.to,
+        0,
+        from,
+        row -> {
+          if (row.row() < to) {
+            visitor.accept(row);
+          }
+          return row.row() + 1 < to;
+        });
+  }
+}

@@ -1,0 +1,351 @@
+package blackboard.core.engine;
+
+import blackboard.program.Schema;
+import blackboard.program.TupleType;
+import blackboard.wire.codec.Input;
+import blackboard.wire.space.Reply;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * One leader's tasks under one revision of the program. They run one after another, so rivals for a
+ * hot tuple queue and nothing aborts. Its owner feeds it arrivals, calls {@link #work} as long as
+ * it likes, and then {@link #endBatch}, after which the store holds everything.
+ */
+public final class Engine {
+  public static final int NO_STAGE = Agenda.NO_STAGE;
+
+  /** With this many tasks ready, further arrivals are cheaper left on their channels. */
+  private static final int ENOUGH_READY = 64;
+
+  /** A round is decided in one entry, so its later tasks wait once it has written this much. */
+  private static final int ROUND_OUTPUT_BYTES = 4 << 20;
+
+  private final Context context;
+  private final Post post;
+  private final Audience audience;
+  private final Plan plan;
+  private final Locks locks = new Locks();
+  private final Agenda agenda;
+  private final Blocked blocked;
+  private final Reservations reservations;
+  private final Rounds rounds;
+  private final Matcher matcher;
+  private final Runner runner;
+  private final Tally tally;
+  private final Intake intake;
+  private final Throttle throttle;
+  private boolean mayStartTasks;
+  private long version;
+
+  /** What keeps a partition from being quiet. */
+  public enum Activity {
+    NONE,
+    TASKS,
+    RESERVATIONS,
+    CHANNEL_FULL,
+    NODE_FULL
+  }
+
+  public Engine(
+      Context context,
+      Post post,
+      Room room,
+      Schema schema,
+      List<String> pausedRules,
+      Audience audience) {
+    this.context = context;
+    this.post = post;
+    this.audience = audience;
+    plan = new Plan(schema, pausedRules);
+    agenda = new Agenda(schema.rules().size());
+    blocked = new Blocked(schema.rules().size(), this::noLongerWaitedOn);
+    reservations = new Reservations(context, schema, locks, post);
+    rounds = new Rounds(context, locks, post, this::decide);
+    tally = new Tally(schema);
+    matcher = new Matcher(context, plan, agenda, blocked, locks, reservations, audience);
+    intake = new Intake(plan, matcher);
+    throttle = new Throttle(context, plan, post, room, agenda, intake);
+    runner =
+        new Runner(context, plan, agenda, blocked, locks, matcher, intake, post, tally, throttle);
+  }
+
+  public Schema schema() {
+    return plan.schema;
+  }
+
+  /**
+   * Sets the conditions of a batch.
+   *
+   * @param stage the highest open stage, or -1 between runs
+   * @param timerMillis timers up to this time are due
+   */
+  public void beginBatch(long version, int stage, long timerMillis, boolean mayStartTasks) {
+    this.version = version;
+    this.mayStartTasks = mayStartTasks;
+    matcher.mayStartTasks = mayStartTasks;
+    runner.openRun = plan.schema.inRuns() ? version : 0;
+    intake.defers = !plan.ordersTasks && mayStartTasks && stage >= 0;
+    tally.beginBatch();
+    agenda.open(stage, timerMillis);
+    throttle.beginBatch(runner::hasTrigger);
+  }
+
+  /** Adds a tuple to its bag or stores a row, at a key of this partition. */
+  public void add(Parcel parcel) {
+    matcher.add(parcel);
+  }
+
+  /** The same for a tuple that has arrived before, so that no watch sees it twice. */
+  public void addAgain(Parcel parcel) {
+    matcher.place(parcel);
+    audience.returned(parcel);
+  }
+
+  /** Adds a chunk's parcels in their order, by the end of the batch at the latest. */
+  public void addAll(Input parcels) {
+    intake.open(parcels);
+  }
+
+  /** Sends a tuple to its bag, wherever that is. */
+  public void emit(Parcel parcel, int partition) {
+    if (partition == context.partition) {
+      add(parcel);
+    } else {
+      post.send(partition, new ParcelView(parcel));
+    }
+  }
+
+  public void remove(Spot spot, long row) {
+    matcher.remove(spot.type(), spot.high(), spot.low(), row);
+  }
+
+  /** Tells the engine that a tuple is no longer parked or leased. */
+  public void returned(Spot spot, long row) {
+    matcher.returned(spot.type(), spot.high(), spot.low(), row);
+  }
+
+  public boolean isReserved(Spot spot) {
+    return locks.isHeld(spot);
+  }
+
+  public boolean anyReserved() {
+    return !locks.isEmpty();
+  }
+
+  /** Queues for some distinct keys, and runs a job while it holds them. */
+  public void whenHolding(Collection<Spot> spots, Runnable job) {
+    Locks.Claim[] claim = new Locks.Claim[1];
+    claim[0] =
+        locks.claim(
+            spots,
+            () -> {
+              job.run();
+              locks.release(claim[0]);
+            });
+  }
+
+  public void receive(int from, Letter letter) {
+    intake.addOpen();
+    runner.storeDecodedRows();
+    switch (letter) {
+      case Letter.Reserve reserve -> reservations.reserve(from, reserve);
+      case Letter.Grant grant -> rounds.granted(from, grant);
+      case Letter.Release release -> {
+        List<Spot> touched = release.wakeFor().stream().filter(locks::wasTouched).toList();
+        Tuples.readRelease(
+            context.store, release, this::add, p -> remove(p.spot(), p.row()), audience::arrived);
+        reservations.release(from, release, touched);
+      }
+      case Letter.Wake(Spot spot) -> matcher.wake(spot);
+      case Letter.NoWake(Spot spot) -> reservations.noWake(from, spot);
+      case Letter.Forget() -> reservations.forget(from);
+    }
+  }
+
+  /** Whether it is time to hand over more arrivals, before running more tasks. */
+  public boolean wantsArrivals() {
+    return plan.ordersTasks
+        || !mayStartTasks
+        || (!intake.hasOpenChunk() && agenda.readyCount() + intake.emittedCount() < ENOUGH_READY);
+  }
+
+  /** Whether the next task's trigger would have to be stored if the batch ended now. */
+  public boolean isRunningUnstoredTasks() {
+    return !intake.isEmpty() || agenda.nextIsUnstored();
+  }
+
+  /** Does the next small thing; false if there is none. */
+  public boolean work() {
+    if (locks.hasGranted()) {
+      runner.storeDecodedRows();
+      return locks.runGranted();
+    }
+    if (!mayStartTasks) {
+      return false;
+    }
+    if (matcher.isRebuilding() && (plan.ordersTasks || agenda.readyCount() == 0)) {
+      matcher.rebuildSome();
+      return true;
+    }
+    Task task = agenda.poll();
+    if (task != null) {
+      intake.passOver();
+      run(task);
+      return true;
+    }
+    if (intake.isEmpty()) {
+      return false;
+    }
+    task = intake.addNext();
+    if (task != null) {
+      run(task);
+      matcher.ranOnArrival(task);
+    }
+    return true;
+  }
+
+  /** Readies a task that was held back, for when nothing else is left; false if none may go. */
+  public boolean resume() {
+    Task task = mayStartTasks ? throttle.resume() : null;
+    if (task == null) {
+      return false;
+    }
+    agenda.add(task);
+    return true;
+  }
+
+  private void run(Task task) {
+    if (runner.run(task, null) == Runner.Outcome.NEEDS_ROUND) {
+      rounds.add(task);
+    }
+  }
+
+  public boolean hasWork() {
+    return locks.hasGranted()
+        || (mayStartTasks
+            && (matcher.isRebuilding() || agenda.readyCount() > 0 || throttle.hasWork()));
+  }
+
+  public void endBatch() {
+    intake.addOpen();
+    runner.storeDecodedRows();
+    startRounds();
+    while (locks.runGranted()) {
+      // Rounds that begin with keys of this partition send their next request in this batch.
+    }
+    startRounds();
+    intake.addAll();
+    matcher.storeFresh();
+    runner.endBatch();
+  }
+
+  private void startRounds() {
+    if (mayStartTasks && agenda.openStage() >= 0) {
+      rounds.start(version);
+    }
+  }
+
+  private void decide(Round round) {
+    // Keys lent in an earlier run may lack writes that were admitted since.
+    boolean current = !plan.schema.inRuns() || round.version == version;
+    long mostBytes = runner.outputBytes() + ROUND_OUTPUT_BYTES;
+    for (Task task : round.tasks) {
+      if (!current || !agenda.isEnabled(task) || runner.outputBytes() > mostBytes) {
+        agenda.add(task);
+      } else if (round.lacksRowsOf(task) && round.tasks.size() > 1) {
+        task.needsOwnRound = true;
+        agenda.add(task);
+      } else if (runner.run(task, round) == Runner.Outcome.NEEDS_ROUND) {
+        agenda.add(task);
+      }
+    }
+    rounds.release(round, blocked::waitsOn);
+  }
+
+  private void noLongerWaitedOn(Need need) {
+    if (need.partition() != context.partition) {
+      post.send(need.partition(), new Letter.NoWake(need.spot()));
+    }
+  }
+
+  /** What is going on. While tasks may not start, only the rounds under way count. */
+  public Activity activity() {
+    if (rounds.anyUnderWay() || locks.hasGranted()) {
+      return Activity.RESERVATIONS;
+    }
+    if (!mayStartTasks) {
+      return Activity.NONE;
+    }
+    if (hasWork() || rounds.taskCount() > 0) {
+      return Activity.TASKS;
+    }
+    if (throttle.waitsForRoom()) {
+      return Activity.NODE_FULL;
+    }
+    return throttle.waitsForChannel() ? Activity.CHANNEL_FULL : Activity.NONE;
+  }
+
+  /** The other partition that the present activity waits for, if there is one. */
+  public Optional<Integer> awaitedPartition() {
+    return Optional.ofNullable(
+            rounds.anyUnderWay()
+                ? Integer.valueOf(rounds.awaitedPartition())
+                : throttle.awaitedChannel())
+        .filter(partition -> partition >= 0 && partition != context.partition);
+  }
+
+  /** Which rule waits for how much room, if any does. */
+  public Optional<String> shortage() {
+    return throttle.shortage();
+  }
+
+  /** Whether tasks have waited for room for a while, and none has run. */
+  public boolean isStalled() {
+    return mayStartTasks && throttle.isStalled();
+  }
+
+  /** The lowest stage that is not open and has tasks, or {@link #NO_STAGE}. */
+  public int nextStage() {
+    return agenda.nextStage();
+  }
+
+  public boolean holdsTriggerOfPausedRule() {
+    for (TupleType type : plan.pausedTriggers) {
+      if (!context.store.isEmpty(Trees.tuples(type.id()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public long nextTimerMillis() {
+    return agenda.nextTimerMillis();
+  }
+
+  public long backlog() {
+    return agenda.readyCount() + throttle.heldCount() + rounds.taskCount();
+  }
+
+  public long oldestWaitMillis() {
+    long oldest =
+        Math.min(agenda.oldestMillis(), Math.min(rounds.oldestMillis(), throttle.oldestMillis()));
+    return oldest == Long.MAX_VALUE ? 0 : context.clockMillis - oldest;
+  }
+
+  public List<Reply.RuleStats> ruleStats() {
+    return plan.schema.rules().stream()
+        .map(rule -> tally.of(rule, agenda.readyCount(rule.index()), blocked.count(rule.index())))
+        .toList();
+  }
+
+  public List<Reply.HotKey> hotKeys() {
+    return tally.hotKeys();
+  }
+
+  /** Why a stored tuple has not fired; {@code otherwise} is what holds up an enabled task. */
+  public List<String> explain(Parcel tuple, String otherwise) {
+    return new Explainer(context, plan, agenda, blocked, matcher).explain(tuple, otherwise);
+  }
+}

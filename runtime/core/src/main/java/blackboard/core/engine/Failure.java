@@ -1,0 +1,28 @@
+package blackboard.core.engine;
+
+import blackboard.program.Lines;
+
+/** Why a tuple is parked. */
+public record Failure(String rule, String error) {
+  private static final int MAX_CHARS = 1000;
+
+  static Failure of(String rule, Throwable thrown) {
+    return new Failure(rule, describe(thrown));
+  }
+
+  /** The error and the line of user code that it came from. */
+  public static String describe(Throwable thrown) {
+    var text = new StringBuilder(thrown.getClass().getSimpleName());
+    try {
+      String message = thrown.getMessage();
+      if (message != null) {
+        text.append(": ").append(message, 0, Math.min(message.length(), MAX_CHARS));
+      }
+      text.append(" at ").append(Lines.of(thrown));
+    } catch (RuntimeException | Error unreadable) {
+      // A program's own exception class can override these methods with more faulty code.
+      text.append(" (its message could not be read)");
+    }
+    return text.toString();
+  }
+}

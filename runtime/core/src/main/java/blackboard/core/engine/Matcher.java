@@ -1,0 +1,369 @@
+package blackboard.core.engine;
+
+import blackboard.core.engine.Plan.Role;
+import blackboard.core.store.Row;
+import blackboard.core.store.Store;
+import blackboard.program.Budget;
+import blackboard.program.RuleDef;
+import blackboard.program.TupleType;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.space.TraceEvent;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns changes of tuples into tasks. Every tuple that enters or leaves the live store passes
+ * through here, so each stored trigger that could fire has a task: on the agenda, blocked, or in a
+ * round.
+ */
+final class Matcher {
+  private static final Codec<Long> MILLIS = Codec.of(Long.class);
+  private static final int REBUILD_ROWS = 1024;
+
+  private final Context context;
+  private final Store store;
+  private final Plan plan;
+  private final Agenda agenda;
+  private final Blocked blocked;
+  private final Locks locks;
+  private final Reservations reservations;
+  private final Audience audience;
+
+  /** The tasks of this batch whose triggers may not be stored yet. */
+  private final List<Task> fresh = new ArrayList<>();
+
+  /** A task that is done and that nothing refers to, so it can stand for the next. */
+  private @Nullable Task spare;
+
+  private final ArrayDeque<TupleType> toRebuild = new ArrayDeque<>();
+  private @Nullable Row rebuildFrom;
+
+  /**
+   * While false, an older revision's tasks may run elsewhere, and borrow what this one never lends.
+   */
+  boolean mayStartTasks;
+
+  Matcher(
+      Context context,
+      Plan plan,
+      Agenda agenda,
+      Blocked blocked,
+      Locks locks,
+      Reservations reservations,
+      Audience audience) {
+    this.context = context;
+    this.store = context.store;
+    this.plan = plan;
+    this.agenda = agenda;
+    this.blocked = blocked;
+    this.locks = locks;
+    this.reservations = reservations;
+    this.audience = audience;
+    for (TupleType type : plan.schema.types()) {
+      if (plan.role(type).rules().length > 0 && !store.isEmpty(Trees.tuples(type.id()))) {
+        toRebuild.add(type);
+      }
+    }
+  }
+
+  /** Adds a tuple to its bag, or stores a row in its table. */
+  void add(Parcel parcel) {
+    place(parcel);
+    audience.arrived(parcel);
+  }
+
+  /** The same, telling nobody. */
+  void place(Parcel parcel) {
+    Role role = plan.role(parcel.type());
+    if (role == null) {
+      Tuples.add(store, plan.schema, parcel, context::newNumber);
+      return;
+    }
+    if (role.fleeting() && mayStartTasks) {
+      addFleeting(role.rules()[0], parcel);
+    } else if (role.type().merge() != null) {
+      addMerged(role, parcel);
+    } else {
+      Parcel placed = Tuples.add(store, plan.schema, parcel, context::newNumber);
+      schedule(role, placed);
+      changed(parcel.type(), parcel.high(), parcel.low());
+    }
+  }
+
+  /** As {@link #add(Parcel)}, sparing a table's row the copy. */
+  void add(ParcelView parcel) {
+    Role role = plan.role(parcel.type);
+    if (role == null || role.type().isBag()) {
+      add(parcel.copy());
+      return;
+    }
+    store.putCopy(
+        Trees.tuples(parcel.type),
+        parcel.high,
+        parcel.low,
+        parcel.row,
+        parcel.array,
+        parcel.offset,
+        parcel.length);
+    changed(parcel.type, parcel.high, parcel.low);
+    announce(parcel);
+  }
+
+  /**
+   * Adds a tuple whose bytes stay where they are until the batch ends. If it returns a task, that
+   * is on no agenda: the caller runs it at once, and then calls {@link #ranOnArrival}.
+   */
+  @Nullable Task addToRunNow(ParcelView parcel) {
+    Role role = plan.role(parcel.type);
+    if (role == null || !role.runsOnArrival()) {
+      add(parcel);
+      return null;
+    }
+    if (spare == null) {
+      spare = new Task(role.rules()[0], 0, 0, 0, 0);
+    }
+    Task task = spare;
+    task.rule = role.rules()[0];
+    task.high = parcel.high;
+    task.low = parcel.low;
+    task.row = context.newNumber();
+    task.createdMillis = context.clockMillis;
+    task.hold(parcel.array, parcel.offset, parcel.length);
+    announce(parcel);
+    return task;
+  }
+
+  void ranOnArrival(Task task) {
+    if (task.unstored != null) {
+      fresh.add(task);
+      spare = null;
+    }
+  }
+
+  private void announce(ParcelView parcel) {
+    if (audience.isListening()) {
+      audience.arrived(parcel.copy());
+    }
+  }
+
+  private void addFleeting(RuleDef rule, Parcel parcel) {
+    long row = context.newNumber();
+    Task task = schedule(rule, parcel, row, 0);
+    if (task == null) {
+      store.put(Trees.tuples(parcel.type()), parcel.high(), parcel.low(), row, parcel.bytes());
+    } else {
+      task.hold(parcel.bytes(), 0, parcel.bytes().length);
+      fresh.add(task);
+    }
+  }
+
+  private void addMerged(Role role, Parcel parcel) {
+    int type = parcel.type();
+    boolean hasTasks =
+        store.contains(Trees.tuples(type), parcel.high(), parcel.low(), parcel.row())
+            && !Tuples.isAside(store, type, parcel.high(), parcel.low(), parcel.row())
+            && !blocked.drop(type, parcel.high(), parcel.low(), parcel.row());
+    Parcel placed = Tuples.add(store, plan.schema, parcel, context::newNumber);
+    context.trace(time -> new TraceEvent.Merged(time, parcel.tuple()));
+    if (placed.row() != parcel.row()) {
+      // The merge failed. The waiting tuple is as it was, but may have lost its blocked tasks.
+      returned(type, parcel.high(), parcel.low(), parcel.row());
+      return;
+    }
+    long arrived = arrivedMillis(role, placed);
+    for (RuleDef rule : role.rules()) {
+      if (!hasTasks || rule.looksAtTrigger()) {
+        schedule(rule, placed, placed.row(), arrived);
+      }
+    }
+    changed(type, parcel.high(), parcel.low());
+  }
+
+  /** Removes a tuple or a row, if it is there. */
+  void remove(int type, long high, long low, long row) {
+    blocked.drop(type, high, low, row);
+    if (Tuples.remove(store, type, high, low, row)) {
+      changed(type, high, low);
+    }
+  }
+
+  void consume(Task task) {
+    if (task.unstored != null) {
+      task.unstored = null;
+    } else {
+      remove(task.type(), task.high, task.low, task.row);
+    }
+  }
+
+  void park(Task task, Failure failure) {
+    store(task);
+    store.put(
+        Trees.parked(task.type()), task.high, task.low, task.row, Tuples.FAILURES.encode(failure));
+  }
+
+  /** Gives tasks again to a tuple that is no longer set aside. */
+  void returned(int type, long high, long low, long row) {
+    Role role = plan.role(type);
+    byte[] bytes = store.get(Trees.tuples(type), high, low, row);
+    if (role != null && bytes != null) {
+      blocked.drop(type, high, low, row);
+      schedule(role, new Parcel(type, high, low, row, bytes));
+      changed(type, high, low);
+    }
+  }
+
+  /** Stores the triggers that arrived in this batch and are still waiting. */
+  void storeFresh() {
+    for (int i = 0; i < fresh.size(); i++) {
+      store(fresh.get(i));
+    }
+    fresh.clear();
+    spare = null;
+  }
+
+  boolean isRebuilding() {
+    return !toRebuild.isEmpty();
+  }
+
+  /** Makes tasks for some of the tuples that were here before this engine. */
+  void rebuildSome() {
+    Role role = plan.role(toRebuild.element());
+    int tree = Trees.tuples(role.type().id());
+    var rows = new ArrayList<Row>();
+    Store.Visitor collect = row -> rows.add(row) && rows.size() <= REBUILD_ROWS;
+    boolean ended =
+        rebuildFrom == null
+            ? store.scan(tree, collect)
+            : store.scan(tree, rebuildFrom.high(), rebuildFrom.low(), rebuildFrom.row(), collect);
+    rebuildFrom = ended ? null : rows.removeLast();
+    if (ended) {
+      toRebuild.remove();
+    }
+    rows.forEach(row -> schedule(role, Parcel.of(role.type().id(), row)));
+  }
+
+  /** Whether a task still describes its trigger, which a merge may have changed. Runs user code. */
+  boolean isCurrent(Task task, Object trigger) {
+    RuleDef rule = task.rule;
+    if (rule.afterMillis() > 0) {
+      byte[] arrived = store.get(Trees.arrived(task.type()), task.high, task.low, task.row);
+      if (arrived == null || due(rule, MILLIS.decode(arrived)) != task.dueMillis) {
+        return false;
+      }
+    }
+    return (rule.guard() == null || rule.guard().test(trigger))
+        && (rule.stage() == null || rule.stage().applyAsInt(trigger) == task.stage);
+  }
+
+  /** When a rule that waits may fire for a stored tuple. */
+  long dueMillis(RuleDef rule, Parcel stored) {
+    byte[] arrived =
+        store.get(Trees.arrived(stored.type()), stored.high(), stored.low(), stored.row());
+    return due(rule, arrived == null ? context.clockMillis : MILLIS.decode(arrived));
+  }
+
+  void wake(Spot spot) {
+    if (!blocked.isEmpty()) {
+      blocked.wake(spot, agenda::add);
+    }
+  }
+
+  boolean hasAudience() {
+    return audience.isListening();
+  }
+
+  /** Wakes whoever waits on a key. */
+  void changed(int type, long high, long low) {
+    if (!blocked.isEmpty() || !locks.isEmpty() || reservations.hasWakes()) {
+      var spot = new Spot(type, high, low);
+      wake(spot);
+      locks.touch(spot);
+      if (reservations.hasWakes()) {
+        reservations.changed(spot);
+      }
+    }
+  }
+
+  private void store(Task task) {
+    if (task.unstored != null) {
+      store.putCopy(
+          Trees.tuples(task.type()),
+          task.high,
+          task.low,
+          task.row,
+          task.unstored,
+          task.unstoredOffset,
+          task.unstoredLength);
+      task.unstored = null;
+    }
+  }
+
+  private void schedule(Role role, Parcel stored) {
+    long arrived = arrivedMillis(role, stored);
+    for (RuleDef rule : role.rules()) {
+      schedule(rule, stored, stored.row(), arrived);
+    }
+  }
+
+  private @Nullable Task schedule(RuleDef rule, Parcel parcel, long row, long arrivedMillis) {
+    var task = new Task(rule, parcel.high(), parcel.low(), row, context.clockMillis);
+    if (rule.looksAtTrigger() && !rank(task, parcel.bytes())) {
+      return null;
+    }
+    task.dueMillis = due(rule, arrivedMillis);
+    agenda.add(task);
+    return task;
+  }
+
+  /** Sets a task's stage and priority; false if the rule does not want this tuple, or failed. */
+  private boolean rank(Task task, byte[] bytes) {
+    RuleDef rule = task.rule;
+    if (Tuples.isAside(store, task.type(), task.high, task.low, task.row)) {
+      return false;
+    }
+    Failure failure;
+    Budget budget = Budget.current();
+    budget.begin();
+    try {
+      Object trigger = rule.trigger().codec().decode(bytes);
+      if (rule.guard() != null && !rule.guard().test(trigger)) {
+        return false;
+      }
+      task.priority = rule.priority() == null ? 0 : rule.priority().applyAsLong(trigger);
+      task.stage = rule.stage() == null ? 0 : rule.stage().applyAsInt(trigger);
+      if (task.stage >= 0 && task.stage != Agenda.NO_STAGE) {
+        return true;
+      }
+      failure = new Failure(rule.name(), "stages count from 0, but this one is " + task.stage);
+    } catch (Throwable thrown) {
+      failure = Failure.of(rule.name(), thrown);
+    } finally {
+      budget.end();
+    }
+    park(task, failure);
+    return false;
+  }
+
+  /** Notes the present time for a tuple whose age matters, unless it has been noted. */
+  private long arrivedMillis(Role role, Parcel stored) {
+    if (!role.timed()) {
+      return 0;
+    }
+    int tree = Trees.arrived(stored.type());
+    byte[] noted = store.get(tree, stored.high(), stored.low(), stored.row());
+    if (noted != null) {
+      return MILLIS.decode(noted);
+    }
+    store.put(tree, stored.high(), stored.low(), stored.row(), MILLIS.encode(context.clockMillis));
+    return context.clockMillis;
+  }
+
+  private static long due(RuleDef rule, long arrivedMillis) {
+    // The clock is rounded down, so one more millisecond keeps the wait from being short.
+    return rule.afterMillis() == 0
+        ? 0
+        : arrivedMillis + 1 + Math.min(rule.afterMillis(), Long.MAX_VALUE / 2);
+  }
+}

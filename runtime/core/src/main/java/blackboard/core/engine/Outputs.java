@@ -1,0 +1,110 @@
+package blackboard.core.engine;
+
+import blackboard.program.TupleType;
+import blackboard.wire.codec.Output;
+import blackboard.wire.space.Request;
+import java.util.Arrays;
+
+/** What one attempt has written, encoded one after another in a buffer, and its limits. */
+final class Outputs {
+  static final int MAX_TUPLES = 1_000_000;
+  static final int MAX_BYTES = 64 << 20;
+
+  private final Output buffer;
+  private ParcelView[] emitted = {};
+  private int[] partitions = {};
+  private int emittedCount;
+  private boolean allowed;
+  private int tuples;
+
+  Outputs(Output buffer) {
+    this.buffer = buffer;
+  }
+
+  void clear() {
+    buffer.reset();
+    emittedCount = 0;
+    allowed = false;
+    tuples = 0;
+  }
+
+  /** For when the guard has passed and the body begins. */
+  void allow() {
+    allowed = true;
+  }
+
+  /** Encodes a tuple at once, so that later changes to its arrays do not reach it. */
+  void pack(TupleType type, Object tuple, ParcelView view) {
+    count();
+    int start = buffer.size();
+    type.codec().write(tuple, buffer);
+    checkSize(type, buffer.size() - start);
+    checkLimits();
+    view.show(type, tuple, buffer, start);
+  }
+
+  static void checkSize(TupleType type, int length) {
+    if (length > Request.MAX_TUPLE_BYTES) {
+      throw new IllegalArgumentException(
+          "a %s has %d bytes; the limit is %d"
+              .formatted(type.name(), length, Request.MAX_TUPLE_BYTES));
+    }
+  }
+
+  /** The view for the next emitted tuple, which counts once {@link #emit} has been called. */
+  ParcelView next() {
+    if (emittedCount == emitted.length) {
+      ParcelView[] more = Arrays.copyOf(emitted, 2 * emittedCount + 1);
+      for (int i = emittedCount; i < more.length; i++) {
+        more[i] = new ParcelView();
+      }
+      partitions = Arrays.copyOf(partitions, more.length);
+      emitted = more;
+    }
+    return emitted[emittedCount];
+  }
+
+  void emit(int partition) {
+    partitions[emittedCount++] = partition;
+  }
+
+  int emittedCount() {
+    return emittedCount;
+  }
+
+  ParcelView emitted(int index) {
+    return emitted[index];
+  }
+
+  int partition(int index) {
+    return partitions[index];
+  }
+
+  /** How many tuples and rows it has written or removed. */
+  int tuples() {
+    return tuples;
+  }
+
+  long bytes() {
+    return buffer.size();
+  }
+
+  /** Counts a tuple that is written or removed. */
+  void count() {
+    if (!allowed) {
+      throw new IllegalStateException("when() may only look at its inputs; change them in fire()");
+    }
+    tuples++;
+
+    checkLimits();
+  }
+
+  /** Called again after the body, which may have caught the first complaint. */
+  void checkLimits() {
+    if (tuples > MAX_TUPLES || buffer.size() > MAX_BYTES) {
+      throw new IllegalStateException(
+          "a task may write %d tuples and %d bytes at most; go on in another task"
+              .formatted(MAX_TUPLES, MAX_BYTES));
+    }
+  }
+}

@@ -1,0 +1,275 @@
+package blackboard.core.engine;
+
+import blackboard.core.engine.Attempt.Placed;
+import blackboard.program.TupleType;
+import blackboard.wire.codec.Input;
+import blackboard.wire.codec.Output;
+import blackboard.wire.space.TraceEvent;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one task at a time, and either commits all its effects or puts it where it must wait. */
+final class Runner {
+  private static final int KEPT_BUFFER_BYTES = 1 << 20;
+
+  private final Context context;
+  private final Plan plan;
+  private final Agenda agenda;
+  private final Blocked blocked;
+  private final Locks locks;
+  private final Matcher matcher;
+  private final Intake intake;
+  private final Post post;
+  private final Tally tally;
+  private final Throttle throttle;
+  private final TableAccess.Changes changeRow = this::changeRow;
+
+  /** The run under way, or 0 in a space without runs. */
+  long openRun;
+
+  private long outputBytes;
+  private Output buffer = new Output();
+  private @Nullable Attempt batchsAttempt;
+
+  /** How an attempt ended. */
+  enum Outcome {
+    /** It is settled: committed, blocked, held, parked, or no longer wanted. */
+    SETTLED,
+    /** It must reserve its {@link Task#keys} first. */
+    NEEDS_ROUND
+  }
+
+  private enum Step {
+    STALE,
+    RESERVE,
+    BLOCKED,
+    FIRED
+  }
+
+  Runner(
+      Context context,
+      Plan plan,
+      Agenda agenda,
+      Blocked blocked,
+      Locks locks,
+      Matcher matcher,
+      Intake intake,
+      Post post,
+      Tally tally,
+      Throttle throttle) {
+    this.throttle = throttle;
+    this.context = context;
+    this.plan = plan;
+    this.agenda = agenda;
+    this.blocked = blocked;
+    this.locks = locks;
+    this.matcher = matcher;
+    this.intake = intake;
+    this.post = post;
+    this.tally = tally;
+  }
+
+  /** Tries a task, with the keys of {@code round} if it has one. */
+  Outcome run(Task task, @Nullable Round round) {
+    if (batchsAttempt == null) {
+      batchsAttempt = new Attempt(context, plan, throttle, buffer);
+    }
+    Attempt attempt = batchsAttempt;
+    if (!findTrigger(task, attempt.input)) {
+      return Outcome.SETTLED;
+    }
+    // A loan and a client's template both need rows as bytes.
+    boolean keepsRowsDecoded = round == null && !matcher.hasAudience();
+    attempt.start(task, round, openRun, agenda.openStage(), keepsRowsDecoded);
+    Step step;
+    attempt.budget.begin();
+    try {
+      step = tryTask(attempt, round);
+    } catch (Throwable thrown) {
+      if (!attempt.heldBack) {
+        matcher.park(task, Failure.of(task.rule.name(), thrown));
+        return Outcome.SETTLED;
+      }
+      step = Step.FIRED;
+    } finally {
+      attempt.budget.end();
+    }
+    switch (step) {
+      case STALE -> {}
+      case RESERVE -> {
+        task.keys = attempt.needs.toList();
+        return Outcome.NEEDS_ROUND;
+      }
+      case BLOCKED -> blocked.add(task);
+      case FIRED -> {
+        if (attempt.heldBack) {
+          throttle.holdWide(attempt);
+        } else if (throttle.admits(attempt, round != null)) {
+          commit(attempt, round);
+        }
+      }
+    }
+    return Outcome.SETTLED;
+  }
+
+  /** Must come before anything but a task without a round looks at a table. */
+  void storeDecodedRows() {
+    if (batchsAttempt != null) {
+      batchsAttempt.decodedRows.storeAll();
+    }
+  }
+
+  void endBatch() {
+    batchsAttempt = null;
+    if (buffer.array().length > KEPT_BUFFER_BYTES) {
+      buffer = new Output();
+    }
+  }
+
+  /** What all committed tasks have written. */
+  long outputBytes() {
+    return outputBytes;
+  }
+
+  boolean hasTrigger(Task task) {
+    return findTrigger(task, new Input(new byte[0]));
+  }
+
+  /** Moves the input to a task's trigger; false if that is gone or set aside. */
+  private boolean findTrigger(Task task, Input input) {
+    if (task.unstored != null) {
+      input.moveTo(task.unstored, task.unstoredOffset, task.unstoredLength);
+      return true;
+    }
+    return !Tuples.isAside(context.store, task.type(), task.high, task.low, task.row)
+        && context.store.read(Trees.tuples(task.type()), task.high, task.low, task.row, input);
+  }
+
+  private Step tryTask(Attempt attempt, @Nullable Round round) {
+    Task task = attempt.task;
+    Plan.Role role = plan.role(task.rule.trigger());
+    Object trigger = role.type().codec().readAll(attempt.input);
+    if (role.type().merge() != null && !matcher.isCurrent(task, trigger)) {
+      return Step.STALE;
+    }
+    if (Tuples.isHeldBack(context.store, role.type(), task.high, task.low, task.row)) {
+      throw new IllegalStateException("an older tuple at its key is parked; retry both together");
+    }
+    attempt.needs.name(task, trigger, role.shared());
+    if (round == null
+        ? !attempt.needs.areAllFreeHere(locks)
+        : !attempt.needs.toList().equals(task.keys)) {
+      return Step.RESERVE;
+    }
+    if (round != null && round.lacksRowsOf(task)) {
+      throw new IllegalStateException(
+          "a task may see at most %d bytes of tuples on another partition"
+              .formatted(Letter.Grant.MAX_BYTES));
+    }
+    tally.sample(role.type(), trigger);
+    if (!attempt.fire(trigger)) {
+      return Step.BLOCKED;
+    }
+    for (TupleType narrowed : plan.narrowedBags) {
+      CarriedFields.carry(attempt, narrowed, triggerBytes(attempt));
+    }
+    return Step.FIRED;
+  }
+
+  private byte[] triggerBytes(Attempt attempt) {
+    findTrigger(attempt.task, attempt.input);
+    return attempt.input.raw(attempt.input.remaining());
+  }
+
+  private void commit(Attempt attempt, @Nullable Round round) {
+    Task task = attempt.task;
+    if (context.traced) {
+      trace(attempt);
+    }
+    matcher.consume(task);
+    for (int i = 0; i < attempt.taken.size(); i++) {
+      Placed taken = attempt.taken.get(i);
+      Parcel tuple = taken.parcel();
+      if (taken.partition() == context.partition) {
+        matcher.remove(tuple.type(), tuple.high(), tuple.low(), tuple.row());
+      } else {
+        attempt.round().loan(taken.partition()).take(tuple.spot(), tuple.row());
+        matcher.wake(tuple.spot());
+      }
+    }
+    for (int i = 0; i < attempt.tableCount(); i++) {
+      TableAccess table = attempt.table(i);
+      if (table.decoded != null) {
+        attempt.decodedRows.put(table.type, table.high, table.low, table.decoded);
+        matcher.changed(table.type.id(), table.high, table.low);
+      } else {
+        table.forEachChange(changeRow);
+      }
+    }
+    Outputs outputs = attempt.outputs;
+    for (int i = 0; i < outputs.emittedCount(); i++) {
+      ParcelView parcel = outputs.emitted(i);
+      int partition = outputs.partition(i);
+      tally.emitted(task.rule, parcel.type);
+      if (partition == context.partition) {
+        intake.emit(parcel);
+      } else if (round != null && isGuarded(parcel)) {
+        // It goes home with the release, so no task there can see the key without it.
+        Parcel tuple = parcel.copy();
+        round.loan(partition).add(tuple);
+        matcher.wake(tuple.spot());
+      } else {
+        post.send(partition, parcel);
+      }
+    }
+    tally.fired(task.rule);
+    outputBytes += outputs.bytes();
+  }
+
+  private void trace(Attempt attempt) {
+    byte[] trigger = triggerBytes(attempt);
+    var emitted =
+        IntStream.range(0, attempt.outputs.emittedCount())
+            .mapToObj(i -> attempt.outputs.emitted(i).copy().tuple())
+            .toList();
+    context.trace(time ->
+        new TraceEvent.Fired(
+            time,
+            attempt.task.rule.name(),
+            attempt.stage(),
+            trigger,
+            attempt.binding.chosen(),
+            emitted));
+  }
+
+  private boolean isGuarded(ParcelView parcel) {
+    return Objects.requireNonNull(plan.role(parcel.type)).type().guarded();
+  }
+
+  private void changeRow(TableAccess table, long row, @Nullable ParcelView parcel) {
+    Attempt attempt = Objects.requireNonNull(batchsAttempt);
+    attempt.decodedRows.store(table.type, table.high);
+    if (table.store != context.store) {
+      var spot = new Spot(table.type.id(), table.high, table.low);
+      changeLentRow(
+          attempt.round().loan(table.type.partitionOf(table.high, context.partitions)),
+          spot,
+          row,
+          parcel);
+    } else if (parcel == null) {
+      matcher.remove(table.type.id(), table.high, table.low, row);
+    } else {
+      matcher.add(parcel);
+    }
+  }
+
+  private void changeLentRow(Loan loan, Spot spot, long row, @Nullable ParcelView parcel) {
+    if (parcel != null) {
+      loan.store(parcel.copy());
+    } else if (!loan.remove(spot, row)) {
+      return;
+    }
+    matcher.wake(spot);
+  }
+}

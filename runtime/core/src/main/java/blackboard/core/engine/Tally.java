@@ -1,0 +1,91 @@
+package blackboard.core.engine;
+
+import blackboard.program.RuleDef;
+import blackboard.program.Schema;
+import blackboard.program.TupleType;
+import blackboard.wire.space.Reply;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Counts what the rules do, for people to look at. Nothing depends on it. */
+final class Tally {
+  /** A prime, so that a program's own periods do not hide keys from the sample. */
+  private static final int TASKS_PER_SAMPLE = 31;
+
+  /** Sampling all through a large batch cost a sixth of a tiny task. */
+  private static final int SAMPLES_PER_BATCH = 4;
+
+  private static final int SAMPLES = 128;
+  private static final int HOT_KEYS = 5;
+  private static final int MAX_KEY_CHARS = 200;
+
+  private record Sample(TupleType type, Object key) {}
+
+  private final Schema schema;
+  private final long[] fired;
+  private final boolean[][] emits;
+  private final @Nullable Sample[] samples = new Sample[SAMPLES];
+  private int nextSample;
+  private int untilSample;
+  private int samplesLeft;
+
+  Tally(Schema schema) {
+    this.schema = schema;
+    fired = new long[schema.rules().size()];
+    emits = new boolean[fired.length][Schema.MAX_TYPES];
+  }
+
+  void beginBatch() {
+    samplesLeft = SAMPLES_PER_BATCH;
+  }
+
+  void fired(RuleDef rule) {
+    fired[rule.index()]++;
+  }
+
+  void emitted(RuleDef rule, int type) {
+    emits[rule.index()][type] = true;
+  }
+
+  /** Runs the key function, which is user code. */
+  void sample(TupleType type, Object trigger) {
+    if (samplesLeft > 0 && --untilSample < 0) {
+      samplesLeft--;
+      untilSample = TASKS_PER_SAMPLE - 1;
+      samples[nextSample] = new Sample(type, type.rawKeyOf(trigger));
+      nextSample = (nextSample + 1) % SAMPLES;
+    }
+  }
+
+  Reply.RuleStats of(RuleDef rule, long backlog, long blocked) {
+    List<String> types =
+        schema.types().stream()
+            .filter(type -> emits[rule.index()][type.id()])
+            .map(TupleType::name)
+            .toList();
+    return new Reply.RuleStats(rule.name(), fired[rule.index()], backlog, blocked, types);
+  }
+
+  List<Reply.HotKey> hotKeys() {
+    var counts = new LinkedHashMap<List<String>, Integer>();
+    int total = 0;
+    for (Sample sample : samples) {
+      if (sample != null) {
+        String key = UserCode.orElse(sample.key::toString, error -> error);
+        key = key.substring(0, Math.min(key.length(), MAX_KEY_CHARS));
+        counts.merge(List.of(sample.type.name(), key), 1, Integer::sum);
+        total++;
+      }
+    }
+    var hot = new ArrayList<Reply.HotKey>();
+    for (var count : counts.entrySet()) {
+      List<String> name = count.getKey();
+      hot.add(new Reply.HotKey(name.get(0), name.get(1), (double) count.getValue() / total));
+    }
+    hot.sort(Comparator.comparingDouble(Reply.HotKey::share).reversed());
+    return List.copyOf(hot.subList(0, Math.min(HOT_KEYS, hot.size())));
+  }
+}

@@ -1,0 +1,63 @@
+package blackboard.core.engine;
+
+import blackboard.program.RuleDef;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A rule that a tuple may trigger. It is a reminder to look, not a promise: the tuple is read again
+ * when the task runs, so a task that is out of date or repeated does no harm.
+ */
+final class Task {
+  RuleDef rule;
+  long high;
+  long low;
+  long row;
+  long createdMillis;
+
+  /**
+   * The array that the trigger lies in while it exists only here: from its arrival until it is
+   * consumed or stored.
+   */
+  byte @Nullable [] unstored;
+
+  int unstoredOffset;
+  int unstoredLength;
+
+  int stage;
+  long priority;
+  long dueMillis;
+
+  /** Whether it once shared a round whose rows were too many to lend. */
+  boolean needsOwnRound;
+
+  /** Whether it has been seen to emit very many tuples. */
+  boolean wide;
+
+  /** Whether it was held back, and has been given its turn since. */
+  boolean resumed;
+
+  /** While it is blocked, the keys that it waits on; while in a round, those that it needs. */
+  List<Need> keys = List.of();
+
+  /** While it is blocked, the input that is missing, or -1 if its guard said no. */
+  int missingInput;
+
+  Task(RuleDef rule, long high, long low, long row, long createdMillis) {
+    this.rule = rule;
+    this.high = high;
+    this.low = low;
+    this.row = row;
+    this.createdMillis = createdMillis;
+  }
+
+  void hold(byte[] array, int offset, int length) {
+    unstored = array;
+    unstoredOffset = offset;
+    unstoredLength = length;
+  }
+
+  int type() {
+    return rule.trigger().id();
+  }
+}

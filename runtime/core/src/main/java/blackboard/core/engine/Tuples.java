@@ -1,0 +1,212 @@
+package blackboard.core.engine;
+
+import blackboard.core.store.Delta;
+import blackboard.core.store.Row;
+import blackboard.core.store.Store;
+import blackboard.program.AddedFields;
+import blackboard.program.Budget;
+import blackboard.program.Layout;
+import blackboard.program.Schema;
+import blackboard.program.TupleType;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.Input;
+import java.util.Arrays;
+import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * How tuples enter and leave a store, with no thought of the tasks that follow. The leader uses it
+ * on its live store, and any replica to complete a snapshot with what arrived late.
+ */
+public final class Tuples {
+  public static final Codec<Failure> FAILURES = Codec.of(Failure.class);
+
+  private Tuples() {}
+
+  /**
+   * Stores a table's row or a bag's new tuple, and returns it as it now lies. A tuple of a type
+   * that the program has dropped is kept too, for a rollback to find.
+   */
+  public static Parcel add(Store store, Schema schema, Parcel parcel, LongSupplier numbers) {
+    TupleType type = schema.type(parcel.type());
+    BinaryOperator<Object> merge = type == null ? null : type.merge();
+    int tree = Trees.tuples(parcel.type());
+    Parcel placed = parcel;
+    if (type != null && merge != null) {
+      byte[] waiting = store.get(tree, parcel.high(), parcel.low(), parcel.row());
+      if (waiting != null) {
+        placed = merged(store, schema, type, merge, waiting, parcel, numbers);
+      }
+    } else if (type == null) {
+      placed = undeclared(store, schema.layout().types().get(parcel.type()), parcel, numbers);
+    } else if (type.isBag()) {
+      placed = parcel.atRow(numbers.getAsLong());
+    }
+    store.put(tree, placed.high(), placed.low(), placed.row(), placed.bytes());
+    return placed;
+  }
+
+  private static Parcel undeclared(
+      Store store, Layout.Type type, Parcel parcel, LongSupplier numbers) {
+    if (type.kind() == Layout.Kind.BAG) {
+      return parcel.atRow(numbers.getAsLong());
+    }
+    if (type.kind().isBag()
+        && store.contains(Trees.tuples(type.id()), parcel.high(), parcel.low(), parcel.row())) {
+      var failure = new Failure("merge " + type.name(), "the program had left this type out");
+      return parkAside(store, parcel, failure, numbers);
+    }
+    return parcel;
+  }
+
+  /** A client's row, with the fields of the one that it replaces which that client did not know. */
+  public static Parcel completed(Store store, Schema schema, Parcel written) {
+    AddedFields added = schema.addedFields(written.type());
+    if (added == null
+        || schema.layout().types().get(written.type()).kind().isBag()
+        || added.isWhole(written.bytes())) {
+      return written;
+    }
+    byte[] replaced =
+        store.get(Trees.tuples(written.type()), written.high(), written.low(), written.row());
+    return replaced == null
+        ? written
+        : new Parcel(
+            written.type(),
+            written.high(),
+            written.low(),
+            written.row(),
+            added.complete(written.bytes(), replaced));
+  }
+
+  /** If the merge fails, the new tuple is parked in a row of its own and nothing is lost. */
+  @SuppressWarnings("ReferenceEquality") // An equal record may be a sum, and not the arrival.
+  private static Parcel merged(
+      Store store,
+      Schema schema,
+      TupleType type,
+      BinaryOperator<Object> merge,
+      byte[] waiting,
+      Parcel parcel,
+      LongSupplier numbers) {
+    Budget budget = Budget.current();
+    Failure failure;
+    budget.begin();
+    try {
+      Codec<Object> codec = type.codec();
+      Object arrival = codec.decode(parcel.bytes());
+      Object result = merge.apply(codec.decode(waiting), arrival);
+      byte[] bytes = codec.encode(result);
+      AddedFields added = schema.addedFields(type.id());
+      if (added != null) {
+        // A merge that just keeps the arrival replaces the tuple, as a write replaces a row.
+        boolean replaces =
+            result == arrival && Arrays.equals(bytes, codec.encode(codec.decode(parcel.bytes())));
+        bytes =
+            replaces
+                ? added.complete(parcel.bytes(), waiting)
+                : AddedFields.join(bytes, unmerged(added, type, waiting, parcel.bytes()));
+      }
+      Parcel folded = Parcel.of(type, result, bytes);
+      Outputs.checkSize(type, folded.bytes().length);
+      if (folded.spot().equals(parcel.spot()) && folded.row() == parcel.row()) {
+        failure = null;
+        parcel = folded;
+      } else {
+        failure = new Failure("merge " + type.name(), "the merge changed the key or the row");
+      }
+    } catch (Throwable thrown) {
+      failure = Failure.of("merge " + type.name(), thrown);
+    } finally {
+      budget.end();
+    }
+    if (failure == null) {
+      // The tuple that failed a task is no more, so the merged one gets a chance of its own.
+      store.remove(Trees.parked(type.id()), parcel.high(), parcel.low(), parcel.row());
+      return parcel;
+    }
+    return parkAside(store, parcel, failure, numbers);
+  }
+
+  /** The fields that a rolled-back merge does not know, if one choice of them loses nothing. */
+  private static byte[] unmerged(
+      AddedFields added, TupleType type, byte[] waiting, byte[] arrived) {
+    byte[] kept = added.after(type.fields().size(), waiting);
+    byte[] brought = added.after(type.fields().size(), arrived);
+    if (kept.length > 0 && brought.length > 0) {
+      throw new IllegalStateException(
+          "both tuples have fields that this program does not know; retry once it does");
+    }
+    return kept.length > 0 ? kept : brought;
+  }
+
+  /** Finds a merged bag's tuple a row of its own, marked as parked. The caller stores it there. */
+  public static Parcel parkAside(Store store, Parcel parcel, Failure why, LongSupplier numbers) {
+    long row;
+    do {
+      row = Long.MIN_VALUE + numbers.getAsLong();
+    } while (store.contains(Trees.tuples(parcel.type()), parcel.high(), parcel.low(), row));
+    store.put(Trees.parked(parcel.type()), parcel.high(), parcel.low(), row, FAILURES.encode(why));
+    return parcel.atRow(row);
+  }
+
+  /** Removes a tuple and all that is noted about it; returns whether it was there. */
+  public static boolean remove(Store store, int type, long high, long low, long row) {
+    store.remove(Trees.parked(type), high, low, row);
+    store.remove(Trees.leased(type), high, low, row);
+    store.remove(Trees.leased(type), high, low, ~row);
+    store.remove(Trees.arrived(type), high, low, row);
+    return store.remove(Trees.tuples(type), high, low, row);
+  }
+
+  /** Whether a tuple is parked or leased: readers see it, but nothing may take it. */
+  public static boolean isAside(Store store, int type, long high, long low, long row) {
+    return store.contains(Trees.parked(type), high, low, row)
+        || store.contains(Trees.leased(type), high, low, row);
+  }
+
+  /** Whether nobody may take a tuple, since it is aside or behind one that is parked. */
+  public static boolean isWithheld(Store store, TupleType type, Row row) {
+    return isAside(store, type.id(), row.high(), row.low(), row.row())
+        || isHeldBack(store, type, row.high(), row.low(), row.row());
+  }
+
+  /** Whether a tuple must stay behind an older one that is parked at its key. */
+  static boolean isHeldBack(Store store, TupleType type, long high, long low, long row) {
+    if (!type.keepsOrder() || store.isEmpty(Trees.parked(type.id()))) {
+      return false;
+    }
+    Row parked = store.firstAt(Trees.parked(type.id()), high, low, Long.MIN_VALUE);
+    return parked != null && parked.row() < row;
+  }
+
+  public static long parkedCount(Store store) {
+    long count = 0;
+    for (int type = Trees.typeOf(store.treeCount()); type >= 0; type--) {
+      count += store.rowCount(Trees.parked(type));
+    }
+    return count;
+  }
+
+  /** Reads what a round did to the rows that it was lent. A removed parcel has no bytes. */
+  public static void readRelease(
+      Store store,
+      Letter.Release release,
+      Consumer<Parcel> added,
+      Consumer<Parcel> removed,
+      Consumer<Parcel> passed) {
+    Delta.read(
+        new Input(release.changes()),
+        store,
+        (tree, high, low, row, bytes) -> {
+          int type = Trees.typeOf(tree);
+          if (bytes == null) {
+            removed.accept(new Parcel(type, high, low, row, new byte[0]));
+          } else {
+            (tree == Trees.tuples(type) ? added : passed)
+                .accept(new Parcel(type, high, low, row, bytes));
+          }
+        });
+  }
+}

@@ -1,0 +1,46 @@
+package blackboard.core.ledger;
+
+import blackboard.core.progress.Phase;
+import blackboard.wire.codec.Input;
+import blackboard.wire.codec.MalformedException;
+import blackboard.wire.codec.Output;
+
+/**
+ * What starts a partition's log entry, before its delta: the format, and the version and closed
+ * version that the entry is in. A follower needs them first, to freeze the state that it leaves.
+ */
+public record EntryHeader(long version, long closed) {
+  /** Covers deltas, the numbering of trees, and the rows of the runtime's own trees. */
+  private static final int FORMAT = 3;
+
+  /** Later formats only add kinds of rows. */
+  private static final int OLDEST_FORMAT = 1;
+
+  public EntryHeader(Phase phase) {
+    this(phase.version(), phase.closed());
+  }
+
+  public static EntryHeader read(Input in) {
+    readFormat(in);
+    return new EntryHeader(in.varLong(), in.varLong());
+  }
+
+  public static void readFormat(Input in) {
+    int format = in.fixedByte();
+    if (format < OLDEST_FORMAT || format > FORMAT) {
+      throw new MalformedException(
+          "a partition's data has format %d, and this version reads %d to %d"
+              .formatted(format, OLDEST_FORMAT, FORMAT));
+    }
+  }
+
+  public static void writeFormat(Output out) {
+    out.fixedByte(FORMAT);
+  }
+
+  public void write(Output out) {
+    writeFormat(out);
+    out.varLong(version);
+    out.varLong(closed);
+  }
+}

@@ -1,0 +1,38 @@
+package blackboard.core.ledger;
+
+import blackboard.core.engine.Trees;
+import blackboard.core.progress.Balance;
+import blackboard.core.progress.Phase;
+import blackboard.core.store.Store;
+import blackboard.wire.codec.Codec;
+
+/**
+ * The one row of a partition that every entry rewrites.
+ *
+ * @param admittedMillis when the present run was admitted; later timers wait for the next
+ * @param admitBelow the inbox rows with lower numbers belong to the present run
+ * @param unsettled the balance of all chunks
+ * @param late the balance of the chunks of earlier versions
+ */
+public record Meta(
+    Phase phase,
+    long clockMillis,
+    long admittedMillis,
+    long admitBelow,
+    long nextNumber,
+    long logicalTime,
+    Balance unsettled,
+    Balance late) {
+  private static final Codec<Meta> CODEC = Codec.of(Meta.class);
+
+  public static Meta of(Store store, long firstVersion) {
+    byte[] bytes = store.get(Trees.META, 0, 0, 0);
+    return bytes == null
+        ? new Meta(Phase.first(firstVersion), 0, 0, 0, 0, 0, Balance.ZERO, Balance.ZERO)
+        : CODEC.decode(bytes);
+  }
+
+  void save(Store store) {
+    store.put(Trees.META, 0, 0, 0, CODEC.encode(this));
+  }
+}

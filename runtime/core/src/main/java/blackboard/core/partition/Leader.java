@@ -1,0 +1,390 @@
+package blackboard.core.partition;
+
+import blackboard.core.channel.Message;
+import blackboard.core.channel.Outgoing;
+import blackboard.core.channel.Pace;
+import blackboard.core.channel.Receivers;
+import blackboard.core.channel.Senders;
+import blackboard.core.engine.Context;
+import blackboard.core.engine.Engine;
+import blackboard.core.engine.Trees;
+import blackboard.core.engine.Tuples;
+import blackboard.core.engine.Weights;
+import blackboard.core.ledger.Ledger;
+import blackboard.core.ledger.Meta;
+import blackboard.core.machine.Caller;
+import blackboard.core.machine.Leadership;
+import blackboard.core.progress.Balance;
+import blackboard.core.progress.Phase;
+import blackboard.core.progress.Report;
+import blackboard.core.progress.Signal;
+import blackboard.core.room.LeadersRoom;
+import blackboard.core.room.LeadersSurroundings;
+import blackboard.core.room.Surroundings;
+import blackboard.core.room.Surroundings.Loaded;
+import blackboard.core.store.Row;
+import blackboard.core.store.Store;
+import blackboard.core.verbs.Calls;
+import blackboard.core.verbs.Edit;
+import blackboard.core.verbs.Inspection;
+import blackboard.core.verbs.Refusal;
+import blackboard.core.verbs.Regrouping;
+import blackboard.wire.Group;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.SpaceSpec;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One term of leading a partition. Each {@link #step} is a batch: it enters any later phase, serves
+ * calls, accepts chunks, runs tasks, and proposes the net effect as one entry. All here but the
+ * store is thrown away when the term ends.
+ */
+final class Leader {
+  /** How long bookkeeping, and a clock that timers depend on, may go unwritten. */
+  private static final long HOUSEKEEPING_MILLIS = 1000;
+
+  /** How often to look whether a full node has room again. */
+  private static final long FULL_MILLIS = 100;
+
+  /** Where writes start tasks at once, a batch takes few enough to run them all unwritten. */
+  private static final int CALL_BYTES_PER_BATCH = 128 << 10;
+
+  /**
+   * For calls that are stored whole even on a full node: a watch's template, in every entry that it
+   * touches.
+   */
+  private static final int MOST_KEPT_CALL_BYTES = 16 << 10;
+
+  /** What a waiting task is taken to cost in memory. */
+  private static final int TASK_BYTES = 64;
+
+  private final Surroundings surroundings;
+  private final LeadersRoom room;
+  private final long term;
+  private final Log log;
+  private final Context context;
+  private final Ledger ledger;
+  private final Outgoing outgoing;
+  private final Pace pace;
+  private final Senders senders;
+  private final Receivers receivers;
+  private final Calls calls;
+  private final Tracker tracker;
+  private final long zeroNanos;
+  private @Nullable Engine engine;
+  private int engineRevision;
+  private long loggedMillis;
+  private long busyNanos;
+
+  Leader(
+      Group group,
+      SpaceSpec spec,
+      LeadersSurroundings surroundings,
+      Leadership leadership,
+      Log log) {
+    this.surroundings = surroundings;
+    room = surroundings.room();
+    this.term = leadership.term();
+    this.log = log;
+    Store store = log.newest().fork();
+    context = new Context(store, group.partition(), spec.partitions(), spec.traced());
+    ledger = new Ledger(context, Meta.of(store, spec.firstVersion()));
+    zeroNanos = surroundings.nanos() - context.clockMillis * 1_000_000;
+    loggedMillis = context.clockMillis;
+    outgoing = new Outgoing(leadership, group.space());
+    long channelBytes = surroundings.queueBytes() / 2;
+    pace = new Pace(surroundings.queueBytes());
+    receivers = new Receivers(context, ledger, outgoing, pace, channelBytes);
+    senders = new Senders(context, ledger, outgoing, receivers, channelBytes);
+    calls =
+        new Calls(
+            context, term, ledger, outgoing, surroundings, this::isBacklogged, this::inspection);
+    tracker = new Tracker(context, ledger, outgoing, term);
+  }
+
+  void receive(int from, Message.Mail mail) {
+    tracker.hear(mail.phase());
+    switch (mail.message()) {
+      case Message.Data data -> {
+        receivers.arrived(from, data);
+        senders.committed(from, data.committed());
+      }
+      case Message.Poke poke -> receivers.poked(from, poke);
+      case Message.Ack ack -> senders.acknowledged(from, ack);
+      case Message.Progress(Signal signal) -> tracker.receive(from, mail.phase(), signal);
+    }
+  }
+
+  /** Takes a call, or throws its {@link Refusal}. */
+  void call(Caller caller, Request request, int sizeBytes) {
+    readClock();
+    if (sizeBytes > MOST_KEPT_CALL_BYTES
+        && (request instanceof Request.StartWatch
+            || request instanceof Request.Advance
+            || request instanceof Request.Remember)) {
+      throw Refusal.invalid(
+          "this call has %d bytes; the limit is %d".formatted(sizeBytes, MOST_KEPT_CALL_BYTES));
+    }
+    switch (request) {
+      case Request.Change _, Request.Advance _ -> calls.add(caller, request, sizeBytes, 0);
+      case Request.Peek peek -> calls.add(caller, peek, sizeBytes, peek.waitMillis());
+      case Request.PollWatch poll -> calls.add(caller, poll, sizeBytes, poll.waitMillis());
+      case Request.LatestVersion latest -> tracker.waitFor(caller, latest, loaded());
+      case Request.FreshVersion(long waitMillis) ->
+          tracker.waitFor(caller, request, waitMillis, loaded());
+      case Request.Await(long waitMillis) -> tracker.waitFor(caller, request, waitMillis, loaded());
+      case Request.Explain _ when currentEngine() == null -> throw Refusal.noProgram();
+      case Request.Explain _ -> calls.add(caller, request, sizeBytes, 0);
+      case Request.ListParked(int most) ->
+          outgoing.answerIfLeading(caller, inspection().parked(most));
+      case Request.GetStats() -> outgoing.answer(caller, inspection().stats(term, busyNanos));
+      case Request.Read _, Request.ExportHeld _ ->
+          throw Refusal.invalid("a snapshot is read at a replica");
+    }
+  }
+
+  /** Runs one batch, and returns the milliseconds until the next is due. */
+  long step() {
+    if (!log.hasRoom(surroundings.queueBytes())) {
+      return Long.MAX_VALUE;
+    }
+    long startNanos = readClock();
+    Phase before = ledger.phase();
+    boolean admits = !tracker.heard().equals(before) && ledger.enter(tracker.heard());
+    Phase phase = ledger.phase();
+    Optional<Loaded> loaded = surroundings.program();
+    loaded.ifPresent(this::follow);
+    long dueMillis = Long.MAX_VALUE;
+    Engine current = currentEngine();
+    if (current != null) {
+      runBatch(
+          current, new Batch(surroundings, context.store, startNanos, pace.spanMillis()), admits);
+      dueMillis = calls.endBatch(current);
+      if (senders.endBatch()) {
+        pace.sent(context.clockMillis, senders.busyCount());
+      }
+      dueMillis = Math.min(dueMillis, receivers.nextIntakeMillis());
+    }
+    dueMillis = Math.min(dueMillis, Math.min(senders.poke(), receivers.acknowledge()));
+    dueMillis = Math.min(dueMillis, tracker.report(ownReport(phase, loaded), loaded));
+    boolean hasWork = current != null && hasWork(current);
+    dueMillis = Math.min(dueMillis, write(before.mustLog(phase), hasWork));
+    outgoing.flush(phase, pace.lingerMillis());
+    busyNanos += surroundings.nanos() - startNanos;
+    if (hasWork || !tracker.heard().equals(phase)) {
+      return 0;
+    }
+    dueMillis = Math.min(dueMillis, nextTimeToAct());
+    return dueMillis == Long.MAX_VALUE ? dueMillis : Math.max(1, dueMillis - context.clockMillis);
+  }
+
+  long busyNanos() {
+    return busyNanos;
+  }
+
+  long backlog() {
+    return (engine == null ? 0 : engine.backlog()) + receivers.arrivalBytes() / TASK_BYTES;
+  }
+
+  long arrivalBytes() {
+    return receivers.arrivalBytes();
+  }
+
+  /**
+   * What the tuples that it has under way may take on any one node, where each has three copies.
+   */
+  long comingBytes() {
+    return senders.unacknowledgedParcels() * Weights.USUAL_BYTES * 3;
+  }
+
+  /** Which rule can make no progress for lack of room, and why. */
+  Optional<String> stall() {
+    return engine != null && engine.isStalled() ? Optional.of(shortage(engine)) : Optional.empty();
+  }
+
+  private String shortage(Engine engine) {
+    return engine.shortage().orElse("a rule waits") + ", and " + room.whyNot();
+  }
+
+  private long readClock() {
+    long nanos = surroundings.nanos();
+    context.clockMillis = Math.max(context.clockMillis, (nanos - zeroNanos) / 1_000_000);
+    return nanos;
+  }
+
+  /**
+   * Keeps the engine of the revision that the phase names for as long as it does. After a restart
+   * only a newer one may be at hand: that can drain the channels, but starts no task before its
+   * time.
+   */
+  private void follow(Loaded loaded) {
+    int needed = Math.max(1, ledger.phase().revision());
+    if (engineRevision < needed
+        && loaded.spec().revision() >= Math.max(needed, Regrouping.leastRevision(context.store))) {
+      Regrouping.prepare(context, loaded.schema(), loaded.spec().revision());
+      var next =
+          new Engine(context, senders, room, loaded.schema(), loaded.spec().pausedRules(), calls);
+      engine = next;
+      engineRevision = loaded.spec().revision();
+      context.held = loaded.spec().isHeld();
+      calls.use(next);
+    }
+  }
+
+  private @Nullable Engine currentEngine() {
+    return engineRevision >= ledger.phase().revision() ? engine : null;
+  }
+
+  private void runBatch(Engine engine, Batch batch, boolean admits) {
+    Phase phase = ledger.phase();
+    boolean inRuns = engine.schema().inRuns();
+    receivers.report(room.pressure());
+    senders.beginBatch(room.freeBytes() > 0);
+    engine.beginBatch(
+        phase.version(),
+        inRuns ? phase.stage() : 0,
+        inRuns ? ledger.admittedMillis() : context.clockMillis,
+        mayStartTasks());
+    if (admits && inRuns) {
+      calls.admitRun(engine);
+    }
+    calls.serve(engine, inRuns ? batch.mostBytes : Math.min(batch.mostBytes, CALL_BYTES_PER_BATCH));
+    Row write;
+    while ((write = nextToAdmit()) != null) {
+      context.store.remove(Trees.INBOX, 0, 0, write.row());
+      Edit.CODEC.decode(write.bytes()).make(context, engine);
+      batch.step();
+      if (!batch.hasRoom()) {
+        break;
+      }
+    }
+    // No task, here or elsewhere, may see this partition with only some of its run's writes.
+    if (nextToAdmit() == null) {
+      batch.run(engine, receivers);
+    }
+    engine.endBatch();
+  }
+
+  private @Nullable Row nextToAdmit() {
+    Row first =
+        context.store.isEmpty(Trees.INBOX) ? null : context.store.firstAt(Trees.INBOX, 0, 0, 0);
+    return first != null && first.row() < ledger.admitBelow() ? first : null;
+  }
+
+  private boolean mayStartTasks() {
+    return !ledger.phase().paused() && engineRevision == ledger.phase().revision();
+  }
+
+  private boolean hasWork(Engine engine) {
+    return engine.hasWork()
+        || receivers.hasDueArrivals()
+        || calls.hasArrivals()
+        || nextToAdmit() != null;
+  }
+
+  private boolean isBacklogged() {
+    return backlog() * TASK_BYTES > surroundings.queueBytes();
+  }
+
+  private Report ownReport(Phase phase, Optional<Loaded> loaded) {
+    boolean inRuns = loaded.isPresent() && loaded.get().schema().inRuns();
+    Engine current = currentEngine();
+    boolean asked = inRuns || tracker.isAskedIfQuiet();
+    String waitsFor = asked ? waitsFor() : "";
+    boolean quiet = asked && waitsFor.isEmpty();
+    int nextStage = current == null ? Report.NO_STAGE : current.nextStage();
+    boolean rulePaused = current != null && current.holdsTriggerOfPausedRule();
+    boolean wantsRun =
+        inRuns
+            && (!context.store.isEmpty(Trees.INBOX)
+                || calls.wantsRun()
+                || nextTimerMillis() <= context.clockMillis
+                || (!phase.isAdmitted()
+                    && (nextStage != Report.NO_STAGE || rulePaused || backlog() > 0)));
+    return new Report(
+        true,
+        inRuns ? Balance.ZERO : ledger.late(),
+        quiet,
+        quiet ? ledger.unsettled() : Balance.ZERO,
+        nextStage,
+        rulePaused,
+        wantsRun,
+        Tuples.parkedCount(context.store),
+        ledger.parkedBefore(),
+        waitsFor);
+  }
+
+  /** What keeps this partition from being quiet, or nothing. */
+  private String waitsFor() {
+    Engine current = currentEngine();
+    String what;
+    if (current == null || !(mayStartTasks() || ledger.phase().paused())) {
+      what = "waits for revision " + Math.max(1, ledger.phase().revision()) + " of the program";
+    } else if (nextToAdmit() != null) {
+      what = "is admitting the run's writes";
+    } else {
+      what =
+          switch (current.activity()) {
+            case NONE -> receivers.hasArrivals() ? "is taking in tuples" : "";
+            case TASKS -> "has tasks to run";
+            case RESERVATIONS -> "waits for a reservation" + of(current.awaitedPartition(), " at ");
+            case CHANNEL_FULL ->
+                "has a full channel"
+                    + of(current.awaitedPartition(), " to ")
+                    + (current.awaitedPartition().filter(senders::isPressed).isPresent()
+                        ? ", which has no room"
+                        : "");
+            case NODE_FULL -> "has stopped for lack of room: " + shortage(current);
+          };
+    }
+    return what.isEmpty() ? "" : "partition " + context.partition + " " + what;
+  }
+
+  private static String of(Optional<Integer> partition, String preposition) {
+    return partition.map(number -> preposition + "partition " + number).orElse("");
+  }
+
+  /** Proposes the batch if it changed anything, and returns when bookkeeping alone is worth it. */
+  private long write(boolean phaseMustBeLogged, boolean hasWork) {
+    boolean timersRun = nextTimerMillis() != Long.MAX_VALUE;
+    boolean housekeeping = timersRun || senders.canTrim();
+    if (phaseMustBeLogged
+        || !context.store.isUntouchedSince(log.newest())
+        || (housekeeping && context.clockMillis - loggedMillis >= HOUSEKEEPING_MILLIS)) {
+      senders.trim();
+      calls.sweep();
+      ledger.save();
+      log.propose(context.store, ledger.phase(), hasWork);
+      loggedMillis = context.clockMillis;
+      housekeeping = timersRun;
+    }
+    return housekeeping ? loggedMillis + HOUSEKEEPING_MILLIS : Long.MAX_VALUE;
+  }
+
+  private long nextTimerMillis() {
+    return Math.min(
+        calls.nextLeaseEndMillis(), engine == null ? Long.MAX_VALUE : engine.nextTimerMillis());
+  }
+
+  private long nextTimeToAct() {
+    if (engine != null && engine.activity() == Engine.Activity.NODE_FULL) {
+      return context.clockMillis + FULL_MILLIS;
+    }
+    // A timer that is already due waits for a run or a program, and either will wake the partition.
+    long timer = nextTimerMillis();
+    return timer > context.clockMillis ? timer : Long.MAX_VALUE;
+  }
+
+  private Loaded loaded() {
+    return surroundings.program().orElseThrow(Refusal::noProgram);
+  }
+
+  private Inspection inspection() {
+    Engine current = currentEngine();
+    if (current == null) {
+      throw Refusal.noProgram();
+    }
+    return new Inspection(context, current, ledger.phase(), waitsFor());
+  }
+}

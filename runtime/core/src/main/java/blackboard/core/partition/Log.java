@@ -1,0 +1,74 @@
+package blackboard.core.partition;
+
+import blackboard.core.ledger.EntryHeader;
+import blackboard.core.machine.Leadership;
+import blackboard.core.progress.Phase;
+import blackboard.core.store.Delta;
+import blackboard.core.store.Store;
+import blackboard.wire.codec.Output;
+import java.util.ArrayDeque;
+
+/** A leader's entries that have not committed yet, each with the frozen state that it leads to. */
+final class Log {
+  /**
+   * With this many entries in flight, what arrives waits and shares the next. That is all the
+   * batching there is: none when idle, and more the slower commits are.
+   */
+  private static final int SMALL_ENTRIES = 2;
+
+  /** A leader that has work left over gains nothing by waiting, so it runs further ahead. */
+  private static final int FULL_ENTRIES = 32;
+
+  private static final int KEPT_BUFFER_BYTES = 1 << 20;
+
+  /** An entry in flight. */
+  record Proposal(Store state, Phase phase, int sizeBytes) {}
+
+  private final Leadership leadership;
+  private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
+  private Output buffer = new Output();
+  private Store newest;
+  private long bytesInFlight;
+  private boolean workIsLeft;
+
+  Log(Leadership leadership, Store committed) {
+    this.leadership = leadership;
+    this.newest = committed;
+  }
+
+  /** The frozen state after the last entry. */
+  Store newest() {
+    return newest;
+  }
+
+  long bytesInFlight() {
+    return bytesInFlight;
+  }
+
+  boolean hasRoom(long mostBytes) {
+    return proposals.size() < (workIsLeft ? FULL_ENTRIES : SMALL_ENTRIES)
+        && bytesInFlight < mostBytes;
+  }
+
+  void propose(Store live, Phase phase, boolean hasWorkLeft) {
+    buffer.reset();
+    new EntryHeader(phase).write(buffer);
+    new Delta(buffer).addDifferences(newest, live);
+    Store state = live.fork();
+    byte[] entry = buffer.toArray();
+    if (entry.length > KEPT_BUFFER_BYTES) {
+      buffer = new Output();
+    }
+    newest = state;
+    workIsLeft = hasWorkLeft;
+    proposals.add(new Proposal(state, phase, entry.length));
+    bytesInFlight += entry.length;
+    leadership.propose(entry);
+  }
+
+  Proposal committed() {
+    Proposal oldest = proposals.remove();
+    bytesInFlight -= oldest.sizeBytes;
+    return oldest;
+  }
+}

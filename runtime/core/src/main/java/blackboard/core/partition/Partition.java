@@ -1,0 +1,344 @@
+package blackboard.core.partition;
+
+import blackboard.core.channel.Outgoing;
+import blackboard.core.engine.Trees;
+import blackboard.core.engine.Tuples;
+import blackboard.core.engine.Weights;
+import blackboard.core.ledger.EntryHeader;
+import blackboard.core.ledger.Meta;
+import blackboard.core.machine.Allowance;
+import blackboard.core.machine.Caller;
+import blackboard.core.machine.Image;
+import blackboard.core.machine.Leadership;
+import blackboard.core.machine.Machine;
+import blackboard.core.progress.Phase;
+import blackboard.core.room.Footprint;
+import blackboard.core.room.LeadersRoom;
+import blackboard.core.room.LeadersSurroundings;
+import blackboard.core.room.Surroundings;
+import blackboard.core.snapshot.Exports;
+import blackboard.core.snapshot.Reads;
+import blackboard.core.snapshot.Snapshots;
+import blackboard.core.store.Delta;
+import blackboard.core.store.Pieces;
+import blackboard.core.store.Store;
+import blackboard.core.verbs.Refusal;
+import blackboard.program.Schema;
+import blackboard.wire.Envelope;
+import blackboard.wire.Group;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.Input;
+import blackboard.wire.codec.MalformedException;
+import blackboard.wire.memory.Account;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.SpaceSpec;
+import java.util.Iterator;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of a partition. Its whole state is one {@link Store}, and a log entry is a difference
+ * between two states of it, so a follower copies bytes and runs no user code. A {@link Leader}
+ * works on a fork, and losing the lead is just dropping that fork.
+ */
+public final class Partition implements Machine {
+  private static final Codec<Request> REQUESTS = Codec.of(Request.class);
+  private static final int MAX_PIECE_BYTES = 1 << 20;
+  private static final long TRIM_MILLIS = 1000;
+
+  /**
+   * Figures for balancing and for status.
+   *
+   * @param busyNanos the time spent leading, in all terms
+   * @param backlog the tasks that wait for their turn, if this replica leads
+   * @param parked the tasks that have failed, if this replica leads
+   * @param stall which rule can make no progress for lack of room, if this replica leads
+   */
+  public record Load(
+      long busyNanos, long backlog, long parked, long sizeBytes, Optional<String> stall) {}
+
+  private record Term(Leader leader, Log log) {}
+
+  private final Group group;
+  private final SpaceSpec spec;
+  private final Surroundings surroundings;
+  private final Snapshots snapshots;
+  private final Committed committed;
+  private final Footprint footprint;
+
+  private EntryHeader position;
+  private @Nullable Term term;
+  private @Nullable Schema weighed;
+  private @Nullable Weights weights;
+  private volatile boolean practiceWanted;
+  private @Nullable Practice practice;
+  private long earlierBusyNanos;
+  private long trimNanos;
+  private boolean mayTrimLater;
+  private volatile Load load = new Load(0, 0, 0, 0, Optional.empty());
+
+  /** Only the parts of {@code spec} that no revision changes are used. */
+  public Partition(Group group, SpaceSpec spec, Surroundings surroundings) {
+    this.group = group;
+    this.spec = spec;
+    this.surroundings = surroundings;
+    snapshots = new Snapshots(surroundings::nanos, surroundings.turnover(), surroundings.memory());
+    committed = new Committed(surroundings.queueBytes());
+    footprint = new Footprint(surroundings.quota());
+    position = new EntryHeader(Phase.first(spec.firstVersion()));
+    trimNanos = surroundings.nanos();
+  }
+
+  /** Any thread may ask. */
+  public Load load() {
+    return load;
+  }
+
+  /** How large this replica may grow on its node. Any thread may ask. */
+  public Allowance allowance() {
+    return footprint.allowance();
+  }
+
+  /** Gives back all that the replica has charged. Any thread may call this. */
+  public void close() {
+    footprint.close();
+    snapshots.close();
+  }
+
+  /** Asks for a {@link Practice}, from the next step on. Any thread may call this. */
+  public void practise() {
+    practiceWanted = true;
+  }
+
+  @Override
+  public void apply(byte[] entry) {
+    var in = new Input(entry);
+    moveTo(EntryHeader.read(in));
+    committed.add(in);
+  }
+
+  @Override
+  public void forgetPast() {
+    snapshots.keepOnlyNewest();
+  }
+
+  @Override
+  public void lead(Leadership leadership) {
+    practiceWanted = false;
+    practice = null;
+    var log = new Log(leadership, committed.store());
+    var room = new LeadersRoom(surroundings, leadership, footprint);
+    term =
+        new Term(
+            new Leader(group, spec, new LeadersSurroundings(surroundings, room), leadership, log),
+            log);
+  }
+
+  @Override
+  public void committed() {
+    Log.Proposal proposal = Objects.requireNonNull(term).log.committed();
+    moveTo(new EntryHeader(proposal.phase()));
+    committed.replace(proposal.state());
+  }
+
+  @Override
+  public void follow() {
+    if (term != null) {
+      earlierBusyNanos += term.leader.busyNanos();
+    }
+    term = null;
+    committed.replace(committed.store().fork());
+  }
+
+  @Override
+  public void call(Caller caller, byte[] body) {
+    try {
+      Request request = request(body);
+      if (request instanceof Request.ExportHeld export) {
+        var program = surroundings.program().orElseThrow(Refusal::noProgram);
+        Reply page = Exports.page(committed.store(), snapshots, program, export);
+        caller.answer(Outgoing.REPLIES.encode(page));
+      } else {
+        Objects.requireNonNull(term).leader.call(caller, request, body.length);
+      }
+    } catch (Refusal refusal) {
+      caller.answer(Outgoing.REPLIES.encode(refusal.reply));
+    }
+  }
+
+  @Override
+  public void receive(Group from, byte[] body) {
+    if (term == null
+        || from.space() != group.space()
+        || from.partition() < 0
+        || from.partition() >= spec.partitions()) {
+      return;
+    }
+    try {
+      term.leader.receive(from.partition(), Outgoing.MAIL.decode(body));
+    } catch (MalformedException _) {
+      // It counts as lost, and its sender repeats it.
+    }
+  }
+
+  @Override
+  public long step() {
+    long dueMillis = term == null ? stepPractice() : term.leader.step();
+    long now = surroundings.nanos();
+    if (now - trimNanos >= 0) {
+      trimNanos = now + TRIM_MILLIS * 1_000_000;
+      committed.applyAll();
+      int fewest = versionsToKeepWhenFull();
+      snapshots.trim(isShortOfRoom() ? fewest : Snapshots.USUALLY_KEPT);
+      // The node may fill up while this replica is idle, and nothing else would then wake it.
+      mayTrimLater = snapshots.holdsMoreThan(fewest);
+    }
+    charge();
+    load =
+        term == null
+            ? new Load(earlierBusyNanos, 0, 0, footprint.sizeBytes(), Optional.empty())
+            : new Load(
+                earlierBusyNanos + term.leader.busyNanos(),
+                term.leader.backlog(),
+                Tuples.parkedCount(term.log.newest()),
+                footprint.sizeBytes(),
+                term.leader.stall());
+    return mayTrimLater || committed.isBehind() ? Math.min(dueMillis, TRIM_MILLIS) : dueMillis;
+  }
+
+  /** Settles the account: once for a batch, or for a burst of entries. */
+  private void charge() {
+    Store applied = committed.applied();
+    long versionBytes = snapshots.recentBytesNotIn(applied);
+    footprint.setEvents((term == null ? applied : term.log.newest()).sizeBytes(Trees.EVENTS));
+    if (term == null) {
+      footprint.setSize(committed.unappliedBytes() + heapBytes(applied));
+      footprint.setRest(versionBytes, 0, 0);
+    } else {
+      Store newest = term.log.newest();
+      long sizeBytes = heapBytes(newest);
+      footprint.setSize(sizeBytes);
+      // Leaders on two other nodes are growing this one's replicas too, presumably as fast.
+      long aheadBytes = Math.max(0, sizeBytes - heapBytes(applied));
+      footprint.setRest(
+          versionBytes,
+          term.log.bytesInFlight() + term.leader.arrivalBytes(),
+          term.leader.comingBytes() + 2 * aheadBytes);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private long heapBytes(Store store) {
+    Schema schema = surroundings.program().map(Surroundings.Loaded::schema).orElse(null);
+    if (schema != null && schema != weighed) {
+      weighed = schema;
+      weights = new Weights(schema);
+    }
+    return store.heapBytes(surroundings.memory().regionBytes())
+        + (weights == null ? 0 : weights.ofTasks(store));
+  }
+
+  private boolean isShortOfRoom() {
+    Account memory = surroundings.memory();
+    return memory.heldBytes() > memory.tuplesLimitBytes() || surroundings.full().isPresent();
+  }
+
+  private long stepPractice() {
+    if (practiceWanted) {
+      practiceWanted = false;
+      practice = new Practice(group, spec, surroundings);
+    }
+    if (practice == null || practice.isOver()) {
+      practice = null;
+      return Long.MAX_VALUE;
+    }
+    return practice.step(committed::store);
+  }
+
+  /**
+   * An old version holds on to tuples that have been taken since, and a full node needs that room.
+   * Only a space that works in runs is read at its last version.
+   */
+  private int versionsToKeepWhenFull() {
+    return surroundings.program().map(loaded -> loaded.schema().inRuns() ? 1 : 0).orElse(1);
+  }
+
+  @Override
+  public void read(Caller caller, byte[] body) {
+    Reply reply;
+    try {
+      if (!(request(body) instanceof Request.Read read)) {
+        throw Refusal.invalid("only a partition's leader answers this request");
+      }
+      reply =
+          new Reads(snapshots, surroundings.program().orElseThrow(Refusal::noProgram)).answer(read);
+    } catch (Refusal refusal) {
+      reply = refusal.reply;
+    }
+    caller.answer(Outgoing.REPLIES.encode(reply));
+  }
+
+  @Override
+  public Image image() {
+    Store frozen = committed.store().fork();
+    int pieceBytes = (int) Math.min(MAX_PIECE_BYTES, surroundings.queueBytes() / 4 + 1);
+    return new Image() {
+      @Override
+      public Iterator<byte[]> pieces() {
+        return new Pieces(frozen, pieceBytes, EntryHeader::writeFormat);
+      }
+
+      @Override
+      public long sizeBytes() {
+        return frozen.sizeBytes();
+      }
+    };
+  }
+
+  @Override
+  public Restore restore() {
+    var restored = new Store();
+    // Nobody reads the old state any more, and a full node could not hold both.
+    practice = null;
+    committed.replace(new Store());
+    if (isShortOfRoom()) {
+      snapshots.trim(0);
+    }
+    return new Restore() {
+      @Override
+      public void add(byte[] piece) {
+        var in = new Input(piece);
+        EntryHeader.readFormat(in);
+        Delta.apply(in, restored);
+        footprint.setSize(heapBytes(restored));
+      }
+
+      @Override
+      public void finish() {
+        committed.replace(restored);
+        Phase phase = Meta.of(restored, spec.firstVersion()).phase();
+        position = new EntryHeader(phase);
+        snapshots.restored(restored.fork(), phase, spec.firstVersion());
+      }
+    };
+  }
+
+  /** Called with the state just before an entry. */
+  private void moveTo(EntryHeader next) {
+    if (!next.equals(position)) {
+      snapshots.passed(committed.store().fork(), position, next);
+      position = next;
+      mayTrimLater = true;
+    }
+  }
+
+  private static Request request(byte[] body) {
+    try {
+      return REQUESTS.decodeAtMost(Envelope.MAX_ITEMS, body);
+    } catch (MalformedException malformed) {
+      throw Refusal.invalid("the request cannot be read: %s".formatted(malformed.getMessage()));
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package blackboard.core.room;
+
+import blackboard.core.machine.Allowance;
+import blackboard.wire.memory.Charge;
+import blackboard.wire.memory.Use;
+
+/** What one replica has charged to its node's account and to its space's quota. */
+public final class Footprint {
+  final Quota quota;
+  private final Charge tuples;
+  private final Charge versions;
+  private final Charge entries;
+  private final Charge watches;
+  private volatile long sizeBytes;
+  private long comingBytes;
+  private boolean closed;
+
+  public Footprint(Quota quota) {
+    this.quota = quota;
+    tuples = quota.account.open(Use.TUPLES);
+    versions = quota.account.open(Use.VERSIONS);
+    watches = quota.account.open(Use.WATCHES);
+    entries = quota.account.open(Use.ENTRIES);
+  }
+
+  /** Its store and its tasks. */
+  public long sizeBytes() {
+    return sizeBytes;
+  }
+
+  public synchronized Allowance allowance() {
+    return quota.allowance(sizeBytes);
+  }
+
+  public synchronized void setSize(long bytes) {
+    if (!closed && bytes != sizeBytes) {
+      tuples.set(Math.max(0, bytes - watches.bytes()));
+      quota.heldBytes.addAndGet(bytes - sizeBytes);
+      sizeBytes = bytes;
+    }
+  }
+
+  /** Says how much of its size is events that wait for watches. */
+  public synchronized void setEvents(long bytes) {
+    if (!closed && bytes != watches.bytes()) {
+      watches.set(bytes);
+      tuples.set(Math.max(0, sizeBytes - bytes));
+    }
+  }
+
+  /** Sets what it holds beside its size, and what its channels will bring. */
+  public synchronized void setRest(long versionBytes, long entryBytes, long coming) {
+    if (!closed) {
+      versions.set(versionBytes);
+      entries.set(entryBytes);
+      if (coming != comingBytes) {
+        quota.comingBytes.addAndGet(coming - comingBytes);
+        comingBytes = coming;
+      }
+    }
+  }
+
+  /** Gives everything back for good, though the replica's thread may still be at work. */
+  public synchronized void close() {
+    setEvents(0);
+    setSize(0);
+    setRest(0, 0, 0);
+    closed = true;
+  }
+}

@@ -1,0 +1,41 @@
+package blackboard.core.room;
+
+import java.util.Optional;
+
+/** A leader's node, with no more room than all the partition's replicas have. */
+public record LeadersSurroundings(Surroundings node, LeadersRoom room) implements Surroundings {
+  @Override
+  public long nanos() {
+    return node.nanos();
+  }
+
+  @Override
+  public Optional<Loaded> program() {
+    return node.program();
+  }
+
+  @Override
+  public Optional<String> full() {
+    return room.admit(0);
+  }
+
+  @Override
+  public Optional<String> admit(long bytes) {
+    return room.admit(bytes);
+  }
+
+  @Override
+  public Quota quota() {
+    return node.quota();
+  }
+
+  @Override
+  public long queueBytes() {
+    return node.queueBytes();
+  }
+
+  @Override
+  public Turnover turnover() {
+    return node.turnover();
+  }
+}

@@ -1,0 +1,61 @@
+package blackboard.core.room;
+
+import blackboard.core.machine.Allowance;
+import blackboard.wire.memory.Account;
+import blackboard.wire.memory.Use;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * One space's part of a node's memory. A space may hold a fixed multiple of what is still free
+ * (Choudhury and Hahne's dynamic threshold), so one alone gets most of the node, and however it
+ * grows, some is left for the others. Any thread may use it.
+ */
+public final class Quota {
+  private static final int TIMES_FREE = 8;
+  private static final int TIMES_FREE_WITH_SPARE = 16;
+
+  final Account account;
+
+  /** What the space's replicas here hold. */
+  final AtomicLong heldBytes = new AtomicLong();
+
+  /** What their channels have under way will take this much once it has arrived. */
+  final AtomicLong comingBytes = new AtomicLong();
+
+  public Quota(Account account) {
+    this.account = account;
+  }
+
+  /** What a space may hold on a node that has no other. */
+  public static long ofLoneSpace(Account account) {
+    return account.tuplesLimitBytes() / (TIMES_FREE + 1) * TIMES_FREE;
+  }
+
+  /** For one of the space's replicas that has this size. */
+  Allowance allowance(long sizeBytes) {
+    return new Allowance(
+        sizeBytes + freeBytes(TIMES_FREE),
+        sizeBytes + freeBytes(TIMES_FREE_WITH_SPARE),
+        sizeBytes + account.freeTupleBytes(),
+        0);
+  }
+
+  /** Why clients cannot write to the space here, in words for a user, if so. */
+  public Optional<String> full() {
+    return freeBytes(TIMES_FREE) > 0 ? Optional.empty() : Optional.of(reason());
+  }
+
+  String reason() {
+    return "its memory is full (this space holds %d MiB, and all spaces %d of %d MiB); take tuples out, add a node or raise -Xmx"
+        .formatted(
+            heldBytes.get() >> 20,
+            account.heldBytes(Use.TUPLES) >> 20,
+            account.tuplesLimitBytes() >> 20);
+  }
+
+  /** The growth after which the space would hold so many times what is then free. */
+  private long freeBytes(int times) {
+    return (times * account.freeTupleBytes() - heldBytes.get()) / (times + 1);
+  }
+}

@@ -1,0 +1,43 @@
+package blackboard.core.room;
+
+import blackboard.program.Schema;
+import blackboard.wire.memory.Account;
+import blackboard.wire.space.SpaceSpec;
+import java.util.Optional;
+
+/** What a partition needs from its node. Any thread may call it. */
+public interface Surroundings {
+  /** A monotonic clock. */
+  long nanos();
+
+  /**
+   * The newest revision of the space whose program this node has loaded, once there is one. The
+   * node steps the space's partitions whenever this changes.
+   */
+  Optional<Loaded> program();
+
+  /** Why the node has no room for any tuples, whatever its account says, in words for a user. */
+  Optional<String> full();
+
+  /** Charges for a client's write, or says why there is no room. Only a leader's can charge. */
+  default Optional<String> admit(long bytes) {
+    return full();
+  }
+
+  /** The space's part of the node's memory. */
+  Quota quota();
+
+  /** The account of the node's memory. */
+  default Account memory() {
+    return quota().account;
+  }
+
+  /** The bytes that one partition may keep queued, for each purpose, before it pushes back. */
+  long queueBytes();
+
+  /** The bound on old versions, which all of the node's partitions share. */
+  Turnover turnover();
+
+  /** A revision of a space, with its code. */
+  record Loaded(SpaceSpec spec, Schema schema) {}
+}

@@ -1,0 +1,166 @@
+package blackboard.core.snapshot;
+
+import blackboard.core.engine.Trees;
+import blackboard.core.engine.Tuples;
+import blackboard.core.room.Surroundings;
+import blackboard.core.store.Row;
+import blackboard.core.store.Store;
+import blackboard.core.verbs.Search;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.space.Found;
+import blackboard.wire.space.Key;
+import blackboard.wire.space.Position;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.TraceEvent;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Answers one read of a snapshot, on a reader's thread. */
+public final class Reads {
+  private static final Codec<TraceEvent> EVENTS = Codec.of(TraceEvent.class);
+
+  /** A page ends after so many tuples were looked at, so that a rare match cannot hog a thread. */
+  private static final int MAX_EXAMINED = 500_000;
+
+  private final Snapshots snapshots;
+  private final Surroundings.Loaded program;
+  private long replyBytes;
+  private long examined;
+  private @Nullable Row lastSeen;
+
+  public Reads(Snapshots snapshots, Surroundings.Loaded program) {
+    this.snapshots = snapshots;
+    this.program = program;
+  }
+
+  public Reply answer(Request.Read read) {
+    if (read instanceof Request.Pin pin) {
+      snapshots.pin(pin.version(), pin.holder(), pin.millis());
+      if (pin.millis() <= 0) {
+        return new Reply.Version(pin.version(), 0);
+      }
+    }
+    Store state = snapshots.get(read.version()).state(program);
+    return switch (read) {
+      case Request.Pin pin -> new Reply.Version(pin.version(), Tuples.parkedCount(state));
+      case Request.Scan scan -> scan(state, scan);
+      case Request.Count count -> count(state, count);
+      case Request.Changes changes -> changes(state, changes);
+      case Request.Fetch fetch -> fetch(state, fetch);
+      case Request.Export export -> Exports.page(state, export);
+      case Request.ScanTrace trace -> {
+        var events = new ArrayList<TraceEvent>();
+        OptionalLong next =
+            page(state, Trees.TRACE, trace.from(), b -> events.add(EVENTS.decode(b)));
+        yield new Reply.Traced(events, next);
+      }
+    };
+  }
+
+  private Reply scan(Store state, Request.Scan scan) {
+    var search = new Search(program.schema(), scan.filter(), scan.takeable());
+    int most = Math.clamp(scan.most(), 1, Search.MAX_TUPLES);
+    int mostBytes = Math.clamp(scan.mostBytes(), 1, Search.MAX_BYTES);
+    var found = new ArrayList<Found>();
+    boolean[] more = {false};
+    search.candidates(
+        state,
+        scan.after(),
+        row -> {
+          more[0] = found.size() >= most || replyBytes >= mostBytes || examined++ >= MAX_EXAMINED;
+          if (!more[0]) {
+            lastSeen = row;
+            if (search.matches(state, row)) {
+              found.add(Search.found(row));
+              replyBytes += row.bytes().length;
+            }
+          }
+          return !more[0];
+        });
+    if (found.isEmpty()) {
+      search.refuseIfAnyWasUnreadable();
+    }
+    Optional<Position> next = Optional.ofNullable(more[0] ? lastSeen : null).map(Search::position);
+    return new Reply.Page(found, next);
+  }
+
+  private Reply count(Store state, Request.Count count) {
+    var search = new Search(program.schema(), count.filter(), false);
+    if (search.key.isEmpty() && count.filter().fields().isEmpty()) {
+      return new Reply.Counted(state.rowCount(Trees.tuples(search.type.id())));
+    }
+    long[] matches = {0};
+    search.candidates(
+        state,
+        Optional.empty(),
+        row -> {
+          matches[0] += search.matches(state, row) ? 1 : 0;
+          return true;
+        });
+    return new Reply.Counted(matches[0]);
+  }
+
+  private Reply changes(Store state, Request.Changes changes) {
+    int tree = Trees.tuples(Search.type(program.schema(), changes.type()).id());
+    var keys = new ArrayList<Key>();
+    state.differingKeys(
+        tree,
+        snapshots.get(changes.since()).state(program),
+        (high, low) -> {
+          var key = new Key(high, low);
+          if (keys.isEmpty() || !keys.getLast().equals(key)) {
+            keys.add(key);
+          }
+        });
+    return new Reply.Changed(keys);
+  }
+
+  private Reply fetch(Store state, Request.Fetch fetch) {
+    int tree = Trees.tuples(Search.type(program.schema(), fetch.type()).id());
+    Snapshot since = fetch.since() < 0 ? null : snapshots.find(fetch.since());
+    Store older = since == null ? new Store() : since.state(program);
+    var keys = new ArrayList<List<Reply.Row>>();
+    for (Key key : fetch.keys()) {
+      if (replyBytes >= Search.MAX_BYTES) {
+        break;
+      }
+      var rows = new ArrayList<Reply.Row>(1);
+      state.scanPatchesAt(
+          tree,
+          key.high(),
+          key.low(),
+          older,
+          (row, isPatch, bytes) -> {
+            rows.add(new Reply.Row(row, isPatch, bytes));
+            replyBytes += bytes.length;
+          });
+      keys.add(rows);
+    }
+    return new Reply.Fetched(keys);
+  }
+
+  /** Reads a numbered tree from a row on, and returns where the next page starts. */
+  private OptionalLong page(Store state, int tree, long from, Consumer<byte[]> reader) {
+    OptionalLong[] next = {OptionalLong.empty()};
+    state.scanAt(
+        tree,
+        0,
+        0,
+        from,
+        row -> {
+          if (replyBytes >= Search.MAX_BYTES) {
+            next[0] = OptionalLong.of(row.row());
+            return false;
+          }
+          replyBytes += row.bytes().length;
+          reader.accept(row.bytes());
+          return true;
+        });
+    return next[0];
+  }
+}

@@ -1,0 +1,100 @@
+package blackboard.core.snapshot;
+
+import blackboard.core.channel.Chunk;
+import blackboard.core.engine.Letter;
+import blackboard.core.engine.Parcel;
+import blackboard.core.engine.Trees;
+import blackboard.core.engine.Tuples;
+import blackboard.core.ledger.Meta;
+import blackboard.core.room.Surroundings;
+import blackboard.core.store.Retained;
+import blackboard.core.store.Store;
+import blackboard.core.verbs.Refusal;
+import blackboard.program.Schema;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One closed version of a partition: its state on leaving that version, plus the chunks of the
+ * version that arrived afterwards. These are added when it is first read, since they may need the
+ * program's merges, and in the logged order, so that every replica comes to the same rows.
+ */
+final class Snapshot {
+  /** Late tuples are the newest at their keys. */
+  private static final long FIRST_LATE_ROW = 1L << 61;
+
+  final long version;
+  private final int revision;
+  private final long lateBytes;
+  private volatile Store state;
+  private @Nullable Store late;
+  private long nextRow = FIRST_LATE_ROW;
+
+  /** {@code late} is the state just before the version closed, if anything can have come late. */
+  Snapshot(long version, Store left, @Nullable Store late) {
+    this.version = version;
+    this.state = left;
+    this.late = late == null || late.isEmpty(Trees.LATE) ? null : chunksOf(late);
+    lateBytes = late == null ? 0 : late.sizeBytes(Trees.LATE);
+    revision = Meta.of(left, 0).phase().revision();
+  }
+
+  /** The rest of that state would be a second version's worth of memory. */
+  private static Store chunksOf(Store late) {
+    Store chunks = late.fork();
+    for (int tree = 0; tree < chunks.treeCount(); tree++) {
+      if (tree != Trees.LATE) {
+        chunks.clear(tree);
+      }
+    }
+    return chunks;
+  }
+
+  /** Roughly the heap that this holds beyond a later state. It does not wait for a reader. */
+  long bytesNotIn(Store later) {
+    return later.bytesReplacedSince(state) + lateBytes;
+  }
+
+  long bytesNotIn(Snapshot later) {
+    return bytesNotIn(later.state);
+  }
+
+  /** The same more exactly, at the cost of comparing the two. */
+  long weighAgainst(Snapshot later) {
+    return Retained.bytes(state, later.state) + lateBytes;
+  }
+
+  long sizeBytes() {
+    return state.sizeBytes() + lateBytes;
+  }
+
+  synchronized Store state(Surroundings.Loaded program) {
+    if (program.spec().revision() < revision) {
+      throw Refusal.noProgram();
+    }
+    if (late != null) {
+      state = withLateChunks(late, program.schema());
+      late = null;
+    }
+    return state;
+  }
+
+  private Store withLateChunks(Store chunks, Schema schema) {
+    Store whole = state.fork();
+    Consumer<Parcel> add = parcel -> Tuples.add(whole, schema, parcel, () -> nextRow++);
+    Consumer<Parcel> remove = p -> Tuples.remove(whole, p.type(), p.high(), p.low(), p.row());
+    chunks.scan(
+        Trees.LATE,
+        row -> {
+          var chunk = new Chunk(row.bytes());
+          chunk.readParcels(add);
+          for (Letter letter : chunk.header.letters()) {
+            if (letter instanceof Letter.Release release) {
+              Tuples.readRelease(whole, release, add, remove, _ -> {});
+            }
+          }
+          return true;
+        });
+    return whole.fork();
+  }
+}

@@ -1,0 +1,139 @@
+package blackboard.core.snapshot;
+
+import blackboard.core.ledger.EntryHeader;
+import blackboard.core.progress.Phase;
+import blackboard.core.room.Turnover;
+import blackboard.core.store.Store;
+import blackboard.core.verbs.Refusal;
+import blackboard.wire.memory.Account;
+import blackboard.wire.space.Reply;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The closed versions that one replica can serve. Readers' threads share it with the replica's. */
+public final class Snapshots {
+  public static final int USUALLY_KEPT = 3;
+  private static final int MAX_KEPT = 512;
+
+  /** Long enough for a reader who was told of a version to come and read or pin it. */
+  private static final long KEEP_NANOS = 1_500_000_000L;
+
+  private record Recent(Snapshot snapshot, long closedNanos, long closedTurnover) {}
+
+  private final LongSupplier nanos;
+  private final Turnover turnover;
+  private final TreeMap<Long, Recent> recent = new TreeMap<>();
+  private final Pins pins;
+  private long newestClosed = -1;
+
+  /** The state on leaving the version that is not closed yet, if this replica saw that happen. */
+  private @Nullable Store left;
+
+  public Snapshots(LongSupplier nanos, Turnover turnover, Account memory) {
+    this.pins = new Pins(memory);
+    this.nanos = nanos;
+    this.turnover = turnover;
+  }
+
+  /** Notes a committed entry that moves the replica on from a frozen state. */
+  public synchronized void passed(Store before, EntryHeader from, EntryHeader to) {
+    if (to.closed() > from.closed() && from.closed() < from.version() - 1) {
+      if (left != null) {
+        add(from.version() - 1, left, before);
+      }
+      left = null;
+    }
+    if (to.closed() >= from.version()) {
+      add(from.version(), before, null);
+    } else if (to.version() > from.version()) {
+      left = before;
+    }
+    newestClosed = Math.max(newestClosed, to.closed());
+  }
+
+  /** Notes that the replica has a new state without having seen how it came about. */
+  public synchronized void restored(Store frozen, Phase phase, long firstVersion) {
+    left = null;
+    newestClosed = Math.max(newestClosed, phase.closed());
+    if (!phase.isAdmitted() && phase.closed() >= firstVersion) {
+      // Between runs the tuples are just as the last run left them.
+      add(phase.closed(), frozen, null);
+    }
+  }
+
+  synchronized Snapshot get(long version) {
+    Snapshot snapshot = find(version);
+    if (snapshot != null) {
+      return snapshot;
+    }
+    throw version > newestClosed
+        ? new Refusal(Reply.Why.NOT_YET, "this replica has not reached version " + version)
+        : new Refusal(
+            Reply.Why.DROPPED, "version " + version + " is no longer kept; read a newer one");
+  }
+
+  public synchronized @Nullable Snapshot find(long version) {
+    Recent kept = recent.get(version);
+    return kept != null ? kept.snapshot : pins.find(version);
+  }
+
+  public synchronized void pin(long version, long holder, long millis) {
+    if (millis <= 0) {
+      pins.release(holder);
+    } else {
+      pins.pin(get(version), holder, millis, nanos.getAsLong());
+    }
+  }
+
+  /** Gives back what the pins have charged. */
+  public synchronized void close() {
+    pins.close();
+  }
+
+  /**
+   * Lets go of what nobody should need.
+   *
+   * @param kept how many versions stay however old they are
+   */
+  public synchronized void trim(int kept) {
+    long now = nanos.getAsLong();
+    while (recent.size() > MAX_KEPT
+        || (recent.size() > kept && hasExpired(recent.firstEntry().getValue(), now))) {
+      recent.pollFirstEntry();
+    }
+    pins.trim(now);
+  }
+
+  /**
+   * Lets go of all but the usual few and the pinned, however lately this replica saw them close.
+   */
+  public synchronized void keepOnlyNewest() {
+    while (recent.size() > USUALLY_KEPT) {
+      recent.pollFirstEntry();
+    }
+  }
+
+  private boolean hasExpired(Recent version, long now) {
+    return now - version.closedNanos > KEEP_NANOS || turnover.hasExpired(version.closedTurnover);
+  }
+
+  /** Roughly the heap that the recent versions hold beyond a later state. */
+  public synchronized long recentBytesNotIn(Store later) {
+    return recent.isEmpty() ? 0 : recent.firstEntry().getValue().snapshot.bytesNotIn(later);
+  }
+
+  public synchronized boolean holdsMoreThan(int versions) {
+    return recent.size() > versions || !pins.isEmpty();
+  }
+
+  private void add(long version, Store state, @Nullable Store late) {
+    long replacedBytes =
+        recent.isEmpty() ? 0 : recent.lastEntry().getValue().snapshot.bytesNotIn(state);
+    var snapshot = new Snapshot(version, state, late);
+    pins.passed(snapshot, replacedBytes);
+    recent.putIfAbsent(
+        version, new Recent(snapshot, nanos.getAsLong(), turnover.advance(replacedBytes)));
+    trim(USUALLY_KEPT);
+  }
+}

@@ -1,0 +1,412 @@
+package blackboard.core.verbs;
+
+import blackboard.core.engine.Context;
+import blackboard.core.engine.Engine;
+import blackboard.core.engine.Parcel;
+import blackboard.core.engine.Spot;
+import blackboard.core.engine.Trees;
+import blackboard.core.engine.UserCode;
+import blackboard.core.engine.Weights;
+import blackboard.core.ledger.Ledger;
+import blackboard.core.room.Surroundings;
+import blackboard.core.store.Row;
+import blackboard.program.TupleType;
+import blackboard.wire.space.Lease;
+import blackboard.wire.space.Position;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.Tuple;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/**
+ * Carries out clients' changes. Each checks all that it needs first, so it happens whole or not.
+ */
+record Changes(
+    Context context,
+    Ledger ledger,
+    Surroundings surroundings,
+    Leases leases,
+    Watches watches,
+    Consumer<Parcel> onReturn,
+    BooleanSupplier isBacklogged) {
+  /** The inbox may hold this many times what any other queue may, so that a run can fold work. */
+  private static final int INBOX_QUEUES = 4;
+
+  /** Whether a change depends on the tuples, so that in runs it must wait for a finished state. */
+  static boolean needsFinishedRun(Request.Change change) {
+    return switch (change) {
+      case Request.Take _, Request.Unpark _ -> true;
+      case Request.Complete _, Request.Renew _, Request.Withdraw _, Request.GiveBack _ -> false;
+      case Request.Write _, Request.Remove _, Request.Remember _ -> false;
+      case Request.StartWatch _, Request.StopWatch _, Request.Import _ -> false;
+    };
+  }
+
+  Reply make(Request.Change change, Turn turn) {
+    return switch (change) {
+      case Request.Write write -> write(write, turn);
+      case Request.Remove remove -> remove(remove, turn);
+      case Request.Take take -> take(take, turn);
+      case Request.Withdraw _ -> new Reply.Untaken();
+      case Request.GiveBack back -> {
+        refuseIfHeld();
+        List<Parcel> parcels = ownParcels(turn.engine(), back.tuples());
+        needKeys(parcels, turn);
+        yield edit(new Edit.GiveBack(parcels), turn.engine());
+      }
+      case Request.Complete complete -> complete(complete, turn);
+      case Request.Renew renew -> renew(renew, turn.engine());
+      case Request.Unpark unpark -> unpark(unpark, turn);
+      case Request.Import part -> {
+        admit(
+            weight(part.contents().stream().map(it -> new Tuple(it.type(), it.bytes())).toList()));
+        Imports.addAll(part.contents(), context, ledger.phase(), surroundings);
+        yield saved();
+      }
+      case Request.Remember remember -> new Reply.Remembered(remember.value());
+      case Request.StartWatch start -> {
+        watches.start(start.watch(), start.filter(), turn.engine().schema());
+        yield saved();
+      }
+      case Request.StopWatch stop -> {
+        watches.stop(stop.watch());
+        yield saved();
+      }
+    };
+  }
+
+  void expireLeases(Engine engine) {
+    leases.expire(held -> returned(engine, held.spot(), held.row()));
+  }
+
+  private Reply write(Request.Write write, Turn turn) {
+    refuseIfHeld();
+    Engine engine = turn.engine();
+    admit(weight(write.tuples()));
+    if (engine.schema().inRuns()
+        ? isInboxFull()
+        : isBacklogged.getAsBoolean() && triggersRule(engine, write.tuples())) {
+      throw busy();
+    }
+    List<Parcel> parcels = ownParcels(engine, write.tuples());
+    needKeys(parcels, turn);
+    return edit(new Edit.Add(parcels), engine);
+  }
+
+  private boolean isInboxFull() {
+    return context.store.sizeBytes(Trees.INBOX) > INBOX_QUEUES * surroundings.queueBytes();
+  }
+
+  private Refusal busy() {
+    return new Refusal(
+        Reply.Why.BUSY,
+        "partition %d has too much work waiting; try again".formatted(context.partition));
+  }
+
+  private List<Parcel> ownParcels(Engine engine, List<Tuple> tuples) {
+    List<Parcel> parcels = tuples.stream().map(tuple -> parcel(engine, tuple)).toList();
+    for (Parcel parcel : parcels) {
+      if (partitionOf(engine, parcel) != context.partition) {
+        throw Refusal.invalid(
+            "a tuple's key does not belong to partition %d".formatted(context.partition));
+      }
+    }
+    return parcels;
+  }
+
+  private void needKeys(List<Parcel> parcels, Turn turn) {
+    if (turn.mayMeetReservations()) {
+      turn.need(
+          parcels.stream()
+              .filter(parcel ->
+                  isAheadOfTheSpace()
+                      || isSeenWhole(Search.type(turn.engine().schema(), parcel.type())))
+              .map(Parcel::spot)
+              .collect(Collectors.toCollection(LinkedHashSet::new)));
+    }
+  }
+
+  private Reply remove(Request.Remove remove, Turn turn) {
+    TupleType type = Search.type(turn.engine().schema(), remove.type());
+    if (type.isBag()) {
+      throw Refusal.invalid("%s is a bag; take its tuples instead".formatted(type.name()));
+    }
+    Spot spot = spot(type, remove.position());
+    turn.need(Set.of(spot));
+    return edit(new Edit.Remove(spot, remove.position().row()), turn.engine());
+  }
+
+  private Reply edit(Edit edit, Engine engine) {
+    if (engine.schema().inRuns()) {
+      context.store.put(Trees.INBOX, 0, 0, context.newNumber(), Edit.CODEC.encode(edit));
+      return new Reply.Saved(ledger.phase().nextRun());
+    }
+    edit.make(context, engine);
+    return saved();
+  }
+
+  private Reply take(Request.Take take, Turn turn) {
+    var search = new Search(turn.engine().schema(), take.filter(), true);
+    TupleType type = search.type;
+    if (take.leaseMillis() > 0 && (!type.isBag() || type.merge() != null)) {
+      throw Refusal.invalid(
+          "only a bag without a merge can be leased, and %s is none".formatted(type.name()));
+    }
+    if (take.leaseMillis() > 0) {
+      refuseIfHeld();
+    }
+    search.narrowTo(take.taker().fields());
+    List<Row> rows = turn.matches(search, context.store, take.most());
+    if (rows.isEmpty() && search.passedOverWiderTuple()) {
+      // A reply and not a Refusal, so that no later copy of the call takes another tuple.
+      int fields = Math.max(0, take.taker().fields());
+      String remedy =
+          fields < type.fields().size()
+              ? "add the fields from %s on".formatted(type.fields().get(fields).getName())
+              : "the program was rolled back, so deploy one that has them";
+      return new Reply.Refused(
+          Reply.Why.INVALID,
+          "a matching %s has data in fields that your record lacks, so taking it would lose them; %s"
+              .formatted(type.name(), remedy));
+    }
+    var tuples = new ArrayList<byte[]>();
+    var granted = new ArrayList<Lease>();
+    var deliveries = new ArrayList<Integer>();
+    for (Row row : rows) {
+      var spot = new Spot(type.id(), row.high(), row.low());
+      tuples.add(row.bytes());
+      if (take.leaseMillis() > 0) {
+        granted.add(leases.grant(spot, row.row(), take.leaseMillis(), take.taker().salt()));
+        deliveries.add(leases.deliveries(spot, row.row()) + 1);
+      } else {
+        new Edit.Remove(spot, row.row()).make(context, turn.engine());
+      }
+    }
+    return new Reply.Delivered(new Reply.Taken(tuples, granted), deliveries);
+  }
+
+  /** In runs it is saved at once, like a write, so that the run cannot outlast the lease. */
+  private Reply complete(Request.Complete complete, Turn turn) {
+    Engine engine = turn.engine();
+    List<Lease> named = complete.completions().stream().map(Request.Completion::lease).toList();
+    var lapsed = new ArrayList<Integer>();
+    Map<Leases.Held, Integer> standing = standing(engine, named, lapsed);
+    var outputs = new ArrayList<Edit.Output>();
+    try {
+      if (ledger.phase().paused() || isAheadOfTheSpace()) {
+        // Its outputs could still be in flight when the next revision starts.
+        throw new Refusal(Reply.Why.BUSY, "the space is changing its program; try again");
+      }
+      if (isInboxFull()) {
+        throw busy();
+      }
+      admitGrowth(complete, standing);
+      if (turn.mayMeetReservations()) {
+        turn.need(
+            standing.keySet().stream()
+                .map(Leases.Held::spot)
+                .collect(Collectors.toCollection(LinkedHashSet::new)));
+      }
+    } catch (Refusal | Turn.MustQueue delay) {
+      standing.keySet().forEach(leases::keepForNow);
+      throw delay;
+    }
+    for (int index : standing.values()) {
+      complete.completions().get(index).outputs().forEach(it -> outputs.add(output(engine, it)));
+    }
+    var consumed = new ArrayList<Edit.Remove>();
+    for (Leases.Held held : standing.keySet()) {
+      consumed.add(new Edit.Remove(held.spot(), held.row()));
+      if (engine.schema().inRuns()) {
+        leases.complete(held);
+      } else {
+        leases.forget(held);
+      }
+    }
+    Reply saved = consumed.isEmpty() ? saved() : edit(new Edit.Complete(consumed, outputs), engine);
+    return lapsed.isEmpty() ? saved : new Reply.Lapsed(lapsed);
+  }
+
+  private Edit.Output output(Engine engine, Tuple tuple) {
+    TupleType type = Search.type(engine.schema(), tuple.type());
+    if (isSeenWhole(type)) {
+      throw Refusal.invalid(
+          ("a lease's outputs must go to bags that no rule reads with all(), unlike %s; emit to"
+                  + " another bag, and let a rule pass them on")
+              .formatted(type.name()));
+    }
+    Parcel parcel = parcel(engine, tuple);
+    return new Edit.Output(parcel, partitionOf(engine, parcel));
+  }
+
+  private Reply renew(Request.Renew renew, Engine engine) {
+    var lapsed = new ArrayList<Integer>();
+    for (Leases.Held held : standing(engine, renew.leases(), lapsed).keySet()) {
+      leases.renew(held, renew.leaseMillis());
+    }
+    return lapsed.isEmpty() ? saved() : new Reply.Lapsed(lapsed);
+  }
+
+  /** The leases that stand, each with its index. The indexes of the others are added to a list. */
+  private Map<Leases.Held, Integer> standing(
+      Engine engine, List<Lease> named, List<Integer> lapsed) {
+    var standing = new LinkedHashMap<Leases.Held, Integer>();
+    for (int i = 0; i < named.size(); i++) {
+      var _ = Search.type(engine.schema(), named.get(i).type());
+      Leases.Held held = leases.find(named.get(i));
+      if (held == null) {
+        lapsed.add(i);
+      } else if (standing.put(held, i) != null) {
+        throw Refusal.invalid("the same lease is named twice");
+      }
+    }
+    return standing;
+  }
+
+  private Reply unpark(Request.Unpark unpark, Turn turn) {
+    refuseIfHeld();
+    Engine engine = turn.engine();
+    TupleType type = Search.type(engine.schema(), unpark.type());
+    var rows = new ArrayList<Row>();
+    context.store.scan(
+        Trees.parked(type.id()),
+        row -> !unpark.position().map(Search.position(row)::equals).orElse(true) || rows.add(row));
+    turn.need(
+        rows.stream()
+            .map(row -> new Spot(type.id(), row.high(), row.low()))
+            .collect(Collectors.toCollection(LinkedHashSet::new)));
+    for (Row row : rows) {
+      var spot = new Spot(type.id(), row.high(), row.low());
+      if (unpark.drop()) {
+        new Edit.Remove(spot, row.row()).make(context, engine);
+      } else {
+        retry(engine, type, spot, row.row());
+      }
+    }
+    return new Reply.Counted(rows.size());
+  }
+
+  private void retry(Engine engine, TupleType type, Spot spot, long row) {
+    byte[] bytes = context.store.get(Trees.tuples(type.id()), spot.high(), spot.low(), row);
+    if (bytes == null) {
+      return;
+    }
+    long home =
+        type.merge() == null
+            ? row
+            : UserCode.orElse(() -> type.rowOf(type.codec().decode(bytes)), _ -> row);
+    if (home == row) {
+      context.store.remove(Trees.parked(type.id()), spot.high(), spot.low(), row);
+      returned(engine, spot, row);
+    } else {
+      // Its merge failed, so it must arrive again.
+      new Edit.Remove(spot, row).make(context, engine);
+      new Edit.Add(List.of(new Parcel(type.id(), spot.high(), spot.low(), home, bytes)))
+          .make(context, engine);
+    }
+  }
+
+  private void returned(Engine engine, Spot spot, long row) {
+    engine.returned(spot, row);
+    byte[] bytes = context.store.get(Trees.tuples(spot.type()), spot.high(), spot.low(), row);
+    if (bytes != null) {
+      onReturn.accept(new Parcel(spot.type(), spot.high(), spot.low(), row, bytes));
+    }
+  }
+
+  private static long weight(List<Tuple> tuples) {
+    return tuples.stream().mapToLong(tuple -> Weights.usual(tuple.bytes().length)).sum();
+  }
+
+  /** On a full node a worker may still complete leases, if that leaves no more than it takes. */
+  private void admitGrowth(Request.Complete complete, Map<Leases.Held, Integer> standing) {
+    long bytes = 0;
+    for (var lease : standing.entrySet()) {
+      Spot spot = lease.getKey().spot();
+      byte[] leased =
+          context.store.get(
+              Trees.tuples(spot.type()), spot.high(), spot.low(), lease.getKey().row());
+      bytes += weight(complete.completions().get(lease.getValue()).outputs());
+      bytes -= leased == null ? 0 : Weights.usual(leased.length);
+    }
+    if (bytes > 0) {
+      admit(bytes);
+    }
+  }
+
+  private void admit(long bytes) {
+    surroundings
+        .admit(bytes)
+        .ifPresent(reason -> {
+          throw new Refusal(
+              Reply.Why.FULL, "partition %d has no room: %s".formatted(context.partition, reason));
+        });
+  }
+
+  private void refuseIfHeld() {
+    if (context.held) {
+      throw new Refusal(Reply.Why.BUSY, "a deploy is checking the stored tuples; try again");
+    }
+  }
+
+  private Reply saved() {
+    return new Reply.Saved(ledger.version());
+  }
+
+  private int partitionOf(Engine engine, Parcel parcel) {
+    TupleType type = Search.type(engine.schema(), parcel.type());
+    try {
+      return type.partitionOf(parcel.high(), context.partitions);
+    } catch (IllegalArgumentException outOfRange) {
+      throw Refusal.invalid(String.valueOf(outOfRange.getMessage()));
+    }
+  }
+
+  private static Parcel parcel(Engine engine, Tuple tuple) {
+    TupleType type = Search.type(engine.schema(), tuple.type());
+    if (tuple.bytes().length > Request.MAX_TUPLE_BYTES) {
+      throw Refusal.invalid(
+          "a %s has %d bytes; the limit is %d"
+              .formatted(type.name(), tuple.bytes().length, Request.MAX_TUPLE_BYTES));
+    }
+    return UserCode.orElse(
+        () -> Parcel.of(type, type.codec().decode(tuple.bytes()), tuple.bytes()),
+        error -> {
+          throw Refusal.invalid(
+              "the program does not accept this %s: %s".formatted(type.name(), error));
+        });
+  }
+
+  private static boolean triggersRule(Engine engine, List<Tuple> tuples) {
+    return engine.schema().rules().stream()
+        .anyMatch(rule -> tuples.stream().anyMatch(tuple -> tuple.type() == rule.trigger().id()));
+  }
+
+  /**
+   * Whether this node may have only a newer program than the one whose tasks run elsewhere. Then it
+   * cannot tell which bags those tasks see whole.
+   */
+  private boolean isAheadOfTheSpace() {
+    return surroundings
+        .program()
+        .filter(it -> it.spec().revision() > Math.max(1, ledger.phase().revision()))
+        .isPresent();
+  }
+
+  /** Whether tasks rely on seeing all there is at a key, so that it cannot change under them. */
+  private static boolean isSeenWhole(TupleType type) {
+    return !type.isBag() || type.guarded();
+  }
+
+  private static Spot spot(TupleType type, Position position) {
+    return new Spot(type.id(), position.key().high(), position.key().low());
+  }
+}

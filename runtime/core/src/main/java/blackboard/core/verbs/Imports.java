@@ -1,0 +1,133 @@
+package blackboard.core.verbs;
+
+import blackboard.core.engine.Context;
+import blackboard.core.engine.Failure;
+import blackboard.core.engine.Parcel;
+import blackboard.core.engine.Spot;
+import blackboard.core.engine.Trees;
+import blackboard.core.engine.Tuples;
+import blackboard.core.progress.Phase;
+import blackboard.core.room.Surroundings;
+import blackboard.core.store.Store;
+import blackboard.program.Layout;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.space.Content;
+import blackboard.wire.space.Key;
+import blackboard.wire.space.TraceEvent;
+import blackboard.wire.space.Tuple;
+import java.util.HashSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts a backup's contents straight into the store of a space that is being restored. No user code
+ * runs and no task is made: the engine of the space's next revision finds the triggers.
+ */
+final class Imports {
+  private static final Codec<Long> MILLIS = Codec.of(Long.class);
+
+  private final Context context;
+  private final Store store;
+  private final Layout layout;
+
+  private Imports(Context context, Layout layout) {
+    this.context = context;
+    this.store = context.store;
+    this.layout = layout;
+  }
+
+  /** Adds all or, with a {@link Refusal}, none. */
+  static void addAll(List<Content> contents, Context context, Phase phase, Surroundings node) {
+    Surroundings.Loaded program = node.program().orElseThrow(Refusal::noProgram);
+    if (phase.revision() > 0 || !program.spec().isRestoring()) {
+      throw Refusal.invalid("the space is not being restored");
+    }
+    var imports = new Imports(context, program.schema().layout());
+    imports.check(contents);
+    contents.forEach(imports::add);
+  }
+
+  private void check(List<Content> contents) {
+    var rows = new HashSet<List<Object>>();
+    for (Content content : contents) {
+      if (content.type() < 0 || content.type() >= layout.types().size()) {
+        throw Refusal.invalid("the backup's program has no tuple type " + content.type());
+      }
+      Layout.Type type = layout.types().get(content.type());
+      if (partitionOf(type, content.position().key()) != context.partition) {
+        throw Refusal.invalid(
+            "a tuple's key does not belong to partition %d".formatted(context.partition));
+      }
+      if (!(content instanceof Content.Stored)) {
+        if (!layout.inRuns()) {
+          throw Refusal.invalid("only a space that works in runs has writes that wait");
+        }
+      } else if (!type.kind().isBag()
+          && (occupant(parcel(content)) != null
+              || !rows.add(List.of(content.type(), content.position())))) {
+        throw Refusal.invalid(
+            "the backup holds two %s rows at one key, and one would be lost; back the space up again with this release"
+                .formatted(type.name()));
+      }
+    }
+  }
+
+  private int partitionOf(Layout.Type type, Key key) {
+    try {
+      return type.partitionOf(key, context.partitions);
+    } catch (IllegalArgumentException outOfRange) {
+      throw Refusal.invalid(String.valueOf(outOfRange.getMessage()));
+    }
+  }
+
+  private void add(Content content) {
+    Parcel parcel = parcel(content);
+    switch (content) {
+      case Content.Stored stored -> addStored(stored, parcel);
+      case Content.WaitingTuple _ -> addWaiting(new Edit.Add(List.of(parcel)));
+      case Content.WaitingReturn _ -> addWaiting(new Edit.GiveBack(List.of(parcel)));
+      case Content.WaitingRemoval _ -> addWaiting(new Edit.Remove(parcel.spot(), parcel.row()));
+    }
+  }
+
+  private void addStored(Content.Stored stored, Parcel parcel) {
+    int type = parcel.type();
+    // A plain bag's rows only give the order of arrival, in this partition's own numbers.
+    boolean plain = layout.types().get(type).kind() == Layout.Kind.BAG;
+    long row = plain ? context.newNumber() : parcel.row();
+    Parcel earlier = plain ? null : occupant(parcel);
+    if (earlier != null) {
+      // A backup of format 1 has no rows. It lists what a merge refused before the waiting tuple.
+      String rule = "merge " + layout.types().get(type).name();
+      var failure = new Failure(rule, "the merge had failed before the backup");
+      Parcel aside = Tuples.parkAside(store, earlier, failure, context::newNumber);
+      store.put(Trees.tuples(type), aside.high(), aside.low(), aside.row(), aside.bytes());
+    }
+    Spot spot = parcel.spot();
+    store.put(Trees.tuples(type), spot.high(), spot.low(), row, parcel.bytes());
+    stored
+        .parked()
+        .map(parked -> Tuples.FAILURES.encode(new Failure(parked.rule(), parked.error())))
+        .ifPresent(failure -> store.put(Trees.parked(type), spot.high(), spot.low(), row, failure));
+    if (stored.ageMillis().isPresent()) {
+      byte[] arrived = MILLIS.encode(context.clockMillis - stored.ageMillis().getAsLong());
+      store.put(Trees.arrived(type), spot.high(), spot.low(), row, arrived);
+    }
+    context.trace(time -> new TraceEvent.Wrote(time, new Tuple(type, parcel.bytes())));
+  }
+
+  private void addWaiting(Edit edit) {
+    store.put(Trees.INBOX, 0, 0, context.newNumber(), Edit.CODEC.encode(edit));
+  }
+
+  private @Nullable Parcel occupant(Parcel at) {
+    byte[] bytes = store.get(Trees.tuples(at.type()), at.high(), at.low(), at.row());
+    return bytes == null ? null : new Parcel(at.type(), at.high(), at.low(), at.row(), bytes);
+  }
+
+  private static Parcel parcel(Content content) {
+    Key key = content.position().key();
+    return new Parcel(
+        content.type(), key.high(), key.low(), content.position().row(), content.bytes());
+  }
+}

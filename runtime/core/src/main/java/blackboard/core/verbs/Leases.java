@@ -1,0 +1,174 @@
+package blackboard.core.verbs;
+
+import blackboard.core.engine.Context;
+import blackboard.core.engine.Spot;
+import blackboard.core.engine.Trees;
+import blackboard.core.store.Row;
+import blackboard.core.store.Store;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.space.Content;
+import blackboard.wire.space.Key;
+import blackboard.wire.space.Lease;
+import blackboard.wire.space.Position;
+import java.util.Comparator;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tuples that clients have taken for a limited time. Each stays in its bag, set aside. Beside
+ * one that has come back from a lease lies the count of its deliveries, at the complement of its
+ * row.
+ */
+public final class Leases {
+  /** A stored lease. */
+  record Term(long token, long endMillis) {}
+
+  /** A leased tuple. */
+  record Held(Spot spot, long row, Term term) {}
+
+  private static final Codec<Term> TERMS = Codec.of(Term.class);
+  private static final Codec<Integer> COUNTS = Codec.of(Integer.class);
+
+  /**
+   * The end of a lease that was completed, while its tuple waits for the next run to consume it.
+   */
+  private static final long COMPLETED = Long.MAX_VALUE;
+
+  /** More than a client lets pass before it sends a call again. */
+  private static final long GRACE_MILLIS = 15_000;
+
+  private static final long MAX_MILLIS = 365L * 24 * 60 * 60 * 1000;
+
+  private final Context context;
+  private final TreeSet<Held> byEnd =
+      new TreeSet<>(
+          Comparator.comparingLong((Held held) -> held.term.endMillis)
+              .thenComparingLong(Held::row));
+
+  /** Leases are judged as of this time, so that one is not lost while its worker's call queues. */
+  private long judgedMillis;
+
+  Leases(Context context) {
+    this.context = context;
+    for (int i = Trees.typeOf(context.store.treeCount()); i >= 0; i--) {
+      int type = i;
+      context.store.scan(
+          Trees.leased(type),
+          row -> {
+            var spot = new Spot(type, row.high(), row.low());
+            if (row.row() >= 0) {
+              index(new Held(spot, row.row(), TERMS.decode(row.bytes())));
+            }
+            return true;
+          });
+    }
+  }
+
+  public static Content.Leasing stateOf(Store store, int type, Row tuple) {
+    byte[] term =
+        tuple.row() < 0
+            ? null
+            : store.get(Trees.leased(type), tuple.high(), tuple.low(), tuple.row());
+    if (term == null) {
+      return Content.Leasing.NONE;
+    }
+    return TERMS.decode(term).endMillis == COMPLETED
+        ? Content.Leasing.COMPLETED
+        : Content.Leasing.LEASED;
+  }
+
+  Lease grant(Spot spot, long row, long millis, long salt) {
+    long token = salt + context.newNumber();
+    store(spot, row, token, endAfter(millis));
+    var position = new Position(new Key(spot.high(), spot.low()), row);
+    return new Lease(context.partition, spot.type(), position, token);
+  }
+
+  /** How often a tuple has been leased before. */
+  int deliveries(Spot spot, long row) {
+    byte[] stored = context.store.get(Trees.leased(spot.type()), spot.high(), spot.low(), ~row);
+    return stored == null ? 0 : COUNTS.decode(stored);
+  }
+
+  /** The tuple of a lease, if that still stands. */
+  @Nullable Held find(Lease lease) {
+    Key key = lease.position().key();
+    long row = lease.position().row();
+    if (row < 0 || lease.partition() != context.partition) {
+      return null;
+    }
+    byte[] stored = context.store.get(Trees.leased(lease.type()), key.high(), key.low(), row);
+    Term term = stored == null ? null : TERMS.decode(stored);
+    return term == null
+            || term.token != lease.token()
+            || term.endMillis <= judgedMillis
+            || term.endMillis == COMPLETED
+        ? null
+        : new Held(new Spot(lease.type(), key.high(), key.low()), row, term);
+  }
+
+  /** With no time left, its tuple returns as soon as leases are next expired. */
+  void renew(Held held, long millis) {
+    moveEnd(held, millis > 0 ? endAfter(millis) : 0);
+  }
+
+  /** For a lease whose completion came in time and has to wait. */
+  void keepForNow(Held held) {
+    if (held.term.endMillis < context.clockMillis + GRACE_MILLIS) {
+      renew(held, 2 * GRACE_MILLIS);
+    }
+  }
+
+  /** Keeps the tuple aside until it is removed. */
+  void complete(Held held) {
+    moveEnd(held, COMPLETED);
+  }
+
+  /** For a tuple that is about to be removed, and its lease with it. */
+  void forget(Held held) {
+    byEnd.remove(held);
+  }
+
+  void judgeAsOf(long millis) {
+    judgedMillis = millis;
+  }
+
+  /** Ends the leases that have run out, and tells of each. */
+  void expire(Consumer<Held> returned) {
+    while (nextEndMillis() <= judgedMillis) {
+      Held held = byEnd.removeFirst();
+      Spot spot = held.spot;
+      int tree = Trees.leased(spot.type());
+      context.store.remove(tree, spot.high(), spot.low(), held.row);
+      byte[] count = COUNTS.encode(deliveries(spot, held.row) + 1);
+      context.store.put(tree, spot.high(), spot.low(), ~held.row, count);
+      returned.accept(held);
+    }
+  }
+
+  long nextEndMillis() {
+    return byEnd.isEmpty() ? Long.MAX_VALUE : byEnd.first().term.endMillis;
+  }
+
+  private long endAfter(long millis) {
+    return context.clockMillis + 1 + Math.min(millis, MAX_MILLIS);
+  }
+
+  private void moveEnd(Held held, long endMillis) {
+    byEnd.remove(held);
+    store(held.spot, held.row, held.term.token, endMillis);
+  }
+
+  private void store(Spot spot, long row, long token, long endMillis) {
+    var term = new Term(token, endMillis);
+    context.store.put(Trees.leased(spot.type()), spot.high(), spot.low(), row, TERMS.encode(term));
+    index(new Held(spot, row, term));
+  }
+
+  private void index(Held held) {
+    if (held.term.endMillis != COMPLETED) {
+      byEnd.add(held);
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package blackboard.core.verbs;
+
+import blackboard.core.engine.Trees;
+import blackboard.core.progress.Balance;
+import blackboard.core.store.Store;
+import blackboard.wire.codec.Input;
+import blackboard.wire.codec.Output;
+import blackboard.wire.space.Key;
+import blackboard.wire.space.RequestId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replies that no client will ever be done with, such as those under idempotency keys, in the
+ * order in which they were given. There may be millions. Filed by their random sessions, each would
+ * cost every replica a copy of a cold page; here all go to the last one, and only the leader keeps
+ * an index, which it builds from the rows.
+ *
+ * <p>They lie among the rows of {@link Sessions}, which sweeps them, under numbers that no request
+ * can have. Each holds a time, a session, a sequence number and a reply.
+ */
+final class ReplyLog {
+  private static final long KEY = Long.MAX_VALUE;
+  private static final long FIRST_ROW = Long.MIN_VALUE;
+  private static final int LEAST_SLOTS = 16;
+  private static final long HASH_BITS = 0xffff_ffff_0000_0000L;
+
+  private final Store store;
+
+  /**
+   * An open hash table, or empty until it is needed. A slot has half of a hash, and how far its row
+   * is past {@link #baseRow}. Slots of rows that were swept stay until it is next built.
+   */
+  private long[] slots = {};
+
+  private int usedSlots;
+  private long baseRow;
+  private long nextRow;
+
+  ReplyLog(Store store) {
+    this.store = store;
+  }
+
+  byte @Nullable [] find(RequestId id) {
+    prepare();
+    long hash = hash(id.session(), id.sequence());
+    for (int at = home(hash); slots[at] != 0; at = next(at)) {
+      byte[] row =
+          ((slots[at] ^ hash) & HASH_BITS) == 0
+              ? store.get(Trees.SESSIONS, KEY, KEY, baseRow + (slots[at] & ~HASH_BITS))
+              : null;
+      if (row != null) {
+        var in = new Input(row);
+        if (readSession(in).equals(id.session()) && in.varLong() == id.sequence()) {
+          return in.raw(in.remaining());
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Completes a row that holds its time so far, and stores it. */
+  void add(Output row, RequestId id, byte[] reply) {
+    prepare();
+    row.fixedLong(id.session().high());
+    row.fixedLong(id.session().low());
+    row.varLong(id.sequence());
+    row.raw(reply);
+    store.put(Trees.SESSIONS, KEY, KEY, nextRow, row.toArray());
+    index(hash(id.session(), id.sequence()), nextRow);
+  }
+
+  /** Gives up an index that is far larger than what is left needs. */
+  void swept() {
+    if (slots.length > LEAST_SLOTS * (store.rowCount(Trees.SESSIONS) + 1)) {
+      slots = new long[0];
+    }
+  }
+
+  private void prepare() {
+    if (usedSlots < slots.length / 4 * 3) {
+      return;
+    }
+    slots = new long[Math.toIntExact(LEAST_SLOTS + 2 * store.rowCount(Trees.SESSIONS))];
+    usedSlots = 0;
+    nextRow = FIRST_ROW + 1;
+    baseRow = FIRST_ROW;
+    store.scanAt(
+        Trees.SESSIONS,
+        KEY,
+        KEY,
+        FIRST_ROW,
+        row -> {
+          if (row.row() >= Sessions.FLOOR) {
+            return false;
+          }
+          if (usedSlots == 0) {
+            baseRow = row.row() - 1;
+          }
+          var in = new Input(row.bytes());
+          index(hash(readSession(in), in.varLong()), row.row());
+          return true;
+        });
+  }
+
+  private void index(long hash, long row) {
+    int at = home(hash);
+    while (slots[at] != 0) {
+      at = next(at);
+    }
+    slots[at] = (hash & HASH_BITS) | (row - baseRow);
+    usedSlots++;
+    nextRow = row + 1;
+  }
+
+  private int home(long hash) {
+    return (int) (((hash & ~HASH_BITS) * slots.length) >>> Integer.SIZE);
+  }
+
+  private int next(int at) {
+    return at + 1 == slots.length ? 0 : at + 1;
+  }
+
+  private static Key readSession(Input row) {
+    long _ = row.varLong();
+    return new Key(row.fixedLong(), row.fixedLong());
+  }
+
+  private static long hash(Key session, long sequence) {
+    return Balance.mix(Balance.mix(Balance.mix(session.high()) + session.low()) + sequence);
+  }
+}

@@ -1,0 +1,198 @@
+package blackboard.core.verbs;
+
+import blackboard.core.engine.Parcel;
+import blackboard.core.engine.Trees;
+import blackboard.core.engine.Tuples;
+import blackboard.core.engine.UserCode;
+import blackboard.core.store.Row;
+import blackboard.core.store.Store;
+import blackboard.program.Schema;
+import blackboard.program.TupleType;
+import blackboard.wire.codec.Defaults;
+import blackboard.wire.space.Filter;
+import blackboard.wire.space.Found;
+import blackboard.wire.space.Key;
+import blackboard.wire.space.Position;
+import blackboard.wire.space.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A client's template, ready to be run against the live store or a snapshot. */
+public final class Search {
+  public static final int MAX_TUPLES = 100_000;
+  public static final int MAX_BYTES = 4 << 20;
+
+  /**
+   * The part of a type's tuples that one look covers.
+   *
+   * @param mostMissedBytes it ends once it has passed over about so much that does not match
+   */
+  record Stretch(Optional<Position> after, long mostMissedBytes) {
+    static final Stretch WHOLE = new Stretch(Optional.empty(), Long.MAX_VALUE);
+  }
+
+  /** Matches, and where to go on if the stretch ended before the tuples did. */
+  record Finds(List<Row> rows, Optional<Position> next) {}
+
+  /** What looking at a tuple costs besides its bytes. */
+  private static final int ROW_BYTES = 100;
+
+  public final TupleType type;
+  public final Optional<Key> key;
+  private final boolean takeable;
+  private final Predicate<byte[]> fields;
+
+  /** Why some tuple that could otherwise have been taken cannot be decoded, or empty. */
+  private String unreadable = "";
+
+  private BiPredicate<Object, byte[]> fitsTaker = (_, _) -> true;
+  private boolean anyTooWide;
+
+  /** With {@code takeable}, tuples that are leased, parked or cannot be decoded do not match. */
+  public Search(Schema schema, Filter filter, boolean takeable) {
+    type = type(schema, filter.type());
+    key = filter.key();
+    this.takeable = takeable;
+    if (filter.fields().isEmpty()) {
+      fields = _ -> true;
+    } else {
+      Predicate<Object> matcher =
+          UserCode.orElse(
+              () -> type.matcher(filter),
+              error -> {
+                throw Refusal.invalid(
+                    "the template does not fit %s: %s".formatted(type.name(), error));
+              });
+      // A tuple that the program can no longer decode matches no field.
+      Predicate<byte[]> exact =
+          bytes -> UserCode.orElse(() -> matcher.test(type.codec().decode(bytes)), _ -> false);
+      fields =
+          key.isPresent() && filter.fields().size() == 1
+              ? exact
+              : schema.sieve(type, filter).and(exact);
+    }
+  }
+
+  public static TupleType type(Schema schema, int id) {
+    TupleType type = id < 0 || id >= Schema.MAX_TYPES ? null : schema.type(id);
+    if (type != null) {
+      return type;
+    }
+    // The client may know a revision that has not reached this partition.
+    throw id >= schema.layout().types().size() && id < Schema.MAX_TYPES
+        ? new Refusal(Reply.Why.NOT_YET, "this partition does not know tuple type " + id + " yet")
+        : Refusal.invalid("the program has no tuple type %d".formatted(id));
+  }
+
+  public static Position position(Row row) {
+    return new Position(new Key(row.high(), row.low()), row.row());
+  }
+
+  public static Found found(Row row) {
+    return new Found(position(row), row.bytes());
+  }
+
+  /** Whether a tuple that is arriving matches. */
+  public boolean matches(Parcel parcel) {
+    return parcel.type() == type.id()
+        && (key.isEmpty() || key.get().equals(parcel.key()))
+        && fields.test(parcel.bytes());
+  }
+
+  public boolean matches(Store store, Row row) {
+    if (takeable && Tuples.isWithheld(store, type, row)) {
+      return false;
+    }
+    return fields.test(row.bytes()) && (!takeable || isReadable(row));
+  }
+
+  private boolean isReadable(Row row) {
+    return UserCode.orElse(
+        () -> {
+          boolean fits = fitsTaker.test(type.codec().decode(row.bytes()), row.bytes());
+          anyTooWide |= !fits;
+          return fits;
+        },
+        error -> {
+          unreadable = error;
+          return false;
+        });
+  }
+
+  /** For a search that found nothing: that must not be taken to mean that there is nothing. */
+  public void refuseIfAnyWasUnreadable() {
+    if (!unreadable.isEmpty()) {
+      throw Refusal.invalid(
+          ("a stored %s matches, but the program no longer accepts it (%s); deploy one that does,"
+                  + " to take it")
+              .formatted(type.name(), unreadable));
+    }
+  }
+
+  /** From now on a takeable tuple must have only defaults after its first so many fields. */
+  void narrowTo(int fieldCount) {
+    var defaults = new ArrayList<Filter.Equal>();
+    for (int i = Math.max(0, fieldCount); i < type.fields().size(); i++) {
+      int field = i;
+      Defaults.of(type.fields().get(field).getType())
+          .ifPresent(value -> defaults.add(type.equal(field, value)));
+    }
+    Predicate<Object> narrow = type.matcher(new Filter(type.id(), key, defaults));
+    fitsTaker = (tuple, bytes) -> narrow.test(tuple) && !type.wouldLoseData(bytes);
+  }
+
+  boolean passedOverWiderTuple() {
+    return anyTooWide;
+  }
+
+  /** Visits the tuples that could match, from just after a position on. */
+  public void candidates(Store store, Optional<Position> after, Store.Visitor visitor) {
+    Key first = key.orElse(new Key(Long.MIN_VALUE, Long.MIN_VALUE));
+    Position from = after.orElse(new Position(first, Long.MIN_VALUE));
+    store.scan(
+        Trees.tuples(type.id()),
+        from.key().high(),
+        from.key().low(),
+        from.row(),
+        row -> {
+          if (key.isPresent() && (row.high() != first.high() || row.low() != first.low())) {
+            return false;
+          }
+          return (after.isPresent() && isAt(row, from)) || visitor.visit(row);
+        });
+  }
+
+  /** The first matches that also pass a test, within the limits of one reply. */
+  Finds first(Store store, Stretch stretch, int most, Predicate<Row> allowed) {
+    var rows = new ArrayList<Row>();
+    int limit = Math.clamp(most, 1, MAX_TUPLES);
+    long[] bytes = {0};
+    long[] missedBytes = {0};
+    @Nullable Row[] last = {null};
+    candidates(
+        store,
+        stretch.after(),
+        row -> {
+          if (matches(store, row) && allowed.test(row)) {
+            rows.add(row);
+            bytes[0] += row.bytes().length;
+          } else if ((missedBytes[0] += ROW_BYTES + row.bytes().length)
+              > stretch.mostMissedBytes()) {
+            last[0] = row;
+            return false;
+          }
+          return rows.size() < limit && bytes[0] < MAX_BYTES;
+        });
+    return new Finds(rows, Optional.ofNullable(last[0]).map(Search::position));
+  }
+
+  private static boolean isAt(Row row, Position position) {
+    return row.row() == position.row()
+        && row.high() == position.key().high()
+        && row.low() == position.key().low();
+  }
+}

@@ -1,0 +1,244 @@
+package blackboard.core.verbs;
+
+import blackboard.core.channel.Outgoing;
+import blackboard.core.engine.Context;
+import blackboard.core.engine.Parcel;
+import blackboard.core.engine.Trees;
+import blackboard.core.machine.Caller;
+import blackboard.core.store.Store;
+import blackboard.program.Schema;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.memory.Account;
+import blackboard.wire.memory.Use;
+import blackboard.wire.space.Filter;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Clients' watches. Each matching arrival is numbered and stored in the entry that brings it, and
+ * is kept until the client asks for a later one, so no failover makes a gap or a repeat.
+ */
+final class Watches {
+  /** A stored watch: it holds the events from {@code first} up to {@code next}. */
+  record Stored(Filter filter, long first, long next, long polledMillis) {}
+
+  private record Poll(Caller caller, Watch watch, long from, long deadlineMillis) {}
+
+  private static final Codec<Stored> STORED = Codec.of(Stored.class);
+  private static final int MAX_WATCHES = 1000;
+  private static final int MAX_POLLS = 10 * MAX_WATCHES;
+  private static final long IDLE_MILLIS = 10 * 60_000;
+
+  /** A poll alone is worth an entry only this often. */
+  private static final long NOTE_POLL_MILLIS = 60_000;
+
+  /** A watch that is being read is polled more often than this. */
+  private static final long UNATTENDED_MILLIS = 10_000;
+
+  /** Events that take less are not worth ending a watch for. */
+  private static final int LITTLE_BYTES = 16 << 10;
+
+  private final Account memory;
+  private final Context context;
+  private final Store store;
+  private final Outgoing outgoing;
+  private final long mostBytes;
+  private final Map<Long, Watch> watches = new TreeMap<>();
+  private final List<Poll> polls = new ArrayList<>();
+
+  private static final class Watch {
+    final long id;
+    final Filter filter;
+    @Nullable Search search;
+    long first;
+    long next;
+    long polledMillis;
+    boolean changed;
+
+    /** When this leader last saw a poll of it. Unlike {@link #polledMillis} it is not stored. */
+    long attendedMillis;
+
+    Watch(long id, Stored stored) {
+      this.id = id;
+      filter = stored.filter;
+      first = stored.first;
+      next = stored.next;
+      polledMillis = stored.polledMillis;
+      attendedMillis = stored.polledMillis;
+    }
+  }
+
+  Watches(Context context, Outgoing outgoing, long mostBytes, Account memory) {
+    this.memory = memory;
+    this.context = context;
+    this.store = context.store;
+    this.outgoing = outgoing;
+    this.mostBytes = mostBytes;
+    store.scan(
+        Trees.WATCHES,
+        row -> watches.put(row.high(), new Watch(row.high(), STORED.decode(row.bytes()))) == null);
+    watches.values().forEach(watch -> watch.attendedMillis = context.clockMillis);
+  }
+
+  /** Ends the watches that the new revision cannot serve. */
+  void use(Schema schema) {
+    for (Watch watch : List.copyOf(watches.values())) {
+      try {
+        watch.search = new Search(schema, watch.filter, false);
+      } catch (Refusal refusal) {
+        stop(watch.id);
+      }
+    }
+  }
+
+  void start(long id, Filter filter, Schema schema) {
+    var search = new Search(schema, filter, false);
+    if (watches.containsKey(id)) {
+      return;
+    }
+    if (watches.size() >= MAX_WATCHES) {
+      throw Refusal.invalid(
+          "a space may have %d watches at most; close some".formatted(MAX_WATCHES));
+    }
+    var watch = new Watch(id, new Stored(filter, 0, 0, context.clockMillis));
+    watch.search = search;
+    watch.changed = true;
+    watches.put(id, watch);
+  }
+
+  void stop(long id) {
+    Watch watch = watches.remove(id);
+    if (watch != null) {
+      dropBelow(watch, watch.next);
+      store.remove(Trees.WATCHES, id, 0, 0);
+    }
+  }
+
+  boolean isEmpty() {
+    return watches.isEmpty();
+  }
+
+  void arrived(Parcel parcel) {
+    if (watches.isEmpty()) {
+      return;
+    }
+    for (Watch watch : watches.values()) {
+      if (watch.search != null && watch.search.matches(parcel)) {
+        store.put(Trees.EVENTS, watch.id, 0, watch.next++, parcel.bytes());
+        watch.changed = true;
+      }
+    }
+  }
+
+  void poll(Caller caller, Request.PollWatch poll, long deadlineMillis) {
+    Watch watch = watches.get(poll.watch());
+    if (watch == null || poll.from() < watch.first) {
+      throw gone();
+    }
+    if (polls.size() >= MAX_POLLS) {
+      throw new Refusal(Reply.Why.BUSY, "too many calls wait for watches; try again");
+    }
+    if (poll.from() > watch.next) {
+      throw Refusal.invalid(
+          "the watch has seen %d events, not %d".formatted(watch.next, poll.from()));
+    }
+    if (poll.from() > watch.first || context.clockMillis - watch.polledMillis > NOTE_POLL_MILLIS) {
+      dropBelow(watch, poll.from());
+      watch.polledMillis = context.clockMillis;
+      watch.changed = true;
+    }
+    watch.attendedMillis = context.clockMillis;
+    polls.add(new Poll(caller, watch, poll.from(), deadlineMillis));
+  }
+
+  /** Stores the watches and answers their polls; returns when a poll's wait next ends. */
+  long endBatch() {
+    if (watches.isEmpty() && polls.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    while (store.sizeBytes(Trees.EVENTS) > mostBytes) {
+      stop(furthestBehind(_ -> true).orElseThrow().id);
+    }
+    makeRoom();
+    for (Watch watch : List.copyOf(watches.values())) {
+      if (context.clockMillis - watch.polledMillis > IDLE_MILLIS + NOTE_POLL_MILLIS
+          && polls.stream().noneMatch(poll -> poll.watch == watch)) {
+        stop(watch.id);
+      } else if (watch.changed) {
+        var stored = new Stored(watch.filter, watch.first, watch.next, watch.polledMillis);
+        store.put(Trees.WATCHES, watch.id, 0, 0, STORED.encode(stored));
+        watch.changed = false;
+      }
+    }
+    polls.removeIf(this::answer);
+    return polls.stream().mapToLong(Poll::deadlineMillis).min().orElse(Long.MAX_VALUE);
+  }
+
+  /**
+   * The node's account holds the events of all its replicas, so each leader ends a watch of its own
+   * when they are too many. Those that nobody reads go well before those that only lag.
+   */
+  private void makeRoom() {
+    long held = memory.heldBytes(Use.WATCHES);
+    long room = memory.readersRoomBytes();
+    long own = store.sizeBytes(Trees.EVENTS);
+    if (held <= room / 4 || own <= LITTLE_BYTES) {
+      return;
+    }
+    furthestBehind(watch -> context.clockMillis - watch.attendedMillis > UNATTENDED_MILLIS)
+        .or(() -> held > room / 4 * 3 ? furthestBehind(_ -> true) : Optional.empty())
+        .ifPresent(watch -> stop(watch.id));
+  }
+
+  private Optional<Watch> furthestBehind(Predicate<Watch> among) {
+    return watches.values().stream()
+        .filter(watch -> watch.next > watch.first && among.test(watch))
+        .max(Comparator.comparingLong(watch -> watch.next - watch.first));
+  }
+
+  private boolean answer(Poll poll) {
+    Watch watch = poll.watch;
+    if (watches.get(watch.id) != watch || poll.from < watch.first) {
+      outgoing.answer(poll.caller, gone().reply);
+      return true;
+    }
+    if (poll.from == watch.next && context.clockMillis < poll.deadlineMillis) {
+      return false;
+    }
+    var events = new ArrayList<byte[]>();
+    long[] bytes = {0};
+    store.scanAt(
+        Trees.EVENTS,
+        watch.id,
+        0,
+        poll.from,
+        row -> {
+          events.add(row.bytes());
+          bytes[0] += row.bytes().length;
+          return events.size() < Search.MAX_TUPLES && bytes[0] < Search.MAX_BYTES;
+        });
+    outgoing.answerIfLeading(poll.caller, new Reply.Events(events));
+    return true;
+  }
+
+  private void dropBelow(Watch watch, long number) {
+    for (; watch.first < number; watch.first++) {
+      store.remove(Trees.EVENTS, watch.id, 0, watch.first);
+    }
+  }
+
+  private static Refusal gone() {
+    return new Refusal(
+        Reply.Why.EXPIRED,
+        "the watch was closed, fell too far behind, went unread for ten minutes, or was already read"
+            + " past this point; start a new one");
+  }
+}

@@ -1,0 +1,168 @@
+package blackboard.core.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.api.Program;
+import blackboard.core.store.Delta;
+import blackboard.core.store.Store;
+import blackboard.program.Schema;
+import blackboard.program.TupleType;
+import blackboard.wire.codec.Input;
+import blackboard.wire.codec.Output;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What happens within one batch, where rows may be decoded and triggers still packed. */
+class EngineTest implements Post, Audience {
+  record Counter(long key, long count) {}
+
+  /** Adds to a counter, so many times over. An amount of 0 removes it, and a negative one fails. */
+  record Add(long key, long amount, int times) {}
+
+  private static final Program COUNTERS =
+      rules -> {
+        var keys = rules.ranged(100);
+        var counters = rules.table(Counter.class, keys, Counter::key);
+        var adds = rules.bag(Add.class, keys, Add::key);
+        rules
+            .rule("add", adds)
+            .with(counters.slot())
+            .fire((add, counter, out) -> {
+              long before = counter.exists() ? counter.get().count() : 0;
+              counter.set(new Counter(add.key(), before + add.amount()));
+              if (add.amount() == 0) {
+                counter.remove();
+              } else if (add.amount() < 0) {
+                throw new IllegalArgumentException("negative");
+              } else if (add.times() > 1) {
+                out.emit(adds, new Add(add.key(), add.amount(), add.times() - 1));
+              }
+            });
+      };
+
+  private final Schema schema = Schema.of(COUNTERS, null);
+  private final TupleType counters = schema.type(Counter.class);
+  private final TupleType adds = schema.type(Add.class);
+  private final Store store = new Store();
+  private final Engine engine =
+      new Engine(
+          new Context(store, 0, 2, false), this, new PlentyOfRoom(), schema, List.of(), this);
+  private final List<Letter> letters = new ArrayList<>();
+
+  private static final class PlentyOfRoom implements Room {
+    @Override
+    public long freeBytes() {
+      return 1 << 30;
+    }
+
+    @Override
+    public long freeBytesWithSpare() {
+      return freeBytes();
+    }
+
+    @Override
+    public void charge(long bytes) {}
+  }
+
+  @BeforeEach
+  void beginBatch() {
+    engine.beginBatch(1, 0, 0, true);
+  }
+
+  @Test
+  void aLoanHoldsWhatTheBatchHasSetSoFar() {
+    run(new Add(1, 5, 3));
+    var wanted = new Letter.Wanted(new Spot(counters.id(), 1, 0), Letter.Wanted.ALL);
+    engine.receive(1, new Letter.Reserve(7, List.of(wanted)));
+    run();
+    var lent = new Store();
+    Delta.apply(new Input(((Letter.Grant) letters.getLast()).rows()), lent);
+    assertThat(tuples(lent, counters)).containsExactly(new Counter(1, 15));
+  }
+
+  @Test
+  void aClientThatQueuesForAKeySeesWhatTheBatchHasSet() {
+    run(new Add(1, 5, 1));
+    var seen = new ArrayList<>();
+    engine.whenHolding(
+        List.of(new Spot(counters.id(), 1, 0)), () -> seen.addAll(tuples(store, counters)));
+    run();
+    assertThat(seen).containsExactly(new Counter(1, 5));
+  }
+
+  @Test
+  void aRowThatIsSetAndThenRemovedStaysRemoved() {
+    run(new Add(1, 5, 1), new Add(1, 0, 1), new Add(2, 5, 1), new Add(2, 0, 1), new Add(2, 1, 1));
+    engine.endBatch();
+    assertThat(tuples(store, counters)).containsExactly(new Counter(2, 1));
+  }
+
+  @Test
+  void aTaskThatFailsLeavesTheRowAndIsParked() {
+    run(new Add(1, 5, 1), new Add(1, -1, 1), new Add(1, 2, 1));
+    engine.endBatch();
+    assertThat(tuples(store, counters)).containsExactly(new Counter(1, 7));
+    assertThat(tuples(store, adds)).containsExactly(new Add(1, -1, 1));
+    assertThat(Tuples.parkedCount(store)).isEqualTo(1);
+  }
+
+  @Test
+  void triggersThatTheBatchDidNotReachAreStored() {
+    engine.addAll(chunk(new Add(1, 5, 2), new Add(2, 7, 1)));
+    assertThat(engine.work()).isTrue();
+    engine.endBatch();
+    assertThat(tuples(store, adds)).containsExactly(new Add(1, 5, 1), new Add(2, 7, 1));
+
+    beginBatch();
+    run();
+    engine.endBatch();
+    assertThat(tuples(store, adds)).isEmpty();
+    assertThat(tuples(store, counters)).containsExactly(new Counter(1, 10), new Counter(2, 7));
+  }
+
+  private void run(Add... arriving) {
+    engine.addAll(chunk(arriving));
+    while (engine.work()) {
+      // Until nothing is left to do.
+    }
+  }
+
+  private Input chunk(Add... tuples) {
+    var out = new Output();
+    for (Add add : tuples) {
+      new ParcelView(Parcel.of(adds, add, adds.codec().encode(add))).write(out);
+    }
+    return new Input(out.toArray());
+  }
+
+  private static List<Object> tuples(Store from, TupleType type) {
+    var tuples = new ArrayList<>();
+    from.scan(Trees.tuples(type.id()), row -> tuples.add(type.codec().decode(row.bytes())));
+    return tuples;
+  }
+
+  @Override
+  public void send(int partition, ParcelView parcel) {
+    throw new AssertionError("all keys are on partition 0");
+  }
+
+  @Override
+  public void send(int partition, Letter letter) {
+    letters.add(letter);
+  }
+
+  @Override
+  public boolean isFull(int partition) {
+    return false;
+  }
+
+  @Override
+  public boolean isListening() {
+    return false;
+  }
+
+  @Override
+  public void arrived(Parcel parcel) {}
+}

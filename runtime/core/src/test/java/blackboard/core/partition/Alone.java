@@ -1,0 +1,93 @@
+package blackboard.core.partition;
+
+import blackboard.api.Program;
+import blackboard.core.machine.Caller;
+import blackboard.core.machine.Leadership;
+import blackboard.core.room.Quota;
+import blackboard.core.room.Surroundings;
+import blackboard.core.room.Turnover;
+import blackboard.program.Schema;
+import blackboard.wire.Group;
+import blackboard.wire.memory.Account;
+import blackboard.wire.space.SpaceSpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** A node and a group that do all that they are asked at once. */
+final class Alone implements Surroundings, Leadership {
+  static final SpaceSpec SPEC =
+      new SpaceSpec(1, "boxes", 1, false, 0, 1, "", new byte[0], List.of());
+
+  final Schema schema;
+  final Quota quota = new Quota(Account.forHeap(8L << 30));
+  final List<byte[]> entries = new ArrayList<>();
+  final List<byte[]> answers = new ArrayList<>();
+
+  Alone(Program program) {
+    schema = Schema.of(program, null);
+  }
+
+  @Override
+  public long nanos() {
+    return 0;
+  }
+
+  @Override
+  public Optional<Loaded> program() {
+    return Optional.of(new Loaded(SPEC, schema));
+  }
+
+  @Override
+  public Optional<String> full() {
+    return Optional.empty();
+  }
+
+  @Override
+  public Quota quota() {
+    return quota;
+  }
+
+  @Override
+  public long queueBytes() {
+    return 32 << 20;
+  }
+
+  @Override
+  public Turnover turnover() {
+    return new Turnover(Long.MAX_VALUE);
+  }
+
+  @Override
+  public long term() {
+    return 1;
+  }
+
+  @Override
+  public Optional<String> followerFull() {
+    return Optional.empty();
+  }
+
+  @Override
+  public void propose(byte[] entry) {
+    entries.add(entry);
+  }
+
+  @Override
+  public void sendAfterCommit(Group to, byte[] body, int lingerMillis) {}
+
+  @Override
+  public void answerAfterCommit(Caller caller, byte[] body) {
+    caller.answer(body);
+  }
+
+  @Override
+  public void whenConfirmed(Runnable job) {
+    job.run();
+  }
+
+  @Override
+  public void answerConfirmed(Caller caller, byte[] body) {
+    caller.answer(body);
+  }
+}

@@ -1,0 +1,64 @@
+package blackboard.core.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.api.Program;
+import blackboard.api.Rules;
+import blackboard.core.engine.Context;
+import blackboard.core.engine.Parcel;
+import blackboard.core.engine.Trees;
+import blackboard.core.engine.Tuples;
+import blackboard.core.store.Store;
+import blackboard.core.verbs.Regrouping;
+import blackboard.program.Schema;
+import blackboard.program.TupleType;
+import org.junit.jupiter.api.Test;
+
+class RegroupingTest {
+  record Hit(long key, long page) {}
+
+  record Other(long key) {}
+
+  record Hits(boolean declared, boolean merged) implements Program {
+    @Override
+    public void define(Rules rules) {
+      var keys = rules.hashed(Long.class);
+      rules.bag(Other.class, keys, Other::key);
+      if (declared) {
+        var hits = rules.bag(Hit.class, keys, Hit::key);
+        if (merged) hits.merge(Hit::page, (waiting, _) -> waiting);
+      }
+    }
+  }
+
+  private final Context context = new Context(new Store(), 0, 1, false);
+  private final Schema merged = Schema.of(new Hits(true, true), null);
+  private final Schema plain = Schema.of(new Hits(true, false), merged.layout());
+
+  private void add(Schema schema, Hit hit) {
+    TupleType type = schema.type(Hit.class);
+    Tuples.add(
+        context.store, schema, Parcel.of(type, hit, type.codec().encode(hit)), context::newNumber);
+  }
+
+  /** As after a restore, the store has only ever been led under a program that leaves it out. */
+  @Test
+  void aBagThatComesBackWithoutItsMergeHasNoRowThatAnArrivalCouldOverwrite() {
+    add(merged, new Hit(1, 1));
+    Regrouping.prepare(context, Schema.of(new Hits(false, false), merged.layout()), 1);
+    Regrouping.prepare(context, plain, 3);
+    add(plain, new Hit(1, 7));
+    add(plain, new Hit(1, 8));
+
+    assertThat(context.store.rowCount(Trees.tuples(plain.type(Hit.class).id()))).isEqualTo(3);
+  }
+
+  @Test
+  void noEarlierRevisionMaySeeARegroupedStore() {
+    Regrouping.prepare(context, merged, 2);
+    assertThat(Regrouping.leastRevision(context.store)).isZero();
+    Regrouping.prepare(context, plain, 3);
+    Regrouping.prepare(context, plain, 4);
+    assertThat(Regrouping.leastRevision(context.store)).isEqualTo(3);
+  }
+}

@@ -1,0 +1,76 @@
+package blackboard.core.verbs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.core.engine.Context;
+import blackboard.core.engine.Trees;
+import blackboard.core.store.Store;
+import blackboard.wire.space.Key;
+import blackboard.wire.space.RequestId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class SessionsTest {
+  private record Given(RequestId id, byte[] reply, long millis) {}
+
+  private final Context context = new Context(new Store(), 0, 1, false);
+  private Sessions sessions = new Sessions(context);
+
+  @Test
+  void keyedRepliesLastTheirTimeThroughSweepsAndNewLeadersAndThenGo() {
+    var random = new SplittableRandom(1);
+    List<Given> given = new ArrayList<>();
+    for (int i = 0; i < 60_000; i++) {
+      context.clockMillis += random.nextInt(100);
+      // Few enough sessions that many have several requests.
+      var id = new RequestId(new Key(random.nextInt(100), random.nextInt(100)), i, 0, 0);
+      byte[] reply = new byte[random.nextInt(200)];
+      random.nextBytes(reply);
+      assertThat(sessions.replyTo(id)).isNull();
+      sessions.record(id, reply);
+      given.add(new Given(id, reply, context.clockMillis));
+      sessions.sweep();
+      if (random.nextInt(15_000) == 0) {
+        sessions = new Sessions(context);
+      }
+      Given earlier = given.get(random.nextInt(Math.max(0, i - 20_000), i + 1));
+      long ageMillis = context.clockMillis - earlier.millis();
+      if (ageMillis <= RequestId.MAX_AGE_MILLIS) {
+        assertThat(sessions.replyTo(earlier.id())).isEqualTo(earlier.reply());
+      } else if (ageMillis > RequestId.MAX_AGE_MILLIS * 3 / 2) {
+        assertThat(sessions.replyTo(earlier.id())).isNull();
+      }
+    }
+    for (int i = 0; i < 10_000; i++) {
+      context.clockMillis += 100;
+      sessions.sweep();
+    }
+    assertThat(context.store.isEmpty(Trees.SESSIONS)).isTrue();
+
+    Given first = given.getFirst();
+    sessions.record(first.id(), first.reply());
+    assertThat(sessions.replyTo(first.id())).isEqualTo(first.reply());
+  }
+
+  @Test
+  void aKeyedReplyOfFormatOneIsStillFound() {
+    context.store.put(Trees.SESSIONS, 5, 6, 1, new byte[] {0, 42});
+
+    assertThat(sessions.replyTo(new RequestId(new Key(5, 6), 1, 0, 0))).containsExactly(42);
+  }
+
+  @Test
+  void aSessionAtTheLogsOwnKeyLeavesTheLogAlone() {
+    var keyed = new RequestId(new Key(1, 2), 1, 0, 0);
+    var last = new Key(Long.MAX_VALUE, Long.MAX_VALUE);
+    sessions.record(keyed, new byte[] {1});
+    sessions.record(new RequestId(last, 1, 1, 0), new byte[] {2});
+    sessions.record(new RequestId(last, 2, 2, 0), new byte[] {3});
+    sessions = new Sessions(context);
+
+    assertThat(sessions.replyTo(keyed)).containsExactly(1);
+    assertThat(sessions.replyTo(new RequestId(last, 2, 2, 0))).containsExactly(3);
+  }
+}

@@ -1,0 +1,153 @@
+package blackboard.node;
+
+import blackboard.api.Program;
+import blackboard.client.Blackboard;
+import blackboard.client.Deployment;
+import blackboard.client.Space;
+import blackboard.core.control.Tuning;
+import blackboard.net.Address;
+import blackboard.node.process.FolderDisk;
+import blackboard.node.process.RunningNode;
+import blackboard.program.Programs;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster of one real node inside this process, for testing a program. It checks and runs rules
+ * exactly as any cluster does.
+ *
+ * {@snippet :
+ * @AutoClose static final Embedded embedded = Embedded.start();
+ *
+ * @Test
+ * void pays() {
+ *   Space bank = embedded.deploy(new Bank());
+ *   bank.write(new Account(1, 10), new Account(2, 0), new Transfer(7, 1, 2, 4));
+ *   bank.await(Duration.ofSeconds(10));
+ *   assertEquals(List.of(new Receipt(7, true)), bank.readAll(Match.of(Receipt.class)));
+ * }
+ * }
+ */
+public final class Embedded implements AutoCloseable {
+  /** More than one, so that a test meets tuples that cross partitions. */
+  private static final int PARTITIONS = 4;
+
+  private static final int MAX_CORES = 4;
+  private static final long MAX_HEAP_BYTES = 512L << 20;
+  private static final System.Logger LOG = System.getLogger(Embedded.class.getName());
+
+  private final Path data;
+  private final boolean temporary;
+  private final RunningNode node;
+  private final String address;
+  private final Blackboard client;
+  private final AtomicInteger spaces = new AtomicInteger();
+
+  private Embedded(Path data, boolean temporary) throws IOException {
+    this.data = data;
+    this.temporary = temporary;
+    this.node =
+        RunningNode.start(
+            settings(data), Programs::load, message -> LOG.log(System.Logger.Level.DEBUG, message));
+    try {
+      this.address = node.serving().join().toString();
+      this.client = Blackboard.connect(address, Optional.empty());
+    } catch (RuntimeException e) {
+      stopNode();
+      throw e;
+    }
+    var _ = node.ended().whenComplete((_, failure) -> report(failure));
+  }
+
+  /** Starts on a temporary folder, which {@link #close} deletes. */
+  public static Embedded start() {
+    try {
+      return new Embedded(Files.createTempDirectory("blackboard-"), true);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Starts on a folder that is kept, and carries on from whatever an earlier one left there. */
+  public static Embedded start(Path data) {
+    try {
+      return new Embedded(data, false);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Runs a program in a new, empty space, so that tests can share one of these. */
+  public Space deploy(Program program) {
+    String name;
+    do {
+      name = "test-" + spaces.incrementAndGet();
+    } while (client.find(name).isPresent());
+    return deploy(name, program, Deployment.withPartitions(PARTITIONS));
+  }
+
+  /** Creates or upgrades the space of this name. */
+  public Space deploy(String name, Program program, Deployment options) {
+    client.deploy(name, program.getClass(), options);
+    return client.space(name, program);
+  }
+
+  /** A client, which closes with this. */
+  public Blackboard client() {
+    return client;
+  }
+
+  /** Where other clients can connect, as {@code host:port}. */
+  public String address() {
+    return address;
+  }
+
+  /** Stops the node. Throws if it had failed, so that no test passes over that. */
+  @Override
+  public void close() {
+    client.close();
+    try {
+      stopNode();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    node.ended().join();
+  }
+
+  private void stopNode() throws IOException {
+    node.close();
+    if (temporary) {
+      FolderDisk.erase(data);
+    }
+  }
+
+  private static void report(@Nullable Throwable failure) {
+    if (failure != null) {
+      LOG.log(System.Logger.Level.ERROR, "the embedded node has failed", failure);
+    }
+  }
+
+  private static RunningNode.Settings settings(Path data) {
+    return new RunningNode.Settings(
+        data,
+        0,
+        true,
+        List.of(),
+        new Address("127.0.0.1", 0),
+        Optional.empty(),
+        "",
+        "",
+        "",
+        Math.min(MAX_CORES, Runtime.getRuntime().availableProcessors()),
+        Math.min(MAX_HEAP_BYTES, Runtime.getRuntime().maxMemory()),
+        false,
+        Tuning.DEFAULT,
+        Optional.empty());
+  }
+}

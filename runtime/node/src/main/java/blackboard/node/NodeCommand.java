@@ -1,0 +1,192 @@
+package blackboard.node;
+
+import blackboard.cli.CredentialsOption;
+import blackboard.core.control.Tuning;
+import blackboard.core.log.DamagedException;
+import blackboard.net.Address;
+import blackboard.net.Credentials;
+import blackboard.net.Fatal;
+import blackboard.node.http.NodeHttp;
+import blackboard.node.process.NodeLog;
+import blackboard.node.process.RunningNode;
+import blackboard.program.Programs;
+import blackboard.wire.memory.Account;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "node",
+    description = {
+      "Runs one node in the foreground.",
+      "Start the first with --create and the others with --join. After that, the data folder knows"
+          + " its cluster."
+    })
+@SuppressWarnings("NullAway.Init")
+final class NodeCommand implements Callable<Integer> {
+  @Option(names = "--data", required = true, paramLabel = "DIR", description = "Its data folder.")
+  private Path data;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      defaultValue = "127.0.0.1:7100",
+      description =
+          "For peers and clients. Beyond loopback it needs credentials. Default: ${DEFAULT-VALUE}.")
+  private Address listen;
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST:PORT",
+      description = "Where others reach it, if not at --listen.")
+  private @Nullable Address advertise;
+
+  @Option(names = "--http", paramLabel = "HOST:PORT", description = "Serves HTTP here too.")
+  private @Nullable Address http;
+
+  @Option(names = "--create", description = "Starts a new cluster, if the data folder is empty.")
+  private boolean create;
+
+  @Option(
+      names = "--join",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "Any nodes of the cluster to join.")
+  private List<Address> join = new ArrayList<>();
+
+  @Option(
+      names = "--id",
+      paramLabel = "N",
+      description = "Its id. Default: the data folder's, or else one that no node has had.")
+  private int id;
+
+  @Option(
+      names = "--host",
+      paramLabel = "LABEL",
+      description =
+          "Its machine; replicas are kept on different ones. Default: the advertised host.")
+  private String host = "";
+
+  @Option(
+      names = "--zone",
+      paramLabel = "LABEL",
+      description = "Its zone; replicas are spread over zones.")
+  private String zone = "";
+
+  @Option(names = "--cores", paramLabel = "N", description = "How many to use. Default: all.")
+  private int cores = Runtime.getRuntime().availableProcessors();
+
+  @Option(
+      names = "--rebuild-after",
+      paramLabel = "SECONDS",
+      description =
+          "How long a node may be down before its replicas are rebuilt. Default: ${DEFAULT-VALUE}.")
+  private int rebuildAfterSeconds = (int) (Tuning.DEFAULT.rebuildAfterMillis() / 1000);
+
+  @Option(
+      names = "--accept-data-loss",
+      description = "Lets a cluster's only node start though its data folder has lost data.")
+  private boolean acceptLoss;
+
+  @Option(
+      names = "--log",
+      paramLabel = "FILE",
+      description = "Logs here in place of stderr. At 2 MB its lines move to FILE.1.")
+  private @Nullable Path logFile;
+
+  @Mixin private CredentialsOption credentialsOption;
+
+  @Override
+  public Integer call() throws IOException {
+    checkOptions();
+    Optional<Credentials> credentials = credentialsOption.load();
+    NodeLog log = logFile == null ? new NodeLog(System.err) : NodeLog.toFile(logFile);
+    Account memory = Account.forHeap(Runtime.getRuntime().maxMemory());
+    Fatal.arm("blackboard");
+    // It comes first, so that a node that serves at all serves HTTP too.
+    NodeHttp service =
+        http == null
+            ? null
+            : NodeHttp.start(
+                http,
+                (advertise == null ? listen : advertise).toString(),
+                credentials,
+                memory,
+                log);
+    RunningNode node = RunningNode.start(settings(credentials), memory, Programs::load, log);
+    if (service != null) {
+      service.useMapOf(node::map);
+      service.useStatusOf(node::status);
+    }
+    // The process ends without closing the node, as in a crash: nothing acknowledged is at risk.
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> onShutdown(node, log)));
+    try {
+      node.ended().join();
+      return 0;
+    } catch (CompletionException e) {
+      log.flush();
+      if (e.getCause() instanceof RunningNode.StoppedException stopped) {
+        throw new CommandException(String.valueOf(stopped.getMessage()), stopped);
+      } else if (e.getCause() instanceof DamagedException damaged) {
+        throw new CommandException(
+            damaged.getMessage() + "; start the node again to repair it from its peers", damaged);
+      }
+      throw e;
+    }
+  }
+
+  private void checkOptions() throws IOException {
+    if (id < 0 || cores < 1 || rebuildAfterSeconds < 1) {
+      throw new CommandException("--id, --cores and --rebuild-after must be positive");
+    }
+    if (advertise == null && isWildcard(listen)) {
+      throw new CommandException(
+          "others cannot reach a node at " + listen + "; give its address with --advertise");
+    }
+    if (http != null && (http.port() == 0 || listen.port() == 0)) {
+      throw new CommandException("with --http, neither port may be 0");
+    }
+  }
+
+  private RunningNode.Settings settings(Optional<Credentials> credentials) throws IOException {
+    String url = "";
+    if (http != null) {
+      String reachedAt = isWildcard(http) && advertise != null ? advertise.host() : http.host();
+      url = (credentials.isPresent() ? "https://" : "http://") + reachedAt + ":" + http.port();
+    }
+    return new RunningNode.Settings(
+        data,
+        id,
+        create,
+        join,
+        listen,
+        Optional.ofNullable(advertise),
+        url,
+        host,
+        zone,
+        cores,
+        Runtime.getRuntime().maxMemory(),
+        acceptLoss,
+        Tuning.DEFAULT.withRebuildAfter(rebuildAfterSeconds * 1000L),
+        credentials);
+  }
+
+  private static boolean isWildcard(Address address) throws IOException {
+    return address.resolve().getAddress().isAnyLocalAddress();
+  }
+
+  private static void onShutdown(RunningNode node, NodeLog log) {
+    if (!node.ended().isDone()) {
+      log.accept("stopping");
+    }
+    log.flush();
+  }
+}

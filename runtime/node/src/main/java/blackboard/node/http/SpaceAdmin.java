@@ -1,0 +1,93 @@
+package blackboard.node.http;
+
+import blackboard.client.Blackboard;
+import blackboard.client.Deployment;
+import blackboard.node.data.Documents;
+import blackboard.program.ProgramException;
+import blackboard.program.ProgramJar;
+import blackboard.web.Call;
+import blackboard.web.HttpError;
+import blackboard.web.Response;
+import blackboard.wire.control.ControlRequest;
+import blackboard.wire.space.SpaceSpec;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/** The handlers that create, change and drop spaces. They block, so each runs on a spare thread. */
+record SpaceAdmin(Blackboard cluster, Executor mayBlock) {
+  private static final byte[] ZIP_MAGIC = {'P', 'K', 3, 4};
+
+  CompletableFuture<Response> list(Call call) {
+    return cluster
+        .client()
+        .map()
+        .thenApply(map ->
+            Response.json(Map.of("spaces", map.specs().stream().map(Documents::spec).toList())));
+  }
+
+  CompletableFuture<Response> deploy(Call call) {
+    OptionalInt partitions =
+        call.number("partitions", 1, ControlRequest.MAX_PARTITIONS).stream()
+            .mapToInt(Math::toIntExact)
+            .findFirst();
+    var options = new Deployment(partitions, call.flag("traced"));
+    return revise(() -> cluster.deploy(call.path("space"), jar(call), options));
+  }
+
+  private static byte[] jar(Call call) {
+    Optional<String> file = call.query("source");
+    if (file.isEmpty()) {
+      if (Arrays.mismatch(ZIP_MAGIC, call.body()) == ZIP_MAGIC.length) return call.body();
+      throw HttpError.badRequest(
+          "the body is not a jar; for a source file, name it as in ?source=Bank.java");
+    }
+    if (!file.get().matches("\\w+\\.java"))
+      throw HttpError.badRequest("source must be a name such as Bank.java");
+    try {
+      Path folder = Files.createTempDirectory("blackboard-deploy");
+      Path source = folder.resolve(file.get());
+      try {
+        return ProgramJar.read(Files.write(source, call.body()));
+      } catch (ProgramException e) {
+        throw HttpError.badRequest(
+            String.valueOf(e.getMessage()).replace(source.toString(), file.get()));
+      } finally {
+        Files.deleteIfExists(source);
+        Files.delete(folder);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  CompletableFuture<Response> rollback(Call call) {
+    OptionalInt revision =
+        call.number("revision", 1, Integer.MAX_VALUE).stream()
+            .mapToInt(Math::toIntExact)
+            .findFirst();
+    return revise(() -> cluster.rollback(call.path("space"), revision));
+  }
+
+  CompletableFuture<Response> pause(Call call, boolean paused) {
+    return revise(() -> cluster.pauseRule(call.path("space"), call.path("rule"), paused));
+  }
+
+  CompletableFuture<Response> drop(Call call) {
+    return CompletableFuture.runAsync(() -> cluster.drop(call.path("space")), mayBlock)
+        .thenApply(_ -> Response.json(Map.of()));
+  }
+
+  private CompletableFuture<Response> revise(Supplier<SpaceSpec> change) {
+    return CompletableFuture.supplyAsync(change, mayBlock)
+        .thenApply(spec -> Response.json(Documents.spec(spec)));
+  }
+}

@@ -1,0 +1,338 @@
+package blackboard.node.process;
+
+import blackboard.core.Node;
+import blackboard.core.control.SavedMap;
+import blackboard.core.control.Tuning;
+import blackboard.core.host.Limits;
+import blackboard.core.log.Recovery;
+import blackboard.core.log.Storage;
+import blackboard.net.Address;
+import blackboard.net.Credentials;
+import blackboard.net.Fatal;
+import blackboard.net.Listener;
+import blackboard.net.NioNetwork;
+import blackboard.program.Layout;
+import blackboard.program.Schema;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.NodeStatus;
+import blackboard.wire.memory.Account;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link Node} on real threads, sockets and files. Whatever any of its threads throws ends it.
+ */
+public final class RunningNode implements AutoCloseable {
+  /**
+   * What the node is started with.
+   *
+   * @param id 0 for the data folder's, or else a new one
+   * @param advertise where others reach it, if not where it listens
+   * @param http the URL of its HTTP service, or empty
+   * @param host its machine's label; empty for the advertised host
+   * @param heapBytes the memory that its queues and its log are sized for
+   * @param acceptLoss whether a cluster's only node may start on a folder that has lost data
+   */
+  public record Settings(
+      Path data,
+      int id,
+      boolean create,
+      List<Address> join,
+      Address listen,
+      Optional<Address> advertise,
+      String http,
+      String host,
+      String zone,
+      int cores,
+      long heapBytes,
+      boolean acceptLoss,
+      Tuning tuning,
+      Optional<Credentials> credentials) {}
+
+  /** A node that can't go on, for a reason that needs no stack trace. */
+  public static final class StoppedException extends RuntimeException {
+    StoppedException(String message) {
+      super(message);
+    }
+  }
+
+  /** With fewer, the loop's core cannot be spared. */
+  private static final int CORES_TO_POLL = 4;
+
+  private static final long HEAP_CHECK_MILLIS = 1000;
+
+  /** Below either of these, a node keeps a short log in small segments. */
+  private static final long LARGE_HEAP_BYTES = 768L << 20;
+
+  private static final long LARGE_DISK_BYTES = 8L << 30;
+
+  /** Each pause of the collector copies the old versions made since the last. */
+  private static final long MOST_OLD_VERSION_BYTES = 256L << 20;
+
+  private final Settings settings;
+  private final BiFunction<byte[], Layout, Schema> loader;
+  private final Consumer<String> log;
+  private final CompletableFuture<Address> serving = new CompletableFuture<>();
+  private final CompletableFuture<Void> ended = new CompletableFuture<>();
+  private final Account memory;
+  private final HeapBudget heap;
+  private final FolderDisk disk;
+  private final NioNetwork network;
+  private final Pool workers;
+  private final Pool readers;
+  private final Pool syncer;
+  private final Pool checkpointer;
+  private final Pool background;
+  private volatile @Nullable Storage storage;
+  private @Nullable Listener listener;
+  private volatile @Nullable Node node;
+  private boolean closed;
+
+  private RunningNode(
+      Settings settings,
+      Account memory,
+      BiFunction<byte[], Layout, Schema> loader,
+      Consumer<String> log)
+      throws IOException {
+    this.settings = settings;
+    this.loader = loader;
+    this.log = log;
+    this.disk = FolderDisk.lock(settings.data());
+    this.workers = new Pool("worker", settings.cores(), this::fail);
+    this.readers = new Pool("reader", Math.max(2, settings.cores()), this::fail);
+    this.syncer = new Pool("syncer", 1, this::fail);
+    this.checkpointer = new Pool("checkpointer", 1, this::fail);
+    this.background = new Pool("background", Math.max(2, settings.cores() / 2), this::fail);
+    this.memory = memory;
+    this.heap = new HeapBudget(background);
+    this.network = NioNetwork.start("loop", settings.credentials(), this::fail);
+  }
+
+  /**
+   * Locks the data folder and starts the node, without waiting for it.
+   *
+   * @param loader turns a jar and its space's layout into a program
+   * @param log hears, on any thread, of what an operator may want to know
+   */
+  public static RunningNode start(
+      Settings settings, BiFunction<byte[], Layout, Schema> loader, Consumer<String> log)
+      throws IOException {
+    return start(settings, Account.forHeap(settings.heapBytes()), loader, log);
+  }
+
+  /** The same, for a process in which others charge the account too. */
+  public static RunningNode start(
+      Settings settings,
+      Account memory,
+      BiFunction<byte[], Layout, Schema> loader,
+      Consumer<String> log)
+      throws IOException {
+    RunningNode running = new RunningNode(settings, memory, loader, log);
+    running.network.execute(running::open);
+    return running;
+  }
+
+  /** Gives the address that it listens on, once it answers calls. */
+  public CompletableFuture<Address> serving() {
+    return serving;
+  }
+
+  /** Completes when the node has left its cluster or been closed, and fails when the node does. */
+  public CompletableFuture<Void> ended() {
+    return ended;
+  }
+
+  /** The account that everything in this node charges. */
+  public Account memory() {
+    return memory;
+  }
+
+  /** Its copy of the cluster map, once it has one. */
+  public Optional<ClusterMap> map() {
+    return Optional.ofNullable(node).flatMap(Node::map);
+  }
+
+  /** What it sees, or nothing while it reads its data folder or waits to join. */
+  public CompletableFuture<Optional<NodeStatus>> status() {
+    Node started = node;
+    return started == null
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : CompletableFuture.supplyAsync(started::status, network);
+  }
+
+  /** Stops every thread and frees the data folder. All that was acknowledged is on disk already. */
+  @Override
+  public synchronized void close() throws IOException {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    network.execute(this::closeOnLoop);
+    network.close();
+    try (disk) {
+      for (Pool pool : List.of(workers, readers, background, checkpointer, syncer)) {
+        pool.stop();
+      }
+      Optional.ofNullable(storage).ifPresent(Storage::close);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    ended.complete(null);
+    serving.completeExceptionally(new StoppedException("the node was stopped"));
+  }
+
+  private void open() {
+    if (settings.cores() >= CORES_TO_POLL) {
+      network.allowPolling();
+    }
+    long heapBytes = settings.heapBytes();
+    RandomGenerator random = new SplittableRandom(freshSeed());
+    boolean large = heapBytes >= LARGE_HEAP_BYTES && disk.freeBytes() >= LARGE_DISK_BYTES;
+    Storage.Options sizes = large ? Storage.Options.large() : Storage.Options.small();
+    Storage opened = Storage.open(recover(), network, syncer, checkpointer, random, sizes);
+    storage = opened;
+    reportRecovery(opened);
+    // Only now, so that callers are refused and go elsewhere while a long log is being read.
+    Listener bound = bind();
+    listener = bound;
+    Node.Parts parts =
+        new Node.Parts(
+            network,
+            opened,
+            workers,
+            readers,
+            background,
+            random,
+            loader,
+            (_, machine) -> machine,
+            memory,
+            heap::full,
+            RunningNode::cpuNanos,
+            events(bound.address()));
+    node = new Node(config(settings.advertise().orElse(bound.address()), heapBytes), parts);
+    bound.accept(node, log);
+    watchHeap();
+  }
+
+  /** The default seed comes from the clock, which nodes started together may share. */
+  private static long freshSeed() {
+    return new SecureRandom().nextLong();
+  }
+
+  private static long cpuNanos() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
+  }
+
+  /** With peers, a damaged folder is repaired. With none, going on would hide the loss. */
+  private Recovery recover() {
+    Recovery found = new Recovery(disk);
+    Address own = settings.advertise().orElse(settings.listen());
+    boolean hasSeeds = !settings.join().stream().allMatch(own::equals);
+    if (found.loss().isPresent()
+        && !settings.acceptLoss()
+        && SavedMap.showsLoneNode(found, hasSeeds)) {
+      throw new StoppedException(
+          settings.data()
+              + " has lost data, and there is no other node to repair it from: "
+              + found.loss().get()
+              + "; put back a good copy of the folder, or run 'blackboard node' with"
+              + " --accept-data-loss to go on with what is left");
+    }
+    return found;
+  }
+
+  private Listener bind() {
+    try {
+      return network.bind(settings.listen());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private Node.Config config(Address advertised, long heapBytes) {
+    return new Node.Config(
+        settings.id(),
+        settings.create(),
+        settings.join().stream().map(Address::toString).toList(),
+        advertised.toString(),
+        settings.http(),
+        settings.host().isEmpty() ? advertised.host() : settings.host(),
+        settings.zone(),
+        settings.cores(),
+        Math.clamp(heapBytes / 256, 256 << 10, 32 << 20),
+        Math.min(heapBytes / 8, MOST_OLD_VERSION_BYTES),
+        Limits.forHeap(heapBytes),
+        settings.tuning());
+  }
+
+  private void reportRecovery(Storage opened) {
+    if (!disk.hasWitness()) {
+      log.accept("there is no /dev/shm for the witness, so every restart will count as a restore");
+    }
+    if (opened.identity().isPresent()) {
+      String found = opened.groups().size() + " replicas, " + (opened.sizeBytes() >> 20) + " MiB";
+      String verdict =
+          opened.doubt().map(why -> "unsure until they catch up: " + why).orElse("all intact");
+      log.accept("read " + settings.data() + ": " + found + ", " + verdict);
+    }
+  }
+
+  private Node.Events events(Address listening) {
+    return new Node.Events() {
+      @Override
+      public void serving(int id) {
+        log.accept("node " + id + " is serving on " + listening);
+        serving.complete(listening);
+      }
+
+      @Override
+      public void left() {
+        log.accept("this node has left the cluster");
+        ended.complete(null);
+      }
+
+      @Override
+      public void failed(String message) {
+        fail(new StoppedException(message));
+      }
+
+      @Override
+      public void log(String message) {
+        log.accept(message);
+      }
+    };
+  }
+
+  /** Keeps the verdict fresh for the first write after a quiet spell. */
+  private void watchHeap() {
+    var _ = heap.full();
+    network.schedule(HEAP_CHECK_MILLIS, this::watchHeap);
+  }
+
+  private void closeOnLoop() {
+    if (node != null) {
+      node.close();
+    }
+    if (listener != null) {
+      listener.close();
+    }
+  }
+
+  private void fail(Throwable failure) {
+    // First, since what follows needs memory.
+    Fatal.endSoon();
+    ended.completeExceptionally(failure);
+    serving.completeExceptionally(failure);
+  }
+}

@@ -1,0 +1,72 @@
+package blackboard.node.program;
+
+import blackboard.client.Blackboard;
+import blackboard.client.Deployment;
+import blackboard.node.ClusterOption;
+import blackboard.node.SpaceOption;
+import blackboard.program.Layout;
+import blackboard.program.ProgramJar;
+import blackboard.program.Programs;
+import blackboard.program.TupleType;
+import blackboard.wire.space.SpaceSpec;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Creates or upgrades a space. */
+@Command(
+    name = "deploy",
+    description = "Creates or upgrades a space from a jar or a single .java file.")
+public final class DeployCommand implements Runnable {
+  @Mixin private ClusterOption cluster = new ClusterOption();
+
+  @Mixin private SpaceOption space = new SpaceOption();
+
+  @Option(
+      names = "--partitions",
+      paramLabel = "N",
+      description = "For a new space. Default: a count that suits the cluster.")
+  private @Nullable Integer partitions;
+
+  @Option(
+      names = "--trace",
+      description = "For a new space: record each task's inputs and outputs.")
+  private boolean traced;
+
+  @Parameters(paramLabel = "PROGRAM", description = "A .java file or a jar.")
+  private Path program = Path.of("");
+
+  @Override
+  public void run() {
+    byte[] jar = ProgramJar.read(program);
+    var count = partitions == null ? OptionalInt.empty() : OptionalInt.of(partitions);
+    try (Blackboard connection = cluster.connect()) {
+      SpaceSpec spec = connection.deploy(space.name(), jar, new Deployment(count, traced));
+      System.out.printf(
+          "%s runs revision %d on %d partitions%n",
+          space.name(), spec.revision(), spec.partitions());
+      if (spec.revision() > 1) noteTypesLeftOut(jar, Layout.decode(spec.layout()));
+    }
+  }
+
+  /** Deploying to the wrong space looks like any other upgrade, but hides all its tuples. */
+  private static void noteTypesLeftOut(byte[] jar, Layout layout) {
+    List<String> declared =
+        Programs.load(jar, layout).types().stream().map(TupleType::name).toList();
+    List<String> leftOut =
+        layout.types().stream()
+            .map(Layout.Type::name)
+            .filter(name -> !declared.contains(name))
+            .toList();
+    if (!leftOut.isEmpty()) {
+      System.err.printf(
+          "This program leaves out %s. Any such tuples are kept, and 'blackboard rollback' shows them again.%n",
+          String.join(", ", leftOut));
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package blackboard.node.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import blackboard.core.control.Tuning;
+import blackboard.net.Address;
+import blackboard.node.process.RunningNode;
+import blackboard.program.Programs;
+import blackboard.wire.control.Member;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Nodes that are given no id, as on real machines, come back on their old folders. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ReturningMachinesTest {
+  private static final Tuning BRISK = new Tuning(200, 30_000, 3_600_000, 1_000, 3, 80);
+
+  @TempDir Path folder;
+  private final List<RunningNode> running = new ArrayList<>();
+  private final List<Address> seeds = new ArrayList<>();
+  private final Queue<String> logged = new ConcurrentLinkedQueue<>();
+  private final Probe probe = new Probe(() -> List.of("" + seeds.getFirst()), Optional.empty());
+  private final Moves moves = new Moves(probe, _ -> {});
+  private RunningNode first;
+
+  @BeforeEach
+  void create() throws IOException {
+    first = serve("first", 0);
+    seeds.add(first.serving().join());
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    probe.close();
+    for (RunningNode node : running) {
+      node.close();
+    }
+  }
+
+  @Test
+  void neitherANewMachineNorTheOldOneGetsADepartedNodesId() throws IOException {
+    serve("second", 0);
+    serve("third", 0);
+    RunningNode old = serve("old", 0);
+    moves.await();
+    old.close();
+    moves.drain(List.of(4));
+
+    assertThat(idOf(serve("new", 0))).isEqualTo(5);
+    assertThat(idOf(serve("old", 0))).isEqualTo(6);
+    assertThat(probe.currentMap().members()).map(Member::id).containsExactly(1, 2, 3, 5, 6);
+    assertThat(logged).anyMatch(line -> line.startsWith("node 4 at " + old.serving().join()));
+  }
+
+  @Test
+  void aMachineWhosePlaceAnotherHasTakenRefusesToStart() throws IOException {
+    serve("second", 0);
+    RunningNode old = serve("old", 0);
+    moves.await();
+    old.close();
+    serve("replacement", 3);
+
+    assertThatThrownBy(() -> serve("old", 0)).hasMessageContaining("has run as node 3");
+  }
+
+  @Test
+  void removedNodesLeaveWithoutServing() throws IOException {
+    List<RunningNode> lost = List.of(serve("second", 0), serve("third", 0));
+    moves.await();
+    for (RunningNode node : lost) {
+      node.close();
+    }
+    moves.remove(List.of(2, 3), true);
+
+    for (RunningNode node : List.of(start("second", 0), start("third", 0))) {
+      node.ended().join();
+      assertThat(node.serving()).isNotDone();
+    }
+  }
+
+  @Test
+  void aNodeThatHasJustBecomeTheOnlyOneRefusesADamagedLogEvenWithoutItsWitness()
+      throws IOException {
+    serve("second", 0);
+    moves.await();
+    moves.drain(List.of(2));
+    first.close();
+    Files.delete(folder.resolve("first/lock"));
+    Path log;
+    try (Stream<Path> files = Files.list(folder.resolve("first"))) {
+      log =
+          files
+              .filter(file -> ("" + file.getFileName()).startsWith("log-"))
+              .findAny()
+              .orElseThrow();
+    }
+    try (var file = new RandomAccessFile(log.toFile(), "rw")) {
+      file.seek(300);
+      file.writeLong(0x5555_5555_5555_5555L);
+    }
+
+    assertThatThrownBy(() -> serve("first", 0))
+        .hasMessageContainingAll("has lost data", log.getFileName() + " is damaged");
+  }
+
+  private static int idOf(RunningNode node) {
+    return node.status().join().orElseThrow().node();
+  }
+
+  private RunningNode serve(String name, int id) throws IOException {
+    RunningNode node = start(name, id);
+    node.serving().join();
+    return node;
+  }
+
+  private RunningNode start(String name, int id) throws IOException {
+    var settings =
+        new RunningNode.Settings(
+            folder.resolve(name),
+            id,
+            seeds.isEmpty(),
+            List.copyOf(seeds),
+            new Address("127.0.0.1", 0),
+            Optional.empty(),
+            "",
+            "",
+            "",
+            1,
+            256 << 20,
+            false,
+            BRISK,
+            Optional.empty());
+    running.add(RunningNode.start(settings, Programs::load, logged::add));
+    return running.getLast();
+  }
+}

@@ -1,0 +1,78 @@
+package blackboard.node.verbs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import blackboard.client.Blackboard;
+import blackboard.client.Deployment;
+import blackboard.client.Match;
+import blackboard.node.Embedded;
+import blackboard.program.ProgramJar;
+import blackboard.wire.space.SpaceSpec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalInt;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Upgrades of programs that are compiled and loaded as a user's are. */
+class UpgradesTest {
+  record User(String mail, long points) {}
+
+  @TempDir Path folder;
+  private final Embedded node = Embedded.start();
+  private final Blackboard cluster = node.client();
+
+  @AfterEach
+  void stop() {
+    node.close();
+  }
+
+  private SpaceSpec deploy(String members, String key) throws IOException {
+    String source =
+        """
+        import blackboard.api.*;
+        public class Users implements Program {
+          record User(String mail, long points) { %s }
+          public void define(Rules r) { r.table(User.class, r.hashed(String.class), %s); }
+        }
+        """
+            .formatted(members, key);
+    byte[] jar = ProgramJar.read(Files.writeString(folder.resolve("Users.java"), source));
+    return cluster.deploy("users", jar, Deployment.DEFAULT);
+  }
+
+  @Test
+  void everydayEditsOfAKeyAreRefusedWhereverTheyAreMade() throws IOException {
+    deploy("", "User::mail");
+    var odd = new User(" a.b@example.org", 1);
+    cluster.space("users").write(odd);
+
+    for (List<String> edit :
+        List.of(
+            List.of("", "u -> u.mail().strip()"),
+            List.of("", "u -> u.mail().split(\"@\")[0]"),
+            List.of("", "u -> u.mail().replace(\".\", \"\")"),
+            List.of("User { mail = mail.strip(); }", "User::mail"),
+            List.of("public String mail() { return mail.strip(); }", "User::mail"))) {
+      assertThatThrownBy(() -> deploy(edit.getFirst(), edit.getLast()), "%s", edit)
+          .hasMessageContaining("a.b@example.org, points=1] would get another key");
+    }
+    assertThat(cluster.space("users").readAll(Match.of(User.class))).containsExactly(odd);
+    assertThat(deploy("int other() { return 1; }", "User::mail").revision())
+        .as("a plain field needs no hold")
+        .isEqualTo(2);
+  }
+
+  @Test
+  void aRollbackIsJudgedToo() throws IOException {
+    deploy("", "User::mail");
+    deploy("", "u -> u.mail().strip()");
+    cluster.space("users").write(new User(" ann", 1));
+    assertThatThrownBy(() -> cluster.rollback("users", OptionalInt.empty()))
+        .hasMessageContaining("would get another key");
+  }
+}

@@ -1,0 +1,74 @@
+package blackboard.program;
+
+import blackboard.wire.codec.Input;
+import blackboard.wire.codec.MalformedException;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Cuts and joins the encoded tuples of a type that has gained fields. A tuple's bytes end after the
+ * last field that its writer knew, so they show which fields it cannot have meant to change.
+ */
+public final class AddedFields {
+  private final List<Shape> shapes;
+  private final boolean fixedWidth;
+  private final int required;
+
+  AddedFields(Layout.Type type) {
+    shapes = type.fields().stream().map(field -> Shape.parse(field.type())).toList();
+    fixedWidth = type.fixedWidth();
+    required = type.required();
+  }
+
+  /** {@code written}, followed by any further fields that {@code stored} has. */
+  public byte[] complete(byte[] written, byte[] stored) {
+    return join(written, after(fieldCount(written), stored));
+  }
+
+  /** Whether a tuple has every field, so that there is nothing to complete. */
+  public boolean isWhole(byte[] tuple) {
+    return fieldCount(tuple) == shapes.size();
+  }
+
+  /** The bytes of a tuple's first fields. */
+  public byte[] first(int fields, byte[] tuple) {
+    return Arrays.copyOf(tuple, end(fields, tuple));
+  }
+
+  /** The bytes of whatever follows a tuple's first fields. */
+  public byte[] after(int fields, byte[] tuple) {
+    return Arrays.copyOfRange(tuple, end(fields, tuple), tuple.length);
+  }
+
+  public static byte[] join(byte[] first, byte[] rest) {
+    byte[] all = Arrays.copyOf(first, first.length + rest.length);
+    System.arraycopy(rest, 0, all, first.length, rest.length);
+    return all;
+  }
+
+  private int fieldCount(byte[] tuple) {
+    return walk(shapes.size(), new Input(tuple));
+  }
+
+  private int end(int fields, byte[] tuple) {
+    var in = new Input(tuple);
+    walk(fields, in);
+    return in.position();
+  }
+
+  /** Passes over so many fields at most, and returns how many there were. */
+  private int walk(int most, Input in) {
+    int count = 0;
+    try {
+      for (; count < most && (count < required || in.hasRemaining()); count++) {
+        shapes.get(count).skipField(in, fixedWidth);
+      }
+    } catch (MalformedException _) {
+      // A client can send any bytes after the fields that the program checks. They stay as they
+      // are.
+      in.skip(in.remaining());
+      return most;
+    }
+    return count;
+  }
+}

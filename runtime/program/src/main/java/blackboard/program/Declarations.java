@@ -1,0 +1,227 @@
+package blackboard.program;
+
+import blackboard.api.Bag;
+import blackboard.api.Field;
+import blackboard.api.Keys;
+import blackboard.api.Program;
+import blackboard.api.Rule;
+import blackboard.api.Rules;
+import blackboard.api.Snapshot;
+import blackboard.api.Table;
+import blackboard.wire.codec.Codec;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Collects what a program declares, and refuses its mistakes with the line that made them. */
+@SuppressWarnings("unchecked") // The compiler checked the program's types against the public API.
+final class Declarations implements Rules {
+  private final @Nullable Layout previous;
+  private final Map<TupleType, String> typeLines = new LinkedHashMap<>();
+  private final List<RuleDraft> drafts = new ArrayList<>();
+  private final List<RuleDraft> expiries = new ArrayList<>();
+  private final List<QueryDef> queries = new ArrayList<>();
+  private int nextId;
+  private boolean inRuns;
+  private boolean closed;
+
+  Declarations(@Nullable Layout previous) {
+    this.previous = previous;
+    nextId = previous == null ? 0 : previous.types().size();
+  }
+
+  Schema define(Program program) {
+    try {
+      program.define(this);
+    } catch (ProgramException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      throw new ProgramException(Lines.of(e) + ": define threw " + e, e);
+    }
+    require(!typeLines.isEmpty(), "the program declares no bag or table");
+    closed = true;
+    var types = new ArrayList<>(typeLines.keySet());
+    types.sort(Comparator.comparingInt(TupleType::id));
+    return new Schema(program, layout(types), types, rules(), queries);
+  }
+
+  private List<RuleDef> rules() {
+    drafts.addAll(expiries);
+    var rules = new ArrayList<RuleDef>();
+    var names = new HashSet<String>();
+    for (RuleDraft draft : drafts) {
+      RuleDef rule = draft.finish(rules.size(), inRuns);
+      draft.refuseIf(!names.add(rule.name()), "another rule has this name");
+      rules.add(rule);
+    }
+    return rules;
+  }
+
+  private Layout layout(List<TupleType> types) {
+    var all = new ArrayList<Layout.Type>();
+    if (previous != null) {
+      all.addAll(previous.types());
+      if (previous.inRuns() != inRuns) {
+        throw new ProgramException(
+            "a space cannot start or stop working in runs; keep inRuns() as it was, or use a new space");
+      }
+    }
+    for (TupleType type : types) {
+      if (type.id() == all.size()) {
+        all.add(describe(type));
+        continue;
+      }
+      try {
+        all.set(type.id(), all.get(type.id()).evolve(describe(type)));
+      } catch (ProgramException e) {
+        throw new ProgramException(typeLines.get(type) + ": " + e.getMessage(), e);
+      }
+    }
+    return new Layout(inRuns, List.copyOf(all));
+  }
+
+  private static Layout.Type describe(TupleType type) {
+    Layout.Kind kind;
+    if (!type.isBag()) {
+      kind = type.hasRows() ? Layout.Kind.TABLE_OF_ROWS : Layout.Kind.TABLE;
+    } else if (type.merge() != null) {
+      kind = type.hasRows() ? Layout.Kind.MERGED_ROWS : Layout.Kind.MERGED_BAG;
+    } else {
+      kind = Layout.Kind.BAG;
+    }
+    var fields = Layout.fieldsOf(type.recordClass());
+    return new Layout.Type(
+        type.id(),
+        type.name(),
+        kind,
+        type.keying().describe(),
+        type.keyField().isPresent() ? fields.get(type.keyField().getAsInt()).name() : "",
+        Probes.of(type.recordClass(), tuple -> type.keyOf(tuple).high()),
+        type.hasRows() ? Probes.of(type.recordClass(), type::rowOf) : List.of(),
+        Codec.isFixedWidth(type.recordClass()),
+        fields.size(),
+        fields);
+  }
+
+  /** Refuses the declaration that the program is making, unless a condition holds. */
+  void require(boolean condition, String mistake) {
+    if (closed) {
+      throw new ProgramException(Lines.here() + ": declarations belong in define, not in a task");
+    }
+    if (!condition) {
+      throw new ProgramException(Lines.here() + ": " + mistake);
+    }
+  }
+
+  private void requireStorable(Class<?> type) {
+    try {
+      Shapes.describe(type);
+    } catch (IllegalArgumentException e) {
+      require(false, String.valueOf(e.getMessage()));
+    }
+  }
+
+  @Override
+  public <K> Keys<K> hashed(Class<K> type) {
+    requireStorable(type);
+    return new Keying<>(Shapes.boxed(type), 0);
+  }
+
+  @Override
+  public Keys<Long> ranged(long end) {
+    require(end > 0, "a range of keys must end above 0, not at " + end);
+    return new Keying<>(Long.class, end);
+  }
+
+  @Override
+  public void inRuns() {
+    require(true, "");
+    inRuns = true;
+  }
+
+  @Override
+  public <K, T extends Record> Bag<K, T> bag(Class<T> type, Keys<K> keys, Field<T, K> key) {
+    return (Bag<K, T>) (Bag<?, ?>) declare(type, true, keys, key, null);
+  }
+
+  @Override
+  public <K, T extends Record> Table<K, T> table(Class<T> type, Keys<K> keys, Field<T, K> key) {
+    return (Table<K, T>) (Table<?, ?>) declare(type, false, keys, key, null);
+  }
+
+  @Override
+  public <K, T extends Record> Table<K, T> table(
+      Class<T> type, Keys<K> keys, Field<T, K> key, ToLongFunction<T> row) {
+    return (Table<K, T>)
+        (Table<?, ?>)
+            declare(type, false, keys, key, (ToLongFunction<Object>) (ToLongFunction<?>) row);
+  }
+
+  private TupleType declare(
+      Class<?> record,
+      boolean bag,
+      Keys<?> keys,
+      Field<?, ?> key,
+      @Nullable ToLongFunction<Object> row) {
+    String name = record.getSimpleName();
+    require(record.isRecord(), name + " is not a record");
+    require(keys instanceof Keying, "the keys of " + name + " must come from hashed or ranged");
+    require(
+        typeLines.keySet().stream().noneMatch(type -> type.name().equals(name)),
+        name + " is declared twice; each bag or table needs a record with its own name");
+    requireStorable(record);
+    Layout.Type stored = previous == null ? null : previous.type(name).orElse(null);
+    int id = stored == null ? nextId++ : stored.id();
+    require(id < Schema.MAX_TYPES, "a space can have " + Schema.MAX_TYPES + " types in its life");
+    Codec<Object> codec;
+    try {
+      codec =
+          stored == null
+              ? Codec.ofTuple(record, Codec.isFixedWidth(record), Integer.MAX_VALUE)
+              : Codec.ofTuple(record, stored.fixedWidth(), stored.required());
+    } catch (IllegalArgumentException e) {
+      throw new ProgramException(Lines.here() + ": " + e.getMessage(), e);
+    }
+    var type =
+        new TupleType(
+            this, id, record, bag, (Keying<?>) keys, (Field<Object, Object>) key, row, codec);
+    typeLines.put(type, Lines.here());
+    return type;
+  }
+
+  @Override
+  public <T> Rule<T> rule(String name, Bag<?, T> trigger) {
+    require(drafts.size() < Schema.MAX_RULES, "a program can have " + Schema.MAX_RULES + " rules");
+    require(!name.isBlank() && name.length() <= 100, "a rule's name has 1 to 100 characters");
+    require(
+        trigger instanceof TupleType type && type.isBag() && type.belongsTo(this),
+        "the trigger of rule \"" + name + "\" must be a bag that this program has declared");
+    var draft = new RuleDraft(this, name, (TupleType) trigger);
+    drafts.add(draft);
+    return (Rule<T>) draft;
+  }
+
+  void expire(TupleType type, Duration age) {
+    require(type.isBag(), "only a bag's tuples can expire");
+    var draft = new RuleDraft(this, "expire " + type.name(), type);
+    draft.after(age).fire((_, _) -> {});
+    expiries.add(draft);
+  }
+
+  @Override
+  public <Q extends Record, R> void query(Class<Q> question, BiFunction<Q, Snapshot, R> body) {
+    var query =
+        new QueryDef(question, (BiFunction<Object, Snapshot, Object>) (BiFunction<?, ?, ?>) body);
+    require(
+        queries.stream().noneMatch(other -> other.name().equals(query.name())),
+        "the query " + query.name() + " is declared twice");
+    queries.add(query);
+  }
+}

@@ -1,0 +1,289 @@
+package blackboard.program;
+
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.ArrayLoadInstruction;
+import java.lang.classfile.instruction.ArrayStoreInstruction;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LineNumber;
+import java.lang.classfile.instruction.NewObjectInstruction;
+import java.lang.reflect.AccessFlag;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * Finds tasks that change something which outlives them. <em>Setup</em> code (initializers, {@code
+ * define} and what they call) makes the <em>shared</em> objects: static fields, what its lambdas
+ * capture, and instances of classes that only it creates. Task code may read those, and may change
+ * only what it made itself. A value counts as shared only where that is certain, so some state
+ * escapes notice but honest code is not refused.
+ */
+final class HiddenState {
+  static final String ADVICE =
+      ", which outlives the task and would be lost in a failover; keep it in a table";
+
+  private static final Pattern CHANGES_RECEIVER =
+      Pattern.compile(
+          "add(All|First|Last)?|put\\w*|remove\\w*|set\\w*|clear|offer\\w*|poll\\w*|push|pop|sort|merge|compute\\w*|replace(All)?|retainAll|flip|and|andNot|x?or|append\\w*|insert|delete\\w*|next\\w*|update|accept");
+  private static final Pattern MUTABLE_CLASS =
+      Pattern.compile(
+          "java/(lang/StringBuilder|nio/\\w*Buffer|security/MessageDigest|util/(?!Optional|function/|stream/|regex/Pattern).*)");
+  private static final Pattern CHANGES_ARGUMENT =
+      Pattern.compile(
+          "java/util/(Arrays|Collections)\\.(fill|sort|setAll|reverse|shuffle|swap|addAll)");
+
+  private static final Pattern RUNS_LAMBDAS =
+      Pattern.compile(
+          "java/lang/Iterable|java/util/(stream/)?\\w*(Stream|Map|List|Set|Collection|Arrays|Optional)");
+
+  private static final Pattern CALLBACKS =
+      Pattern.compile(
+          "accept|apply\\w*|test|run|get|getAs\\w+|compare(To)?|iterator|next|hasNext|equals|hashCode|toString");
+
+  /** A method entered with these argument slots shared. */
+  private record Entry(MethodModel method, BitSet shared) {}
+
+  private final ProgramCode code;
+  private final Set<MethodModel> setup = new LinkedHashSet<>();
+  private final Set<String> setupOnlyClasses = new HashSet<>();
+  private final Set<Entry> entered = new HashSet<>();
+  private final ArrayDeque<Entry> unread = new ArrayDeque<>();
+  private final Set<String> problems = new LinkedHashSet<>();
+
+  private HiddenState(ProgramCode code) {
+    this.code = code;
+  }
+
+  /** The problems, each with its line. */
+  static Set<String> find(ProgramCode code) {
+    var search = new HiddenState(code);
+    search.findSetup();
+    // The first pass learns which classes tasks create; the second knows that the rest are shared.
+    search.followTasks();
+    search.findSetupOnlyClasses();
+    search.followTasks();
+    return search.problems;
+  }
+
+  private static List<Instruction> instructions(MethodModel method) {
+    return method.code().stream()
+        .flatMap(body -> body.elementStream())
+        .filter(Instruction.class::isInstance)
+        .map(Instruction.class::cast)
+        .toList();
+  }
+
+  private void findSetup() {
+    code.resolve(new Member(code.main(), "<init>", "()V")).ifPresent(this::addSetup);
+    code.resolve(new Member(code.main(), "define", "(Lblackboard/api/Rules;)V"))
+        .ifPresent(this::addSetup);
+    code.methods().stream()
+        .filter(method -> method.methodName().equalsString("<clinit>"))
+        .forEach(this::addSetup);
+  }
+
+  private void addSetup(MethodModel method) {
+    if (!setup.add(method)) {
+      return;
+    }
+    List<Instruction> body = instructions(method);
+    for (int i = 0; i < body.size(); i++) {
+      if (body.get(i) instanceof InvokeInstruction || runsAtOnce(body, i)) {
+        Member.usedBy(body.get(i)).forEach(callee -> targets(callee).forEach(this::addSetup));
+      }
+    }
+  }
+
+  /**
+   * Whether this is a lambda that goes straight to a stream or a collection, which won't keep it.
+   */
+  private static boolean runsAtOnce(List<Instruction> body, int index) {
+    return body.get(index) instanceof InvokeDynamicInstruction
+        && body.get(index + 1) instanceof InvokeInstruction next
+        && RUNS_LAMBDAS.matcher(next.owner().asInternalName()).matches()
+        && !next.name().equalsString("<init>");
+  }
+
+  /** The program's methods that a call may run. */
+  private List<MethodModel> targets(Member call) {
+    Optional<MethodModel> named = code.resolve(call);
+    if (named.isEmpty()
+        || call.name().equals("<init>")
+        || named.get().flags().has(AccessFlag.STATIC)) {
+      return named.stream().toList();
+    }
+    return code.classes().keySet().stream()
+        .filter(type -> code.ancestors(type).contains(call.owner()))
+        .flatMap(type -> code.resolve(new Member(type, call.name(), call.descriptor())).stream())
+        .distinct()
+        .toList();
+  }
+
+  private void findSetupOnlyClasses() {
+    setupOnlyClasses.add(code.main());
+    setup.forEach(method -> setupOnlyClasses.addAll(createdBy(method)));
+    for (ClassModel type : code.classes().values()) {
+      if (isRecord(type)) {
+        setupOnlyClasses.remove(type.thisClass().asInternalName());
+      }
+    }
+    for (Entry entry : entered) {
+      Member method = ProgramCode.memberOf(entry.method());
+      if (method.name().equals("<init>")) {
+        setupOnlyClasses.remove(method.owner());
+      }
+    }
+  }
+
+  private static boolean isRecord(ClassModel type) {
+    return ProgramCode.supertypes(type).contains("java/lang/Record");
+  }
+
+  private static List<String> createdBy(MethodModel method) {
+    var classes = new ArrayList<String>();
+    for (Instruction instruction : instructions(method)) {
+      if (instruction instanceof NewObjectInstruction created) {
+        classes.add(created.className().asInternalName());
+      }
+    }
+    return classes;
+  }
+
+  private void followTasks() {
+    entered.clear();
+    for (MethodModel method : setup) {
+      List<Instruction> body = instructions(method);
+      for (int i = 0; i < body.size(); i++) {
+        if (body.get(i) instanceof InvokeDynamicInstruction lambda && !runsAtOnce(body, i)) {
+          var captured = new BitSet();
+          captured.set(0, Flow.argumentSlots(lambda));
+          follow(lambda, captured, ProgramCode.where(method.parent().orElseThrow(), 0));
+        }
+      }
+    }
+    for (MethodModel method : code.methods()) {
+      if (isCalledFromOutside(method)) {
+        enter(method, new BitSet());
+      }
+    }
+    while (!unread.isEmpty()) {
+      read(unread.remove());
+    }
+  }
+
+  /** A record's constructor, or the method of a function that the runtime or the JDK may call. */
+  private boolean isCalledFromOutside(MethodModel method) {
+    if (method.methodName().equalsString("<init>")) {
+      return isRecord(method.parent().orElseThrow());
+    }
+    return method.flags().has(AccessFlag.PUBLIC)
+        && !method.flags().has(AccessFlag.STATIC)
+        && CALLBACKS.matcher(method.methodName().stringValue()).matches()
+        && !setup.contains(method);
+  }
+
+  private void enter(MethodModel method, BitSet shared) {
+    var entry = new Entry(method, shared);
+    if (entered.add(entry)) {
+      unread.add(entry);
+    }
+  }
+
+  private void read(Entry entry) {
+    ClassModel type = entry.method().parent().orElseThrow();
+    var flow = new Flow(entry.shared());
+    int line = 0;
+    for (CodeElement element :
+        entry.method().code().map(body -> body.elementList()).orElse(List.of())) {
+      if (element instanceof LineNumber number) {
+        line = number.line();
+      }
+      boolean sharedResult =
+          element instanceof Instruction instruction
+              && inspect(instruction, flow, ProgramCode.where(type, line));
+      flow.step(element, sharedResult);
+    }
+  }
+
+  /** Reports what an instruction changes, and returns whether its result is shared. */
+  private boolean inspect(Instruction instruction, Flow flow, String where) {
+    switch (instruction) {
+      case FieldInstruction field -> {
+        Member member = Member.of(field.field());
+        if (field.opcode() == Opcode.GETSTATIC) {
+          return code.classes().containsKey(member.owner());
+        }
+        boolean shared =
+            field.opcode() != Opcode.PUTSTATIC
+                && (flow.operands(field).get(0) || setupOnlyClasses.contains(member.owner()));
+        if (shared && field.opcode() == Opcode.PUTFIELD) {
+          problems.add(where + ": sets the field " + member + ADVICE);
+        }
+        return shared;
+      }
+      case ArrayStoreInstruction store when flow.operands(store).get(0) ->
+          problems.add(where + ": changes an array from outside the rule" + ADVICE);
+      case ArrayLoadInstruction load -> {
+        return flow.operands(load).get(0);
+      }
+      case InvokeInstruction call -> {
+        Member callee = Member.of(call.method());
+        follow(callee, call.opcode() == Opcode.INVOKESTATIC, flow.operands(call), where);
+        boolean getter =
+            callee.owner().startsWith("java/util/")
+                ? callee.name().matches("get(First|Last)?")
+                : isAccessor(callee);
+        return getter && flow.operands(call).get(0);
+      }
+      case InvokeDynamicInstruction lambda -> follow(lambda, flow.operands(lambda), where);
+      default -> {}
+    }
+    return false;
+  }
+
+  private boolean isAccessor(Member method) {
+    List<Opcode> body =
+        code.resolve(method).map(HiddenState::instructions).orElse(List.of()).stream()
+            .map(Instruction::opcode)
+            .toList();
+    return body.equals(List.of(Opcode.ALOAD_0, Opcode.GETFIELD, Opcode.ARETURN));
+  }
+
+  private void follow(InvokeDynamicInstruction lambda, BitSet captured, String where) {
+    Member.usedBy(lambda).forEach(callee -> follow(callee, false, captured, where));
+  }
+
+  private void follow(Member callee, boolean isStatic, BitSet shared, String where) {
+    if (code.classes().containsKey(callee.owner())) {
+      var arguments = (BitSet) shared.clone();
+      if (callee.name().equals("<init>")) {
+        arguments.clear(0);
+      }
+      targets(callee).forEach(method -> enter(method, arguments));
+      return;
+    }
+    String name = callee.owner() + "." + callee.name();
+    boolean changesFirst =
+        isStatic
+            ? CHANGES_ARGUMENT.matcher(name).matches()
+            : MUTABLE_CLASS.matcher(callee.owner()).matches()
+                && CHANGES_RECEIVER.matcher(callee.name()).matches();
+    if (name.equals("java/lang/System.arraycopy")
+        ? shared.get(2)
+        : (changesFirst && shared.get(0))) {
+      problems.add(where + ": " + callee + " changes an object from outside the rule" + ADVICE);
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package blackboard.program;
+
+import blackboard.api.Template;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One input of a rule besides its trigger.
+ *
+ * @param key the key from the trigger, a list of keys for {@code TAKE_ANY}; null for the trigger's
+ *     own key
+ * @param suits a test of the trigger and a candidate tuple
+ */
+public record InputDef(
+    Kind kind,
+    TupleType type,
+    @Nullable Function<Object, Object> key,
+    @Nullable BiPredicate<Object, Object> suits)
+    implements Template<Object, Object> {
+
+  /** The method of a bag or table that made the template. */
+  public enum Kind {
+    TAKE,
+    TAKE_ANY,
+    READ,
+    GATHER,
+    ALL,
+    EXISTING,
+    SLOT,
+    ROWS
+  }
+}

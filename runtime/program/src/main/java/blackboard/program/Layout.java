@@ -1,0 +1,175 @@
+package blackboard.program;
+
+import blackboard.wire.codec.Codec;
+import blackboard.wire.space.Key;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+
+/**
+ * All that a space's stored tuples depend on. It only ever grows: a type or a field stays here
+ * after a rollback has removed it from the program, because tuples may still hold it.
+ *
+ * @param types indexed by id
+ */
+public record Layout(boolean inRuns, List<Type> types) {
+  /**
+   * One bag or table.
+   *
+   * @param keys how its keys are placed, in words
+   * @param keyField the name of the field that is its key, or empty if the key is computed
+   * @param keyProbes what its key function gives for some made-up tuples
+   * @param rowProbes likewise for its row function
+   * @param fixedWidth whether its integers are stored at full width
+   * @param required how many fields it began with; every stored tuple has those
+   * @param fields every field that it has ever had
+   */
+  public record Type(
+      int id,
+      String name,
+      Kind kind,
+      String keys,
+      String keyField,
+      List<OptionalLong> keyProbes,
+      List<OptionalLong> rowProbes,
+      boolean fixedWidth,
+      int required,
+      List<Field> fields) {
+
+    /** As {@link TupleType#partitionOf}, which needs a program that declares the type. */
+    public int partitionOf(Key key, int partitions) {
+      return Keying.placing(keys).partitionOf(key.high(), partitions);
+    }
+
+    /** Whether a record with these fields is this type at some time in its life. */
+    public boolean covers(List<Field> own) {
+      return own.size() >= required
+          && own.size() <= fields.size()
+          && IntStream.range(0, own.size())
+              .allMatch(i -> fields.get(i).join(own.get(i)).equals(Optional.of(fields.get(i))));
+    }
+
+    /** Whether a record with these fields knows all the constants of their enums. */
+    public boolean startsWith(List<Field> own) {
+      return own.equals(fields.subList(0, own.size()));
+    }
+
+    /** This type joined with what a new program declares, if no stored tuple would be misread. */
+    Type evolve(Type next) {
+      boolean gainsOrLosesMerge =
+          kind != next.kind
+              && kind.isBag()
+              && next.kind.isBag()
+              && (kind == Kind.BAG || next.kind == Kind.BAG);
+      refuseIf(
+          kind != next.kind && !gainsOrLosesMerge,
+          "it was " + kind.words + " and would become " + next.kind.words);
+      Optional<String> allKeys = Shapes.join(keys, next.keys);
+      refuseIf(allKeys.isEmpty(), "its keys would change from " + keys + " to " + next.keys);
+      List<Field> all = joinFields(next.fields);
+      if (next.fields.size() < required) {
+        refuseIf(true, "it would lose the field `" + fields.get(next.fields.size()) + "`");
+      }
+      // With other constants the made-up tuples are others, and only the stored ones can tell.
+      int shared = Math.min(fields.size(), next.fields.size());
+      boolean sameProbes = startsWith(next.fields.subList(0, shared));
+      boolean otherField =
+          !keyField.isEmpty() && !next.keyField.isEmpty() && !keyField.equals(next.keyField);
+      refuseIf(
+          otherField || (sameProbes && Probes.differ(keyProbes, next.keyProbes)),
+          "its key would be computed differently");
+      refuseIf(
+          sameProbes && Probes.differ(rowProbes, next.rowProbes),
+          "its row would be computed differently");
+      boolean gainsConstants = !startsWith(all.subList(0, shared));
+      return new Type(
+          id,
+          name,
+          next.kind,
+          allKeys.orElseThrow(),
+          keyField,
+          gainsConstants ? List.of() : keyProbes,
+          gainsConstants || gainsOrLosesMerge ? List.of() : rowProbes,
+          fixedWidth,
+          required,
+          all);
+    }
+
+    private List<Field> joinFields(List<Field> next) {
+      var all = new ArrayList<>(next.size() > fields.size() ? next : fields);
+      for (int i = 0; i < Math.min(fields.size(), next.size()); i++) {
+        Optional<Field> joined = fields.get(i).join(next.get(i));
+        refuseIf(
+            joined.isEmpty(),
+            "field %d is stored as `%s` and would become `%s`; fields and constants can only be added at the end"
+                .formatted(i + 1, fields.get(i), next.get(i)));
+        all.set(i, joined.orElseThrow());
+      }
+      return List.copyOf(all);
+    }
+
+    private void refuseIf(boolean unsafe, String reason) {
+      if (unsafe) {
+        throw new ProgramException(
+            "%s cannot change in this way: %s. Add a type with another name, or use a new space"
+                .formatted(name, reason));
+      }
+    }
+  }
+
+  /** A field's name, and the whole structure of its type. */
+  public record Field(String name, String type) {
+    /** The same field with the constants of both, if they differ in nothing else. */
+    Optional<Field> join(Field other) {
+      return Shapes.join(type, other.type)
+          .filter(_ -> name.equals(other.name))
+          .map(both -> new Field(name, both));
+    }
+
+    @Override
+    public String toString() {
+      return type + " " + name;
+    }
+  }
+
+  /** How the tuples at one key are told apart. */
+  public enum Kind {
+    BAG("a bag without a merge"),
+    MERGED_BAG("a bag merged by key"),
+    MERGED_ROWS("a bag merged by key and row"),
+    TABLE("a table with one row at each key"),
+    TABLE_OF_ROWS("a table with many rows at each key");
+
+    private final String words;
+
+    Kind(String words) {
+      this.words = words;
+    }
+
+    public boolean isBag() {
+      return this != TABLE && this != TABLE_OF_ROWS;
+    }
+  }
+
+  /** A record's fields as they are stored. */
+  public static List<Field> fieldsOf(Class<?> record) {
+    return Arrays.stream(record.getRecordComponents())
+        .map(field -> new Field(field.getName(), Shapes.describe(field.getGenericType())))
+        .toList();
+  }
+
+  public Optional<Type> type(String name) {
+    return types.stream().filter(type -> type.name.equals(name)).findFirst();
+  }
+
+  public byte[] encode() {
+    return Codec.of(Layout.class).encode(this);
+  }
+
+  public static Layout decode(byte[] bytes) {
+    return Codec.of(Layout.class).decode(bytes);
+  }
+}

@@ -1,0 +1,80 @@
+package blackboard.program;
+
+import blackboard.api.Program;
+import java.lang.reflect.InvocationTargetException;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a jar into a running program: checked for purity, and able to be stopped. */
+public final class Programs {
+  private Programs() {}
+
+  /**
+   * Loads a program in a class loader of its own, which goes when its last schema does.
+   *
+   * @param previous the space's layout so far, or null for a new space
+   * @throws ProgramException if it cannot be deployed, with the file, line and cause
+   */
+  public static Schema load(byte[] jar, @Nullable Layout previous) {
+    Class<?> main = LoadedClasses.find(jar).orElseGet(() -> loadClasses(jar));
+    return start(() -> {
+      try {
+        var constructor = main.getDeclaredConstructor();
+        constructor.setAccessible(true);
+        return Schema.of((Program) constructor.newInstance(), previous);
+      } catch (NoSuchMethodException | InstantiationException e) {
+        String name = ProgramCode.shortName(main.getName().replace('.', '/'));
+        throw new ProgramException(name + " needs a constructor without arguments", e);
+      }
+    });
+  }
+
+  private static Class<?> loadClasses(byte[] jar) {
+    ProgramCode code;
+    Map<String, byte[]> classes;
+    try {
+      code = ProgramJar.open(jar);
+      Purity.check(code);
+      classes = Checks.insert(code);
+    } catch (ProgramException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      throw new ProgramException("the jar holds a damaged class: " + e.getMessage(), e);
+    }
+    var loader = new ProgramLoader(classes);
+    Watchdog.watch(loader);
+    return start(() -> {
+      // An initializer that failed inside a task would break its class until the next restart.
+      for (String name : classes.keySet()) {
+        Class.forName(name.replace('/', '.'), true, loader);
+      }
+      Class<?> main = loader.loadClass(code.main().replace('/', '.'));
+      LoadedClasses.offer(jar, code, main);
+      return main;
+    });
+  }
+
+  private interface Setup<T> {
+    T run() throws ReflectiveOperationException;
+  }
+
+  /** Runs some of the program's own code, within a budget. */
+  private static <T> T start(Setup<T> setup) {
+    Budget budget = Budget.current();
+    budget.begin();
+    try {
+      return setup.run();
+    } catch (InvocationTargetException | ExceptionInInitializerError e) {
+      throw failed(e.getCause() == null ? e : e.getCause());
+    } catch (ReflectiveOperationException | Error e) {
+      throw failed(e);
+    } finally {
+      budget.end();
+    }
+  }
+
+  private static ProgramException failed(Throwable cause) {
+    String what = cause instanceof Budget.Exceeded ? cause.getMessage() : cause.toString();
+    return new ProgramException(Lines.of(cause) + ": the program failed to start: " + what, cause);
+  }
+}

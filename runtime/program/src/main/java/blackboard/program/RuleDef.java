@@ -1,0 +1,46 @@
+package blackboard.program;
+
+import blackboard.api.Out;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One rule of a program.
+ *
+ * @param index its place in {@link Schema#rules}, which may differ in another revision
+ * @param guard a test of the trigger alone
+ * @param afterMillis how long the trigger must have waited, or 0
+ * @param inputGuard a test of the trigger and the inputs
+ */
+public record RuleDef(
+    int index,
+    String name,
+    TupleType trigger,
+    @Nullable Predicate<Object> guard,
+    @Nullable ToLongFunction<Object> priority,
+    @Nullable ToIntFunction<Object> stage,
+    long afterMillis,
+    List<InputDef> inputs,
+    @Nullable Guard inputGuard,
+    Body body) {
+
+  /** Whether and when its task runs depends on what the trigger holds. */
+  public boolean looksAtTrigger() {
+    return guard != null || priority != null || stage != null;
+  }
+
+  /** A test of a trigger and one argument for each input. */
+  @FunctionalInterface
+  public interface Guard {
+    boolean test(Object trigger, Object[] args);
+  }
+
+  /** A rule's body, given one argument for each input. */
+  @FunctionalInterface
+  public interface Body {
+    void run(Object trigger, Object[] args, Out out);
+  }
+}

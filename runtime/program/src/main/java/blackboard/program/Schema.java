@@ -1,0 +1,118 @@
+package blackboard.program;
+
+import blackboard.api.Program;
+import blackboard.wire.space.Filter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A program's types, rules and queries, checked against the space that it is for. Immutable. */
+public final class Schema {
+  public static final int MAX_TYPES = 256;
+  public static final int MAX_RULES = 1024;
+
+  private final Program program;
+  private final Layout layout;
+  private final List<TupleType> types;
+  private final List<RuleDef> rules;
+  private final List<QueryDef> queries;
+  private final @Nullable TupleType[] byId;
+  private final @Nullable AddedFields[] addedFields;
+  private final Map<String, TupleType> byName = new HashMap<>();
+  private final Map<Class<?>, TupleType> byClass = new HashMap<>();
+
+  Schema(
+      Program program,
+      Layout layout,
+      List<TupleType> types,
+      List<RuleDef> rules,
+      List<QueryDef> queries) {
+    this.program = program;
+    this.layout = layout;
+    this.types = List.copyOf(types);
+    this.rules = List.copyOf(rules);
+    this.queries = List.copyOf(queries);
+    byId = new TupleType[layout.types().size()];
+    addedFields = new AddedFields[byId.length];
+    for (Layout.Type stored : layout.types()) {
+      if (stored.fields().size() > stored.required()) {
+        addedFields[stored.id()] = new AddedFields(stored);
+      }
+    }
+    for (TupleType type : types) {
+      if (type.fields().size() < layout.types().get(type.id()).fields().size()) {
+        type.lack(Objects.requireNonNull(addedFields[type.id()]));
+      }
+      byId[type.id()] = type;
+      byName.put(type.name(), type);
+      byClass.put(type.recordClass(), type);
+    }
+  }
+
+  /**
+   * Defines a program as it is, with no purity check and no budget checks in its code.
+   *
+   * @param previous the space's layout so far, or null for a new space
+   * @throws ProgramException if the program has a mistake, or does not fit the stored tuples
+   */
+  public static Schema of(Program program, @Nullable Layout previous) {
+    return new Declarations(previous).define(program);
+  }
+
+  public Program program() {
+    return program;
+  }
+
+  public boolean inRuns() {
+    return layout.inRuns();
+  }
+
+  /** A quick test of a type's encoded tuples that passes at least those that match a filter. */
+  public Predicate<byte[]> sieve(TupleType type, Filter filter) {
+    return Sieve.of(type.recordClass(), layout.types().get(type.id()).fixedWidth(), filter);
+  }
+
+  /** The space's layout with this program. It equals the previous one if nothing was added. */
+  public Layout layout() {
+    return layout;
+  }
+
+  /** The types that this program declares, by rising id. Earlier programs' ids leave gaps. */
+  public List<TupleType> types() {
+    return types;
+  }
+
+  public @Nullable TupleType type(int id) {
+    return id >= 0 && id < byId.length ? byId[id] : null;
+  }
+
+  /** None unless the type, declared or not, has gained fields since it began. */
+  public @Nullable AddedFields addedFields(int type) {
+    return addedFields[type];
+  }
+
+  public @Nullable TupleType type(String name) {
+    return byName.get(name);
+  }
+
+  public @Nullable TupleType type(Class<?> recordClass) {
+    return byClass.get(recordClass);
+  }
+
+  /** The rules in the order of their declaration, and then one for each {@code expireAfter}. */
+  public List<RuleDef> rules() {
+    return rules;
+  }
+
+  public List<QueryDef> queries() {
+    return queries;
+  }
+
+  /** The query whose question has this simple name. */
+  public @Nullable QueryDef query(String name) {
+    return queries.stream().filter(query -> query.name().equals(name)).findFirst().orElse(null);
+  }
+}

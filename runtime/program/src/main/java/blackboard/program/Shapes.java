@@ -1,0 +1,145 @@
+package blackboard.program;
+
+import blackboard.api.Field;
+import blackboard.wire.codec.Codec;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.regex.Pattern;
+
+/** Facts about the Java types of tuples and keys. */
+final class Shapes {
+  private static final Pattern CONSTANTS = Pattern.compile("[^(),]+");
+
+  private Shapes() {}
+
+  /**
+   * A type's whole structure as text. Types with equal texts have the same encoding.
+   *
+   * @throws IllegalArgumentException if some part cannot be stored
+   */
+  static String describe(Type type) {
+    return describe(type, new HashSet<>());
+  }
+
+  private static String describe(Type type, Set<Type> seen) {
+    Codec.ofType(type); // Refuses what cannot be stored, naming the field.
+    if (type instanceof ParameterizedType generic) {
+      return describeName(generic.getRawType())
+          + "<"
+          + describe(generic.getActualTypeArguments()[0], seen)
+          + ">";
+    }
+    var plain = (Class<?>) type;
+    if (plain.isArray()) {
+      return describe(plain.getComponentType(), seen) + "[]";
+    }
+    boolean compound = plain.isRecord() || plain.isEnum() || plain.isInterface();
+    if (!compound || !seen.add(plain)) {
+      return plain.getSimpleName();
+    }
+    var parts = new StringJoiner(plain.isRecord() ? ", " : " | ", plain.getSimpleName() + "(", ")");
+    if (plain.isRecord()) {
+      for (RecordComponent field : plain.getRecordComponents()) {
+        parts.add(describe(field.getGenericType(), seen) + " " + field.getName());
+      }
+    } else if (plain.isEnum()) {
+      for (Object constant : plain.getEnumConstants()) {
+        parts.add(((Enum<?>) constant).name());
+      }
+    } else {
+      for (Class<?> permitted : plain.getPermittedSubclasses()) {
+        parts.add(describe(permitted, seen));
+      }
+    }
+    return parts.toString();
+  }
+
+  /**
+   * Joins two descriptions that differ only in constants at the ends of enums, so that each enum
+   * has its longer list. Empty if they differ in anything else.
+   */
+  static Optional<String> join(String one, String other) {
+    int at = Arrays.mismatch(one.toCharArray(), other.toCharArray());
+    if (at < 0) {
+      return Optional.of(one);
+    }
+    boolean oneIsShorter = one.startsWith(")", at);
+    String shorter = oneIsShorter ? one : other;
+    String longer = oneIsShorter ? other : one;
+    int open = shorter.lastIndexOf('(', at);
+    int close = longer.indexOf(')', at);
+    if (open < 0
+        || close < 0
+        || !shorter.startsWith(")", at)
+        || !longer.startsWith(" | ", at)
+        || !CONSTANTS.matcher(longer).region(open + 1, close).matches()) {
+      return Optional.empty();
+    }
+    return join(shorter.substring(at), longer.substring(close))
+        .map(rest -> longer.substring(0, close) + rest);
+  }
+
+  private static String describeName(Type raw) {
+    return ((Class<?>) raw).getSimpleName();
+  }
+
+  static boolean isImmutable(Type type) {
+    var open = new ArrayList<>(List.of(type));
+    var seen = new HashSet<Type>();
+    while (!open.isEmpty()) {
+      Type next = open.removeLast();
+      if (!seen.add(next)) {
+        continue;
+      }
+      if (next instanceof ParameterizedType generic) {
+        open.add(generic.getRawType());
+        open.add(generic.getActualTypeArguments()[0]);
+      } else if (!(next instanceof Class<?> plain) || plain.isArray() || plain == List.class) {
+        return false;
+      } else if (plain.isRecord()) {
+        for (RecordComponent field : plain.getRecordComponents()) {
+          open.add(field.getGenericType());
+        }
+      } else if (plain.isSealed()) {
+        open.addAll(List.of(plain.getPermittedSubclasses()));
+      }
+    }
+    return true;
+  }
+
+  static OptionalInt fieldNamed(Class<?> record, String name) {
+    RecordComponent[] fields = record.getRecordComponents();
+    for (int i = 0; i < fields.length; i++) {
+      if (fields[i].getName().equals(name)) {
+        return OptionalInt.of(i);
+      }
+    }
+    return OptionalInt.empty();
+  }
+
+  /** The field that a method reference reads, if it is one to an accessor of this record. */
+  static OptionalInt fieldOf(Class<?> record, Field<?, ?> accessor) {
+    return Accessors.describe(accessor)
+        .filter(lambda ->
+            lambda.getCapturedArgCount() == 0
+                && lambda.getImplMethodSignature().startsWith("()")
+                && lambda.getImplClass().equals(record.getName().replace('.', '/')))
+        .map(lambda -> fieldNamed(record, lambda.getImplMethodName()))
+        .orElse(OptionalInt.empty());
+  }
+
+  @SuppressWarnings("unchecked") // long.class is a Class<Long> already.
+  static <K> Class<K> boxed(Class<K> type) {
+    return (Class<K>) MethodType.methodType(type).wrap().returnType();
+  }
+}

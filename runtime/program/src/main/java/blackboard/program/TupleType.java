@@ -1,0 +1,401 @@
+package blackboard.program;
+
+import blackboard.api.Bag;
+import blackboard.api.Field;
+import blackboard.api.Rows;
+import blackboard.api.Slot;
+import blackboard.api.Table;
+import blackboard.api.Template;
+import blackboard.api.View;
+import blackboard.program.InputDef.Kind;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.space.Filter;
+import blackboard.wire.space.Key;
+import blackboard.wire.space.Position;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.RecordComponent;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.BiPredicate;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One bag or table. The program holds this very object as its {@link Bag} or {@link Table}, and it
+ * no longer changes once the program is defined.
+ */
+public final class TupleType implements Bag<Object, Object>, Table<Object, Object> {
+  private static final int MAX_DESCRIBED = 200;
+
+  private final Declarations owner;
+  private final int id;
+  private final String name;
+  private final Class<?> recordClass;
+  private final List<RecordComponent> fields;
+  private final boolean bag;
+  private final Keying<?> keying;
+  private final boolean longKeys;
+  private final Field<Object, Object> key;
+  private final OptionalInt keyField;
+  private final Codec<Object> codec;
+  private @Nullable ToLongFunction<Object> row;
+  private @Nullable BinaryOperator<Object> merge;
+  private boolean guarded;
+  private boolean inOrder;
+  private @Nullable AddedFields lacked;
+
+  TupleType(
+      Declarations owner,
+      int id,
+      Class<?> recordClass,
+      boolean bag,
+      Keying<?> keying,
+      Field<Object, Object> key,
+      @Nullable ToLongFunction<Object> row,
+      Codec<Object> codec) {
+    this.owner = owner;
+    this.id = id;
+    this.name = recordClass.getSimpleName();
+    this.recordClass = recordClass;
+    this.fields = List.of(recordClass.getRecordComponents());
+    this.bag = bag;
+    this.keying = keying;
+    this.longKeys = keying.type() == Long.class;
+    this.key = key;
+    this.keyField = Shapes.fieldOf(recordClass, key);
+    this.row = row;
+    this.codec = codec;
+  }
+
+  /** A small number that the type keeps through every revision of its space. */
+  public int id() {
+    return id;
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public Class<?> recordClass() {
+    return recordClass;
+  }
+
+  public boolean isBag() {
+    return bag;
+  }
+
+  /** Whether a function tells apart the tuples at one key, of a table or of a merged bag. */
+  public boolean hasRows() {
+    return row != null;
+  }
+
+  /** Whether some rule sees this bag with {@code all}. */
+  public boolean guarded() {
+    return guarded;
+  }
+
+  public Codec<Object> codec() {
+    return codec;
+  }
+
+  public Class<?> keyClass() {
+    return keying.type();
+  }
+
+  /** Whether a raw key is a {@code Long}, which is its own {@link Key#high}. */
+  public boolean hasLongKeys() {
+    return longKeys;
+  }
+
+  /** Whether equal keys of the two types are always on one partition. */
+  public boolean placedWith(TupleType other) {
+    return keying.equals(other.keying);
+  }
+
+  /** The key as the program computes it. */
+  public Object rawKeyOf(Object tuple) {
+    return key.apply(tuple);
+  }
+
+  public Key keyOf(Object tuple) {
+    return key(rawKeyOf(tuple));
+  }
+
+  public Key key(Object rawKey) {
+    return longKeys && rawKey instanceof Long value ? new Key(value, 0) : keying.key(rawKey);
+  }
+
+  /**
+   * The partition that holds a key.
+   *
+   * @throws IllegalArgumentException for a key outside a range
+   */
+  public int partitionOf(Key key, int partitions) {
+    return keying.partitionOf(key.high(), partitions);
+  }
+
+  /** The partition that holds the key with this {@link Key#high}; the rest of it plays no part. */
+  public int partitionOf(long keyHigh, int partitions) {
+    return keying.partitionOf(keyHigh, partitions);
+  }
+
+  /** The tuple's row, or 0 without a row function. */
+  public long rowOf(Object tuple) {
+    return row == null ? 0 : row.applyAsLong(tuple);
+  }
+
+  /** The key and row of an encoded tuple; empty if the program's code fails on it. */
+  public Optional<Position> placeOf(byte[] bytes) {
+    return tryOn(bytes, tuple -> new Position(keyOf(tuple), rowOf(tuple)));
+  }
+
+  /** An encoded tuple in words, for a message. */
+  public String describe(byte[] bytes) {
+    return tryOn(bytes, Object::toString)
+        .map(text -> text.length() > MAX_DESCRIBED ? text.substring(0, MAX_DESCRIBED) + "…" : text)
+        .orElse(name);
+  }
+
+  private <T> Optional<T> tryOn(byte[] bytes, Function<Object, T> programCode) {
+    Budget budget = Budget.current();
+    budget.begin();
+    try {
+      return Optional.of(programCode.apply(codec.decode(bytes)));
+    } catch (RuntimeException | Error _) {
+      return Optional.empty();
+    } finally {
+      budget.end();
+    }
+  }
+
+  /**
+   * Whether this type is sure to place every tuple as another revision's does, with no need to try:
+   * both take the key, unchanged, from the same simple field, and neither has rows.
+   */
+  public boolean surelyPlacesLike(@Nullable TupleType other) {
+    return other != null
+        && keyField.equals(other.keyField)
+        && isPlacedByPlainField()
+        && other.isPlacedByPlainField();
+  }
+
+  private boolean isPlacedByPlainField() {
+    if (hasRows() || keyField.isEmpty()) {
+      return false;
+    }
+    RecordComponent field = fields.get(keyField.getAsInt());
+    Class<?> type = field.getType();
+    // A nested record has a constructor of its own, which may have changed.
+    return (type.isPrimitive() || type.isEnum() || type == String.class)
+        && Sieve.showsAsStored(recordClass, field.getName());
+  }
+
+  /** The index of the field that is the key, if the key is a plain accessor. */
+  public OptionalInt keyField() {
+    return keyField;
+  }
+
+  /** The fields' names and types, in order. */
+  public List<RecordComponent> fields() {
+    return fields;
+  }
+
+  /** The index of the field with this name. */
+  public OptionalInt field(String fieldName) {
+    return Shapes.fieldNamed(recordClass, fieldName);
+  }
+
+  /** The part of a filter that asks for a value, which must have the field's (boxed) type. */
+  public Filter.Equal equal(int field, Object value) {
+    return new Filter.Equal(field, Codec.ofType(fields.get(field).getGenericType()).encode(value));
+  }
+
+  /**
+   * Tests decoded tuples against a filter's fields. The filter's key is the caller's business.
+   *
+   * @throws IllegalArgumentException if the filter names a field that this revision lacks
+   */
+  public Predicate<Object> matcher(Filter filter) {
+    Predicate<Object> all = _ -> true;
+    for (Filter.Equal equal : filter.fields()) {
+      if (equal.field() < 0 || equal.field() >= fields.size()) {
+        throw new IllegalArgumentException(name + " has no field number " + equal.field());
+      }
+      RecordComponent field = fields.get(equal.field());
+      Function<Object, Object> getter = getter(field);
+      var fieldCodec = Codec.ofType(field.getGenericType());
+      Object wanted = fieldCodec.decode(equal.value());
+      // Records compare their arrays by identity, so such values are compared as bytes.
+      all =
+          all.and(
+              Shapes.isImmutable(field.getGenericType())
+                  ? t -> wanted.equals(getter.apply(t))
+                  : t -> Objects.deepEquals(equal.value(), fieldCodec.encode(getter.apply(t))));
+    }
+    return all;
+  }
+
+  private Function<Object, Object> getter(RecordComponent component) {
+    MethodHandle handle;
+    try {
+      var field = recordClass.getDeclaredField(component.getName());
+      field.setAccessible(true);
+      handle =
+          MethodHandles.lookup().unreflectGetter(field).asType(MethodType.genericMethodType(1));
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("cannot reach " + component, e);
+    }
+    return tuple -> {
+      try {
+        return (Object) handle.invokeExact(tuple);
+      } catch (Throwable e) {
+        throw new IllegalStateException("cannot read " + component, e);
+      }
+    };
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+
+  Keying<?> keying() {
+    return keying;
+  }
+
+  boolean belongsTo(Declarations declarations) {
+    return owner.equals(declarations);
+  }
+
+  void lack(AddedFields stored) {
+    lacked = stored;
+  }
+
+  /** Whether a tuple has more than defaults, which are zeros, in fields that this program lacks. */
+  public boolean wouldLoseData(byte[] tuple) {
+    byte[] rest = lacked == null ? new byte[0] : lacked.after(fields.size(), tuple);
+    return !Arrays.equals(rest, new byte[rest.length]);
+  }
+
+  /** None unless a later program added fields that this one does not know. */
+  public @Nullable AddedFields lackedFields() {
+    return lacked;
+  }
+
+  void markGuarded() {
+    guarded = true;
+  }
+
+  /** How an arriving tuple folds into the waiting one, if it does. */
+  public @Nullable BinaryOperator<Object> merge() {
+    return merge;
+  }
+
+  /** Whether no tuple may overtake a parked one at its key. */
+  public boolean keepsOrder() {
+    return inOrder;
+  }
+
+  // The rest is what the program calls.
+
+  @Override
+  public Bag<Object, Object> inOrder() {
+    owner.require(merge == null, name + " has a merge, so its tuples have no order to keep");
+    inOrder = true;
+    return this;
+  }
+
+  @Override
+  public Bag<Object, Object> merge(BinaryOperator<Object> waitingThenNew) {
+    owner.require(bag && merge == null, name + " can have one merge, and only if it is a bag");
+    owner.require(!inOrder, name + " keeps its tuples in order, so it cannot have a merge");
+    merge = Objects.requireNonNull(waitingThenNew);
+    return this;
+  }
+
+  @Override
+  public Bag<Object, Object> merge(
+      ToLongFunction<Object> row, BinaryOperator<Object> waitingThenNew) {
+    merge(waitingThenNew);
+    this.row = Objects.requireNonNull(row);
+    return this;
+  }
+
+  @Override
+  public Bag<Object, Object> expireAfter(Duration age) {
+    owner.expire(this, age);
+    return this;
+  }
+
+  @Override
+  public <T> Template<T, Object> take(Function<T, Object> key) {
+    return template(Kind.TAKE, Objects.requireNonNull(key), null);
+  }
+
+  @Override
+  public <T> Template<T, Object> take(Function<T, Object> key, BiPredicate<T, Object> suits) {
+    return template(Kind.TAKE, Objects.requireNonNull(key), Objects.requireNonNull(suits));
+  }
+
+  @Override
+  public <T> Template<T, Object> takeAny(Function<T, List<Object>> keys) {
+    return template(Kind.TAKE_ANY, Objects.requireNonNull(keys), null);
+  }
+
+  @Override
+  public <T> Template<T, Object> read(Function<T, Object> key) {
+    return template(Kind.READ, Objects.requireNonNull(key), null);
+  }
+
+  @Override
+  public <T> Template<T, List<Object>> gather() {
+    return template(Kind.GATHER, null, null);
+  }
+
+  @Override
+  public <T> Template<T, View<Object>> all(Function<T, Object> key) {
+    return template(Kind.ALL, Objects.requireNonNull(key), null);
+  }
+
+  @Override
+  public <T> Template<T, Slot<Object>> existing(Function<T, Object> key) {
+    return template(Kind.EXISTING, Objects.requireNonNull(key), null);
+  }
+
+  @Override
+  public <T> Template<T, Slot<Object>> slot(Function<T, Object> key) {
+    return template(Kind.SLOT, Objects.requireNonNull(key), null);
+  }
+
+  @Override
+  public <T> Template<T, Slot<Object>> slot() {
+    return template(Kind.SLOT, null, null);
+  }
+
+  @Override
+  public <T> Template<T, Rows<Object>> rows(Function<T, Object> key) {
+    return template(Kind.ROWS, Objects.requireNonNull(key), null);
+  }
+
+  @Override
+  public <T> Template<T, Rows<Object>> rows() {
+    return template(Kind.ROWS, null, null);
+  }
+
+  @SuppressWarnings("unchecked") // The compiler checked these types against the public API.
+  private <T, A> Template<T, A> template(
+      Kind kind, @Nullable Function<T, ?> key, @Nullable BiPredicate<T, Object> suits) {
+    return (Template<T, A>)
+        new InputDef(
+            kind, this, (Function<Object, Object>) key, (BiPredicate<Object, Object>) suits);
+  }
+}

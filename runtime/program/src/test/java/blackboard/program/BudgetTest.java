@@ -1,0 +1,97 @@
+package blackboard.program;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class BudgetTest {
+  private static final String RECURSION =
+      "static long f(int n) { try { return n == 0 ? 1 : f(n - 1) + f(n - 1); } finally { n++; } }";
+
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "while (true) {}",
+        "do { continue; } while (j.id() > 0);",
+        "f(200);",
+        "Stream.iterate(0, x -> x).forEach(x -> {});",
+        "try { while (j.id() > 0) {} } catch (Throwable t) { return; }",
+        "try { while (j.id() > 0) {} } finally { return; }",
+      })
+  void aTaskCannotOutlastOrSwallowItsBudget(String body) {
+    Schema schema = Programs.load(Sources.rule(folder, RECURSION, "", body), null);
+    var loader = (ProgramLoader) schema.types().getFirst().recordClass().getClassLoader();
+    Budget budget = Budget.current();
+    budget.begin();
+    long piece = budget.running();
+    // What the watchdog does after five seconds.
+    CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS)
+        .execute(() -> {
+          budget.stop(piece, "time is up");
+          loader.setChecking(true);
+        });
+    assertThatThrownBy(() -> Sources.run(schema))
+        .isInstanceOf(Budget.Exceeded.class)
+        .hasMessage("time is up");
+    budget.end();
+  }
+
+  @Test
+  void aCompiledLoopIsStoppedByProcessorTimeAndTheNextTaskRuns() {
+    String spin =
+        "int[] a = new int[64]; while (a[0] == 0) { for (int i = 1; i < 64; i++) a[i] += i; }";
+    Schema looping = Programs.load(Sources.rule(folder, "", "", spin), null);
+    assertThatThrownBy(() -> Sources.run(looping))
+        .isInstanceOf(Budget.Exceeded.class)
+        .hasMessageContaining("processor time")
+        .satisfies(e -> assertThat(Lines.of(e)).isEqualTo("P.java:4"));
+    Budget.current().begin();
+    Budget.check();
+    Budget.current().end();
+  }
+
+  @Test
+  void endlessRecursionAndHugeArraysCannotBeCaught() {
+    Schema deep =
+        Programs.load(
+            Sources.rule(
+                folder,
+                "static void g() { try { g(); } catch (Throwable t) { g(); } }",
+                "",
+                "g();"),
+            null);
+    assertThatThrownBy(() -> Sources.run(deep)).isInstanceOf(StackOverflowError.class);
+    Schema huge =
+        Programs.load(
+            Sources.rule(folder, "", "", "var a = new long[Integer.MAX_VALUE - 9];"), null);
+    assertThatThrownBy(() -> Sources.run(huge))
+        .isInstanceOf(Budget.Exceeded.class)
+        .hasMessageContaining("too much memory");
+  }
+
+  @Test
+  void defineAndInitializersHaveABudgetToo() {
+    byte[] inDefine = Sources.rule(folder, "", "for (long i = 0; i >= 0; i |= 1) {}", "");
+    assertThatThrownBy(() -> Programs.load(inDefine, null))
+        .hasMessageStartingWith("P.java:4: the program failed to start: it ran for more");
+    byte[] inInitializer =
+        Sources.rule(
+            folder,
+            "static class T { static int x; static { while (x == 0) {} } }",
+            "",
+            "int y = T.x;");
+    assertThatThrownBy(() -> Programs.load(inInitializer, null))
+        .hasMessageStartingWith("P.java:2: the program failed to start: it ran for more");
+  }
+}

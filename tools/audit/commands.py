@@ -1,0 +1,35 @@
+"""The product's two public commands, and the check's own Java programs."""
+
+import subprocess
+from pathlib import Path
+
+HOME = Path(__file__).resolve().parents[2]
+RUN_JAVA = """home=$1; source "$home/scripts/launch.sh"; find_jdk; [[ -z $2 ]] || find_jars
+exec "$JAVA_HOME/bin/java" -Xms64m -XX:+UseSerialGC --enable-native-access=ALL-UNNAMED \\
+  --sun-misc-unsafe-memory-access=allow ${2:+-Xmx256m -cp "$lib/blackboard/*"} "${@:3}"
+"""
+
+
+def line(command, *arguments):
+    return [str(HOME / command), *map(str, arguments)]
+
+
+def attempt(*words, timeout=900):
+    try:
+        return subprocess.run(line(*words), capture_output=True, text=True, timeout=timeout)
+    except subprocess.TimeoutExpired:
+        return subprocess.CompletedProcess(words, -1, "", f"no end within {timeout} s")
+
+
+def output(*words):
+    done = attempt(*words)
+    if done.returncode != 0:
+        raise RuntimeError(f"{' '.join(map(str, words))}: {done.stderr[-2000:]}")
+    return done.stdout
+
+
+def java(*words, with_client=False):
+    """Starts a source file, with pipes to talk to it."""
+    shell = ["bash", "-c", RUN_JAVA, "java", HOME, "yes" if with_client else ""]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    return subprocess.Popen(shell + line(*words), **pipes)

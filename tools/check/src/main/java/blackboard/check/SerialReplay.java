@@ -1,0 +1,232 @@
+package blackboard.check;
+
+import static blackboard.check.Promise.ATOMIC;
+import static blackboard.check.Promise.ONCE;
+import static blackboard.check.Promise.SERIAL;
+
+import blackboard.program.InputDef;
+import blackboard.program.RuleDef;
+import blackboard.program.Schema;
+import blackboard.wire.space.TraceEvent;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Runs a space's committed steps again, one at a time, in a {@link ReferenceSpace}. Each must be
+ * possible there and give the same outputs, and they must end in the space's own final state, with
+ * nothing enabled.
+ */
+final class SerialReplay {
+  private record Declared(Schema schema, RuleDef rule) {}
+
+  private final Ending ending;
+  private final Schema schema;
+  private final Verdict verdict;
+  private final ReferenceSpace space;
+  private final Map<String, Declared> rules = new HashMap<>();
+
+  /** Tuples on their way to bags that merge. */
+  private final Multiset<Value> unmerged = new Multiset<>();
+
+  private final SendOrder order = new SendOrder();
+
+  /** Where the step that is being replayed took place. */
+  private int partition;
+
+  private SerialReplay(Ending ending, Verdict verdict) {
+    this.ending = ending;
+    this.schema = ending.schema();
+    this.verdict = verdict;
+    space = new ReferenceSpace(schema);
+    for (Schema revision : ending.revisions()) {
+      revision.rules().forEach(rule -> rules.put(rule.name(), new Declared(revision, rule)));
+    }
+  }
+
+  static void check(Ending ending, Verdict verdict) {
+    check(ending, List.of(), verdict);
+  }
+
+  static void check(Ending ending, List<History.Watch> watches, Verdict verdict) {
+    SerialReplay replay = new SerialReplay(ending, verdict);
+    if (ending.trace().isEmpty()) {
+      ending.values(ending.tuples()).forEach(replay.space::add);
+    } else if (!(replay.replayAll() && replay.endsAsTheSpaceDid(_ -> true))) {
+      return;
+    }
+    replay.checkNothingIsEnabled();
+    watches.forEach(watch -> replay.space.arrivals.check(watch, verdict));
+  }
+
+  static void checkSnapshot(Ending snapshot, Verdict verdict) {
+    SerialReplay replay = new SerialReplay(snapshot, verdict);
+    if (replay.replayAll()) {
+      replay.endsAsTheSpaceDid(value -> value.typeIn(replay.schema).merge() == null);
+    }
+  }
+
+  /** Stops at the first impossible step, since all that follows would only echo it. */
+  private boolean replayAll() {
+    record Step(int partition, TraceEvent event) {}
+    List<Step> steps = new ArrayList<>();
+    List<List<TraceEvent>> trace = ending.trace().orElseThrow();
+    for (int i = 0; i < trace.size(); i++) {
+      for (TraceEvent event : trace.get(i)) {
+        steps.add(new Step(i, event));
+      }
+    }
+    steps.sort(Comparator.comparingLong(step -> step.event.time()));
+    for (Step step : steps) {
+      partition = step.partition;
+      if (!replay(step.event)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean endsAsTheSpaceDid(Predicate<Value> compared) {
+    List<Value> expected =
+        Stream.concat(space.all().stream(), unmerged.toList().stream()).filter(compared).toList();
+    List<Value> actual = ending.values(ending.tuples()).stream().filter(compared).toList();
+    List<Value> missing = Multiset.of(expected).without(actual);
+    List<Value> extra = Multiset.of(actual).without(expected);
+    verdict.check(ATOMIC, missing.isEmpty(), () -> "committed, but not there: " + show(missing));
+    verdict.check(ONCE, extra.isEmpty(), () -> "there, but from no commit: " + show(extra));
+    return verdict.check(
+        SERIAL,
+        missing.isEmpty() && extra.isEmpty(),
+        () -> "the state is not that of a serial replay");
+  }
+
+  private boolean replay(TraceEvent event) {
+    return switch (event) {
+      case TraceEvent.Wrote wrote -> {
+        send(Value.of(wrote.tuple()));
+        yield true;
+      }
+      case TraceEvent.Removed removed -> {
+        Value value = Value.of(removed.tuple());
+        yield space.failedMerges.remove(value)
+            || (isThere(value, event, "a client") && space.remove(value));
+      }
+      case TraceEvent.Merged merged -> {
+        Value value = Value.of(merged.tuple());
+        space.add(value);
+        yield verdict.check(
+                ONCE,
+                unmerged.remove(value),
+                () -> at(event) + show(List.of(value)) + " was merged, but was not on its way")
+            && verdict.check(
+                SERIAL,
+                order.merged(value, space.placeOf(value), space.rowOf(value)),
+                () ->
+                    at(event)
+                        + show(List.of(value))
+                        + " was merged after a newer one from its sender");
+      }
+      case TraceEvent.Fired fired -> replay(fired);
+    };
+  }
+
+  private boolean replay(TraceEvent.Fired fired) {
+    Declared declared = rules.get(fired.rule());
+    if (declared == null) {
+      return verdict.check(SERIAL, false, () -> at(fired) + "no rule is named " + fired.rule());
+    }
+    RuleDef rule = declared.rule;
+    Value trigger = Value.ofBytes(rule.trigger(), fired.trigger());
+    if (!isThere(trigger, fired, "rule '" + rule.name() + "'")) {
+      return false;
+    }
+    List<List<Value>> chosen = new ArrayList<>();
+    for (int i = 0; i < rule.inputs().size(); i++) {
+      var type = rule.inputs().get(i).type();
+      chosen.add(fired.chosen().get(i).stream().map(bytes -> Value.ofBytes(type, bytes)).toList());
+    }
+    ReferenceTask task = new ReferenceTask(declared.schema, rule, trigger, space);
+    for (int i = 0; i < chosen.size(); i++) {
+      InputDef input = rule.inputs().get(i);
+      if (input.kind() == InputDef.Kind.GATHER && input.type().merge() == null) {
+        verdict.check(
+            SERIAL,
+            order.isOldestFirst(chosen.get(i)),
+            () -> at(fired) + task + " did not gather oldest first");
+      }
+    }
+    Optional<String> fault = fire(task, chosen, fired);
+    return verdict.check(
+        SERIAL,
+        fault.isEmpty(),
+        () -> at(fired) + task + " committed, but in serial order " + fault.orElseThrow());
+  }
+
+  private Optional<String> fire(
+      ReferenceTask task, List<List<Value>> chosen, TraceEvent.Fired fired) {
+    try {
+      if (!task.acceptsTrigger() || task.stage() > fired.stage()) {
+        return Optional.of("it does not accept that trigger in stage " + fired.stage());
+      }
+      Optional<String> fault = task.bind(chosen);
+      if (fault.isPresent()) {
+        return fault;
+      }
+      List<Value> emitted = task.run(chosen, fired.stage());
+      List<Value> traced = fired.emitted().stream().map(Value::of).toList();
+      space.arrivals.endTask();
+      emitted.forEach(this::send);
+      return emitted.equals(traced)
+          ? Optional.empty()
+          : Optional.of("it emits " + show(emitted) + ", not " + show(traced));
+    } catch (RuntimeException e) {
+      return Optional.of("it throws " + e);
+    }
+  }
+
+  private void checkNothingIsEnabled() {
+    List<Value> parked = ending.values(ending.parked());
+    List<Value> unlisted = space.failedMerges.without(parked);
+    verdict.check(
+        SERIAL, unlisted.isEmpty(), () -> "not merged, and not parked: " + show(unlisted));
+    for (Value value : Multiset.of(space.all()).without(parked)) {
+      for (RuleDef rule : schema.rules()) {
+        if (rule.trigger().id() == value.type()
+            && (rule.afterMillis() == 0 || ending.timersElapsed())) {
+          ReferenceTask task = new ReferenceTask(schema, rule, value, space);
+          verdict.check(SERIAL, !task.isEnabled(parked), () -> task + " was enabled at the finish");
+        }
+      }
+    }
+  }
+
+  private void send(Value value) {
+    order.sent(partition, value);
+    if (value.typeIn(schema).merge() == null) {
+      space.add(value);
+    } else {
+      unmerged.add(value);
+    }
+  }
+
+  private boolean isThere(Value value, TraceEvent event, String consumer) {
+    return verdict.check(
+        ONCE,
+        space.contains(value),
+        () -> at(event) + consumer + " consumed " + show(List.of(value)) + ", which was not there");
+  }
+
+  private static String at(TraceEvent event) {
+    return "at logical time " + event.time() + " ";
+  }
+
+  private String show(List<Value> values) {
+    List<Object> first = values.stream().limit(8).map(value -> value.decode(schema)).toList();
+    return first + (values.size() > first.size() ? " and " + (values.size() - 8) + " more" : "");
+  }
+}

@@ -1,0 +1,113 @@
+package blackboard.sim;
+
+import static blackboard.check.Promise.ATOMIC;
+import static blackboard.check.Promise.FRESH;
+import static blackboard.check.Promise.ONCE;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import blackboard.check.Feature;
+import blackboard.check.History;
+import blackboard.check.Session;
+import blackboard.client.AsyncSpace;
+import blackboard.program.Schema;
+import blackboard.program.TupleType;
+import blackboard.wire.space.SpaceSpec;
+import blackboard.wire.space.TraceEvent;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Backs up the busy space in mid-storm, and restores it beside itself. By its trace, the copy must
+ * have begun with exactly the tuples that the replicas hold at the backup's version.
+ */
+record CopyAudit(World world, SimClients clients, Session session, Snapshots snapshots) {
+  private static final String COPY = "copy";
+
+  private record Stored(int type, ByteBuffer bytes) {}
+
+  CompletableFuture<?> run() {
+    var backups = new Backups(world, clients);
+    long acknowledged = session.acknowledgedVersion();
+    return backups
+        .save(snapshots.spec().name())
+        .thenCompose(file -> {
+          session.verdict.check(
+              FRESH,
+              file.version() >= acknowledged,
+              () -> "a backup was older than a write to version " + acknowledged);
+          List<Stored> truth;
+          try {
+            truth = truthAt(file.version());
+          } catch (Snapshots.UnavailableException _) {
+            return completedFuture(true);
+          }
+          return backups
+              .restore(file, COPY)
+              .thenCompose(_ -> clients.insist(() -> clients.operator().space(COPY)))
+              .thenCompose(copy -> resumeAll(copy.spec()).thenCompose(_ -> written(copy)))
+              .thenAccept(written -> compare(truth, written, file.waiting()))
+              .thenCompose(_ -> backups.drop(COPY))
+              .thenApply(_ -> true);
+        });
+  }
+
+  private List<Stored> truthAt(long version) {
+    List<Stored> truth = new ArrayList<>();
+    for (TupleType type : session.any().schema().types()) {
+      snapshots
+          .scanAll(version, type.id(), false)
+          .forEach(found -> truth.add(new Stored(type.id(), ByteBuffer.wrap(found.bytes()))));
+    }
+    return truth;
+  }
+
+  /** A paused rule would keep the copy's run from ending, and so its trace from being read. */
+  private CompletableFuture<?> resumeAll(SpaceSpec copy) {
+    return CompletableFuture.allOf(
+        copy.pausedRules().stream()
+            .map(rule -> clients.pause(copy, rule, false))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<List<Stored>> written(AsyncSpace copy) {
+    return clients
+        .insist(copy::trace)
+        .thenApply(trace -> {
+          List<Stored> written = new ArrayList<>();
+          for (TraceEvent event : trace.stream().flatMap(List::stream).toList()) {
+            if (event instanceof TraceEvent.Wrote wrote) {
+              written.add(new Stored(wrote.tuple().type(), ByteBuffer.wrap(wrote.tuple().bytes())));
+            }
+          }
+          return written;
+        });
+  }
+
+  /**
+   * In runs a completion waits like a write, and the copy gets its outputs in the tuple's place.
+   */
+  private boolean mayBeCompleted(Stored stored) {
+    Schema schema = session.any().schema();
+    TupleType type = Objects.requireNonNull(schema.type(stored.type));
+    return schema.inRuns()
+        && session.history.leases.stream()
+            .map(History.Lease::tuple)
+            .filter(type.recordClass()::isInstance)
+            .anyMatch(it -> ByteBuffer.wrap(type.codec().encode(it)).equals(stored.bytes));
+  }
+
+  private void compare(List<Stored> truth, List<Stored> written, long waiting) {
+    long lost =
+        truth.stream().filter(tuple -> !written.remove(tuple) && !mayBeCompleted(tuple)).count();
+    session.verdict.check(ATOMIC, lost == 0, () -> "a restore lost " + lost + " tuples");
+    session.verdict.check(
+        ONCE,
+        written.size() <= waiting,
+        () -> "a restore added " + (written.size() - waiting) + " tuples");
+    world.coverage().count("backups: taken and restored under load");
+    session.reach(Feature.RESTORE);
+  }
+}

@@ -1,0 +1,385 @@
+package blackboard.sim;
+
+import blackboard.api.Bag;
+import blackboard.api.Keys;
+import blackboard.api.Out;
+import blackboard.api.Program;
+import blackboard.api.Rows;
+import blackboard.api.Rule;
+import blackboard.api.Rules;
+import blackboard.api.Slot;
+import blackboard.api.Table;
+import blackboard.api.Template;
+import blackboard.api.View;
+import blackboard.program.InputDef.Kind;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rules drawn from a seed, with every kind of template. Each body hashes all that it sees into all
+ * that it writes, so a serial replay notices any wrong input. Outputs have less fuel than their
+ * trigger, so every run ends.
+ *
+ * @param revision programs that differ only in this have the same types and other rules
+ */
+record RandomProgram(long seed, int revision, int keyCount, boolean inRuns, boolean timed)
+    implements Program {
+  static final int LONGEST_TIMER_MILLIS = 200;
+  static final int ROWS_PER_KEY = 3;
+
+  /** The fields that every type has. */
+  sealed interface Cell {
+    long key();
+
+    int fuel();
+
+    long value();
+  }
+
+  record Red(long key, int fuel, long value) implements Cell {}
+
+  record Green(long key, int fuel, long value) implements Cell {}
+
+  record Blue(long key, int fuel, long value) implements Cell {}
+
+  record Gold(long key, int fuel, long value) implements Cell {}
+
+  /** A bag with one merged tuple at a key. */
+  record Summed(long key, int fuel, long value) implements Cell {}
+
+  /** A bag merged by row, in a way that depends on the order of arrival and may throw. */
+  record Folded(long key, int fuel, long value, long row) implements Cell {}
+
+  /** A table with one row at a key, large enough to be logged as a patch. */
+  record Single(long key, int fuel, long value, long[] cells) implements Cell {
+    @Override
+    public String toString() {
+      return "Single[key=%d, value=%d, cells#%d]".formatted(key, value, Arrays.hashCode(cells));
+    }
+  }
+
+  /** A table with many rows at a key. */
+  record Many(long key, int fuel, long value, long row) implements Cell {}
+
+  /** A table with one row of primitives at a key, which the engine may keep decoded. */
+  record Flat(long key, int fuel, long value) implements Cell {}
+
+  /** A bag that no rule uses. */
+  record Rare(long key, long id, int copy) {}
+
+  static final List<Class<? extends Record>> TYPES =
+      List.of(
+          Red.class,
+          Green.class,
+          Blue.class,
+          Gold.class,
+          Summed.class,
+          Folded.class,
+          Single.class,
+          Many.class,
+          Flat.class);
+  static final int PLAIN_BAGS = 4;
+  static final int BAGS = 6;
+  private static final int SINGLE = 6;
+  private static final int MANY = 7;
+  private static final int FLAT = 8;
+
+  /** A tuple of the type with this index in {@link #TYPES}. */
+  static Record make(int type, long key, int fuel, long value) {
+    long row = Math.floorMod(value, ROWS_PER_KEY) - 1L;
+    return switch (type) {
+      case 0 -> new Red(key, fuel, value);
+      case 1 -> new Green(key, fuel, value);
+      case 2 -> new Blue(key, fuel, value);
+      case 3 -> new Gold(key, fuel, value);
+      case 4 -> new Summed(key, fuel, value);
+      case 5 -> new Folded(key, fuel, value, row);
+      case SINGLE -> new Single(key, fuel, value, new long[value % 2 == 0 ? 2 : 80]);
+      case FLAT -> new Flat(key, fuel, value);
+      default -> new Many(key, fuel, value, row);
+    };
+  }
+
+  private static long mix(long a, long b) {
+    long mixed = (a ^ Long.rotateLeft(b, 29)) * 0x9E3779B97F4A7C15L + b;
+    return (mixed ^ (mixed >>> 31)) & 0xFFFF_FFFFL;
+  }
+
+  /** Thrown by hand: the text of the JVM's own exceptions depends on what it has compiled. */
+  private static void failIf(boolean condition) {
+    if (condition) {
+      throw new ArithmeticException("a planted failure");
+    }
+  }
+
+  /** One input of a rule, whose key is the trigger's own if {@code salt} is 0. */
+  private record Input(Kind kind, int type, long salt, boolean picky) {}
+
+  @Override
+  public void define(Rules rules) {
+    Keys<Long> keys = seed % 2 == 0 ? rules.hashed(Long.class) : rules.ranged(keyCount);
+    if (inRuns) {
+      rules.inRuns();
+    }
+    new Draft(rules, keys).declareRules();
+  }
+
+  /** Declares one revision. The casts are safe because every tuple is a {@link Cell}. */
+  @SuppressWarnings("unchecked")
+  private final class Draft {
+    private final Dice dice = new Dice(mix(seed, revision));
+    private final Rules rules;
+    private final List<Object> types = new ArrayList<>();
+
+    /** The table that this revision names as slots. */
+    private final int slotted = mix(seed, revision) % 2 == 0 ? SINGLE : FLAT;
+
+    /** The one bag that this revision may test with {@code all}. */
+    private final int guarded = dice.nextInt(PLAIN_BAGS + 1) - 1;
+
+    Draft(Rules rules, Keys<Long> keys) {
+      this.rules = rules;
+      types.add(rules.bag(Red.class, keys, Red::key));
+      types.add(rules.bag(Green.class, keys, Green::key));
+      types.add(rules.bag(Blue.class, keys, Blue::key));
+      types.add(rules.bag(Gold.class, keys, Gold::key));
+      types.add(
+          rules
+              .bag(Summed.class, keys, Summed::key)
+              .merge((a, b) -> new Summed(a.key, Math.min(a.fuel, b.fuel), a.value + b.value)));
+      types.add(
+          rules
+              .bag(Folded.class, keys, Folded::key)
+              .merge(
+                  Folded::row,
+                  (a, b) -> {
+                    failIf(seed % 3 != 0 && mix(a.value, b.value) % 3 == 0);
+                    return new Folded(a.key, b.fuel, mix(a.value, b.value), a.row);
+                  }));
+      types.add(rules.table(Single.class, keys, Single::key));
+      types.add(rules.table(Many.class, keys, Many::key, Many::row));
+      types.add(rules.table(Flat.class, keys, Flat::key));
+      rules.bag(Rare.class, keys, Rare::key);
+    }
+
+    void declareRules() {
+      for (int i = dice.nextInt(2, 9); i > 0; i--) {
+        declareRule("rule " + i + " of revision " + revision);
+      }
+      if (timed && dice.chance(0.3)) {
+        bag(0).expireAfter(Duration.ofMillis(LONGEST_TIMER_MILLIS));
+      }
+    }
+
+    private Bag<Long, Cell> bag(int type) {
+      return (Bag<Long, Cell>) types.get(type);
+    }
+
+    private Table<Long, Cell> table(int type) {
+      return (Table<Long, Cell>) types.get(type);
+    }
+
+    private void declareRule(String name) {
+      long salt = dice.nextLong();
+      Rule<Cell> rule = rules.rule(name, bag(dice.nextInt(BAGS)));
+      if (dice.chance(0.3)) {
+        boolean fragile = dice.chance(0.2);
+        rule =
+            rule.when(trigger -> {
+              long digest = mix(salt, trigger.value());
+              failIf(fragile && digest % 10 == 0);
+              return digest % 3 != 0;
+            });
+      }
+      if (dice.chance(0.2)) {
+        rule = rule.priority(trigger -> trigger.value() % 5);
+      }
+      if (inRuns && dice.chance(0.4)) {
+        rule = rule.stage(trigger -> (int) (mix(salt, trigger.value()) % 3));
+      }
+      if (timed && dice.chance(0.25)) {
+        rule = rule.after(Duration.ofMillis(dice.nextLong(1, LONGEST_TIMER_MILLIS)));
+      }
+      List<Input> inputs = new ArrayList<>();
+      for (int i = dice.pick(List.of(0, 1, 1, 2, 2, 3, 4)); i > 0; i--) {
+        inputs.add(anyInput());
+      }
+      Body body = new Body(salt, inputs, dice.chance(0.2));
+      // How much a gather finds depends on timing, so no guard may count on it.
+      boolean mayGuard = inputs.stream().noneMatch(input -> input.kind == Kind.GATHER);
+      BiPredicate<Cell, List<Object>> guard = (t, args) -> body.digest(t, args) % 3 != 0;
+      attach(rule, inputs, mayGuard && dice.chance(0.3) ? guard : null, body);
+    }
+
+    private Input anyInput() {
+      Kind kind = dice.pick(List.of(Kind.values()));
+      if (kind == Kind.ALL && guarded < 0) {
+        return anyInput();
+      }
+      int type =
+          switch (kind) {
+            case TAKE, TAKE_ANY, READ -> dice.nextInt(PLAIN_BAGS);
+            case GATHER -> dice.nextInt(BAGS);
+            case ALL -> guarded;
+            case EXISTING, SLOT -> slotted;
+            case ROWS -> MANY;
+          };
+      long salt = kind == Kind.GATHER || dice.chance(0.3) ? 0 : dice.nextLong(1, 1000);
+      return new Input(kind, type, salt, dice.nextBoolean());
+    }
+
+    private long keyOf(Input input, Cell trigger) {
+      return input.salt == 0 ? trigger.key() : mix(input.salt, trigger.value()) % keyCount;
+    }
+
+    private Template<Cell, Object> template(Input input) {
+      Function<Cell, Long> key = trigger -> keyOf(input, trigger);
+      boolean implied = input.salt == 0 && input.picky;
+      Template<Cell, ?> template =
+          switch (input.kind) {
+            case TAKE ->
+                input.picky
+                    ? bag(input.type).take(key, (t, it) -> mix(t.value(), it.value()) % 2 == 0)
+                    : bag(input.type).take(key);
+            case TAKE_ANY ->
+                bag(input.type).takeAny(t -> List.of(key.apply(t), t.value() % keyCount, t.key()));
+            case READ -> bag(input.type).read(key);
+            case GATHER -> bag(input.type).gather();
+            case ALL -> bag(input.type).all(key);
+            case EXISTING -> table(slotted).existing(key);
+            case SLOT -> implied ? table(slotted).slot() : table(slotted).slot(key);
+            case ROWS -> implied ? table(MANY).rows() : table(MANY).rows(key);
+          };
+      return (Template<Cell, Object>) template;
+    }
+
+    private void attach(
+        Rule<Cell> rule,
+        List<Input> inputs,
+        @Nullable BiPredicate<Cell, List<Object>> guard,
+        Body body) {
+      if (inputs.isEmpty()) {
+        rule.fire((t, out) -> body.run(t, List.of(), out));
+        return;
+      }
+      var one = rule.with(template(inputs.get(0)));
+      if (inputs.size() == 1) {
+        (guard == null ? one : one.when((t, a) -> guard.test(t, List.of(a))))
+            .fire((t, a, out) -> body.run(t, List.of(a), out));
+        return;
+      }
+      var two = one.with(template(inputs.get(1)));
+      if (inputs.size() == 2) {
+        (guard == null ? two : two.when((t, a, b) -> guard.test(t, List.of(a, b))))
+            .fire((t, a, b, out) -> body.run(t, List.of(a, b), out));
+        return;
+      }
+      var three = two.with(template(inputs.get(2)));
+      if (inputs.size() == 3) {
+        (guard == null ? three : three.when((t, a, b, c) -> guard.test(t, List.of(a, b, c))))
+            .fire((t, a, b, c, out) -> body.run(t, List.of(a, b, c), out));
+        return;
+      }
+      var four = three.with(template(inputs.get(3)));
+      (guard == null ? four : four.when((t, a, b, c, d) -> guard.test(t, List.of(a, b, c, d))))
+          .fire((t, a, b, c, d, out) -> body.run(t, List.of(a, b, c, d), out));
+    }
+
+    private final class Body {
+      private final long salt;
+      private final List<Input> inputs;
+      private final boolean fragile;
+
+      Body(long salt, List<Input> inputs, boolean fragile) {
+        this.salt = salt;
+        this.inputs = inputs;
+        this.fragile = fragile;
+      }
+
+      long digest(Cell trigger, List<Object> arguments) {
+        long digest = mix(salt, trigger.value());
+        for (int i = 0; i < inputs.size(); i++) {
+          digest = mix(digest, digest(inputs.get(i).kind, arguments.get(i)));
+        }
+        return digest;
+      }
+
+      private long digest(Kind kind, Object argument) {
+        return switch (kind) {
+          case TAKE, TAKE_ANY, READ -> ((Cell) argument).value();
+          case GATHER, ALL, ROWS -> {
+            long sum = 0;
+            for (Cell cell : (Iterable<Cell>) argument) {
+              sum += mix(cell.value(), cell.fuel());
+            }
+            yield sum;
+          }
+          case EXISTING, SLOT -> {
+            Slot<Cell> slot = (Slot<Cell>) argument;
+            if (!slot.exists()) {
+              yield 0;
+            }
+            yield slot.get() instanceof Single single
+                ? mix(single.value, Arrays.hashCode(single.cells))
+                : slot.get().value();
+          }
+        };
+      }
+
+      void run(Cell trigger, List<Object> arguments, Out out) {
+        long digest = mix(digest(trigger, arguments), out.stage());
+        for (int i = 0; i < inputs.size(); i++) {
+          digest = mix(digest, i);
+          change(inputs.get(i), trigger, arguments.get(i), digest, out);
+        }
+        for (int i = 0; i < 2 && trigger.fuel() > 0; i++) {
+          digest = mix(digest, i);
+          int type = (int) (digest % (BAGS + 1));
+          if (type != guarded && type != BAGS) {
+            long key = digest % 5 == 0 ? trigger.key() : mix(digest, 1) % keyCount;
+            out.emit(bag(type), (Cell) make(type, key, trigger.fuel() - 1, mix(digest, 2)));
+          }
+        }
+        // Last, so that there is something to undo.
+        failIf(fragile && digest % 5 == 0);
+      }
+
+      private void change(Input input, Cell trigger, Object argument, long digest, Out out) {
+        long key = keyOf(input, trigger);
+        switch (input.kind) {
+          case TAKE, TAKE_ANY, READ, GATHER -> {}
+          case ALL -> {
+            if (trigger.fuel() > 0 && (((View<Cell>) argument).isEmpty() || digest % 4 == 0)) {
+              out.emit(bag(guarded), (Cell) make(guarded, key, 0, digest));
+            }
+          }
+          case EXISTING, SLOT -> {
+            Slot<Cell> slot = (Slot<Cell>) argument;
+            if (digest % 7 == 0) {
+              slot.remove();
+            } else if (digest % 7 > 1 && slotted == FLAT) {
+              slot.set(new Flat(key, 0, mix(digest, digest(Kind.SLOT, slot))));
+            } else if (digest % 7 > 1) {
+              long[] cells = ((Single) slot.orElse((Cell) make(SINGLE, key, 0, digest))).cells;
+              cells[(int) (digest % cells.length)] = digest;
+              slot.set(new Single(key, 0, digest, cells));
+            }
+          }
+          case ROWS -> {
+            Rows<Cell> rows = (Rows<Cell>) argument;
+            if (digest % 4 == 0) {
+              rows.remove(mix(digest, 3) % ROWS_PER_KEY - 1);
+            } else if (digest % 4 > 1) {
+              rows.put((Cell) make(MANY, key, 0, mix(digest, digest(Kind.ROWS, rows.range(0, 2)))));
+            }
+          }
+        }
+      }
+    }
+  }
+}

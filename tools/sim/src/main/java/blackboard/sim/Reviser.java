@@ -1,0 +1,74 @@
+package blackboard.sim;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import blackboard.check.Feature;
+import blackboard.check.Session;
+import blackboard.program.Schema;
+import blackboard.wire.space.SpaceSpec;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Pauses rules, upgrades and rolls back during a storm, and ends on the workload's last program.
+ */
+final class Reviser {
+  private final World world;
+  private final Dice dice;
+  private final SimClients clients;
+  private final Session session;
+  private final List<Schema> programs;
+  private final long stormMillis;
+  private int current;
+
+  Reviser(
+      World world, SimClients clients, Session session, List<Schema> programs, long stormMillis) {
+    this.world = world;
+    this.dice = world.dice();
+    this.clients = clients;
+    this.session = session;
+    this.programs = programs;
+    this.stormMillis = stormMillis;
+  }
+
+  CompletableFuture<SpaceSpec> run(SpaceSpec spec) {
+    boolean last = current == programs.size() - 1;
+    if (last && (session.isHurried() || dice.chance(programs.size() == 1 ? 0.7 : 0.25))) {
+      return spec.revision() == 1
+          ? completedFuture(spec)
+          : clients.insist(() -> clients.operator().awaitRevision(spec));
+    }
+    return session
+        .rest(dice.nextLong(stormMillis / (programs.size() + 1)))
+        .thenCompose(_ -> revise(spec))
+        .thenCompose(this::run);
+  }
+
+  private CompletableFuture<SpaceSpec> revise(SpaceSpec spec) {
+    if (current > 0 && !session.isHurried() && dice.chance(0.35)) {
+      return deploy(spec, dice.nextInt(current), Feature.ROLLBACK);
+    }
+    if (current < programs.size() - 1 && dice.chance(0.7)) {
+      return deploy(spec, current + 1, Feature.UPGRADE);
+    }
+    return pause(spec, dice.pick(programs.get(current).rules()).name());
+  }
+
+  private CompletableFuture<SpaceSpec> deploy(SpaceSpec spec, int index, Feature feature) {
+    world.coverage().count(feature == Feature.UPGRADE ? "program: upgrade" : "program: rollback");
+    session.reach(feature);
+    current = index;
+    return clients.upgradeJudged(spec.id(), programs.get(index).program());
+  }
+
+  /** In a long storm a pause may hold up one run for longer than replies are kept. */
+  private CompletableFuture<SpaceSpec> pause(SpaceSpec spec, String rule) {
+    world.coverage().count("program: rule paused");
+    session.reach(Feature.PAUSE);
+    long longest = stormMillis < LongWaits.STORM_MILLIS ? 500 : stormMillis * 3 / 4;
+    return clients
+        .pause(spec, rule, true)
+        .thenCompose(_ -> session.rest(dice.nextLong(longest)))
+        .thenCompose(_ -> clients.pause(spec, rule, false));
+  }
+}

@@ -1,5 +1,0 @@
-/** A user's program as the runtime sees it: loaded, checked, and described as plain data. */
-@NullMarked
-package blackboard.wire.program;
-
-import org.jspecify.annotations.NullMarked;
