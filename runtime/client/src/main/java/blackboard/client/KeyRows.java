@@ -2,25 +2,33 @@ package blackboard.client;
 
 import blackboard.api.View;
 import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.Output;
+import blackboard.wire.space.Key;
 import blackboard.wire.space.Patch;
 import blackboard.wire.space.Reply;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tuples at one key, over a span of versions. Most keys never change: their rows are decoded
- * when first read, and their bytes then dropped. The rows of a key that has changed are decoded at
- * once, so readers never need the bytes, and the next version patches those in place.
+ * The tuples at one key, over a span of versions. They are held only as records. A patch applies to
+ * bytes, so the record is encoded again for it, which costs less than holding both.
  */
 final class KeyRows<R> implements View<R> {
   private static final int OVERHEAD_BYTES = 200;
   private static final int ROW_OVERHEAD_BYTES = 64;
+
+  /** A thread keeps no larger buffer. */
+  private static final int MOST_SCRATCH_BYTES = 1 << 20;
+
+  private static final ThreadLocal<Output> FOR_PATCHING = ThreadLocal.withInitial(Output::new);
+  private static final ThreadLocal<Output> FOR_COMPARING = ThreadLocal.withInitial(Output::new);
 
   final long fromVersion;
 
@@ -33,56 +41,108 @@ final class KeyRows<R> implements View<R> {
    */
   int usedSecond;
 
-  /** Roughly the heap that they take, as bytes or as records or as both. */
+  /** Roughly the heap that they take. */
   final long weightBytes;
 
-  /** Most tables have only this row, and reading it here saves three misses in the CPU's cache. */
-  private volatile @Nullable R rowZero;
+  private final long keyHigh;
+  private final long keyLow;
 
-  private final Codec<Object> codec;
+  /** Most tables have only this row, and reading it here saves two misses in the CPU's cache. */
+  private final @Nullable R rowZero;
+
   private final long[] rows;
-  private final boolean keepsBytes;
+  private final Object[] tuples;
 
-  /** Each row's bytes, or null once they are dropped or handed on. */
-  private final AtomicReferenceArray<byte @Nullable []> encoded;
+  /**
+   * The bytes of rows that their records do not give back, as when another revision wrote them.
+   * They are kept only once the key has changed, since most keys never do.
+   */
+  private final Map<Long, byte[]> oddBytes;
 
-  private final AtomicReferenceArray<@Nullable Object> decoded;
+  private final boolean takesPatches;
 
   /**
    * Takes in fetched rows.
    *
-   * @param before the rows that they replace, which give up their bytes to any patches among them
+   * @param before the rows that they replace, against which any patches among them were made
    */
-  KeyRows(Codec<Object> codec, long version, List<Reply.Row> fetched, @Nullable KeyRows<R> before) {
-    this.codec = codec;
+  KeyRows(
+      Key key,
+      Codec<Object> codec,
+      long version,
+      List<Reply.Row> fetched,
+      @Nullable KeyRows<R> before) {
+    this.keyHigh = key.high();
+    this.keyLow = key.low();
     this.fromVersion = version;
-    this.keepsBytes = before != null;
     this.rows = new long[fetched.size()];
-    this.encoded = new AtomicReferenceArray<>(fetched.size());
-    this.decoded = new AtomicReferenceArray<>(fetched.size());
+    this.tuples = new Object[fetched.size()];
+    Map<Long, byte[]> odd = new HashMap<>();
+    boolean allExact = true;
     long weight = OVERHEAD_BYTES;
     for (int i = 0; i < rows.length; i++) {
       Reply.Row row = fetched.get(i);
       rows[i] = row.row();
-      byte[] bytes = row.patch() ? patched(Objects.requireNonNull(before), row, i) : row.bytes();
-      encoded.set(i, bytes);
-      weight += (keepsBytes ? 2L : 1L) * bytes.length + ROW_OVERHEAD_BYTES;
+      byte[] bytes = row.bytes();
+      int length = bytes.length;
+      if (row.patch()) {
+        Output patched = Objects.requireNonNull(before).bytesOf(row.row(), codec);
+        bytes = patched.array();
+        length = patched.size();
+        Patch.applyInPlace(bytes, length, row.bytes());
+      }
+      boolean same = row.patch() && Patch.isEmpty(row.bytes());
+      tuples[i] =
+          same
+              ? Objects.requireNonNull(Objects.requireNonNull(before).search(row.row()))
+              : codec.decode(bytes, 0, length);
+      boolean exact = encodesAs(tuples[i], codec, bytes, length);
+      allExact &= exact;
+      if (!exact && before != null) {
+        odd.put(row.row(), Arrays.copyOf(bytes, length));
+        weight += length;
+      }
+      weight += length + ROW_OVERHEAD_BYTES;
     }
+    this.takesPatches = before != null || allExact;
+    this.oddBytes = odd.isEmpty() ? Map.of() : odd;
     this.weightBytes = weight;
-    if (keepsBytes) Arrays.stream(rows).forEach(this::row);
+    this.rowZero = search(0);
   }
 
-  private byte[] patched(KeyRows<R> before, Reply.Row patch, int index) {
-    int old = Arrays.binarySearch(before.rows, patch.row());
-    byte[] bytes = Objects.requireNonNull(before.encoded.getAndSet(old, null));
-    if (Patch.isEmpty(patch.bytes())) decoded.set(index, before.decoded.get(old));
-    else Patch.applyInPlace(bytes, patch.bytes());
-    return bytes;
+  /** A row as it is stored, in this thread's buffer. */
+  private Output bytesOf(long row, Codec<Object> codec) {
+    Output out = empty(FOR_PATCHING);
+    byte[] odd = oddBytes.get(row);
+    if (odd == null) codec.write(Objects.requireNonNull(search(row)), out);
+    else out.raw(odd);
+    return out;
+  }
+
+  private static boolean encodesAs(Object tuple, Codec<Object> codec, byte[] bytes, int length) {
+    Output out = empty(FOR_COMPARING);
+    codec.write(tuple, out);
+    return Arrays.equals(out.array(), 0, out.size(), bytes, 0, length);
+  }
+
+  private static Output empty(ThreadLocal<Output> scratch) {
+    if (scratch.get().array().length > MOST_SCRATCH_BYTES) scratch.remove();
+    Output out = scratch.get();
+    out.reset();
+    return out;
+  }
+
+  Key key() {
+    return new Key(keyHigh, keyLow);
+  }
+
+  boolean isAt(long high, long low) {
+    return keyHigh == high && keyLow == low;
   }
 
   /** Whether the next version of these rows may come as patches. */
   boolean takesPatches() {
-    return keepsBytes;
+    return takesPatches;
   }
 
   boolean covers(long version) {
@@ -90,24 +150,17 @@ final class KeyRows<R> implements View<R> {
   }
 
   @Nullable R row(long row) {
-    R known = row == 0 ? rowZero : null;
-    if (known != null) return known;
+    return row == 0 ? rowZero : search(row);
+  }
+
+  private @Nullable R search(long row) {
     int index = Arrays.binarySearch(rows, row);
-    R found = index < 0 ? null : tuple(index);
-    if (row == 0 && found != null) rowZero = found;
-    return found;
+    return index < 0 ? null : tuple(index);
   }
 
   @SuppressWarnings("unchecked") // The codec was chosen for R.
   private R tuple(int index) {
-    Object tuple = decoded.get(index);
-    if (tuple == null) {
-      byte[] bytes = encoded.get(index);
-      if (bytes != null) decoded.compareAndSet(index, null, codec.decode(bytes));
-      if (!keepsBytes) encoded.set(index, null);
-      tuple = Objects.requireNonNull(decoded.get(index));
-    }
-    return (R) tuple;
+    return (R) tuples[index];
   }
 
   @Override

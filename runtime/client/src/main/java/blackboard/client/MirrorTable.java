@@ -69,7 +69,7 @@ final class MirrorTable {
   final Types.Binding binding;
   private final Mirror mirror;
   private final OpenSpace open;
-  private final Map<Key, KeyRows<Object>> cache = new ConcurrentHashMap<>();
+  private final RowsByKey cache = new RowsByKey();
   private final AtomicLong weightBytes = new AtomicLong();
   private int floods;
   private int lastFloodSecond;
@@ -135,7 +135,10 @@ final class MirrorTable {
       Collection<Key> changed =
           changes.unknown().isEmpty()
               ? changes.keys()
-              : cache.keySet().stream().filter(key -> differs(changes, key)).toList();
+              : cache.values().stream()
+                  .map(KeyRows::key)
+                  .filter(key -> differs(changes, key))
+                  .toList();
       int warmSeconds = warmSeconds(changed);
       for (Key key : changed) {
         KeyRows<Object> rows = cache.get(key);
@@ -223,8 +226,9 @@ final class MirrorTable {
   private void absorb(List<Wanted> wanted, List<List<Reply.Row>> fetched, Epoch epoch) {
     List<KeyRows<Object>> made = new ArrayList<>();
     for (int i = 0; i < fetched.size(); i++) {
+      Wanted one = wanted.get(i);
       made.add(
-          new KeyRows<>(binding.codec(), epoch.version, fetched.get(i), wanted.get(i).before()));
+          new KeyRows<>(one.key(), binding.codec(), epoch.version, fetched.get(i), one.before()));
     }
     synchronized (this) {
       for (int i = 0; i < made.size(); i++) install(wanted.get(i), made.get(i), epoch);
@@ -251,7 +255,7 @@ final class MirrorTable {
       // Outdated rows still mark the key as one to keep warm, but must not displace newer ones.
       if (held != null) return;
     }
-    cache.put(key, rows);
+    cache.put(rows);
     weightBytes.addAndGet(rows.weightBytes - (held == null ? 0 : held.weightBytes));
   }
 
@@ -273,9 +277,9 @@ final class MirrorTable {
    */
   synchronized long evictThrough(int second, long enoughBytes) {
     long before = weightBytes();
-    for (var entry : cache.entrySet()) {
+    for (KeyRows<Object> rows : cache.values()) {
       if (before - weightBytes() >= enoughBytes) break;
-      if (entry.getValue().usedSecond <= second) evict(entry.getKey());
+      if (rows.usedSecond <= second) evict(rows.key());
     }
     return before - weightBytes();
   }

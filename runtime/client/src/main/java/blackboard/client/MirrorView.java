@@ -172,7 +172,7 @@ public final class MirrorView {
     MirrorTable table = mirror.tables[index];
     return canExist(table, key)
         ? table.load(List.of(key), epochs[index], mirror.space.timeoutMillis).getFirst()
-        : completedFuture(new KeyRows<>(table.binding.codec(), version(), List.of(), null));
+        : completedFuture(new KeyRows<>(key, table.binding.codec(), version(), List.of(), null));
   }
 
   private static boolean canExist(MirrorTable table, Key key) {

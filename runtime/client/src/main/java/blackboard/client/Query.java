@@ -127,7 +127,7 @@ record Query(AsyncSpace space, Types types, QueryDef definition, Object question
                         partition, request, Reply.Fetched.class, query.space().timeoutMillis)));
         List<Reply.Row> rows = reply.keys().getFirst();
         query.space().room.take(rows.stream().mapToLong(row -> row.bytes().length).sum());
-        return new KeyRows<>(type.codec(), version, rows, null);
+        return new KeyRows<>(key, type.codec(), version, rows, null);
       } catch (BlackboardException e) {
         failure = e;
         throw e;

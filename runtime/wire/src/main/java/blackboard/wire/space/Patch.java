@@ -122,7 +122,12 @@ public final class Patch {
 
   /** A patch that does not fit would leave the row half changed, so {@link #read} it first. */
   public static void applyInPlace(byte[] row, byte[] patch) {
-    walk(new Input(patch), row.length, row, 1);
+    applyInPlace(row, row.length, patch);
+  }
+
+  /** The same for a row that fills only the start of its array. */
+  public static void applyInPlace(byte[] row, int length, byte[] patch) {
+    walk(new Input(patch), length, row, 1);
   }
 
   /** Turns a row back into the one that its patch was written from. */
