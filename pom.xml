@@ -15,11 +15,14 @@
     <module>runtime/core</module>
     <module>runtime/client</module>
     <module>runtime/cli</module>
-    <module>tools/check</module>
     <module>runtime/node</module>
-    <module>tools/sim</module>
     <module>apps/meridian/rules</module>
     <module>apps/meridian/app</module>
+    <module>tools/check</module>
+    <module>tools/sim</module>
+    <module>tools/blackboard</module>
+    <module>tools/meridian</module>
+    <module>tools/architecture</module>
     <module>examples</module>
   </modules>
 

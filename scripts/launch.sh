@@ -47,7 +47,7 @@ maven() {
 # A folder's time changes when a file in it is deleted or renamed, so folders count too.
 is_built() {
   local stamp=$home/target/builds/current/started
-  [[ -e $stamp && -z $(find "$home"/pom.xml "$home"/{runtime/*,apps/*/*,tools/check}/{pom.xml,src/main} \
+  [[ -e $stamp && -z $(find "$home"/pom.xml "$home"/{runtime/*,apps/*/*,tools/{check,blackboard,meridian}}/{pom.xml,src/main} \
     -newer "$stamp" -print -quit) ]]
 }
 
@@ -81,6 +81,16 @@ remove_unused_builds() {
   done < <(find "$home/target/builds" -maxdepth 1 -name 'build-*' -mmin +60)
 }
 
+# gather FOLDER MODULE TOOLS: copies a module's jars, and beside them those that only its tools need.
+gather() {
+  local jar
+  mkdir -p "$1" "$1-tools"
+  cp "$home/$2"/target/launcher/{,lib/}*.jar "$1"
+  for jar in "$home/$3"/target/launcher/{,lib/}*.jar; do
+    [[ -e $1/${jar##*/} ]] || cp "$jar" "$1-tools"
+  done
+}
+
 build() (
   local builds=$home/target/builds fresh
   mkdir -p "$builds" || die "cannot write to $home/target"
@@ -93,19 +103,18 @@ build() (
   # Jars of an earlier version have other names, and would stay on the class path.
   rm -rf "$home"/{runtime/*,apps/*/*,tools/*}/target/launcher/{lib,*.jar}
   if ! maven -q -T4 -Plaunchers -Dblackboard.build=target/launcher -Dmaven.test.skip \
-    -pl :blackboard-node,:meridian-app -am package </dev/null >"$builds/log" 2>&1; then
+    -pl :blackboard-tools,:meridian-tools -am package </dev/null >"$builds/log" 2>&1; then
     cat "$builds/log" >&2
     rm -rf "$fresh"
     die "the build failed"
   fi
-  mkdir -p "$fresh"/lib/{blackboard,meridian}
-  cp "$home"/runtime/node/target/launcher/{,lib/}*.jar "$fresh/lib/blackboard"
-  cp "$home"/apps/meridian/app/target/launcher/{,lib/}*.jar "$fresh/lib/meridian"
+  gather "$fresh/lib/blackboard" runtime/node tools/blackboard
+  gather "$fresh/lib/meridian" apps/meridian/app tools/meridian
   ln -sfn "${fresh##*/}" "$builds/current"
   remove_unused_builds
 )
 
-# Sets $lib to the folder that holds blackboard/ and meridian/, building it if need be.
+# Sets $lib to the folder that holds blackboard/, meridian/ and their tools, building it if need be.
 find_jars() {
   [[ -n $lib ]] && return
   if [[ -e $home/pom.xml ]]; then
@@ -116,12 +125,13 @@ find_jars() {
   fi
 }
 
-# launch PRODUCT MAIN_CLASS ARGUMENTS...
+# launch FOLDERS MAIN_CLASS ARGUMENTS...: the folders are in $lib, with spaces between them.
 launch() {
-  local product=$1 main=$2 options
+  local folders=$1 main=$2 options folder jars=
   shift 2
   find_jdk
   find_jars
+  for folder in $folders; do jars+=":$lib/$folder/*"; done
   # Without a locale, as under cron, the JVM would garble every argument that is not ASCII.
   [[ $(locale charmap 2>/dev/null) != ANSI_X3.4-1968 ]] || export LC_ALL=C.UTF-8
   read -ra options <<<"${BLACKBOARD_JAVA_OPTS:-}"
@@ -130,5 +140,5 @@ launch() {
     -XX:+UnlockDiagnosticVMOptions -XX:-ReduceAllocationMerges \
     --sun-misc-unsafe-memory-access=allow -Xlog:disable -Xlog:all=warning:stderr \
     -Dblackboard.home="$home" ${jvm_options[@]+"${jvm_options[@]}"} ${options[@]+"${options[@]}"} \
-    -cp "$lib/$product/*" "$main" "$@"
+    -cp "${jars#:}" "$main" "$@"
 }

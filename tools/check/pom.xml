@@ -2,7 +2,7 @@
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
   <parent><groupId>dev.blackboard</groupId><artifactId>blackboard-parent</artifactId><version>0.3.0</version><relativePath>../../pom.xml</relativePath></parent>
-  <artifactId>blackboard-check</artifactId>
+  <artifactId>blackboard-tools-check</artifactId>
 
   <dependencies>
     <dependency><groupId>dev.blackboard</groupId><artifactId>blackboard-client</artifactId><version>${project.version}</version></dependency>

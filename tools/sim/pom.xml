@@ -5,7 +5,7 @@
   <artifactId>blackboard-sim</artifactId>
 
   <dependencies>
-    <dependency><groupId>dev.blackboard</groupId><artifactId>blackboard-check</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>dev.blackboard</groupId><artifactId>blackboard-tools-check</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.blackboard</groupId><artifactId>blackboard-core</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId></dependency>
   </dependencies>

@@ -1,14 +1,11 @@
 package meridian;
 
 import blackboard.cli.Conventions;
+import java.util.List;
 import java.util.Locale;
-import meridian.command.BenchCommand;
-import meridian.command.DemoCommand;
-import meridian.command.GenerateCommand;
 import meridian.command.LoadCommand;
 import meridian.command.RouteCommand;
 import meridian.command.ServeCommand;
-import meridian.command.StatsCommand;
 import meridian.command.TrafficCommand;
 import meridian.graph.BadInputException;
 import picocli.CommandLine;
@@ -23,25 +20,25 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     sortOptions = false,
-    usageHelpAutoWidth = true,
-    subcommands = {
-      DemoCommand.class,
-      LoadCommand.class,
-      ServeCommand.class,
-      RouteCommand.class,
-      TrafficCommand.class,
-      GenerateCommand.class,
-      StatsCommand.class,
-      BenchCommand.class
-    })
+    usageHelpAutoWidth = true)
 public final class Main {
+  /** In the order that the help lists them. */
+  public static final List<Class<?>> COMMANDS =
+      List.of(LoadCommand.class, ServeCommand.class, RouteCommand.class, TrafficCommand.class);
+
   private Main() {}
 
   public static void main(String[] args) {
+    run(COMMANDS, args);
+  }
+
+  /** Runs the one of these commands that the arguments name, and exits. */
+  public static void run(List<Class<?>> commands, String[] args) {
     Locale.setDefault(Locale.ROOT);
     try {
-      System.exit(
-          Conventions.apply(new CommandLine(new Main()), BadInputException.class).execute(args));
+      var line = new CommandLine(new Main());
+      commands.forEach(line::addSubcommand);
+      System.exit(Conventions.apply(line, BadInputException.class).execute(args));
     } catch (OutOfMemoryError _) {
       System.err.printf(
           "meridian: %,d MiB of memory is not enough; allow more, as with"

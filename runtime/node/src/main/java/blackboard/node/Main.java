@@ -2,9 +2,8 @@ package blackboard.node;
 
 import blackboard.cli.Conventions;
 import blackboard.net.Address;
-import blackboard.node.bench.BenchCommand;
-import blackboard.node.chaos.ChaosCommand;
 import blackboard.node.cluster.ClusterCommand;
+import blackboard.node.command.CommandException;
 import blackboard.node.data.BackupCommands;
 import blackboard.node.data.DataCommands;
 import blackboard.node.data.ExplainCommand;
@@ -16,6 +15,7 @@ import blackboard.node.program.RollbackCommand;
 import blackboard.node.program.RuleCommand;
 import blackboard.node.program.SpacesCommand;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -56,29 +56,33 @@ public final class Main {
           ExplainCommand.class,
           BackupCommands.Save.class,
           BackupCommands.Load.class,
-          BenchCommand.class,
           NodeCommand.class,
-          ChaosCommand.class,
           CredentialsCommand.class);
 
   private Main() {}
 
   public static void main(String[] args) {
-    named(args).forEach(Preload::forCommand);
+    named(COMMANDS, args).forEach(Preload::forCommand);
     System.exit(commandLine(args).execute(args));
   }
 
   /** The parser for these arguments. It builds only the command named, to keep a node small. */
   public static CommandLine commandLine(String... args) {
-    List<Class<?>> named = named(args);
+    return commandLine(List.of(), args);
+  }
+
+  /** The same, with further commands. */
+  public static CommandLine commandLine(List<Class<?>> further, String... args) {
+    List<Class<?>> all = Stream.concat(COMMANDS.stream(), further.stream()).toList();
+    List<Class<?>> named = named(all, args);
     CommandLine line = new CommandLine(new Main());
-    (named.isEmpty() ? COMMANDS : named).forEach(line::addSubcommand);
+    (named.isEmpty() ? all : named).forEach(line::addSubcommand);
     return Conventions.apply(line, CommandException.class)
         .registerConverter(Address.class, Main::address);
   }
 
-  private static List<Class<?>> named(String[] args) {
-    return COMMANDS.stream()
+  private static List<Class<?>> named(List<Class<?>> commands, String[] args) {
+    return commands.stream()
         .filter(type -> args.length > 0 && type.getAnnotation(Command.class).name().equals(args[0]))
         .findFirst()
         .stream()

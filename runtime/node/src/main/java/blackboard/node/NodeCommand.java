@@ -6,6 +6,7 @@ import blackboard.core.log.DamagedException;
 import blackboard.net.Address;
 import blackboard.net.Credentials;
 import blackboard.net.Fatal;
+import blackboard.node.command.CommandException;
 import blackboard.node.http.NodeHttp;
 import blackboard.node.process.NodeLog;
 import blackboard.node.process.RunningNode;

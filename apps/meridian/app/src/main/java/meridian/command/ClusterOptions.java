@@ -10,8 +10,8 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Which cluster, and which of its spaces. */
-final class ClusterOptions {
-  static final String USUAL_SPACE = "meridian";
+public final class ClusterOptions {
+  public static final String USUAL_SPACE = "meridian";
 
   @Option(
       names = "--cluster",
@@ -19,14 +19,14 @@ final class ClusterOptions {
       description =
           "A local cluster's folder, or host:port,... of any nodes. Default, where no --url is"
               + " given: $BLACKBOARD_CLUSTER.")
-  @Nullable String address;
+  public @Nullable String address;
 
   @Option(names = "--space", paramLabel = "NAME", description = "Default: ${DEFAULT-VALUE}.")
-  String space = USUAL_SPACE;
+  public String space = USUAL_SPACE;
 
   @Mixin private CredentialsOption credentials = new CredentialsOption();
 
-  Optional<Credentials> credentials() {
+  public Optional<Credentials> credentials() {
     return credentials.load();
   }
 
@@ -34,7 +34,7 @@ final class ClusterOptions {
     return Optional.ofNullable(address == null ? System.getenv("BLACKBOARD_CLUSTER") : address);
   }
 
-  Blackboard connect() {
+  public Blackboard connect() {
     String missing = "give --cluster: a cluster's folder, or host:port of any node";
     return Blackboard.connect(
         addressOrDefault().orElseThrow(() -> new BadInputException(missing)), credentials());

@@ -3,10 +3,10 @@ package meridian.command;
 import meridian.graph.BadInputException;
 
 /** Checks on the values of flags. */
-final class Flags {
+public final class Flags {
   private Flags() {}
 
-  static int within(String flag, long value, int least, int most) {
+  public static int within(String flag, long value, int least, int most) {
     if (value < least || value > most) {
       throw new BadInputException(
           "%s must be from %d to %d, not %d".formatted(flag, least, most, value));

@@ -9,14 +9,14 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** How to read a graph file. */
-final class GraphOptions {
-  static final String DESCRIPTION =
+public final class GraphOptions {
+  public static final String DESCRIPTION =
       "A DIMACS .gr file, plain or gzipped, or an OpenStreetMap .pbf or .osm.";
 
   @Option(names = "--coords", paramLabel = "GRAPH.co", description = "DIMACS coordinates.")
   private @Nullable Path coordinates;
 
-  Graph read(Path file, Progress progress) {
+  public Graph read(Path file, Progress progress) {
     boolean map = OpenStreetMap.isMap(file);
     if (map && coordinates != null) {
       throw new BadInputException("leave out --coords: a map has its own coordinates");

@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /** Keeps the concurrent collector from filling all the heap it may have with garbage. */
-final class Heap {
+public final class Heap {
   private static final long ROOM_BYTES_PER_CORE = 128L << 20;
   private static final long MOST_ROOM_BYTES = 2L << 30;
   private static final int BLOCK_BYTES = 64 << 10;
@@ -35,7 +35,7 @@ final class Heap {
    * Also uses that heap once, and as much more as the collector overshoots by. In a virtual machine
    * the first touch of a gigabyte can take seconds, which requests would otherwise wait for.
    */
-  static void prepare(long liveBytes) {
+  public static void prepare(long liveBytes) {
     suit(liveBytes);
     System.gc();
     Runtime runtime = Runtime.getRuntime();

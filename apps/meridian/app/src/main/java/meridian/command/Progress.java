@@ -3,7 +3,7 @@ package meridian.command;
 import java.util.function.Consumer;
 
 /** Prints steps on stderr, each with the time since the command began. */
-final class Progress implements Consumer<String> {
+public final class Progress implements Consumer<String> {
   private final long startNanos = System.nanoTime();
 
   @Override

@@ -1,6 +1,6 @@
 package blackboard.node.cluster;
 
-import blackboard.node.CommandException;
+import blackboard.node.command.CommandException;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;

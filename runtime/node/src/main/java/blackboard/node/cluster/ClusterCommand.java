@@ -3,7 +3,7 @@ package blackboard.node.cluster;
 import blackboard.cli.CredentialsOption;
 import blackboard.core.control.Health;
 import blackboard.net.Credentials;
-import blackboard.node.CommandException;
+import blackboard.node.command.CommandException;
 import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;
 import java.io.PrintWriter;

@@ -1,6 +1,6 @@
 package blackboard.node.cluster;
 
-import blackboard.node.CommandException;
+import blackboard.node.command.CommandException;
 
 /** The end of a wait that polls. */
 record Deadline(long atNanos) {

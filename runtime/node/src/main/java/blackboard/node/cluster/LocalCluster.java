@@ -2,8 +2,8 @@ package blackboard.node.cluster;
 
 import blackboard.core.control.Health;
 import blackboard.net.Credentials;
-import blackboard.node.CommandException;
 import blackboard.node.cluster.ClusterFolder.Settings;
+import blackboard.node.command.CommandException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -2,7 +2,7 @@ package blackboard.node.cluster;
 
 import blackboard.core.control.Health;
 import blackboard.core.control.Removal;
-import blackboard.node.CommandException;
+import blackboard.node.command.CommandException;
 import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply;

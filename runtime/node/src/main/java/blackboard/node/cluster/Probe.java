@@ -4,7 +4,7 @@ import blackboard.core.control.DirectCall;
 import blackboard.core.control.Health;
 import blackboard.net.Credentials;
 import blackboard.net.NioNetwork;
-import blackboard.node.CommandException;
+import blackboard.node.command.CommandException;
 import blackboard.wire.Envelope;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Codec;

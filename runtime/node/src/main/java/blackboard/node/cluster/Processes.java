@@ -1,10 +1,9 @@
 package blackboard.node.cluster;
 
 import blackboard.net.Address;
-import blackboard.node.CommandException;
-import blackboard.node.JvmFlags;
-import blackboard.node.Main;
 import blackboard.node.cluster.ClusterFolder.Settings;
+import blackboard.node.command.CommandException;
+import blackboard.node.process.JvmFlags;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.File;
 import java.io.IOException;
@@ -38,6 +37,7 @@ final class Processes {
 
   private static final int MIN_HTTP_NODES = 3;
   private static final Path SETSID = Path.of("/usr/bin/setsid");
+  private static final String MAIN_CLASS = "blackboard.node.Main";
   private static final int CROWDED_NODES = 64;
   private static final String LOW_PRIORITY = "10";
 
@@ -136,7 +136,7 @@ final class Processes {
             .splitAsStream(usersOptions)
             .filter(option -> !option.isEmpty())
             .toList());
-    command.addAll(List.of("-cp", classPath(), Main.class.getName(), "node"));
+    command.addAll(List.of("-cp", classPath(), MAIN_CLASS, "node"));
     command.addAll(List.of("--data", folder.data(node).toString(), "--id", "" + node));
     command.addAll(List.of("--listen", settings.address(node)));
     command.addAll(List.of("--log", folder.log(node).toString()));
@@ -187,8 +187,10 @@ final class Processes {
     return seeds.isEmpty() ? List.of() : List.of("--join", seeds);
   }
 
+  /** The launcher names a node's jars, since a tool that starts nodes has more. */
   private static String classPath() {
-    return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+    String own = System.getProperty("java.class.path");
+    return Stream.of(System.getProperty("blackboard.node.jars", own).split(File.pathSeparator))
         .map(entry -> Path.of(entry).toAbsolutePath().toString())
         .collect(Collectors.joining(File.pathSeparator));
   }

@@ -1,6 +1,6 @@
 package blackboard.node.cluster;
 
-import blackboard.node.CommandException;
+import blackboard.node.command.CommandException;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -8,7 +8,7 @@ import blackboard.client.Match;
 import blackboard.client.Page;
 import blackboard.client.Parked;
 import blackboard.client.Space;
-import blackboard.node.CommandException;
+import blackboard.node.command.CommandException;
 import blackboard.wire.space.Reply;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -1,6 +1,5 @@
 package blackboard.node.data;
 
-import blackboard.node.bench.Bank;
 import blackboard.program.Layout;
 import blackboard.program.ProgramJar;
 import blackboard.program.Programs;
@@ -45,7 +44,8 @@ public final class Preload {
       var _ = new SecureRandom().nextLong();
       MESSAGES.forEach(Codec::of);
     });
-    start(() -> Layout.decode(Programs.load(ProgramJar.of(Bank.class), null).layout().encode()));
+    start(() ->
+        Layout.decode(Programs.load(ProgramJar.of(SmallProgram.class), null).layout().encode()));
   }
 
   private static void start(Runnable work) {

@@ -2,8 +2,8 @@ package blackboard.node.program;
 
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
-import blackboard.node.ClusterOption;
-import blackboard.node.SpaceOption;
+import blackboard.node.command.ClusterOption;
+import blackboard.node.command.SpaceOption;
 import blackboard.program.Layout;
 import blackboard.program.ProgramJar;
 import blackboard.program.Programs;

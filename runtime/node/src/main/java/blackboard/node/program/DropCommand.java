@@ -1,7 +1,7 @@
 package blackboard.node.program;
 
 import blackboard.client.Blackboard;
-import blackboard.node.ClusterOption;
+import blackboard.node.command.ClusterOption;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

@@ -1,6 +1,6 @@
 package blackboard.node.program;
 
-import blackboard.node.CommandException;
+import blackboard.node.command.CommandException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

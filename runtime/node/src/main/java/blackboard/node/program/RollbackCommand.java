@@ -1,8 +1,8 @@
 package blackboard.node.program;
 
 import blackboard.client.Blackboard;
-import blackboard.node.ClusterOption;
-import blackboard.node.SpaceOption;
+import blackboard.node.command.ClusterOption;
+import blackboard.node.command.SpaceOption;
 import blackboard.wire.space.SpaceSpec;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;

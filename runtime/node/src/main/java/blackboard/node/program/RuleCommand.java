@@ -1,8 +1,8 @@
 package blackboard.node.program;
 
 import blackboard.client.Blackboard;
-import blackboard.node.ClusterOption;
-import blackboard.node.SpaceOption;
+import blackboard.node.command.ClusterOption;
+import blackboard.node.command.SpaceOption;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;

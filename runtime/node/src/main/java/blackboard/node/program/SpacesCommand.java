@@ -1,7 +1,7 @@
 package blackboard.node.program;
 
 import blackboard.client.Blackboard;
-import blackboard.node.ClusterOption;
+import blackboard.node.command.ClusterOption;
 import blackboard.program.Layout;
 import blackboard.wire.space.SpaceSpec;
 import java.util.List;

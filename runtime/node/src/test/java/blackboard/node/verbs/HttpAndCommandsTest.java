@@ -390,25 +390,4 @@ class HttpAndCommandsTest extends OnCluster {
             "space " + space.substring(space.indexOf('=') + 1) + ":.*failed tasks: 1,");
     assertThat(run(0, "parked", space, "--discard=all")).isEqualTo("{'discarded':1}");
   }
-
-  @Test
-  void theBenchmarksGiveTheKnownSums() {
-    assertThat(run(0, "bench", "relay", "--tokens=1000", "--hops=100", "--warm-up=0", "--json"))
-        .contains("'counter0':7743,'weighted_sum':880235777");
-    assertThat(run(0, "bench", "hot", "--tokens=1000", "--hops=100", "--warm-up=0", "--json"))
-        .contains("'counter0':53841,'weighted_sum':437792903");
-    assertThat(
-            run(
-                0,
-                "bench",
-                "bank",
-                "--accounts=1000",
-                "--seconds=1",
-                "--clients=2",
-                "--warm-up=0",
-                "--json"))
-        .contains("'accounts_checked':1000");
-    assertThat(run(0, "bench", "lease", "--jobs=5000", "--warm-up=0", "--json"))
-        .contains("'jobs_checked':5000");
-  }
 }

@@ -1,0 +1,131 @@
+package blackboard.node.process;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/** How to start a node's JVM, given its share of a machine. */
+public final class JvmFlags {
+  /** Below this, the optimizing compiler's own memory is too much. */
+  private static final long OPTIMIZING_BYTES = 512L << 20;
+
+  /** What a small JVM has resident beside its heap: 40 MiB of its own, 29 shared with the rest. */
+  private static final long SMALL_OVERHEAD_BYTES = 69L << 20;
+
+  /** The same with both compilers, before the collector's tables. */
+  private static final long LARGE_OVERHEAD_BYTES = 160L << 20;
+
+  private static final long MIN_HEAP_BYTES = 41L << 20;
+
+  private static final Pattern MAX_HEAP = Pattern.compile("-Xmx(\\d{1,15})([kKmMgGtT]?)");
+
+  private JvmFlags() {}
+
+  /** Prints the flags for a node that has this machine to itself, for the launcher. */
+  public static void main(String[] args) {
+    long machineBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    // The rest is for the page cache, through which the log is written and read back.
+    List<String> flags =
+        forNode(
+            machineBytes * 3 / 4,
+            Runtime.getRuntime().availableProcessors(),
+            System.getenv().getOrDefault("BLACKBOARD_JAVA_OPTS", ""));
+    System.out.println(String.join(" ", flags));
+  }
+
+  /**
+   * Flags for a node whose whole process should fit in this memory and use this many cores. The
+   * user's own options follow them. If those size the heap, its parts are sized to match.
+   */
+  public static List<String> forNode(long memoryBytes, int cores, String usersOptions) {
+    Optional<Long> usersHeapBytes = heapBytesIn(usersOptions);
+    List<String> flags = new ArrayList<>();
+    flags.add("--enable-native-access=ALL-UNNAMED");
+    flags.add("--sun-misc-unsafe-memory-access=allow");
+    flags.add("-XX:+UseCompactObjectHeaders");
+    // Or a rule that fails often would be parked with neither its message nor its line.
+    flags.add("-XX:-OmitStackTraceInFastThrow");
+    // In JDK 25 this optimization can turn a live object into null, in a rule's code as in ours.
+    flags.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-ReduceAllocationMerges"));
+    // No ExitOnOutOfMemoryError: a rule that asks for too much must be parked, or it would stop one
+    // leader after another. The node's own threads stop the node on that error, as on any other.
+    // Its counters are a mapped file, and a write to one can wait for a busy disk.
+    flags.add("-XX:+PerfDisableSharedMem");
+    flags.add("-XX:ActiveProcessorCount=" + Math.max(cores, 1));
+    if (memoryBytes < OPTIMIZING_BYTES) {
+      flags.addAll(
+          small(
+              usersHeapBytes.orElse(Math.max(memoryBytes - SMALL_OVERHEAD_BYTES, MIN_HEAP_BYTES))));
+    } else {
+      flags.addAll(large(usersHeapBytes.orElse((memoryBytes - LARGE_OVERHEAD_BYTES) * 15 / 16)));
+      if (Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage"))) {
+        flags.add("-XX:+UseTransparentHugePages");
+      }
+    }
+    return flags;
+  }
+
+  private static Optional<Long> heapBytesIn(String options) {
+    return MAX_HEAP
+        .matcher(options)
+        .results()
+        .reduce((_, last) -> last)
+        .map(found -> Long.parseLong(found.group(1)) << shift(found.group(2)));
+  }
+
+  private static int shift(String unit) {
+    return unit.isEmpty() ? 0 : 10 * (1 + "kmgt".indexOf(unit.toLowerCase(Locale.ROOT)));
+  }
+
+  private static List<String> small(long heapBytes) {
+    return List.of(
+        "-XX:+UseSerialGC",
+        "-Xms" + megabytes(heapBytes / 3),
+        "-Xmx" + megabytes(heapBytes),
+        "-Xmn" + megabytes(heapBytes / 8),
+        // Or a full collection leaves a twentieth of the old generation dead, which counts as held.
+        "-XX:MarkSweepDeadRatio=0",
+        "-Xss512k",
+        // Moved to a random address, the JDK's class archive could not be shared between nodes.
+        "-XX:ArchiveRelocationMode=0",
+        "-XX:TieredStopAtLevel=1",
+        "-XX:CICompilerCount=1",
+        "-XX:ReservedCodeCacheSize=24m",
+        "-XX:TrimNativeHeapInterval=20000");
+  }
+
+  /** ZGC pauses less, but its heap gets no huge pages on a stock Linux, and tasks run slower. */
+  private static List<String> large(long heapBytes) {
+    return List.of(
+        "-XX:+UseG1GC",
+        "-XX:MaxGCPauseMillis=20",
+        "-Xms" + megabytes(Math.min(heapBytes / 4, 1L << 30)),
+        "-Xmx" + megabytes(heapBytes),
+        // Rewritten rows outlive a collection. A larger young generation makes long pauses after a
+        // quiet spell, and a smaller one makes many that are hardly shorter.
+        "-XX:+UnlockExperimentalVMOptions",
+        "-XX:G1NewSizePercent=20",
+        "-XX:MaxNewSize=" + megabytes(Math.min(heapBytes / 2, 2L << 30)),
+        // Left to itself, G1 lets garbage reach the level at which the node calls its heap full.
+        "-XX:-G1UseAdaptiveIHOP",
+        "-XX:InitiatingHeapOccupancyPercent=60",
+        // Garbage must not grow the heap: a pause that copies into untouched pages is ten times as
+        // long, which G1 would answer by growing it further. Touched pages are kept.
+        "-XX:GCTimeRatio=4",
+        "-XX:G1ExpandByPercentOfAvailable=3",
+        // Marking counts garbage as live, so at its threshold the heap must not look too small.
+        "-XX:MinHeapFreeRatio=30",
+        "-XX:MaxHeapFreeRatio=100");
+  }
+
+  private static String megabytes(long bytes) {
+    return (bytes >> 20) + "m";
+  }
+}

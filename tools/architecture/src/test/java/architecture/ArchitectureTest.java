@@ -1,0 +1,101 @@
+package architecture;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Holds the code to docs/architecture.md. */
+class ArchitectureTest {
+  static final JavaClasses PRODUCT =
+      new ClassFileImporter()
+          .withImportOption(location -> !location.contains("/test-classes/"))
+          .importPackages("blackboard", "meridian");
+
+  @ParameterizedTest
+  @CsvSource({
+    "api, ''",
+    "wire, api",
+    "program, api wire",
+    "net, wire",
+    "web, wire net",
+    "client, api wire program net",
+    "cli, net client",
+    "core, api wire program",
+    "check, api wire program client",
+    "node, api wire program net web client cli core",
+    "tools, api wire program net web client cli core node check",
+    "sim, api wire program client core check"
+  })
+  void aModuleUsesOnlyThoseBelowIt(String module, String below) {
+    mayUse("blackboard." + module + "..", module + " " + below);
+  }
+
+  @Test
+  void meridianIsAnOrdinaryApplication() {
+    mayUse("meridian.rules..", "api");
+    mayUse("meridian..", "api wire program net web client cli");
+  }
+
+  private static void mayUse(String packages, String modules) {
+    String allowed = String.join("|", modules.strip().split(" ", -1));
+    String own = packages.replace("..", "");
+    noClasses()
+        .that()
+        .resideInAPackage(packages)
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(
+            "(?!%s\\.|blackboard\\.(%s)\\.)(blackboard|meridian)\\..*".formatted(own, allowed))
+        .check(PRODUCT);
+  }
+
+  @Test
+  void thePackagesOfCoreFormNoCycle() {
+    slices().matching("blackboard.core.(*)..").should().beFreeOfCycles().check(PRODUCT);
+  }
+
+  @Test
+  void coreIsHandedItsThreadsClocksAndIo() {
+    classes()
+        .that()
+        .resideInAPackage("blackboard.core..")
+        .should()
+        .onlyDependOnClassesThat()
+        .haveNameNotMatching(
+            anyOf(
+                "java.lang.(Thread|Runtime|Process)(Group|Local|Builder|Handle|\\$.*)?",
+                "java.(io|net|time|nio.file|nio.channels)\\..*(?<!Exception|Serializable)",
+                "java.util.(Timer|Date|Random|SplittableRandom|UUID)",
+                "java.security.SecureRandom",
+                "java.util.concurrent.(?!Executor$|Concurrent|atomic).*"))
+        .check(PRODUCT);
+    noClasses()
+        .that()
+        .resideInAPackage("blackboard.core..")
+        .should()
+        .accessTargetWhere(
+            named(
+                anyOf(
+                    "java.lang.System.(?!arraycopy).*",
+                    "java.lang.(Strict)?Math.random.*",
+                    ".*\\.(parallel|parallelStream|parallelSort|wait)\\(.*")))
+        .check(PRODUCT);
+  }
+
+  private static String anyOf(String... patterns) {
+    return String.join("|", patterns);
+  }
+
+  private static DescribedPredicate<JavaAccess<?>> named(String pattern) {
+    return DescribedPredicate.describe(
+        "the name matches " + pattern, access -> access.getTarget().getFullName().matches(pattern));
+  }
+}

@@ -1,0 +1,147 @@
+package architecture;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.Input;
+import blackboard.wire.codec.MalformedException;
+import com.sun.management.ThreadMXBean;
+import com.tngtech.archunit.core.domain.JavaMethodCall;
+import com.tngtech.archunit.core.domain.ReferencedClassObject;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.reflect.Field;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Records are encoded by the order of their fields and cases, so an innocent edit can change what
+ * is stored or sent. This lists every type that the product encodes, and compares the list with the
+ * one that is kept for the present versions of the formats.
+ */
+class FormatsTest {
+  private final Map<String, String> shapes = new TreeMap<>();
+
+  @Test
+  void noEncodedTypeChangesWithoutANewVersion() throws IOException, ReflectiveOperationException {
+    encodedTypes().forEach(this::describe);
+    String name =
+        "files%d-partitions%d-backups%d-connections%d-peers%d.txt"
+            .formatted(
+                constant("core.log.Frames", "VERSION"),
+                constant("core.ledger.EntryHeader", "FORMAT"),
+                constant("client.BackupFile", "FORMAT"),
+                constant("net.FrameDecoder", "VERSION"),
+                constant("core.host.Handshake", "VERSION"));
+    Path found =
+        Files.write(Files.createDirectories(Path.of("target")).resolve(name), shapes.values());
+
+    assertThat(found)
+        .as(
+            "Only for a new name may the kept list be edited. Any other change needs a new version"
+                + " (docs/formats.md), and then %s kept beside the old list",
+            found.toAbsolutePath())
+        .hasSameTextualContentAs(Path.of("src/test/resources/formats", name));
+  }
+
+  @Test
+  void anyBytesAreReadOrRefusedInLittleMemoryByEveryCodec() {
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    for (Class<?> type : encodedTypes()) {
+      Codec<Object> codec = Codec.ofType(type);
+      var random = new SplittableRandom(1);
+      int read = 0;
+      for (int round = 0; round < 20_000; round++) {
+        byte[] bytes = mostlySmallBytes(random);
+        long before = threads.getCurrentThreadAllocatedBytes();
+        try {
+          byte[] again = codec.encode(codec.read(new Input(bytes)));
+          assertThat(codec.encode(codec.decode(again))).isEqualTo(again);
+          read++;
+        } catch (MalformedException _) {
+          // The one failure that every reader expects.
+        }
+        // This leaves room to compile the codec of a case that is met for the first time.
+        assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(32 << 20);
+      }
+      assertThat(read).as("inputs that made a " + type).isPositive();
+    }
+  }
+
+  /** Small numbers are valid cases and lengths, so these reach the innermost fields. */
+  private static byte[] mostlySmallBytes(SplittableRandom random) {
+    byte[] bytes = new byte[1 + random.nextInt(1 << random.nextInt(10))];
+    for (int i = 0; i < bytes.length; i++) {
+      bytes[i] = (byte) (random.nextInt(20) == 0 ? random.nextInt() : random.nextInt(2));
+    }
+    bytes[0] = (byte) random.nextInt(32);
+    if (random.nextInt(4) == 0) {
+      int at = random.nextInt(bytes.length);
+      Arrays.fill(bytes, at, Math.min(bytes.length, at + random.nextInt(1, 10)), (byte) 0xFE);
+    }
+    return bytes;
+  }
+
+  /** The classes that the product names in a call of {@link Codec#of}. */
+  private static Set<Class<?>> encodedTypes() {
+    Set<Class<?>> types = new LinkedHashSet<>();
+    for (JavaMethodCall call :
+        ArchitectureTest.PRODUCT.get(Codec.class).getMethod("of", Class.class).getCallsOfSelf()) {
+      for (ReferencedClassObject literal : call.getOrigin().getReferencedClassObjects()) {
+        if (literal.getSourceCodeLocation().getLineNumber() == call.getLineNumber()) {
+          types.add(literal.getValue().reflect());
+        }
+      }
+    }
+    return types;
+  }
+
+  /** Gives a type's name, and notes its shape and those of its parts. */
+  private String describe(Type type) {
+    if (type instanceof ParameterizedType generic) {
+      return "%s<%s>"
+          .formatted(describe(generic.getRawType()), describe(generic.getActualTypeArguments()[0]));
+    }
+    var plain = (Class<?>) type;
+    if (plain.isArray()) {
+      return describe(plain.getComponentType()) + "[]";
+    } else if (plain.getPackageName().startsWith("java.")) {
+      return plain.getSimpleName();
+    }
+    String name = plain.getCanonicalName().replaceFirst("^blackboard\\.", "");
+    if (shapes.putIfAbsent(name, "") == null) {
+      shapes.put(name, name + parts(plain));
+    }
+    return name;
+  }
+
+  private String parts(Class<?> type) {
+    if (type.isRecord()) {
+      return Arrays.stream(type.getRecordComponents())
+          .map(field -> describe(field.getGenericType()) + " " + field.getName())
+          .collect(joining(", ", "(", ")"));
+    }
+    Stream<String> cases =
+        type.isEnum()
+            ? Arrays.stream(type.getEnumConstants()).map(Object::toString)
+            : Arrays.stream(type.getPermittedSubclasses()).map(this::describe);
+    return cases.collect(joining(" | ", " = ", ""));
+  }
+
+  private static int constant(String owner, String name) throws ReflectiveOperationException {
+    Field field = Class.forName("blackboard." + owner).getDeclaredField(name);
+    field.setAccessible(true);
+    return field.getInt(null);
+  }
+}

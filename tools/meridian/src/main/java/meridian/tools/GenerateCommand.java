@@ -1,0 +1,138 @@
+package meridian.tools;
+
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import meridian.command.Flags;
+import meridian.command.GraphOptions;
+import meridian.command.Progress;
+import meridian.generate.Country;
+import meridian.generate.LookupStream;
+import meridian.generate.TrafficStream;
+import meridian.generate.Workload;
+import meridian.graph.BadInputException;
+import meridian.graph.DimacsWriter;
+import meridian.graph.Graph;
+import meridian.graph.Origin;
+import meridian.graph.OriginsCsv;
+import meridian.graph.TrafficCsv;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The same flags always give the same files. */
+@Command(
+    name = "generate",
+    description = "Make a road-and-transit graph, with origins, traffic and lookups for it.")
+public final class GenerateCommand implements Callable<Integer> {
+  @Option(
+      names = "--out",
+      paramLabel = "DIR",
+      required = true,
+      description = "Gets graph.gr, graph.co, origins.csv, traffic.csv and lookups.txt.")
+  private Path out = Path.of("");
+
+  @Option(names = "--edges", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+  private long edges = 1_000_000;
+
+  @Option(names = "--seed", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+  private long seed = 1;
+
+  @Option(names = "--graph", paramLabel = "GRAPH", description = "Make no graph, but use this one.")
+  private @Nullable Path given;
+
+  @Mixin private GraphOptions graphs = new GraphOptions();
+
+  @Option(
+      names = "--updates",
+      paramLabel = "N",
+      description = "Rows of traffic. Default: ${DEFAULT-VALUE}.")
+  private long updates = 10_000;
+
+  @Option(names = "--lookups", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+  private long lookups = 10_000;
+
+  @Option(names = "--hubs", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+  private long hubs = 1;
+
+  @Option(
+      names = "--hub-edges",
+      paramLabel = "N",
+      description = "Of each hub. Default: 200000, or a 50th of a smaller graph.")
+  private @Nullable Long hubEdges;
+
+  @Option(names = "--far-hubs", description = "Let hubs serve the whole country, not one city.")
+  private boolean farHubs;
+
+  @Option(names = "--grid", description = "Make a plain grid city, which has no small cuts.")
+  private boolean grid;
+
+  @Option(names = "--shuffle", description = "Number the vertices at random.")
+  private boolean shuffle;
+
+  @Override
+  public Integer call() throws IOException {
+    Flags.within("--updates", updates, 0, Integer.MAX_VALUE);
+    Flags.within("--lookups", lookups, 0, Integer.MAX_VALUE);
+    var progress = new Progress();
+    Graph graph = given == null ? draw(progress) : graphs.read(given, progress);
+    progress.accept("Writing origins, traffic and lookups");
+    var workload = Workload.of(graph, seed);
+    List<Origin> origins = workload.origins();
+    Files.createDirectories(out);
+    OriginsCsv.write(out.resolve("origins.csv"), origins);
+    writeTraffic(workload.traffic(seed));
+    writeLookups(workload.lookups(origins, seed));
+    System.out.printf(
+        "Wrote files for %,d vertices and %,d edges to %s%n",
+        graph.vertexCount(), graph.edgeCount(), out);
+    return 0;
+  }
+
+  private Graph draw(Progress progress) throws IOException {
+    int size = Flags.within("--edges", edges, Country.MIN_EDGES, Country.MAX_EDGES);
+    int hubCount = Flags.within("--hubs", hubs, 0, 16);
+    int hubSize =
+        hubEdges == null
+            ? Country.Plan.usualHubEdges(size)
+            : Flags.within("--hub-edges", hubEdges, 0, size / 3 / Math.max(1, hubCount));
+    if (48L * size > Runtime.getRuntime().maxMemory()) {
+      throw new BadInputException(
+          "%,d edges need more memory; allow it with BLACKBOARD_JAVA_OPTS=-Xmx%dg"
+              .formatted(size, ((56L * size) >> 30) + 1));
+    }
+    Files.createDirectories(out);
+    progress.accept("Drawing about %,d edges".formatted(size));
+    Graph graph =
+        Country.generate(new Country.Plan(size, seed, hubCount, hubSize, farHubs, grid, shuffle));
+    progress.accept("Writing the graph");
+    DimacsWriter.writeEdges(out.resolve("graph.gr"), graph);
+    if (graph.coordinates() != null) {
+      DimacsWriter.writeCoordinates(out.resolve("graph.co"), graph, graph.coordinates());
+    }
+    return graph;
+  }
+
+  private void writeTraffic(TrafficStream traffic) throws IOException {
+    try (Writer file = Files.newBufferedWriter(out.resolve("traffic.csv"))) {
+      file.write("from,to,weight\n");
+      for (long i = 0; i < updates; i++) {
+        var row = new StringBuilder();
+        TrafficCsv.append(row, traffic.next().row());
+        file.append(row);
+      }
+    }
+  }
+
+  private void writeLookups(LookupStream stream) throws IOException {
+    try (Writer file = Files.newBufferedWriter(out.resolve("lookups.txt"))) {
+      for (long i = 0; i < lookups; i++) {
+        file.append(stream.next().target()).append('\n');
+      }
+    }
+  }
+}
