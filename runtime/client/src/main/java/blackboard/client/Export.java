@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import blackboard.wire.space.Content;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
+import blackboard.wire.space.Timings;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -19,8 +20,6 @@ import java.util.stream.Stream;
  */
 final class Export {
   private static final int READERS = 8;
-  private static final long PIN_MILLIS = 60_000;
-  private static final long REPIN_MILLIS = 10_000;
   private static final long UNPIN_TIMEOUT_MILLIS = 1000;
 
   interface Reader {
@@ -52,9 +51,14 @@ final class Export {
       Supplier<CompletableFuture<?>> pin =
           () ->
               open.reads.pin(
-                  version, holder, 0, count, PIN_MILLIS, client.settings.timeoutMillis());
+                  version,
+                  holder,
+                  0,
+                  count,
+                  Timings.READER_PAUSE_MILLIS,
+                  client.settings.timeoutMillis());
       CompletableFuture<T> result =
-          pin.get().thenCompose(_ -> Attendance.during(client, REPIN_MILLIS, pin, job));
+          pin.get().thenCompose(_ -> Attendance.during(client, Timings.REPIN_MILLIS, pin, job));
       return Futures.ended(List.of(result))
           .thenCompose(_ ->
               client.onLoop(

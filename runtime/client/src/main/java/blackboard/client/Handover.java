@@ -9,6 +9,7 @@ import blackboard.wire.space.Lease;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
+import blackboard.wire.space.Timings;
 import blackboard.wire.space.Tuple;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,7 +87,7 @@ record Handover(AsyncSpace space, int type, Taking.Outcome outcome, boolean keye
         .client
         .onLoop(() ->
             space.open.partitions.change(
-                outcome.partition(), change, Reply.class, RequestId.MAX_AGE_MILLIS))
+                outcome.partition(), change, Reply.class, Timings.IDEMPOTENCY_MILLIS))
         .handle((_, failure) -> {
           if (failure == null) return true;
           throw new Unknown(

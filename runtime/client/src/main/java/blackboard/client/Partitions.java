@@ -10,6 +10,7 @@ import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
 import blackboard.wire.space.SpaceSpec;
+import blackboard.wire.space.Timings;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -161,9 +162,9 @@ final class Partitions {
             timeoutMillis);
   }
 
-  /** How long a change is retried. Well inside the age limit, "expired" is never about its id. */
+  /** How long a change is retried. */
   static long patience(long timeoutMillis) {
-    return Math.min(timeoutMillis, RequestId.MAX_AGE_MILLIS / 2);
+    return Math.min(timeoutMillis, Timings.RETRY_CHANGE_MILLIS);
   }
 
   private Optional<RequestId.Moment> clock(int partition) {

@@ -9,6 +9,7 @@ import blackboard.wire.space.Found;
 import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
+import blackboard.wire.space.Timings;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,12 +25,7 @@ import java.util.stream.IntStream;
 /** Counts and scans of snapshots, and the reads that one leader can answer. On the loop thread. */
 final class Reads {
   /** How long a paged scan's snapshot is kept after its last page was read. */
-  private static final long PIN_MILLIS = 70_000;
-
-  private static final long REPIN_MILLIS = 10_000;
-
-  /** A read that lasts longer pins its version, well before the replicas would drop it. */
-  private static final long UNPINNED_MILLIS = 300;
+  private static final long PIN_MILLIS = Timings.READER_PAUSE_MILLIS + Timings.REPIN_MILLIS;
 
   /** However many partitions are asked at once, each may send this much. */
   private static final int LEAST_PART_BYTES = 8 << 10;
@@ -138,7 +134,7 @@ final class Reads {
                 .thenCompose(fresh ->
                     new Hold(fresh.version(), first, end, timeoutMillis)
                         .during(unpinnedMillis, () -> read.apply(fresh.version())));
-    CompletableFuture<T> result = afresh.apply(UNPINNED_MILLIS);
+    CompletableFuture<T> result = afresh.apply(Timings.UNPINNED_MILLIS);
     for (int i = 1; i < SNAPSHOT_TRIES; i++) {
       result =
           result.exceptionallyCompose(failure ->
@@ -229,7 +225,7 @@ final class Reads {
     CompletableFuture<Slice> page =
         new Hold(from.version(), from.partition(), search.end(), timeoutMillis)
             .during(
-                REPIN_MILLIS,
+                Timings.REPIN_MILLIS,
                 () ->
                     early == null || early.isCompletedExceptionally()
                         ? page(search, from, most, timeoutMillis, room)
@@ -268,7 +264,7 @@ final class Reads {
       Tokens.ScanCursor cursor, int span, int end, long timeoutMillis) {
     long now = partitions.millis();
     for (var all = pagings.values().iterator(); all.hasNext(); all.remove()) {
-      if (now - all.next().pinnedMillis() < REPIN_MILLIS) break;
+      if (now - all.next().pinnedMillis() < Timings.REPIN_MILLIS) break;
     }
     Paging last = pagings.get(cursor.holder());
     pagings.put(cursor.holder(), new Paging(last == null ? now : last.pinnedMillis(), span));
@@ -315,7 +311,7 @@ final class Reads {
       if (over) return;
       pinned = true;
       pinFor(PIN_MILLIS);
-      partitions.network.schedule(REPIN_MILLIS, this::renew);
+      partitions.network.schedule(Timings.REPIN_MILLIS, this::renew);
     }
 
     /** The read itself finds out if a partition that it needs has lost the version. */

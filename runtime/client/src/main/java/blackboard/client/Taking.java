@@ -6,6 +6,7 @@ import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
+import blackboard.wire.space.Timings;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -31,9 +32,6 @@ final class Taking {
       new Outcome(NONE, new Reply.Delivered(new Reply.Taken(List.of(), List.of()), List.of()));
   private static final int EAGER_MISSES = 4;
   private static final long MAX_PAUSE_MILLIS = 50;
-
-  /** A waiting attempt logs a step this often, to learn of another's success before it is swept. */
-  private static final long STEP_MILLIS = 60_000;
 
   /**
    * What to take.
@@ -128,7 +126,7 @@ final class Taking {
       result.complete(NOTHING);
     } else if (left > 0
         && replay.isPresent()
-        && partitions.millis() > steppedMillis + STEP_MILLIS) {
+        && partitions.millis() > steppedMillis + Timings.TAKE_STEP_MILLIS) {
       propose(WAIT);
     } else if (left > 0) {
       Futures.then(

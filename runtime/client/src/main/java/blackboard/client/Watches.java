@@ -3,6 +3,7 @@ package blackboard.client;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
+import blackboard.wire.space.Timings;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -21,7 +22,6 @@ import java.util.stream.IntStream;
  * each, so whoever has the cursor can go on with no gap or repeat. On the loop thread.
  */
 final class Watches {
-  private static final long POLL_MILLIS = 5000;
 
   /** How long a poll that has events waits for other partitions' events to add to them. */
   private static final long GATHER_MILLIS = 2;
@@ -98,7 +98,7 @@ final class Watches {
 
   private void longPoll(Bookmark bookmark, long timeoutMillis) {
     var _ =
-        ask(bookmark, POLL_MILLIS, timeoutMillis)
+        ask(bookmark, Timings.WATCH_POLL_MILLIS, timeoutMillis)
             .whenCompleteAsync(
                 (events, failure) -> {
                   Set<Poll> polls = Objects.requireNonNull(polling.remove(bookmark));

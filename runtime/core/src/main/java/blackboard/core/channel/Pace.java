@@ -6,7 +6,6 @@ package blackboard.core.channel;
  * gets more done in rare, long batches. One that uses few channels never waits.
  */
 public final class Pace {
-  private static final int FREE_CHANNELS = 16;
   private static final int CHANNELS_PER_MILLI = 3;
   private static final int LONGEST_MILLIS = 400;
 
@@ -14,9 +13,8 @@ public final class Pace {
   private int spanMillis;
   private long restEndMillis;
 
-  public Pace(long queueBytes) {
-    // Only tests have queues small enough to lower this.
-    freeChannels = Math.min(FREE_CHANNELS, queueBytes >> 14);
+  public Pace(long freeChannels) {
+    this.freeChannels = freeChannels;
   }
 
   /** Notes a batch that sent chunks, and how many channels then await an acknowledgement. */

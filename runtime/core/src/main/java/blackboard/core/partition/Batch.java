@@ -50,9 +50,8 @@ final class Batch {
     this.startNanos = startNanos + extraNanos;
     nowNanos = startNanos;
     startBytes = store.putBytes();
-    mostBytes = Math.min(4 << 20, surroundings.queueBytes() / 4 + 1);
-    // A simulated clock stands still within a step, so steps are counted too.
-    stepsLeft = 4 + surroundings.queueBytes() / 256;
+    mostBytes = surroundings.limits().batchBytes();
+    stepsLeft = surroundings.limits().batchSteps();
   }
 
   boolean hasRoom() {

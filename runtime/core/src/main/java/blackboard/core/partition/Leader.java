@@ -12,6 +12,7 @@ import blackboard.core.engine.Tuples;
 import blackboard.core.engine.Weights;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.ledger.Meta;
+import blackboard.core.limits.PartitionLimits;
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Leadership;
 import blackboard.core.progress.Balance;
@@ -56,9 +57,6 @@ final class Leader {
    */
   private static final int MOST_KEPT_CALL_BYTES = 16 << 10;
 
-  /** What a waiting task is taken to cost in memory. */
-  private static final int TASK_BYTES = 64;
-
   private final Surroundings surroundings;
   private final LeadersRoom room;
   private final long term;
@@ -93,8 +91,8 @@ final class Leader {
     zeroNanos = surroundings.nanos() - context.clockMillis * 1_000_000;
     loggedMillis = context.clockMillis;
     outgoing = new Outgoing(leadership, group.space());
-    long channelBytes = surroundings.queueBytes() / 2;
-    pace = new Pace(surroundings.queueBytes());
+    long channelBytes = surroundings.limits().channelBytes();
+    pace = new Pace(surroundings.limits().unpacedChannels());
     receivers = new Receivers(context, ledger, outgoing, pace, channelBytes);
     senders = new Senders(context, ledger, outgoing, receivers, channelBytes);
     calls =
@@ -184,7 +182,8 @@ final class Leader {
   }
 
   long backlog() {
-    return (engine == null ? 0 : engine.backlog()) + receivers.arrivalBytes() / TASK_BYTES;
+    return (engine == null ? 0 : engine.backlog())
+        + receivers.arrivalBytes() / PartitionLimits.TASK_BYTES;
   }
 
   long arrivalBytes() {
@@ -284,7 +283,7 @@ final class Leader {
   }
 
   private boolean isBacklogged() {
-    return backlog() * TASK_BYTES > surroundings.queueBytes();
+    return backlog() > surroundings.limits().backlogTasks();
   }
 
   private Report ownReport(Phase phase, Optional<Loaded> loaded) {

@@ -11,9 +11,9 @@ import blackboard.core.progress.Report;
 import blackboard.core.progress.Reporter;
 import blackboard.core.progress.Signal;
 import blackboard.core.room.Surroundings.Loaded;
-import blackboard.core.verbs.Calls;
 import blackboard.core.verbs.Refusal;
 import blackboard.wire.space.Request;
+import blackboard.wire.space.Timings;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -80,7 +80,7 @@ final class Tracker {
   }
 
   private long deadline(long waitMillis) {
-    return context.clockMillis + Math.clamp(waitMillis, 0, Calls.MAX_WAIT_MILLIS);
+    return context.clockMillis + Math.clamp(waitMillis, 0, Timings.MAX_WAIT_MILLIS);
   }
 
   /** Reports up the tree or, at its root, acts on the reports. Returns when to do so again. */

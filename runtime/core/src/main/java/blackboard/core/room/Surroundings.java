@@ -1,5 +1,6 @@
 package blackboard.core.room;
 
+import blackboard.core.limits.PartitionLimits;
 import blackboard.program.Schema;
 import blackboard.wire.memory.Account;
 import blackboard.wire.space.SpaceSpec;
@@ -34,6 +35,10 @@ public interface Surroundings {
 
   /** The bytes that one partition may keep queued, for each purpose, before it pushes back. */
   long queueBytes();
+
+  default PartitionLimits limits() {
+    return new PartitionLimits(queueBytes());
+  }
 
   /** The bound on old versions, which all of the node's partitions share. */
   Turnover turnover();

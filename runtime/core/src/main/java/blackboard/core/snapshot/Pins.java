@@ -5,6 +5,7 @@ import blackboard.wire.memory.Account;
 import blackboard.wire.memory.Charge;
 import blackboard.wire.memory.Use;
 import blackboard.wire.space.Reply;
+import blackboard.wire.space.Timings;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -18,11 +19,9 @@ import org.jspecify.annotations.Nullable;
  * pins hold too much: first those that were never renewed, which nobody may be reading at all.
  */
 final class Pins {
-  private static final long MAX_MILLIS = 10 * 60_000;
   private static final int PIN_BYTES = 128;
 
-  /** A replica may hear one pin twice, which is no renewal. */
-  private static final long REPEAT_NANOS = 2_000_000_000L;
+  private static final long REPEAT_NANOS = Timings.REPEATED_PIN_MILLIS * 1_000_000;
 
   /** Pins that hold less are not worth ending. */
   private static final int LITTLE_BYTES = 16 << 10;
@@ -77,7 +76,7 @@ final class Pins {
     Pin old = byHolder.get(holder);
     long firstNanos = old == null ? nowNanos : old.firstNanos;
     release(holder);
-    long endNanos = nowNanos + Math.min(millis, MAX_MILLIS) * 1_000_000;
+    long endNanos = nowNanos + Math.min(millis, Timings.MAX_PIN_MILLIS) * 1_000_000;
     byHolder.put(
         holder,
         new Pin(snapshot.version, firstNanos, endNanos, nowNanos - firstNanos > REPEAT_NANOS));

@@ -10,6 +10,7 @@ import blackboard.wire.space.Content;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Lease;
 import blackboard.wire.space.Position;
+import blackboard.wire.space.Timings;
 import java.util.Comparator;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -34,9 +35,6 @@ public final class Leases {
    * The end of a lease that was completed, while its tuple waits for the next run to consume it.
    */
   private static final long COMPLETED = Long.MAX_VALUE;
-
-  /** More than a client lets pass before it sends a call again. */
-  private static final long GRACE_MILLIS = 15_000;
 
   private static final long MAX_MILLIS = 365L * 24 * 60 * 60 * 1000;
 
@@ -115,8 +113,8 @@ public final class Leases {
 
   /** For a lease whose completion came in time and has to wait. */
   void keepForNow(Held held) {
-    if (held.term.endMillis < context.clockMillis + GRACE_MILLIS) {
-      renew(held, 2 * GRACE_MILLIS);
+    if (held.term.endMillis < context.clockMillis + Timings.LEASE_GRACE_MILLIS) {
+      renew(held, 2 * Timings.LEASE_GRACE_MILLIS);
     }
   }
 

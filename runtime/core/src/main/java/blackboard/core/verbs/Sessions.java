@@ -11,6 +11,7 @@ import blackboard.wire.space.Key;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
+import blackboard.wire.space.Timings;
 import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +30,8 @@ final class Sessions {
   private static final long LATEST_STEP = Long.MAX_VALUE;
 
   /** A step must outlast the reply to the request that it leads to, which is retried this long. */
-  private static final long STEP_HEAD_START_MILLIS = RequestId.MAX_AGE_MILLIS / 2;
+  private static final long STEP_HEAD_START_MILLIS = Timings.RETRY_CHANGE_MILLIS;
 
-  private static final long KEEP_MILLIS = RequestId.MAX_AGE_MILLIS + 60_000;
   private static final long SWEEP_MILLIS = 100;
 
   /** Each sweep sees this share of the rows, so all are seen within about a minute. */
@@ -65,7 +65,7 @@ final class Sessions {
     if (logged != null) {
       return logged;
     }
-    if (id.sequence() < floor(id.session()) || id.ageMillis() > RequestId.MAX_AGE_MILLIS) {
+    if (id.sequence() < floor(id.session()) || id.ageMillis() > Timings.IDEMPOTENCY_MILLIS) {
       throw new Refusal(
           Reply.Why.EXPIRED, "the request is too old to tell whether it was applied before");
     }
@@ -127,7 +127,7 @@ final class Sessions {
   void sweep() {
     long sweeps =
         Math.min(SWEEPS_PER_PASS / 60, (context.clockMillis - sweptMillis) / SWEEP_MILLIS);
-    if (sweeps <= 0 || context.clockMillis < KEEP_MILLIS) {
+    if (sweeps <= 0 || context.clockMillis < Timings.KEEP_REPLY_MILLIS) {
       return;
     }
     sweptMillis = context.clockMillis;
@@ -141,7 +141,7 @@ final class Sessions {
                 Trees.SESSIONS, sweepFrom.high(), sweepFrom.low(), sweepFrom.row(), collect);
     sweepFrom = ended ? null : rows.getLast();
     for (Row row : rows) {
-      if (new Input(row.bytes()).varLong() + KEEP_MILLIS < context.clockMillis) {
+      if (new Input(row.bytes()).varLong() + Timings.KEEP_REPLY_MILLIS < context.clockMillis) {
         store.remove(Trees.SESSIONS, row.high(), row.low(), row.row());
       }
     }

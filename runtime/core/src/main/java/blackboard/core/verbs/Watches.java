@@ -13,6 +13,7 @@ import blackboard.wire.memory.Use;
 import blackboard.wire.space.Filter;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
+import blackboard.wire.space.Timings;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -35,13 +36,9 @@ final class Watches {
   private static final Codec<Stored> STORED = Codec.of(Stored.class);
   private static final int MAX_WATCHES = 1000;
   private static final int MAX_POLLS = 10 * MAX_WATCHES;
-  private static final long IDLE_MILLIS = 10 * 60_000;
 
   /** A poll alone is worth an entry only this often. */
   private static final long NOTE_POLL_MILLIS = 60_000;
-
-  /** A watch that is being read is polled more often than this. */
-  private static final long UNATTENDED_MILLIS = 10_000;
 
   /** Events that take less are not worth ending a watch for. */
   private static final int LITTLE_BYTES = 16 << 10;
@@ -169,7 +166,7 @@ final class Watches {
     }
     makeRoom();
     for (Watch watch : List.copyOf(watches.values())) {
-      if (context.clockMillis - watch.polledMillis > IDLE_MILLIS + NOTE_POLL_MILLIS
+      if (context.clockMillis - watch.polledMillis > Timings.WATCH_IDLE_MILLIS + NOTE_POLL_MILLIS
           && polls.stream().noneMatch(poll -> poll.watch == watch)) {
         stop(watch.id);
       } else if (watch.changed) {
@@ -193,7 +190,8 @@ final class Watches {
     if (held <= room / 4 || own <= LITTLE_BYTES) {
       return;
     }
-    furthestBehind(watch -> context.clockMillis - watch.attendedMillis > UNATTENDED_MILLIS)
+    furthestBehind(
+            watch -> context.clockMillis - watch.attendedMillis > Timings.WATCH_UNATTENDED_MILLIS)
         .or(() -> held > room / 4 * 3 ? furthestBehind(_ -> true) : Optional.empty())
         .ifPresent(watch -> stop(watch.id));
   }

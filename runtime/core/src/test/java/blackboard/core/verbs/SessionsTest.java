@@ -7,6 +7,7 @@ import blackboard.core.engine.Trees;
 import blackboard.core.store.Store;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.RequestId;
+import blackboard.wire.space.Timings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -37,9 +38,9 @@ class SessionsTest {
       }
       Given earlier = given.get(random.nextInt(Math.max(0, i - 20_000), i + 1));
       long ageMillis = context.clockMillis - earlier.millis();
-      if (ageMillis <= RequestId.MAX_AGE_MILLIS) {
+      if (ageMillis <= Timings.IDEMPOTENCY_MILLIS) {
         assertThat(sessions.replyTo(earlier.id())).isEqualTo(earlier.reply());
-      } else if (ageMillis > RequestId.MAX_AGE_MILLIS * 3 / 2) {
+      } else if (ageMillis > Timings.IDEMPOTENCY_MILLIS * 3 / 2) {
         assertThat(sessions.replyTo(earlier.id())).isNull();
       }
     }

@@ -8,6 +8,7 @@ import blackboard.node.data.Documents;
 import blackboard.node.data.TupleJson;
 import blackboard.web.Call;
 import blackboard.web.Response;
+import blackboard.wire.space.Timings;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -19,7 +20,7 @@ import java.util.function.Function;
 
 /** A request about one space, with what it takes to read its parameters and write its reply. */
 record SpaceCall(Call call, AsyncSpace space, TupleJson json, Executor workers) {
-  static final long MAX_WAIT_MILLIS = 600_000;
+  static final long MAX_WAIT_MILLIS = Timings.MAX_WAIT_MILLIS;
 
   /** Past these, JSON is read or written by a worker, so that other connections are not held up. */
   private static final int FEW_BYTES = 8 << 10;

@@ -27,7 +27,12 @@ public sealed interface Request {
   record Take(RequestId id, Filter filter, int most, long leaseMillis, Taker taker)
       implements Change {
     public Take(RequestId id, Filter filter, int most, long leaseMillis) {
-      this(id, filter, most, leaseMillis, new Taker(0, Taker.ALL_FIELDS, RequestId.MAX_AGE_MILLIS));
+      this(
+          id,
+          filter,
+          most,
+          leaseMillis,
+          new Taker(0, Taker.ALL_FIELDS, Timings.IDEMPOTENCY_MILLIS));
     }
   }
 
