@@ -31,6 +31,8 @@ enum Focus {
   BIRTH,
   /** Disks go back in time, or fill, while replicas move. */
   DISKS,
+  /** Many nodes, and every storm ends in a partial cut that work must get round. */
+  CUTS,
   /** Storms of twenty minutes, with waits and runs that outlast an idempotency key's window. */
   LONG;
 
@@ -52,6 +54,7 @@ enum Focus {
                   POWER_CUT_ALL,
                   PASSING_SPACE,
                   CRASH_MID_STEP));
+      case CUTS -> lean(drawn, dice, dice.nextInt(5, 9), false, List.of(Fault.PARTIAL_CUT));
       case BIRTH ->
           lean(
               drawn,

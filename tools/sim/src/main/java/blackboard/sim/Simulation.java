@@ -111,6 +111,7 @@ final class Simulation {
   private final SimClients clients;
   private final Operator operator;
   private final Nemesis nemesis;
+  private double cutChance = 0.1;
   private boolean stopping;
 
   Simulation(World world, Plan plan, UnaryOperator<Machine> tamper) {
@@ -139,6 +140,9 @@ final class Simulation {
     if (world.dice().chance(0.7)) {
       simulation.cluster.letPickIds();
     }
+    if (focus == Focus.CUTS) {
+      simulation.cutChance = 1;
+    }
     return simulation;
   }
 
@@ -166,7 +170,7 @@ final class Simulation {
     running.mirror.stop();
     running.session.history.outages.addAll(nemesis.outages());
     Verdict verdict = conclude(running);
-    if (verdict.passed() && world.dice().chance(0.1)) {
+    if (verdict.passed() && world.dice().chance(cutChance)) {
       workAroundACut(running.session);
     }
     if (verdict.passed() && world.dice().chance(0.25)) {
