@@ -114,9 +114,16 @@ public final class AsyncSpace {
       if (refused.reason() != Reason.NOT_FOUND && refused.reason() != Reason.INVALID) {
         return failedFuture(refused);
       }
-      return newestTypes()
-          .exceptionallyCompose(
-              failure -> isOutdated(types) ? failedFuture(failure) : completedFuture(types))
+      // A refusal by an older program proves nothing, and any one node's map may be behind.
+      return client
+          .confirmedMap()
+          .exceptionallyCompose(_ ->
+              failedFuture(
+                  new Refused(
+                      Reason.UNAVAILABLE,
+                      refused.getMessage()
+                          + "; but too few nodes answer to tell if the program has changed")))
+          .thenCompose(_ -> knownTypes())
           .thenCompose(newer ->
               newer.spec.revision() > types.spec.revision()
                   ? call.apply(newer)
@@ -124,15 +131,12 @@ public final class AsyncSpace {
     }
   }
 
-  /** Then a refusal by these types proves nothing, and must not be passed on as final. */
-  private boolean isOutdated(Types types) {
-    return client.knownSpec(partitions.space).orElse(types.spec).revision() > types.spec.revision();
+  private CompletableFuture<Types> newestTypes() {
+    return client.map().thenCompose(_ -> knownTypes());
   }
 
-  private CompletableFuture<Types> newestTypes() {
-    return client
-        .map()
-        .thenCompose(_ -> program.at(client.knownSpec(partitions.space).orElse(spec())));
+  private CompletableFuture<Types> knownTypes() {
+    return program.at(client.knownSpec(partitions.space).orElse(spec()));
   }
 
   /**

@@ -138,6 +138,14 @@ public final class Client implements AutoCloseable {
         .thenApply(reply -> ((ControlReply.Current) reply).map());
   }
 
+  /**
+   * The map as the control group has it, or else as most nodes do. If neither answers, this is soon
+   * refused.
+   */
+  public CompletableFuture<ClusterMap> confirmedMap() {
+    return onLoop(confirmations::confirm);
+  }
+
   /** A space whose tuples are the deployed program's records, or the caller's look-alikes. */
   public CompletableFuture<AsyncSpace> space(String name) {
     return open(name, space -> space.downloaded);

@@ -76,7 +76,7 @@ final class Confirmations {
     }
   }
 
-  private CompletableFuture<ClusterMap> confirm() {
+  CompletableFuture<ClusterMap> confirm() {
     long attempt = ++attempts;
     return askControl
         .get()

@@ -54,7 +54,8 @@ enum Focus {
                   POWER_CUT_ALL,
                   PASSING_SPACE,
                   CRASH_MID_STEP));
-      case CUTS -> lean(drawn, dice, dice.nextInt(5, 9), false, List.of(Fault.PARTIAL_CUT));
+      case CUTS ->
+          lean(drawn, dice, dice.nextInt(5, 9), false, List.of(Fault.PARTIAL_CUT, POWER_CUT_ALL));
       case BIRTH ->
           lean(
               drawn,

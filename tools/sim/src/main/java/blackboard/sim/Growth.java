@@ -67,7 +67,6 @@ final class Growth {
     // The takers begin under the first program.
     var takers = repeat(this::take).thenCombine(repeat(this::take), Boolean::logicalAnd);
     return deploy(new Wide(inRuns, false))
-        .thenCompose(_ -> clients.learnMaps())
         .thenCompose(_ -> session.save(accounts()))
         .thenCompose(_ -> CompletableFuture.allOf(repeat(this::write), repeat(this::revise)))
         .thenCompose(_ -> deploy(new Wide(inRuns, false)))

@@ -155,8 +155,12 @@ final class Nemesis {
       }
       case FAILED_SYNC -> node.disk.failNextSync(true);
       case FULL_HEAP -> {
-        node.setHeapFull(true);
-        later(() -> node.setHeapFull(false));
+        if (dice.chance(0.3)) {
+          node.setHeapFull(true);
+          later(() -> node.setHeapFull(false));
+        } else {
+          later(node.crowd(dice.spread(16, 32 << 10)));
+        }
       }
       case JOIN -> cluster.add();
       case DRAIN -> operator.drain(node);

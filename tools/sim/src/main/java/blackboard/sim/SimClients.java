@@ -108,14 +108,6 @@ final class SimClients {
     return change(change).thenApply(reply -> ((ControlReply.Deployed) reply).spec());
   }
 
-  /** A client that has heard only from a node which is behind refuses an upgrade's new fields. */
-  CompletableFuture<?> learnMaps() {
-    return CompletableFuture.allOf(
-        clients.stream()
-            .map(client -> insist(client::currentMap))
-            .toArray(CompletableFuture<?>[]::new));
-  }
-
   /** Opens a space in every client. */
   CompletableFuture<Session> open(String name) {
     List<CompletableFuture<AsyncSpace>> opened =

@@ -265,13 +265,16 @@ final class SimNode {
     heapBytes = bytes;
   }
 
-  /** Either another space takes nearly all of the account, or something that is not in it does. */
+  /** Something that is not in the account fills the heap, or no longer does. */
   void setHeapFull(boolean full) {
-    heapFull = full && world.dice().chance(0.3);
+    heapFull = full;
+  }
+
+  /** Another space takes all but so much of the account, until the result is run. */
+  Runnable crowd(long leftBytes) {
     crowding.close();
-    if (full && !heapFull) {
-      crowding.set(Math.max(0, memory.freeTupleBytes() - world.dice().spread(16, 32 << 10)));
-    }
+    crowding.set(Math.max(0, memory.freeTupleBytes() - leftBytes));
+    return () -> crowding.close();
   }
 
   void slowDownWorkers(int factor) {

@@ -27,6 +27,18 @@ class FullFollowerTest {
     assertThat(script.readAll(Note.class)).map(Note::key).containsExactlyInAnyOrder(1L, 2L);
   }
 
+  @Test
+  void soItDoesWhenAnotherSpaceHasTakenTheFollowersAccount() {
+    Runnable makeRoom = follower.crowd(0);
+    script.runFor(SECONDS);
+    assertThatThrownBy(() -> script.await(script.space.write(new Note(0, new long[1000]))))
+        .rootCause()
+        .hasMessageContaining(follower + " holds a replica, and its memory is full");
+    makeRoom.run();
+    script.runFor(SECONDS);
+    write(1);
+  }
+
   private void fill() {
     follower.setHeapFull(true);
     script.runFor(SECONDS);

@@ -3,14 +3,18 @@ package blackboard.sim;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.core.control.Tuning;
 import blackboard.sim.TreeSum.Part;
 import blackboard.sim.TreeSum.Subtotal;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Of five nodes, two cannot reach two others and the fifth reaches all. */
 class PartialCutTest {
+  private static final long HOUR = 3_600_000;
+
   @ParameterizedTest
   @CsvSource({"true,0", "true,1", "true,2", "true,3", "true,4", "false,0", "false,2", "false,4"})
   void workGoesOnWhileEveryPartitionHasAMajority(boolean inRuns, int first) {
@@ -37,5 +41,23 @@ class PartialCutTest {
       script.runFor(3 * SECONDS);
     }
     assertThat(script.moves()).as("nobody is taken for dead").isEmpty();
+  }
+
+  /** Only the seventh node reaches both sides. */
+  @Test
+  void aClusterWithoutAFullMeshOpensLinksForADetour() {
+    var script = new Script(6, 2, new TreeSum(true), new Tuning(1000, HOUR, HOUR, 5000, 3, 2));
+    List<String> six = script.cluster.nodes().stream().map(SimNode::address).toList();
+    script.cluster.add();
+    script.rest();
+    script.runFor(120 * SECONDS);
+    script.world.network().cut(six.subList(0, 3), six.subList(3, 6));
+    script.world.network().cut(six.subList(3, 6), six.subList(0, 3));
+
+    List<Part> leaves = TreeSum.leaves(1000, 100);
+    script.await(script.space.write(leaves));
+    script.finish();
+    assertThat(script.readAll(Subtotal.class))
+        .contains(new Subtotal(TreeSum.ROOT, TreeSum.sum(leaves)));
   }
 }

@@ -36,12 +36,23 @@ final class Script {
     this(nodes, partitions, program, Limits.forHeap(1L << 30));
   }
 
+  Script(int nodes, int partitions, Program program, Tuning tuning) {
+    this(nodes, partitions, program, Limits.forHeap(1L << 30), (_, it) -> it, 1L << 30, tuning);
+  }
+
   Script(int nodes, int partitions, Program program, Limits limits) {
     this(nodes, partitions, program, limits, (_, machine) -> machine);
   }
 
   Script(int nodes, int partitions, Program program, long heapBytes) {
-    this(nodes, partitions, program, Limits.forHeap(heapBytes), (_, machine) -> machine, heapBytes);
+    this(
+        nodes,
+        partitions,
+        program,
+        Limits.forHeap(heapBytes),
+        (_, machine) -> machine,
+        heapBytes,
+        Tuning.DEFAULT);
   }
 
   Script(
@@ -50,7 +61,7 @@ final class Script {
       Program program,
       Limits limits,
       BiFunction<World, Machine, Machine> tamper) {
-    this(nodes, partitions, program, limits, tamper, 1L << 30);
+    this(nodes, partitions, program, limits, tamper, 1L << 30, Tuning.DEFAULT);
   }
 
   /** It has a real node's timings, and a log small enough to be trimmed. */
@@ -60,16 +71,12 @@ final class Script {
       Program program,
       Limits limits,
       BiFunction<World, Machine, Machine> tamper,
-      long heapBytes) {
+      long heapBytes,
+      Tuning tuning) {
     var storage = new Storage.Options(64 << 10, 512 << 10, 1 << 20, 64 << 20);
     Sizes sizes =
         new Sizes(
-            storage,
-            limits,
-            Tuning.DEFAULT,
-            Math.min(256 << 10, heapBytes / 256),
-            128 << 20,
-            heapBytes);
+            storage, limits, tuning, Math.min(256 << 10, heapBytes / 256), 128 << 20, heapBytes);
     world.weather().keepClocksTrue();
     cluster = new SimCluster(world, sizes, nodes, machine -> tamper.apply(world, machine));
     clients = new SimClients("clients", world, cluster);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
+import blackboard.client.AsyncSpace;
 import blackboard.client.Partial;
 import blackboard.wire.space.SpaceSpec;
 import java.util.List;
@@ -176,5 +177,20 @@ class UnknownFieldsTest {
     assertThat(script.await(script.space.parked(10)).tasks())
         .singleElement()
         .satisfies(task -> assertThat(task.error()).contains("splits or joins Ticket"));
+  }
+
+  @Test
+  void aClientThatHearsFromANodeWithAnOldMapStillLearnsOfThem() {
+    for (int stale = 1; stale <= 3; stale++) {
+      script = new Script(3, 3, new First(false));
+      spec = script.spec;
+      var other = new SimClients("other", script.world, script.cluster);
+      AsyncSpace space = script.await(other.operator().space("test"));
+      script.isolate(script.cluster.node(stale));
+      deploy(new Last(false));
+
+      script.await(space.write(new Account(1, 0, "Ann", TAGS)));
+      assertThat(script.readAll(Account.class)).containsExactly(new Account(1, 0, "Ann", TAGS));
+    }
   }
 }

@@ -328,6 +328,11 @@ public final class Agent implements Owner {
   }
 
   @Override
+  public boolean isUp(int node) {
+    return map().isUp(node);
+  }
+
+  @Override
   public List<Integer> nodes() {
     return map().members().stream().map(Member::id).toList();
   }

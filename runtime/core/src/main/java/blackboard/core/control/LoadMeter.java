@@ -135,7 +135,9 @@ final class LoadMeter {
       latest = read(elapsedNanos);
     }
     NodeLoad load = latest;
-    boolean due = reported == null || reportedInTerm != controlTerm || differs(reported, load);
+    // A late copy of an older report can undo the one that a drain waits for.
+    boolean due =
+        leaving || reported == null || reportedInTerm != controlTerm || differs(reported, load);
     if (due && !reporting) {
       reporting = true;
       calls.report(

@@ -2,11 +2,11 @@ package blackboard.core.host;
 
 import blackboard.core.host.PeerMessage.Detoured;
 import blackboard.core.host.PeerMessage.Knock;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntPredicate;
-import java.util.function.Supplier;
+import java.util.Set;
 
 /**
  * Ways round a link that is cut, through a node that reaches both of its ends. Posts and calls take
@@ -21,12 +21,18 @@ final class Detours {
   private static final int SOUGHT_TICKS = 50;
   private static final int TRIES_PER_TICK = 3;
 
+  /** Longer than the control group takes to mark a dead node down. */
+  private static final int INSIST_AFTER_TICKS = 90;
+
   /** The direct links. */
   interface Direct {
     /** True until an attempt to reach the node has failed. */
     boolean reachable(int node);
 
     void send(int node, PeerMessage message);
+
+    /** The nodes with which there is a link already. */
+    Set<Integer> linked();
   }
 
   private static final class Way {
@@ -34,24 +40,19 @@ final class Detours {
     long heardTick = -TRUSTED_TICKS - 1;
     long wantedTick;
     int tries;
+    int fruitlessTicks;
   }
 
   private final int self;
   private final Direct direct;
-  private final Supplier<List<Integer>> helpers;
-  private final IntPredicate mayPassTo;
+  private final Owner owner;
   private final Map<Integer, Way> ways = new LinkedHashMap<>();
   private long tick;
 
-  /**
-   * @param helpers the nodes that may be asked to pass messages on
-   * @param mayPassTo whether this node should try to reach one for another's sake
-   */
-  Detours(int self, Direct direct, Supplier<List<Integer>> helpers, IntPredicate mayPassTo) {
+  Detours(int self, Direct direct, Owner owner) {
     this.self = self;
     this.direct = direct;
-    this.helpers = helpers;
-    this.mayPassTo = mayPassTo;
+    this.owner = owner;
   }
 
   /** Whether a node that cannot be reached directly answers by a detour. If not, one is sought. */
@@ -62,6 +63,11 @@ final class Detours {
     Way way = way(node);
     way.wantedTick = tick;
     return isOpen(way);
+  }
+
+  /** While a way is wanted its failed link must stay, or the node would seem reachable again. */
+  boolean needs(int node) {
+    return ways.containsKey(node);
   }
 
   /** Sends by a detour if that is the way to the node, and otherwise directly. */
@@ -78,7 +84,7 @@ final class Detours {
    */
   boolean receive(int neighbour, Detoured detoured) {
     if (detoured.to() != self) {
-      if (detoured.from() == neighbour && mayPassTo.test(detoured.to())) {
+      if (detoured.from() == neighbour && mayPassOn(detoured)) {
         direct.send(detoured.to(), detoured);
       }
       return false;
@@ -89,11 +95,11 @@ final class Detours {
       way.through = neighbour;
       way.heardTick = tick;
     }
-    if (!(detoured.message() instanceof Knock(boolean answer))) {
+    if (!(detoured.message() instanceof Knock(boolean answer, boolean _))) {
       return true;
     }
     if (!answer) {
-      knock(detoured.from(), neighbour, true);
+      knock(detoured.from(), neighbour, new Knock(true, false));
     }
     return false;
   }
@@ -106,20 +112,36 @@ final class Detours {
     List.copyOf(ways.keySet()).forEach(node -> seek(node, way(node)));
   }
 
+  private boolean mayPassOn(Detoured detoured) {
+    boolean insists = detoured.message() instanceof Knock knock && knock.insists();
+    return owner.isLargeCluster() && !insists
+        ? direct.linked().contains(detoured.to())
+        : owner.address(detoured.to()).isPresent();
+  }
+
+  /**
+   * In a large cluster no link is opened for a detour at first, or every node would dial each one
+   * that dies. But one that stays up in the map is alive, and is worth the new links.
+   */
   private void seek(int node, Way way) {
     if (isOpen(way)) {
-      knock(node, way.through, false);
+      way.fruitlessTicks = 0;
+      knock(node, way.through, new Knock(false, false));
       return;
     }
+    boolean insists = ++way.fruitlessTicks > INSIST_AFTER_TICKS && owner.isUp(node);
+    Collection<Integer> helpers =
+        owner.isLargeCluster() && !insists ? direct.linked() : owner.nodes();
     List<Integer> others =
-        helpers.get().stream().filter(other -> other != self && direct.reachable(other)).toList();
-    for (int i = 0; i < Math.min(TRIES_PER_TICK, others.size()); i++) {
-      knock(node, others.get(Math.floorMod(self + way.tries++, others.size())), false);
+        helpers.stream().filter(other -> other != self && direct.reachable(other)).toList();
+    for (int i = 0; i < Math.min(insists ? 1 : TRIES_PER_TICK, others.size()); i++) {
+      int through = others.get(Math.floorMod(self + way.tries++, others.size()));
+      knock(node, through, new Knock(false, insists));
     }
   }
 
-  private void knock(int node, int through, boolean answer) {
-    direct.send(through, new Detoured(self, node, new Knock(answer)));
+  private void knock(int node, int through, Knock knock) {
+    direct.send(through, new Detoured(self, node, knock));
   }
 
   private boolean isOpen(Way way) {

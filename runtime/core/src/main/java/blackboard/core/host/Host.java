@@ -113,7 +113,7 @@ public final class Host implements Network.Receiver {
     this.memory = memory;
     entries = memory.open(Use.ENTRIES);
     links = new Links(this, cluster, address);
-    detours = new Detours(node, links, links::helpers, links::isHelper);
+    detours = new Detours(node, links, owner);
     router = new Router(this);
     clients = new Clients(this);
     calls = new NodeCalls(this);
@@ -340,7 +340,9 @@ public final class Host implements Network.Receiver {
   }
 
   boolean needs(int peer) {
-    return calls.needs(peer) || replicas.stream().anyMatch(replica -> replica.watches(peer));
+    return calls.needs(peer)
+        || detours.needs(peer)
+        || replicas.stream().anyMatch(replica -> replica.watches(peer));
   }
 
   void peerLost(int peer) {

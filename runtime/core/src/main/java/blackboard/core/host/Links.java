@@ -102,13 +102,9 @@ final class Links implements Detours.Direct {
     link(node).send(message);
   }
 
-  /** Who may be asked for a detour. In a large cluster no link is opened for one. */
-  List<Integer> helpers() {
-    return isLargeCluster() ? List.copyOf(byNode.keySet()) : host.owner.nodes();
-  }
-
-  boolean isHelper(int node) {
-    return isLargeCluster() ? byNode.containsKey(node) : address(node).isPresent();
+  @Override
+  public Set<Integer> linked() {
+    return byNode.keySet();
   }
 
   void flush() {

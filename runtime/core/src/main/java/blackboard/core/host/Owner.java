@@ -36,6 +36,11 @@ public interface Owner {
     return List.of();
   }
 
+  /** Whether the control group hears from a node, as far as this one knows. */
+  default boolean isUp(int node) {
+    return true;
+  }
+
   /** The nodes thought to hold a group's replicas, the likeliest leader first. */
   List<Integer> replicas(Group group);
 

@@ -33,8 +33,12 @@ public sealed interface PeerMessage {
   /** A post, a hint or a call on its way round a cut link; see {@link Detours}. */
   record Detoured(int from, int to, PeerMessage message) implements PeerMessage {}
 
-  /** Asks whether a detour leads through, or says that it does. */
-  record Knock(boolean answer) implements PeerMessage {}
+  /**
+   * Asks whether a detour leads through, or says that it does.
+   *
+   * @param insists whether the node in between should open a link for it, even in a large cluster
+   */
+  record Knock(boolean answer, boolean insists) implements PeerMessage {}
 
   /** The sender could not reach this node for a while, and may have dropped answers. */
   record Reconnected() implements PeerMessage {}

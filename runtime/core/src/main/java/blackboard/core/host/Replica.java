@@ -97,6 +97,8 @@ final class Replica implements Environment {
     List<Integer> voters = raft.members().voters();
     return voters.contains(host.node)
         && !raft.isElectionStuck()
+        // It makes no attempt, so it would never find out that the others have a leader.
+        && !raft.lacksCommitted()
         && 2 * missingVoters().size() < voters.size();
   }
 

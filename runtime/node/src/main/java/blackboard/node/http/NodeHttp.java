@@ -170,9 +170,10 @@ public final class NodeHttp implements AutoCloseable {
         rationing.serve(
             call,
             room ->
-                spaces
-                    .open(call.path("space"), call.executor())
-                    .thenCompose(open ->
+                spaces.use(
+                    call.path("space"),
+                    call.executor(),
+                    open ->
                         verb.apply(
                             new SpaceCall(
                                 call, open.space().charging(room), open.json(), workers))));

@@ -1,8 +1,11 @@
 package blackboard.node.http;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import blackboard.client.AsyncSpace;
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Client;
 import blackboard.node.data.TupleJson;
 import blackboard.wire.control.ClusterMap;
@@ -10,8 +13,10 @@ import blackboard.wire.space.SpaceSpec;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -42,11 +47,48 @@ final class OpenSpaces {
         .isPresent();
   }
 
+  /**
+   * Makes a request in a space. This node's map may be behind, so one that its program refuses is
+   * made again if the cluster has a newer program.
+   */
+  <T> CompletableFuture<T> use(
+      String name, Executor thread, Function<Open, CompletableFuture<T>> request) {
+    return open(name, thread)
+        .thenCompose(open ->
+            completedFuture(open)
+                .thenCompose(request)
+                .exceptionallyCompose(failure ->
+                    mayBeOutdated(open, failure)
+                        .thenCompose(again ->
+                            again
+                                ? load(name, thread).thenCompose(request)
+                                : failedFuture(failure))));
+  }
+
+  private CompletableFuture<Boolean> mayBeOutdated(Open open, Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    if (!(cause instanceof Refused refused)
+        || (refused.reason() != Reason.INVALID && refused.reason() != Reason.NOT_FOUND)) {
+      return completedFuture(false);
+    }
+    return client
+        .confirmedMap()
+        .thenApply(map ->
+            map.space(open.spec().name())
+                .filter(now -> !now.spec().program().equals(open.spec().program()))
+                .isPresent())
+        .exceptionally(_ -> false);
+  }
+
   /** Completes at once, or else on the given thread: what follows runs the program's code. */
-  CompletableFuture<Open> open(String name, Executor thread) {
+  private CompletableFuture<Open> open(String name, Executor thread) {
     Open known = byName.get(name);
     if (known != null && isCurrent(known)) return completedFuture(known);
     byName.values().removeIf(open -> !isCurrent(open));
+    return load(name, thread);
+  }
+
+  private CompletableFuture<Open> load(String name, Executor thread) {
     return client
         .space(name)
         .thenApplyAsync(

@@ -1,0 +1,62 @@
+package blackboard.node.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import blackboard.client.Blackboard;
+import blackboard.client.Deployment;
+import blackboard.client.Match;
+import blackboard.node.Embedded;
+import blackboard.program.ProgramJar;
+import blackboard.wire.control.ClusterMap;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class OpenSpacesTest {
+  @TempDir Path folder;
+
+  private void deploy(Blackboard cluster, String fields) throws IOException {
+    String source =
+        """
+        import blackboard.api.*;
+        public class Users implements Program {
+          record User(%s) {}
+          public void define(Rules r) { r.table(User.class, r.hashed(Long.class), User::id); }
+        }
+        """
+            .formatted(fields);
+    byte[] jar = ProgramJar.read(Files.writeString(folder.resolve("Users.java"), source));
+    cluster.deploy("users", jar, Deployment.DEFAULT);
+  }
+
+  private static void write(OpenSpaces spaces, String json) {
+    spaces
+        .use(
+            "users",
+            Runnable::run,
+            open -> open.space().write(open.json().tuples("User", json.getBytes(UTF_8))))
+        .join();
+  }
+
+  @Test
+  void aNodeWhoseMapIsBehindTakesAnAddedField() throws IOException {
+    try (Embedded node = Embedded.start()) {
+      Blackboard cluster = node.client();
+      deploy(cluster, "long id");
+      ClusterMap old = cluster.client().currentMap().join();
+      var spaces = new OpenSpaces(cluster.client());
+      spaces.trust(() -> Optional.of(old));
+      write(spaces, "{\"id\":1}");
+      deploy(cluster, "long id, String name");
+
+      write(spaces, "{\"id\":2,\"name\":\"Ann\"}");
+      assertThat(cluster.space("users").count(Match.of("User").where("name", "Ann"))).isEqualTo(1);
+      assertThatThrownBy(() -> write(spaces, "{\"id\":3,\"age\":1}")).hasMessageContaining("age");
+    }
+  }
+}
