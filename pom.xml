@@ -54,7 +54,13 @@
   <build>
     <directory>${project.basedir}/${blackboard.build}</directory>
     <plugins>
-      <plugin><artifactId>maven-compiler-plugin</artifactId><version>3.16.0</version></plugin>
+      <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <version>3.16.0</version>
+        <configuration>
+          <compilerArgs><arg>--add-modules=jdk.incubator.vector</arg><arg>-Xlint:-incubating</arg></compilerArgs>
+        </configuration>
+      </plugin>
       <plugin><artifactId>maven-resources-plugin</artifactId><version>3.5.0</version></plugin>
       <plugin><artifactId>maven-jar-plugin</artifactId><version>3.5.1</version></plugin>
       <plugin>
@@ -110,7 +116,8 @@
             <artifactId>maven-compiler-plugin</artifactId>
             <configuration>
               <compilerArgs>
-                <arg>-Xlint:all,-processing,-serial</arg>
+                <arg>--add-modules=jdk.incubator.vector</arg>
+                <arg>-Xlint:all,-processing,-serial,-incubating</arg>
                 <arg>-Werror</arg>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>

@@ -2,6 +2,7 @@ package blackboard.program;
 
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.MalformedException;
+import blackboard.wire.codec.PackedArrays;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -81,6 +82,10 @@ final class Shape {
   }
 
   private void skipElements(Input in, Shape element) {
+    if (kind == Kind.ARRAY && PackedArrays.comesNext(in)) {
+      PackedArrays.skip(in);
+      return;
+    }
     int count = in.count();
     if (kind == Kind.ARRAY && element.elementBytes() > 0) {
       in.skip((int) Math.min(Integer.MAX_VALUE, (long) count * element.elementBytes()));

@@ -1,5 +1,7 @@
 package meridian.rules;
 
+import blackboard.api.Packed;
+
 /**
  * A cell's natives as the user knows them. Without coordinates, all arrays but the ids are empty.
  *
@@ -7,4 +9,9 @@ package meridian.rules;
  * @param speeds the greatest loaded speed in each of those subtrees, in metres per unit of weight
  */
 public record Places(
-    long cell, long[] ids, int[] longitudes, int[] latitudes, int[] boxes, float[] speeds) {}
+    long cell,
+    @Packed long[] ids,
+    @Packed int[] longitudes,
+    @Packed int[] latitudes,
+    int[] boxes,
+    float[] speeds) {}

@@ -1,5 +1,6 @@
 package meridian.rules;
 
+import blackboard.api.Packed;
 import java.util.Arrays;
 
 /**
@@ -21,8 +22,8 @@ public record Shape(
     boolean open,
     int own,
     int real,
-    long[] vertices,
-    int[] natives,
+    @Packed long[] vertices,
+    @Packed int[] natives,
     long[] lifted,
     Children children,
     Edges edges,
@@ -44,7 +45,8 @@ public record Shape(
    * The boundaries of a cell's children: child c's is {@code vertices[start[c]..start[c + 1])}, as
    * local numbers in the child's order, and its first {@code real[c]} are not sources.
    */
-  public record Children(long[] cells, boolean[] open, int[] real, int[] start, int[] vertices) {
+  public record Children(
+      long[] cells, boolean[] open, int[] real, int[] start, @Packed int[] vertices) {
     public int indexOf(long cell) {
       return Arrays.binarySearch(cells, cell);
     }
@@ -58,7 +60,7 @@ public record Shape(
    * The graph's own edges here, as pairs listed under the lower local number. Pair p has two slots:
    * 2p leads up and 2p + 1 down. A weight of -1 means closed or absent.
    */
-  public record Edges(int[] start, int[] heads, int[] loaded) {
+  public record Edges(@Packed int[] start, @Packed int[] heads, @Packed int[] loaded) {
     /** The slot of the edge between two local vertices, or -1. */
     public int slot(int from, int to) {
       int low = Math.min(from, to);
@@ -79,7 +81,12 @@ public record Shape(
    *     open cell, which has no arcs, each lower vertex that it shares an edge with
    */
   public record Arcs(
-      int[] start, int[] headAt, int[] heads, boolean[] joined, int[] belowStart, int[] below) {
+      @Packed int[] start,
+      @Packed int[] headAt,
+      @Packed int[] heads,
+      boolean[] joined,
+      @Packed int[] belowStart,
+      @Packed int[] below) {
     public int count(int vertex) {
       return start[vertex + 1] - start[vertex];
     }

@@ -65,6 +65,8 @@ public final class JvmFlags {
               usersHeapBytes.orElse(Math.max(memoryBytes - SMALL_OVERHEAD_BYTES, MIN_HEAP_BYTES))));
     } else {
       flags.addAll(large(usersHeapBytes.orElse((memoryBytes - LARGE_OVERHEAD_BYTES) * 15 / 16)));
+      // Only the optimizing compiler turns this module's calls into vector instructions.
+      flags.add("--add-modules=jdk.incubator.vector");
       if (Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage"))) {
         flags.add("-XX:+UseTransparentHugePages");
       }

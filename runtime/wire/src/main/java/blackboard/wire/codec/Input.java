@@ -19,6 +19,8 @@ public final class Input {
   /** How many more items all lists together may have. */
   long itemsLeft = Long.MAX_VALUE;
 
+  long unpackedBytes;
+
   public Input(byte[] bytes) {
     this(bytes, 0, bytes.length);
   }
@@ -56,6 +58,11 @@ public final class Input {
   /** The index in {@link #array} of the next byte. */
   public int position() {
     return position;
+  }
+
+  /** How much more memory than bytes the packed arrays that it has read take. */
+  public long unpackedBytes() {
+    return unpackedBytes;
   }
 
   public int remaining() {

@@ -131,12 +131,18 @@ final class PlainCodec extends Codec<Object> {
         yield array;
       }
       case INTS -> {
+        if (PackedArrays.comesNext(in)) {
+          yield PackedArrays.ints(in);
+        }
         var from = in.elements(4).asIntBuffer();
         var array = new int[from.remaining()];
         from.get(array);
         yield array;
       }
       case LONGS -> {
+        if (PackedArrays.comesNext(in)) {
+          yield PackedArrays.longs(in);
+        }
         var from = in.elements(8).asLongBuffer();
         var array = new long[from.remaining()];
         from.get(array);

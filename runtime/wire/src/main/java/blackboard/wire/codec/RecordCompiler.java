@@ -13,6 +13,7 @@ import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
+import blackboard.api.Packed;
 import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
@@ -194,7 +195,9 @@ final class RecordCompiler {
 
   private Codec<Object> codecOf(RecordComponent field) {
     try {
-      return Codecs.part(field.getGenericType());
+      return field.isAnnotationPresent(Packed.class)
+          ? PackedArrays.codec(field.getType())
+          : Codecs.part(field.getGenericType());
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(nameOf(field) + ": " + e.getMessage(), e);
     }

@@ -1,0 +1,90 @@
+package blackboard.api;
+
+import static jdk.incubator.vector.VectorOperators.UMIN;
+
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * The loops of {@link Vectors}, loaded only if the JVM has the module. Each holds a stretch of the
+ * result in registers while all the rows go by.
+ */
+final class Registers {
+  private static final VectorSpecies<Integer> INT = IntVector.SPECIES_PREFERRED;
+  private static final VectorSpecies<Double> DOUBLE = DoubleVector.SPECIES_PREFERRED;
+  static final int INTS = INT.length();
+  private static final int DOUBLES = DOUBLE.length();
+
+  private Registers() {}
+
+  /** Without such registers the JDK imitates them, far more slowly than a plain loop. */
+  static boolean areWide() {
+    return INTS >= 4;
+  }
+
+  static void minPlus(
+      int[] into, int at, int count, int[] rows, int[] starts, int[] addends, int terms) {
+    int j = 0;
+    for (; j + 4 * INTS <= count; j += 4 * INTS) {
+      minPlusFour(into, at + j, rows, starts, j, addends, terms);
+    }
+    // The last stretch may overlap the one before: a minimum can be taken twice.
+    for (; j < count; j += 2 * INTS) {
+      int first = Math.min(j, count - INTS);
+      int second = Math.min(j + INTS, count - INTS);
+      minPlusTwo(into, at, rows, starts, first, second, addends, terms);
+    }
+  }
+
+  private static void minPlusFour(
+      int[] into, int at, int[] rows, int[] starts, int column, int[] addends, int terms) {
+    IntVector a = IntVector.fromArray(INT, into, at);
+    IntVector b = IntVector.fromArray(INT, into, at + INTS);
+    IntVector c = IntVector.fromArray(INT, into, at + 2 * INTS);
+    IntVector d = IntVector.fromArray(INT, into, at + 3 * INTS);
+    for (int k = 0; k < terms; k++) {
+      int from = starts[k] + column;
+      IntVector addend = IntVector.broadcast(INT, addends[k]);
+      a = a.lanewise(UMIN, IntVector.fromArray(INT, rows, from).add(addend));
+      b = b.lanewise(UMIN, IntVector.fromArray(INT, rows, from + INTS).add(addend));
+      c = c.lanewise(UMIN, IntVector.fromArray(INT, rows, from + 2 * INTS).add(addend));
+      d = d.lanewise(UMIN, IntVector.fromArray(INT, rows, from + 3 * INTS).add(addend));
+    }
+    a.intoArray(into, at);
+    b.intoArray(into, at + INTS);
+    c.intoArray(into, at + 2 * INTS);
+    d.intoArray(into, at + 3 * INTS);
+  }
+
+  private static void minPlusTwo(
+      int[] into, int at, int[] rows, int[] starts, int one, int other, int[] addends, int terms) {
+    IntVector a = IntVector.fromArray(INT, into, at + one);
+    IntVector b = IntVector.fromArray(INT, into, at + other);
+    for (int k = 0; k < terms; k++) {
+      IntVector addend = IntVector.broadcast(INT, addends[k]);
+      a = a.lanewise(UMIN, IntVector.fromArray(INT, rows, starts[k] + one).add(addend));
+      b = b.lanewise(UMIN, IntVector.fromArray(INT, rows, starts[k] + other).add(addend));
+    }
+    a.intoArray(into, at + one);
+    b.intoArray(into, at + other);
+  }
+
+  /** Returns how many elements it has done. */
+  static int plusTimes(
+      double[] into, int at, int count, double[] rows, int[] starts, double[] factors, int terms) {
+    int j = 0;
+    for (; j + 2 * DOUBLES <= count; j += 2 * DOUBLES) {
+      DoubleVector a = DoubleVector.fromArray(DOUBLE, into, at + j);
+      DoubleVector b = DoubleVector.fromArray(DOUBLE, into, at + j + DOUBLES);
+      for (int k = 0; k < terms; k++) {
+        DoubleVector factor = DoubleVector.broadcast(DOUBLE, factors[k]);
+        a = a.add(DoubleVector.fromArray(DOUBLE, rows, starts[k] + j).mul(factor));
+        b = b.add(DoubleVector.fromArray(DOUBLE, rows, starts[k] + j + DOUBLES).mul(factor));
+      }
+      a.intoArray(into, at + j);
+      b.intoArray(into, at + j + DOUBLES);
+    }
+    return j;
+  }
+}

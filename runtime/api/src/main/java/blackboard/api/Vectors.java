@@ -1,0 +1,72 @@
+package blackboard.api;
+
+import java.util.Objects;
+
+/**
+ * Arithmetic on rows of a matrix, in the processor's vector registers where the JVM has the module
+ * {@code jdk.incubator.vector}, as nodes do. The results are the same, bit for bit, everywhere.
+ *
+ * <p>Each method combines some rows, which start at {@code rows[starts[k]]} for each k below {@code
+ * terms}, into {@code count} elements from {@code into[at]}. Those may lie in the same array as the
+ * rows, but must overlap none. Counts of 16 or more gain most.
+ */
+public final class Vectors {
+  private static final boolean IN_REGISTERS =
+      ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent() && Registers.areWide();
+
+  private Vectors() {}
+
+  /**
+   * Lowers {@code into[at + j]} to the least {@code addends[k] + rows[starts[k] + j]}: the step of
+   * shortest paths, schedules and alignments. For numbers that are not negative no sum overflows,
+   * so {@link Integer#MAX_VALUE} serves as infinity.
+   */
+  public static void minPlus(
+      int[] into, int at, int count, int[] rows, int[] starts, int[] addends, int terms) {
+    Objects.checkFromIndexSize(at, count, into.length);
+    Objects.checkFromToIndex(0, terms, addends.length);
+    checkRows(rows.length, starts, terms, count, rows == into ? at : -count);
+    if (IN_REGISTERS && count >= Registers.INTS) {
+      Registers.minPlus(into, at, count, rows, starts, addends, terms);
+      return;
+    }
+    for (int k = 0; k < terms; k++) {
+      // With its sign flipped, a sum of up to 32 bits compares as it should.
+      int addend = addends[k] ^ Integer.MIN_VALUE;
+      int start = starts[k];
+      for (int j = 0; j < count; j++) {
+        int least = Math.min(into[at + j] ^ Integer.MIN_VALUE, addend + rows[start + j]);
+        into[at + j] = least ^ Integer.MIN_VALUE;
+      }
+    }
+  }
+
+  /**
+   * Adds each {@code factors[k] * rows[starts[k] + j]} to {@code into[at + j]}, in the order of k:
+   * the step of a matrix product. Every product and every sum is rounded by itself.
+   */
+  public static void plusTimes(
+      double[] into, int at, int count, double[] rows, int[] starts, double[] factors, int terms) {
+    Objects.checkFromIndexSize(at, count, into.length);
+    Objects.checkFromToIndex(0, terms, factors.length);
+    checkRows(rows.length, starts, terms, count, rows == into ? at : -count);
+    int done =
+        IN_REGISTERS ? Registers.plusTimes(into, at, count, rows, starts, factors, terms) : 0;
+    for (int k = 0; k < terms && done < count; k++) {
+      for (int j = done; j < count; j++) {
+        into[at + j] += factors[k] * rows[starts[k] + j];
+      }
+    }
+  }
+
+  /** Comes first, since how far a failed or overlapping call gets would depend on the processor. */
+  private static void checkRows(int length, int[] starts, int terms, int count, int target) {
+    for (int k = 0; k < terms; k++) {
+      Objects.checkFromIndexSize(starts[k], count, length);
+      if (Math.abs((long) starts[k] - target) < count) {
+        throw new IllegalArgumentException(
+            "the row at %d overlaps the result at %d".formatted(starts[k], target));
+      }
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package blackboard.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each kind of JVM is held to the same plain arithmetic, for long enough to compile its loops. */
+class VectorsTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "-Dplain=true",
+        "--add-modules=jdk.incubator.vector",
+        "--add-modules=jdk.incubator.vector -XX:MaxVectorSize=32",
+        "--add-modules=jdk.incubator.vector -XX:MaxVectorSize=16"
+      })
+  void everyKindOfJvmGivesTheSameAnswers(String flags) throws Exception {
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    var start = new ProcessBuilder(java, "-Xmx64m", "-cp", System.getProperty("java.class.path"));
+    start.command().addAll(Arrays.asList(flags.split(" ")));
+    start.command().add(VectorsTest.class.getName());
+    Process jvm = start.redirectErrorStream(true).start();
+    String output = jvm.inputReader().readAllAsString();
+    assertThat(jvm.waitFor()).as(output).isZero();
+  }
+
+  public static void main(String[] args) {
+    var random = new Random(1);
+    for (int round = 0; round < 8000; round++) {
+      int count = random.nextInt(150);
+      int[] starts = random.ints(random.nextInt(9), 160, 250).toArray();
+      checkMinPlus(random, random.nextInt(10), count, starts);
+      checkPlusTimes(random, random.nextInt(10), count, starts);
+    }
+    int[] ones = new int[100];
+    Arrays.fill(ones, 1);
+    assertThatThrownBy(() -> Vectors.minPlus(ones, 0, 32, ones, new int[] {31}, new int[1], 1))
+        .hasMessageContaining("overlaps");
+    assertThatThrownBy(
+            () -> Vectors.minPlus(ones, 0, 32, new int[40], new int[] {0, 9}, new int[2], 2))
+        .isInstanceOf(IndexOutOfBoundsException.class);
+    assertThat(ones).containsOnly(1);
+  }
+
+  private static void checkMinPlus(Random random, int at, int count, int[] starts) {
+    int[] matrix = random.ints(400).map(VectorsTest::time).toArray();
+    int[] addends = random.ints(starts.length).map(VectorsTest::time).toArray();
+    int[] expected = matrix.clone();
+    for (int k = 0; k < starts.length; k++) {
+      for (int j = 0; j < count; j++) {
+        long sum = (long) addends[k] + matrix[starts[k] + j];
+        expected[at + j] = (int) Math.min(expected[at + j], sum);
+      }
+    }
+    Vectors.minPlus(matrix, at, count, matrix, starts, addends, starts.length);
+    assertThat(matrix).isEqualTo(expected);
+  }
+
+  /** A quarter are infinite, and half of all sums pass 2^31. */
+  private static int time(int bits) {
+    return bits % 4 == 0 ? Integer.MAX_VALUE : bits >>> 1;
+  }
+
+  private static void checkPlusTimes(Random random, int at, int count, int[] starts) {
+    double[] matrix = random.doubles(400, -1e3, 1e3).toArray();
+    double[] factors = random.doubles(starts.length).toArray();
+    double[] expected = matrix.clone();
+    for (int j = 0; j < count; j++) {
+      for (int k = 0; k < starts.length; k++) {
+        expected[at + j] += factors[k] * matrix[starts[k] + j];
+      }
+    }
+    Vectors.plusTimes(matrix, at, count, matrix, starts, factors, starts.length);
+    assertThat(matrix).isEqualTo(expected);
+  }
+}
