@@ -7,9 +7,10 @@ import blackboard.core.control.Tuning;
 import blackboard.sim.TreeSum.Part;
 import blackboard.sim.TreeSum.Subtotal;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Of five nodes, two cannot reach two others and the fifth reaches all. */
 class PartialCutTest {
@@ -43,16 +44,26 @@ class PartialCutTest {
     assertThat(script.moves()).as("nobody is taken for dead").isEmpty();
   }
 
-  /** Only the seventh node reaches both sides. */
-  @Test
-  void aClusterWithoutAFullMeshOpensLinksForADetour() {
-    var script = new Script(6, 2, new TreeSum(true), new Tuning(1000, HOUR, HOUR, 5000, 3, 2));
-    List<String> six = script.cluster.nodes().stream().map(SimNode::address).toList();
-    script.cluster.add();
-    script.rest();
+  /** The node that reaches both sides holds no replica, so it has few links. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aClusterWithoutAFullMeshOpensLinksForADetour(int spare) {
+    var script = new Script(9, 2, new TreeSum(true), new Tuning(1000, HOUR, HOUR, 5000, 3, 2));
     script.runFor(120 * SECONDS);
-    script.world.network().cut(six.subList(0, 3), six.subList(3, 6));
-    script.world.network().cut(six.subList(3, 6), six.subList(0, 3));
+    List<Integer> near = script.placement(script.partition(0)).replicas();
+    List<Integer> far = script.placement(script.partition(1)).replicas();
+    int bridge =
+        IntStream.rangeClosed(1, 9)
+            .filter(id -> !near.contains(id) && !far.contains(id))
+            .toArray()[spare];
+    List<String> these = near.stream().map(SimNode::addressOf).toList();
+    List<String> those =
+        IntStream.rangeClosed(1, 9)
+            .filter(id -> id != bridge && !near.contains(id))
+            .mapToObj(SimNode::addressOf)
+            .toList();
+    script.world.network().cut(these, those);
+    script.world.network().cut(those, these);
 
     List<Part> leaves = TreeSum.leaves(1000, 100);
     script.await(script.space.write(leaves));
