@@ -14,16 +14,28 @@ class GatheringTest {
   }
 
   @Test
-  void fewCallsAndShortRunsNeverWait() {
-    assertThat(rest(1000, 2, 0)).isZero();
-    assertThat(rest(30, 1000, 0)).isZero();
+  void loneCallsAndShortRunsNeverWait() {
+    assertThat(rest(1000, 1, 0)).isZero();
+    assertThat(rest(15, 1000, 0)).isZero();
   }
 
   @Test
-  void aRestIsBoundedByTheCallsAndByTheRunAndEndsWithTheNodesOthers() {
-    assertThat(rest(1000, 3, 0)).isEqualTo(4);
-    assertThat(rest(130, 1000, 0)).isEqualTo(8);
+  void aRestIsBoundedByTheRunAndEndsWithTheNodesOthers() {
+    assertThat(rest(70, 2, 0)).isEqualTo(8);
     assertThat(rest(60_000, 1000, 0)).isEqualTo(16);
     assertThat(rest(60_000, 1000, -5)).isEqualTo(5);
+  }
+
+  @Test
+  void loneCallsRestOnlyForAWhileAfterSomeHaveSharedABatch() {
+    var gathering = new Gathering();
+    gathering.runAdmitted(0);
+    gathering.runAdmitted(1024);
+    gathering.served(2, 1024, 1024);
+
+    gathering.served(1, 1040, 1040);
+    assertThat(gathering.restEndMillis()).isEqualTo(1056);
+    gathering.served(1, 2048, 2048);
+    assertThat(gathering.restEndMillis()).isEqualTo(1056);
   }
 }
