@@ -65,16 +65,23 @@ public final class AsyncSpace {
     this.partitions = open.partitions;
   }
 
-  public SpaceSpec spec() {
+  public SpaceInfo spec() {
+    return SpaceInfo.of(storedSpec());
+  }
+
+  @Internal
+  public SpaceSpec storedSpec() {
     return types().spec;
   }
 
   /** The program as this client has it. */
+  @Internal
   public Schema schema() {
     return types().schema;
   }
 
   /** The type with this name; throws {@link Refused} if there is none. */
+  @Internal
   public TupleType type(String name) {
     return types().named(name);
   }
@@ -88,6 +95,7 @@ public final class AsyncSpace {
   }
 
   /** For a server: the space, with what its pages, polls and queries fetch charged to a room. */
+  @Internal
   public AsyncSpace charging(ReplyRoom replyRoom) {
     return new AsyncSpace(open, program, timeoutMillis, idempotencyKey, replyRoom);
   }
@@ -136,7 +144,7 @@ public final class AsyncSpace {
   }
 
   private CompletableFuture<Types> knownTypes() {
-    return program.at(client.knownSpec(partitions.space).orElse(spec()));
+    return program.at(client.knownSpec(partitions.space).orElse(storedSpec()));
   }
 
   /**
@@ -150,7 +158,7 @@ public final class AsyncSpace {
             > types.bind(type).type().fields().size();
     return (rolledBack ? client.map() : client.currentMap().exceptionallyCompose(_ -> client.map()))
         .thenCompose(map ->
-            program.at(map.space(partitions.space).map(ClusterMap.Space::spec).orElse(spec())));
+            program.at(map.space(partitions.space).map(ClusterMap.Space::spec).orElse(storedSpec())));
   }
 
   /** Runs a call on the network's thread, under the idempotency key if there is one. */
@@ -462,14 +470,16 @@ public final class AsyncSpace {
     return Tokens.read(cursor, Tokens.WatchCursor.class, "a watch's cursor", partitions);
   }
 
-  public CompletableFuture<Reply.Progress> await(Duration wait) {
-    return client.onLoop(() -> open.reads.await(millis(wait), timeoutMillis));
+  public CompletableFuture<Progress> await(Duration wait) {
+    return client.onLoop(() -> open.reads.await(millis(wait), timeoutMillis).thenApply(Progress::of));
   }
 
+  @Internal
   public CompletableFuture<Reply.Version> freshVersion() {
     return client.onLoop(() -> open.reads.fresh(timeoutMillis));
   }
 
+  @Internal
   public CompletableFuture<Reply.Version> latestVersion(long least, Duration wait) {
     long waitMillis = millis(wait);
     var request = new Request.LatestVersion(least, waitMillis);
@@ -504,17 +514,22 @@ public final class AsyncSpace {
   }
 
   /** By partition. */
-  public CompletableFuture<List<Reply.Stats>> stats() {
+  public CompletableFuture<List<Stats>> stats() {
     return client.onLoop(() -> partitions.onAll(this::stats));
   }
 
-  public CompletableFuture<Reply.Stats> stats(int partition) {
+  public CompletableFuture<Stats> stats(int partition) {
     return client.onLoop(() ->
-        partitions.ask(partition, new Request.GetStats(), Reply.Stats.class, 0, timeoutMillis));
+        partitions.ask(partition, new Request.GetStats(), Reply.Stats.class, 0, timeoutMillis).thenApply(Stats::of));
   }
 
   /** By partition, from a fresh snapshot. */
-  public CompletableFuture<List<List<TraceEvent>>> trace() {
+  public CompletableFuture<List<List<Step>>> trace() {
+    return new Inspection(this).steps();
+  }
+
+  @Internal
+  public CompletableFuture<List<List<TraceEvent>>> storedTrace() {
     return new Inspection(this).trace();
   }
 

@@ -78,6 +78,7 @@ public final class Backup {
   }
 
   /** Writes to a stream, on the client's background threads, and leaves it open. */
+  @Internal
   public static CompletableFuture<Summary> save(Client client, String name, OutputStream out) {
     return client
         .currentMap()

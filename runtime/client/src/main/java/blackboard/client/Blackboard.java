@@ -88,6 +88,7 @@ public final class Blackboard implements AutoCloseable {
   }
 
   /** Like {@link #connect}, but it reaches for a node only when it is first used. */
+  @Internal
   public static Blackboard open(
       String cluster, Optional<Credentials> credentials, Client.Settings settings) {
     return new Blackboard(addresses(cluster), credentials, settings);
@@ -124,7 +125,8 @@ public final class Blackboard implements AutoCloseable {
     client.close();
   }
 
-  /** The same connection, with calls that return futures. */
+  /** The same connection, at the level of the protocol. */
+  @Internal
   public Client client() {
     return client;
   }
@@ -144,12 +146,12 @@ public final class Blackboard implements AutoCloseable {
     return new Space(Futures.await(client.space(name, program)), queries);
   }
 
-  public List<SpaceSpec> spaces() {
-    return currentMap().specs();
+  public List<SpaceInfo> spaces() {
+    return currentMap().specs().stream().map(SpaceInfo::of).toList();
   }
 
-  public Optional<SpaceSpec> find(String name) {
-    return currentMap().space(name).map(ClusterMap.Space::spec);
+  public Optional<SpaceInfo> find(String name) {
+    return currentMap().space(name).map(ClusterMap.Space::spec).map(SpaceInfo::of);
   }
 
   private ClusterMap currentMap() {
@@ -157,12 +159,12 @@ public final class Blackboard implements AutoCloseable {
   }
 
   /** Deploys a program that is on the class path. */
-  public SpaceSpec deploy(String name, Class<? extends Program> program, Deployment options) {
+  public SpaceInfo deploy(String name, Class<? extends Program> program, Deployment options) {
     return deploy(name, ProgramJar.of(program), options);
   }
 
   /** Creates or upgrades a space, and returns once every partition runs the program. */
-  public SpaceSpec deploy(String name, byte[] jar, Deployment options) {
+  public SpaceInfo deploy(String name, byte[] jar, Deployment options) {
     if (jar.length > ControlRequest.MAX_PROGRAM_BYTES) {
       throw new Refused(
           Reason.TOO_LARGE,
@@ -171,7 +173,7 @@ public final class Blackboard implements AutoCloseable {
     }
     if (options.partitions().orElse(1) < 1)
       throw new Refused(Reason.INVALID, "a space needs at least one partition");
-    Optional<SpaceSpec> existing = find(name);
+    Optional<SpaceSpec> existing = currentMap().space(name).map(ClusterMap.Space::spec);
     if (existing.isEmpty()) {
       byte[] layout = check(jar, null).layout().encode();
       int partitions = options.partitions().orElse(0);
@@ -192,9 +194,9 @@ public final class Blackboard implements AutoCloseable {
     return upgrade(old, jar);
   }
 
-  private SpaceSpec upgrade(SpaceSpec old, byte[] jar) {
+  private SpaceInfo upgrade(SpaceSpec old, byte[] jar) {
     Schema next = check(jar, Layout.decode(old.layout()));
-    return Futures.await(Upgrade.to(client, old, jar, next).thenCompose(client::awaitRevision));
+    return SpaceInfo.of(Futures.await(Upgrade.to(client, old, jar, next).thenCompose(client::awaitRevision)));
   }
 
   private static Schema check(byte[] jar, @Nullable Layout previous) {
@@ -205,24 +207,24 @@ public final class Blackboard implements AutoCloseable {
     }
   }
 
-  private SpaceSpec revise(LongFunction<ControlRequest.Change> change) {
+  private SpaceInfo revise(LongFunction<ControlRequest.Change> change) {
     var deployed = (ControlReply.Deployed) Futures.await(client.change(change));
-    return Futures.await(client.awaitRevision(deployed.spec()));
+    return SpaceInfo.of(Futures.await(client.awaitRevision(deployed.spec())));
   }
 
   /** The last revisions that changed a space's program, oldest first. */
-  public List<SpaceSpec> history(String name) {
+  public List<SpaceInfo> history(String name) {
     int space = Client.specIn(currentMap(), name).id();
     return ((ControlReply.History)
             Futures.await(client.control(new ControlRequest.GetHistory(space))))
-        .revisions();
+        .revisions().stream().map(SpaceInfo::of).toList();
   }
 
   /** Goes back to the program before the present one, or to that of a revision in the history. */
-  public SpaceSpec rollback(String name, OptionalInt revision) {
+  public SpaceInfo rollback(String name, OptionalInt revision) {
     SpaceSpec now = Client.specIn(currentMap(), name);
-    List<SpaceSpec> history = history(name);
-    List<Integer> revisions = history.stream().map(SpaceSpec::revision).toList();
+    List<SpaceInfo> history = history(name);
+    List<Integer> revisions = history.stream().map(SpaceInfo::revision).toList();
     int index =
         revision.isPresent() ? revisions.indexOf(revision.getAsInt()) : revisions.size() - 2;
     if (index < 0) {
@@ -238,7 +240,7 @@ public final class Blackboard implements AutoCloseable {
   }
 
   /** Stops a rule from firing, or lets it go on. Its triggers wait meanwhile. */
-  public SpaceSpec pauseRule(String name, String rule, boolean paused) {
+  public SpaceInfo pauseRule(String name, String rule, boolean paused) {
     SpaceSpec spec = Client.specIn(currentMap(), name);
     List<String> rules =
         Futures.await(client.download(spec)).rules().stream().map(RuleDef::name).toList();

@@ -41,6 +41,7 @@ import java.util.random.RandomGenerator;
  * <p>Any thread may call it. Its futures complete on the network's thread or on the background
  * executor, so what follows them must not block. They fail with a {@link BlackboardException}.
  */
+@Internal
 public final class Client implements AutoCloseable {
   /**
    * The client's limits.

@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * One drop of a space. Partitions serve without the control group, so the drop ends, and frees the
  * name, only when each has too few replicas left to answer anyone.
  */
+@Internal
 public final class Dropping {
   private static final long RETRY_MILLIS = 50;
 

@@ -1,5 +1,9 @@
 package blackboard.client;
 
+import blackboard.client.BlackboardException.Refused;
+import blackboard.client.BlackboardException.Reason;
+import blackboard.wire.control.ClusterMap;
+import blackboard.program.Layout;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.program.TupleType;
@@ -109,6 +113,26 @@ final class Inspection {
         id -> new Request.Unpark(id, type, position, discard),
         Reply.Counted.class,
         timeoutMillis);
+  }
+
+  /** The map is read last, so that its layout names every type in the trace. */
+  CompletableFuture<List<List<Step>>> steps() {
+    return trace()
+        .thenCompose(all ->
+            open.client
+                .currentMap()
+                .thenApply(map -> {
+                  Layout layout = layoutIn(map);
+                  return all.stream()
+                      .map(events -> events.stream().flatMap(it -> Step.of(it, layout)).toList())
+                      .toList();
+                }));
+  }
+
+  private Layout layoutIn(ClusterMap map) {
+    return map.space(partitions.space)
+        .map(space -> Layout.decode(space.spec().layout()))
+        .orElseThrow(() -> new Refused(Reason.NOT_FOUND, "the space was dropped"));
   }
 
   CompletableFuture<List<List<TraceEvent>>> trace() {

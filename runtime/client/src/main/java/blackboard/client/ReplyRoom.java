@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * what they fetch before they decode it, and are refused as {@code BUSY} when there is no room.
  * They have changed nothing then, and may be made again.
  */
+@Internal
 public final class ReplyRoom implements AutoCloseable {
   static final int PAGE_BYTES = 8 << 20;
 

@@ -78,6 +78,7 @@ public final class Restore {
    * The same from a stream, which is read on the client's background threads and left open. After
    * {@link Unknown} the space is either whole or absent.
    */
+  @Internal
   public static CompletableFuture<Backup.Summary> from(
       Client client, InputStream in, Optional<String> name, OptionalInt partitions) {
     return from(client, new BackupFile.Reader(in, "the backup"), name, partitions);

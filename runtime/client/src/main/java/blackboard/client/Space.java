@@ -39,7 +39,7 @@ public final class Space {
   }
 
   /** Its name, partition count and revision. */
-  public SpaceSpec spec() {
+  public SpaceInfo spec() {
     return async.spec();
   }
 
@@ -203,21 +203,21 @@ public final class Space {
   }
 
   /** Waits until no task can fire, or says what the space still waits for. */
-  public Reply.Progress await(Duration wait) {
+  public Progress await(Duration wait) {
     return Futures.await(async.await(wait));
   }
 
   /** A readable version that includes every write acknowledged so far. */
-  public Reply.Version freshVersion() {
-    return Futures.await(async.freshVersion());
+  public Version freshVersion() {
+    return Version.of(Futures.await(async.freshVersion()));
   }
 
   /**
    * The newest readable version, once it is at least {@code least} or the wait is over. A
    * free-running space makes one only for {@link #freshVersion} or a read.
    */
-  public Reply.Version latestVersion(long least, Duration wait) {
-    return Futures.await(async.latestVersion(least, wait));
+  public Version latestVersion(long least, Duration wait) {
+    return Version.of(Futures.await(async.latestVersion(least, wait)));
   }
 
   /** Runs one of the program's queries in this process, on a fresh snapshot. */
@@ -254,12 +254,12 @@ public final class Space {
   }
 
   /** Each partition's figures. */
-  public List<Reply.Stats> stats() {
+  public List<Stats> stats() {
     return Futures.await(async.stats());
   }
 
   /** Each partition's committed steps, if the space is traced. */
-  public List<List<TraceEvent>> trace() {
+  public List<List<Step>> trace() {
     return Futures.await(async.trace());
   }
 

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * changed since the snapshot is tried too, and the control group accepts the program only as the
  * very next revision. So no tuple can slip in unjudged, even if this client stalls.
  */
+@Internal
 public final class Upgrade {
   private static final long NO_VERSION = -1;
 

@@ -1,5 +1,6 @@
 package blackboard.check;
 
+import blackboard.client.Stats;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.api.Program;
@@ -148,7 +149,7 @@ public final class Trial {
         ? completedFuture(List.of())
         : session
             .insist(AsyncSpace::stats)
-            .thenApply(all -> all.stream().map(Reply.Stats::term).toList());
+            .thenApply(all -> all.stream().map(Stats::term).toList());
   }
 
   private long disturbances(Optional<List<List<TraceEvent>>> trace) {
@@ -193,7 +194,7 @@ public final class Trial {
 
   private CompletableFuture<Optional<List<List<TraceEvent>>>> readTrace() {
     return workload.traced()
-        ? session.insist(AsyncSpace::trace).thenApply(Optional::of)
+        ? session.insist(AsyncSpace::storedTrace).thenApply(Optional::of)
         : completedFuture(Optional.empty());
   }
 }

@@ -1,5 +1,6 @@
 package meridian.bench;
 
+import blackboard.client.Stats;
 import blackboard.client.Blackboard;
 import blackboard.client.Client;
 import blackboard.wire.control.Member;
@@ -122,10 +123,10 @@ public final class Meter {
         });
   }
 
-  private void readTasks(List<Reply.Stats> partitions, boolean first) {
+  private void readTasks(List<Stats> partitions, boolean first) {
     for (int i = 0; i < partitions.size(); i++) {
-      Reply.Stats stats = partitions.get(i);
-      long fired = stats.rules().stream().mapToLong(Reply.RuleStats::fired).sum();
+      Stats stats = partitions.get(i);
+      long fired = stats.rules().stream().mapToLong(Stats.RuleStats::fired).sum();
       tasks.read(i + " in term " + stats.term(), (double) fired, first);
     }
   }

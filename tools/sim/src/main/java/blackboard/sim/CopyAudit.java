@@ -47,7 +47,7 @@ record CopyAudit(World world, SimClients clients, Session session, Snapshots sna
           return backups
               .restore(file, COPY)
               .thenCompose(_ -> clients.insist(() -> clients.operator().space(COPY)))
-              .thenCompose(copy -> resumeAll(copy.spec()).thenCompose(_ -> written(copy)))
+              .thenCompose(copy -> resumeAll(copy.storedSpec()).thenCompose(_ -> written(copy)))
               .thenAccept(written -> compare(truth, written, file.waiting()))
               .thenCompose(_ -> backups.drop(COPY))
               .thenApply(_ -> true);
@@ -74,7 +74,7 @@ record CopyAudit(World world, SimClients clients, Session session, Snapshots sna
 
   private CompletableFuture<List<Stored>> written(AsyncSpace copy) {
     return clients
-        .insist(copy::trace)
+        .insist(copy::storedTrace)
         .thenApply(trace -> {
           List<Stored> written = new ArrayList<>();
           for (TraceEvent event : trace.stream().flatMap(List::stream).toList()) {

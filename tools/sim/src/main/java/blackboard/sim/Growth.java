@@ -51,7 +51,7 @@ final class Growth {
     this.clients = clients;
     this.trial = trial;
     this.session = session;
-    this.spec = session.any().spec();
+    this.spec = session.any().storedSpec();
     this.inRuns = session.any().schema().inRuns();
   }
 

@@ -147,7 +147,7 @@ class RestoreTest {
     assertThat(script.await(copy.await(Duration.ofSeconds(5))).finished()).isFalse();
 
     script.await(
-        script.clients.pause(copy.spec(), "bill", false).thenCompose(client::awaitRevision));
+        script.clients.pause(copy.storedSpec(), "bill", false).thenCompose(client::awaitRevision));
     assertThat(script.await(copy.await(Duration.ofSeconds(5))).finished()).isTrue();
     assertThat(script.await(copy.readAll(Match.of(Billed.class)))).containsExactly(new Billed(1));
   }

@@ -1,5 +1,6 @@
 package blackboard.sim;
 
+import blackboard.client.Stats;
 import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -55,7 +56,7 @@ class ScriptedFaultsTest {
     script.cluster.nodes().forEach(SimNode::start);
     script.finish();
     assertThat(script.await(script.space.stats()))
-        .flatMap(Reply.Stats::rules)
+        .flatMap(Stats::rules)
         .allMatch(rule -> rule.fired() == 0);
     assertThat(root(script)).isEqualTo(TreeSum.sum(leaves));
   }

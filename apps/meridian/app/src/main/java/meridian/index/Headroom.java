@@ -1,5 +1,6 @@
 package meridian.index;
 
+import blackboard.client.SpaceInfo;
 import blackboard.client.Client;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeLoad;
@@ -30,10 +31,10 @@ final class Headroom {
   private static final int LOOKS = 4;
 
   private final Client client;
-  private final SpaceSpec space;
+  private final SpaceInfo space;
   private long nextLookNanos = System.nanoTime();
 
-  Headroom(Client client, SpaceSpec space) {
+  Headroom(Client client, SpaceInfo space) {
     this.client = client;
     this.space = space;
   }

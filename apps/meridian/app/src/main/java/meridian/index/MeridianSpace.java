@@ -1,5 +1,6 @@
 package meridian.index;
 
+import blackboard.client.SpaceInfo;
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
 import blackboard.client.Space;
@@ -25,7 +26,7 @@ public final class MeridianSpace {
    *
    * @throws BadInputException if the space runs another program
    */
-  public static Space open(Blackboard cluster, SpaceSpec spec) {
+  public static Space open(Blackboard cluster, SpaceInfo spec) {
     Layout layout = Layout.decode(spec.layout());
     if (Stream.of(Catalog.class, Shape.class, Change.class)
         .anyMatch(type -> layout.type(type.getSimpleName()).isEmpty())) {
@@ -39,7 +40,7 @@ public final class MeridianSpace {
   }
 
   /** Deploys this build's rules unless they run already, since nodes compile new ones afresh. */
-  static void deployRules(Blackboard cluster, SpaceSpec spec) {
+  static void deployRules(Blackboard cluster, SpaceInfo spec) {
     byte[] jar = ProgramJar.of(Meridian.class);
     if (!HexFormat.of().formatHex(Digests.sha256().digest(jar)).equals(spec.program())) {
       cluster.deploy(spec.name(), jar, Deployment.DEFAULT);

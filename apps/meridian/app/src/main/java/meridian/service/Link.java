@@ -1,5 +1,6 @@
 package meridian.service;
 
+import blackboard.client.SpaceInfo;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
 import blackboard.client.Mirror;
@@ -107,7 +108,7 @@ final class Link implements AutoCloseable {
 
   private void refresh() {
     try {
-      Optional<SpaceSpec> spec = cluster.find(name);
+      Optional<SpaceInfo> spec = cluster.find(name);
       Open old = open;
       if (spec.isEmpty()) {
         forget();

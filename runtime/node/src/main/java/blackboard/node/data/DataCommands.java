@@ -1,5 +1,6 @@
 package blackboard.node.data;
 
+import blackboard.client.Progress;
 import static blackboard.node.data.Documents.object;
 
 import blackboard.client.BlackboardException;
@@ -323,7 +324,7 @@ public final class DataCommands {
 
     @Override
     boolean run(Space space) {
-      Reply.Progress progress = space.await(wait);
+      Progress progress = space.await(wait);
       print(List.of(Documents.progress(progress)));
       return progress.finished();
     }

@@ -1,5 +1,7 @@
 package blackboard.node.data;
 
+import blackboard.client.SpaceInfo;
+import blackboard.client.Progress;
 import blackboard.client.AsyncSpace;
 import blackboard.program.Layout;
 import blackboard.program.RuleDef;
@@ -23,14 +25,14 @@ public final class Documents {
     return object;
   }
 
-  public static Map<String, Object> progress(Reply.Progress progress) {
+  public static Map<String, Object> progress(Progress progress) {
     Map<String, Object> document =
         object("finished", progress.finished(), "failed_tasks", progress.parked());
     if (!progress.finished()) document.put("reason", progress.reason());
     return document;
   }
 
-  public static Map<String, Object> spec(SpaceSpec spec) {
+  public static Map<String, Object> spec(SpaceInfo spec) {
     return object(
         "name", spec.name(),
         "partitions", spec.partitions(),

@@ -1,5 +1,6 @@
 package blackboard.node.data;
 
+import blackboard.client.Progress;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import blackboard.client.Explanation;
@@ -62,7 +63,7 @@ public final class ExplainCommand extends SpaceCommand {
   }
 
   private void explainSpace(Space space) {
-    Reply.Progress progress = space.await(PATIENCE);
+    Progress progress = space.await(PATIENCE);
     String name = space.spec().name();
     say(
         progress.finished()

@@ -1,5 +1,6 @@
 package blackboard.node.data;
 
+import blackboard.client.Stats;
 import static java.util.stream.Collectors.toMap;
 
 import blackboard.client.AsyncSpace;
@@ -72,14 +73,14 @@ public record SpaceFigures(
   }
 
   public static CompletableFuture<SpaceFigures> gather(AsyncSpace space, List<Integer> partitions) {
-    List<CompletableFuture<Reply.Stats>> calls = partitions.stream().map(space::stats).toList();
+    List<CompletableFuture<Stats>> calls = partitions.stream().map(space::stats).toList();
     return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
         .handle((_, _) -> sum(partitions, calls));
   }
 
   private static SpaceFigures sum(
-      List<Integer> numbers, List<CompletableFuture<Reply.Stats>> calls) {
-    List<Reply.Stats> answers = new ArrayList<>();
+      List<Integer> numbers, List<CompletableFuture<Stats>> calls) {
+    List<Stats> answers = new ArrayList<>();
     List<PartitionFigures> partitions = new ArrayList<>();
     Map<String, Long> tuples = new LinkedHashMap<>();
     Map<String, RuleFigures> rules = new LinkedHashMap<>();
@@ -92,9 +93,9 @@ public record SpaceFigures(
         partitions.add(new PartitionFigures(number, false, 0, 0, 0, 0, 0, Map.of(), 0, why));
         continue;
       }
-      Reply.Stats stats = calls.get(i).join();
+      Stats stats = calls.get(i).join();
       answers.add(stats);
-      long fired = stats.rules().stream().mapToLong(Reply.RuleStats::fired).sum();
+      long fired = stats.rules().stream().mapToLong(Stats.RuleStats::fired).sum();
       partitions.add(
           new PartitionFigures(
               number,
@@ -106,27 +107,27 @@ public record SpaceFigures(
               fired,
               stats.rules().stream()
                   .filter(rule -> rule.fired() > 0)
-                  .collect(toMap(Reply.RuleStats::rule, Reply.RuleStats::fired)),
+                  .collect(toMap(Stats.RuleStats::rule, Stats.RuleStats::fired)),
               stats.backlog(),
               stats.waitsFor()));
       stats.types().forEach(type -> tuples.merge(type.type(), type.tuples(), Long::sum));
-      for (Reply.RuleStats rule : stats.rules()) {
+      for (Stats.RuleStats rule : stats.rules()) {
         rules.merge(
             rule.rule(),
             new RuleFigures(
                 rule.rule(), rule.fired(), rule.backlog(), rule.blocked(), rule.emits()),
             RuleFigures::plus);
       }
-      for (Reply.HotKey hot : stats.hotKeys()) {
+      for (Stats.HotKey hot : stats.hotKeys()) {
         tasksByKey.put(new HotKey(hot.type(), hot.key(), number, hot.share()), hot.share() * fired);
       }
     }
     return new SpaceFigures(
-        answers.stream().mapToLong(Reply.Stats::version).max().orElse(0),
-        answers.stream().mapToLong(Reply.Stats::sizeBytes).sum(),
-        answers.stream().mapToLong(Reply.Stats::backlog).sum(),
-        answers.stream().mapToLong(Reply.Stats::oldestWaitMillis).max().orElse(0),
-        answers.stream().mapToLong(Reply.Stats::parked).sum(),
+        answers.stream().mapToLong(Stats::version).max().orElse(0),
+        answers.stream().mapToLong(Stats::sizeBytes).sum(),
+        answers.stream().mapToLong(Stats::backlog).sum(),
+        answers.stream().mapToLong(Stats::oldestWaitMillis).max().orElse(0),
+        answers.stream().mapToLong(Stats::parked).sum(),
         tuples,
         List.copyOf(rules.values()),
         tasksByKey.entrySet().stream()

@@ -1,5 +1,6 @@
 package blackboard.node.http;
 
+import blackboard.client.SpaceInfo;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -24,7 +25,7 @@ import java.util.function.Supplier;
  * saves most requests a round trip.
  */
 final class OpenSpaces {
-  record Open(AsyncSpace space, TupleJson json, SpaceSpec spec) {}
+  record Open(AsyncSpace space, TupleJson json, SpaceInfo spec) {}
 
   private final Client client;
   private final Map<String, Open> byName = new ConcurrentHashMap<>();
@@ -39,7 +40,7 @@ final class OpenSpaces {
   }
 
   private boolean isCurrent(Open open) {
-    SpaceSpec spec = open.spec();
+    SpaceInfo spec = open.spec();
     return nodesMap
         .get()
         .flatMap(map -> map.space(spec.id()))

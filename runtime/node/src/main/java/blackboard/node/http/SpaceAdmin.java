@@ -1,5 +1,6 @@
 package blackboard.node.http;
 
+import blackboard.client.SpaceInfo;
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
 import blackboard.node.data.Documents;
@@ -31,7 +32,7 @@ record SpaceAdmin(Blackboard cluster, Executor mayBlock) {
         .client()
         .map()
         .thenApply(map ->
-            Response.json(Map.of("spaces", map.specs().stream().map(Documents::spec).toList())));
+            Response.json(Map.of("spaces", map.specs().stream().map(SpaceInfo::of).map(Documents::spec).toList())));
   }
 
   CompletableFuture<Response> deploy(Call call) {
@@ -86,7 +87,7 @@ record SpaceAdmin(Blackboard cluster, Executor mayBlock) {
         .thenApply(_ -> Response.json(Map.of()));
   }
 
-  private CompletableFuture<Response> revise(Supplier<SpaceSpec> change) {
+  private CompletableFuture<Response> revise(Supplier<SpaceInfo> change) {
     return CompletableFuture.supplyAsync(change, mayBlock)
         .thenApply(spec -> Response.json(Documents.spec(spec)));
   }

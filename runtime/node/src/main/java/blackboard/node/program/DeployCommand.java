@@ -1,5 +1,6 @@
 package blackboard.node.program;
 
+import blackboard.client.SpaceInfo;
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
 import blackboard.node.command.ClusterOption;
@@ -46,7 +47,7 @@ public final class DeployCommand implements Runnable {
     byte[] jar = ProgramJar.read(program);
     var count = partitions == null ? OptionalInt.empty() : OptionalInt.of(partitions);
     try (Blackboard connection = cluster.connect()) {
-      SpaceSpec spec = connection.deploy(space.name(), jar, new Deployment(count, traced));
+      SpaceInfo spec = connection.deploy(space.name(), jar, new Deployment(count, traced));
       System.out.printf(
           "%s runs revision %d on %d partitions%n",
           space.name(), spec.revision(), spec.partitions());

@@ -1,5 +1,6 @@
 package blackboard.node.program;
 
+import blackboard.client.SpaceInfo;
 import blackboard.client.Blackboard;
 import blackboard.node.command.ClusterOption;
 import blackboard.node.command.SpaceOption;
@@ -28,7 +29,7 @@ public final class RollbackCommand implements Runnable {
   @Override
   public void run() {
     try (Blackboard connection = cluster.connect()) {
-      SpaceSpec spec =
+      SpaceInfo spec =
           connection.rollback(
               space.name(), revision == null ? OptionalInt.empty() : OptionalInt.of(revision));
       System.out.printf(

@@ -1,5 +1,6 @@
 package blackboard.node.program;
 
+import blackboard.client.SpaceInfo;
 import blackboard.client.Blackboard;
 import blackboard.node.command.ClusterOption;
 import blackboard.program.Layout;
@@ -49,7 +50,7 @@ public final class SpacesCommand implements Runnable {
     }
   }
 
-  private static Listed describe(SpaceSpec spec, List<SpaceSpec> history) {
+  private static Listed describe(SpaceInfo spec, List<SpaceInfo> history) {
     Layout layout = Layout.decode(spec.layout());
     return new Listed(
         spec.name(),
@@ -59,7 +60,7 @@ public final class SpacesCommand implements Runnable {
         spec.traced(),
         layout.types().stream().map(SpacesCommand::describe).toList(),
         spec.pausedRules(),
-        history.stream().map(SpaceSpec::revision).toList());
+        history.stream().map(SpaceInfo::revision).toList());
   }
 
   private static String describe(Layout.Type type) {

@@ -1,5 +1,7 @@
 package blackboard.node.process;
 
+import blackboard.client.Step;
+import blackboard.client.SpaceInfo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.client.Backup;
@@ -68,12 +70,12 @@ class BusyFixtureTest {
     unpack(fixture);
     try (Embedded embedded = Embedded.start(folder.resolve("data"))) {
       Blackboard cluster = embedded.client();
-      assertThat(cluster.spaces()).extracting(SpaceSpec::name).containsExactly("all", "runs");
+      assertThat(cluster.spaces()).extracting(SpaceInfo::name).containsExactly("all", "runs");
       Space all = cluster.space("all");
       assertFinishesWhole(all);
 
       assertThat(all.trace().stream().flatMap(List::stream))
-          .filteredOn(event -> event instanceof TraceEvent.Fired task && task.rule().equals("hop"))
+          .filteredOn(event -> event instanceof Step.Fired task && task.rule().equals("hop"))
           .hasSize(CHAINS * HOPS);
       String timer = all.explain(Match.of(Alarm.class), 1).getFirst().reasons().getFirst();
       assertThat(Long.parseLong(timer.replaceAll("\\D", "")))

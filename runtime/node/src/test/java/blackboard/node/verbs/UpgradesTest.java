@@ -1,5 +1,6 @@
 package blackboard.node.verbs;
 
+import blackboard.client.SpaceInfo;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -31,7 +32,7 @@ class UpgradesTest {
     node.close();
   }
 
-  private SpaceSpec deploy(String members, String key) throws IOException {
+  private SpaceInfo deploy(String members, String key) throws IOException {
     String source =
         """
         import blackboard.api.*;

@@ -1,5 +1,6 @@
 package blackboard.tools.bench;
 
+import blackboard.client.Progress;
 import blackboard.api.Program;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
@@ -152,7 +153,7 @@ abstract class Bench implements Callable<Integer> {
 
   /** Returns once the last task is known to be committed. */
   final void finish(Space space) {
-    Reply.Progress progress = space.await(REPORT_EVERY);
+    Progress progress = space.await(REPORT_EVERY);
     while (!progress.finished()) {
       note("Still running: " + progress.reason());
       progress = space.await(REPORT_EVERY);

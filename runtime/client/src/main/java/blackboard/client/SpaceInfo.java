@@ -1,0 +1,38 @@
+package blackboard.client;
+
+import blackboard.wire.space.SpaceSpec;
+import java.util.List;
+
+/**
+ * A space at one revision. Every deploy, rollback or pause makes a new revision.
+ *
+ * @param id differs from that of any earlier space of this name
+ * @param firstVersion 0, or the version that a restored space goes on from
+ * @param revision from 1
+ * @param program the SHA-256 of the program's jar, in hex
+ * @param layout its tuple types, in the form in which the cluster stores them
+ */
+public record SpaceInfo(
+    int id,
+    String name,
+    int partitions,
+    boolean traced,
+    long firstVersion,
+    int revision,
+    String program,
+    byte[] layout,
+    List<String> pausedRules) {
+  @Internal
+  public static SpaceInfo of(SpaceSpec spec) {
+    return new SpaceInfo(
+        spec.id(),
+        spec.name(),
+        spec.partitions(),
+        spec.traced(),
+        spec.firstVersion(),
+        spec.revision(),
+        spec.program(),
+        spec.layout(),
+        spec.pausedRules());
+  }
+}
