@@ -57,9 +57,10 @@ class ArchitectureTest {
         .check(PRODUCT);
   }
 
+  /** Each package counts by itself, a module's root included. */
   @Test
-  void thePackagesOfCoreFormNoCycle() {
-    slices().matching("blackboard.core.(*)..").should().beFreeOfCycles().check(PRODUCT);
+  void noPackagesFormACycle() {
+    slices().matching("(**)").should().beFreeOfCycles().check(PRODUCT);
   }
 
   @Test

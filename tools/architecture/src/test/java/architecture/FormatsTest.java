@@ -1,5 +1,6 @@
 package architecture;
 
+import java.util.Collection;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -35,7 +36,6 @@ class FormatsTest {
 
   @Test
   void noEncodedTypeChangesWithoutANewVersion() throws IOException, ReflectiveOperationException {
-    encodedTypes().forEach(this::describe);
     String name =
         "files%d-partitions%d-backups%d-connections%d-peers%d.txt"
             .formatted(
@@ -45,7 +45,7 @@ class FormatsTest {
                 constant("net.FrameDecoder", "VERSION"),
                 constant("core.host.Handshake", "VERSION"));
     Path found =
-        Files.write(Files.createDirectories(Path.of("target")).resolve(name), shapes.values());
+        Files.write(Files.createDirectories(Path.of("target")).resolve(name), presentShapes());
 
     assertThat(found)
         .as(
@@ -77,6 +77,13 @@ class FormatsTest {
       }
       assertThat(read).as("inputs that made a " + type).isPositive();
     }
+  }
+
+  /** A line for each encoded type. */
+  static Collection<String> presentShapes() {
+    var lister = new FormatsTest();
+    encodedTypes().forEach(lister::describe);
+    return lister.shapes.values();
   }
 
   /** Small numbers are valid cases and lengths, so these reach the innermost fields. */

@@ -1,0 +1,135 @@
+package architecture;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * All that a release stored has a reader: a type with the same fields, whose cases begin with the
+ * same ones. A fixture holds only some cases; this compares every one.
+ */
+class StoredShapesTest {
+  private static final Collection<String> PRESENT = FormatsTest.presentShapes();
+
+  private static final List<String> RELEASES =
+      List.of(
+          "files1-partitions1-backups1-connections1-peers1.txt",
+          "files1-partitions2-backups1-connections1-peers2.txt");
+
+  /** A type's fields, or else its cases, as a line of the list gives them. */
+  private record Shape(boolean isRecord, List<String> parts) {}
+
+  /** The ends of two names: of what was stored, and of what reads it now. */
+  @ParameterizedTest
+  @CsvSource({
+    "LogRecord, LogRecord",
+    "raft.Saved, raft.Saved",
+    "Members, Members",
+    "ControlState, ControlMachine.Head",
+    "ControlState.Entry, ControlState.Entry",
+    "ClusterMap, StoredMap",
+    "Layout, Layout",
+    "Meta, Meta",
+    "Chunk.Header, Chunk.Header",
+    "partition.Edit, verbs.Edit",
+    "Failure, Failure",
+    "Reservations.Stored, Reservations.Stored",
+    "Leases.Term, Leases.Term",
+    "Watches.Stored, Watches.Stored",
+    "TraceEvent, TraceEvent",
+    "Taking.Step, Taking.Step",
+    "Tokens.Token, Tokens.Token",
+    "BackupFile.Part, BackupFile.Part"
+  })
+  void whatAReleaseStoredHasAReader(String stored, String reader) throws IOException {
+    for (String release : RELEASES) {
+      var comparison = new Comparison(released(release), parse(PRESENT));
+      assertThat(comparison.of(stored, reader, Integer.MAX_VALUE)).as(release).isEmpty();
+    }
+  }
+
+  /** Only the replies to changes are stored, and they come first. */
+  @Test
+  void storedRepliesKeepTheirPlaces() throws IOException {
+    for (String release : RELEASES) {
+      assertThat(new Comparison(released(release), parse(PRESENT)).of("Reply", "Reply", 5))
+          .as(release)
+          .isEmpty();
+    }
+  }
+
+  @Test
+  void anAddedFieldOrAMovedCaseIsFound() {
+    var old = parse(List.of("a.S = a.X | a.Y", "a.X(int n)", "a.Y(List<a.X> all)"));
+    var moved = parse(List.of("a.S = a.Y | a.X", "a.X(int n)", "a.Y(List<a.X> all)"));
+    var grown = parse(List.of("a.X(int n, int m)", "a.Y(List<a.X> all)"));
+
+    assertThat(new Comparison(old, moved).of("S", "S", 2)).isNotEmpty();
+    assertThat(new Comparison(old, grown).of("Y", "Y", 2)).containsExactly("a.X is now a.X");
+  }
+
+  private static Map<String, Shape> released(String list) throws IOException {
+    return parse(Files.readAllLines(Path.of("src/test/resources/formats", list)));
+  }
+
+  private static Map<String, Shape> parse(Collection<String> lines) {
+    Map<String, Shape> shapes = new TreeMap<>();
+    for (String line : lines) {
+      String[] halves = line.split("\\(| = ", 2);
+      boolean isRecord = line.endsWith(")");
+      Stream<String> parts = Stream.of(halves[1].split(", | \\| |\\)"));
+      shapes.put(
+          halves[0],
+          new Shape(isRecord, parts.map(part -> part.replaceFirst(" .*", "")).toList()));
+    }
+    return shapes;
+  }
+
+  private record Comparison(Map<String, Shape> old, Map<String, Shape> now) {
+    /** The differences that matter, in the first so many parts of the type. */
+    List<String> of(String stored, String reader, int mostParts) {
+      List<String> differences = new ArrayList<>();
+      compare(find(old, stored), find(now, reader), mostParts, differences);
+      return differences;
+    }
+
+    private static String find(Map<String, Shape> shapes, String end) {
+      List<String> names = shapes.keySet().stream().filter(it -> it.endsWith("." + end)).toList();
+      assertThat(names).as("the types named %s", end).hasSize(1);
+      return names.getFirst();
+    }
+
+    private void compare(String was, String is, int mostParts, List<String> differences) {
+      String wrapping = "[\\w.]+(?=[\\[\\]>]*$)";
+      String wasInner = was.replaceAll(".*<|[\\[\\]>]", "");
+      String isInner = is.replaceAll(".*<|[\\[\\]>]", "");
+      Shape before = old.get(wasInner);
+      Shape after = now.get(isInner);
+      if (before == null || after == null) {
+        if (!was.equals(is)) differences.add(was + " is now " + is);
+        return;
+      }
+      int count = Math.min(mostParts, before.parts().size());
+      if (!was.replaceFirst(wrapping, "").equals(is.replaceFirst(wrapping, ""))
+          || before.isRecord() != after.isRecord()
+          || (before.isRecord() ? after.parts().size() != count : after.parts().size() < count)) {
+        differences.add(wasInner + " is now " + isInner);
+        return;
+      }
+      for (int i = 0; i < count; i++) {
+        compare(before.parts().get(i), after.parts().get(i), Integer.MAX_VALUE, differences);
+      }
+    }
+  }
+}
