@@ -7,8 +7,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -90,13 +92,16 @@ class StoredShapesTest {
       boolean isRecord = line.endsWith(")");
       Stream<String> parts = Stream.of(halves[1].split(", | \\| |\\)"));
       shapes.put(
-          halves[0],
-          new Shape(isRecord, parts.map(part -> part.replaceFirst(" .*", "")).toList()));
+          halves[0], new Shape(isRecord, parts.map(part -> part.replaceFirst(" .*", "")).toList()));
     }
     return shapes;
   }
 
-  private record Comparison(Map<String, Shape> old, Map<String, Shape> now) {
+  private record Comparison(Map<String, Shape> old, Map<String, Shape> now, Set<String> seen) {
+    Comparison(Map<String, Shape> old, Map<String, Shape> now) {
+      this(old, now, new HashSet<>());
+    }
+
     /** The differences that matter, in the first so many parts of the type. */
     List<String> of(String stored, String reader, int mostParts) {
       List<String> differences = new ArrayList<>();
@@ -111,6 +116,7 @@ class StoredShapesTest {
     }
 
     private void compare(String was, String is, int mostParts, List<String> differences) {
+      if (!seen.add(was + " " + is)) return;
       String wrapping = "[\\w.]+(?=[\\[\\]>]*$)";
       String wasInner = was.replaceAll(".*<|[\\[\\]>]", "");
       String isInner = is.replaceAll(".*<|[\\[\\]>]", "");

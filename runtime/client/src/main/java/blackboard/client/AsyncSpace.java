@@ -158,7 +158,8 @@ public final class AsyncSpace {
             > types.bind(type).type().fields().size();
     return (rolledBack ? client.map() : client.currentMap().exceptionallyCompose(_ -> client.map()))
         .thenCompose(map ->
-            program.at(map.space(partitions.space).map(ClusterMap.Space::spec).orElse(storedSpec())));
+            program.at(
+                map.space(partitions.space).map(ClusterMap.Space::spec).orElse(storedSpec())));
   }
 
   /** Runs a call on the network's thread, under the idempotency key if there is one. */
@@ -471,7 +472,8 @@ public final class AsyncSpace {
   }
 
   public CompletableFuture<Progress> await(Duration wait) {
-    return client.onLoop(() -> open.reads.await(millis(wait), timeoutMillis).thenApply(Progress::of));
+    return client.onLoop(
+        () -> open.reads.await(millis(wait), timeoutMillis).thenApply(Progress::of));
   }
 
   @Internal
@@ -520,7 +522,9 @@ public final class AsyncSpace {
 
   public CompletableFuture<Stats> stats(int partition) {
     return client.onLoop(() ->
-        partitions.ask(partition, new Request.GetStats(), Reply.Stats.class, 0, timeoutMillis).thenApply(Stats::of));
+        partitions
+            .ask(partition, new Request.GetStats(), Reply.Stats.class, 0, timeoutMillis)
+            .thenApply(Stats::of));
   }
 
   /** By partition, from a fresh snapshot. */

@@ -150,8 +150,9 @@ public final class Blackboard implements AutoCloseable {
     return currentMap().specs().stream().map(SpaceInfo::of).toList();
   }
 
-  public Optional<SpaceInfo> find(String name) {
-    return currentMap().space(name).map(ClusterMap.Space::spec).map(SpaceInfo::of);
+  @Internal
+  public Optional<SpaceSpec> find(String name) {
+    return currentMap().space(name).map(ClusterMap.Space::spec);
   }
 
   private ClusterMap currentMap() {
@@ -196,7 +197,8 @@ public final class Blackboard implements AutoCloseable {
 
   private SpaceInfo upgrade(SpaceSpec old, byte[] jar) {
     Schema next = check(jar, Layout.decode(old.layout()));
-    return SpaceInfo.of(Futures.await(Upgrade.to(client, old, jar, next).thenCompose(client::awaitRevision)));
+    return SpaceInfo.of(
+        Futures.await(Upgrade.to(client, old, jar, next).thenCompose(client::awaitRevision)));
   }
 
   private static Schema check(byte[] jar, @Nullable Layout previous) {

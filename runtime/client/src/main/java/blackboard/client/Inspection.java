@@ -1,12 +1,12 @@
 package blackboard.client;
 
-import blackboard.client.BlackboardException.Refused;
-import blackboard.client.BlackboardException.Reason;
-import blackboard.wire.control.ClusterMap;
-import blackboard.program.Layout;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.program.Layout;
 import blackboard.program.TupleType;
+import blackboard.wire.control.ClusterMap;
 import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;

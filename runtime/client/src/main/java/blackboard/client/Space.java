@@ -2,9 +2,6 @@ package blackboard.client;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
-import blackboard.wire.space.Reply;
-import blackboard.wire.space.SpaceSpec;
-import blackboard.wire.space.TraceEvent;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;

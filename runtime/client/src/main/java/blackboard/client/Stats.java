@@ -29,7 +29,8 @@ public record Stats(
   public record TypeStats(String type, long tuples) {}
 
   /** A rule's committed tasks, its waiting ones, and the types that it has emitted. */
-  public record RuleStats(String rule, long fired, long backlog, long blocked, List<String> emits) {}
+  public record RuleStats(
+      String rule, long fired, long backlog, long blocked, List<String> emits) {}
 
   /** A key, as text, and its share of a recent sample of tasks. */
   public record HotKey(String type, String key, double share) {}

@@ -41,21 +41,22 @@ public sealed interface Step {
 
   @Internal
   static Stream<Step> of(TraceEvent event, Layout layout) {
-    return Stream.ofNullable(switch (event) {
-      case TraceEvent.Wrote it -> new Wrote(it.time(), named(it.tuple(), layout));
-      case TraceEvent.Removed it -> new Removed(it.time(), named(it.tuple(), layout));
-      case TraceEvent.Merged it -> new Merged(it.time(), named(it.tuple(), layout));
-      case TraceEvent.Fired it ->
-          new Fired(
-              it.time(),
-              it.rule(),
-              it.stage(),
-              it.trigger(),
-              it.chosen(),
-              it.emitted().stream().map(tuple -> named(tuple, layout)).toList());
-      // Any other event is a note for the checkers.
-      default -> null;
-    });
+    return Stream.ofNullable(
+        switch (event) {
+          case TraceEvent.Wrote it -> new Wrote(it.time(), named(it.tuple(), layout));
+          case TraceEvent.Removed it -> new Removed(it.time(), named(it.tuple(), layout));
+          case TraceEvent.Merged it -> new Merged(it.time(), named(it.tuple(), layout));
+          case TraceEvent.Fired it ->
+              new Fired(
+                  it.time(),
+                  it.rule(),
+                  it.stage(),
+                  it.trigger(),
+                  it.chosen(),
+                  it.emitted().stream().map(tuple -> named(tuple, layout)).toList());
+          // Any other event is a note for the checkers.
+          default -> null;
+        });
   }
 
   private static Tuple named(blackboard.wire.space.Tuple tuple, Layout layout) {

@@ -1,14 +1,13 @@
 package blackboard.check;
 
-import blackboard.client.Stats;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.api.Program;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Match;
 import blackboard.client.Parked;
+import blackboard.client.Stats;
 import blackboard.program.Schema;
-import blackboard.wire.space.Reply;
 import blackboard.wire.space.TraceEvent;
 import java.time.Duration;
 import java.util.ArrayList;

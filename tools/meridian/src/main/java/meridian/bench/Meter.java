@@ -1,12 +1,11 @@
 package meridian.bench;
 
-import blackboard.client.Stats;
 import blackboard.client.Blackboard;
 import blackboard.client.Client;
+import blackboard.client.Stats;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
-import blackboard.wire.space.Reply;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,6 +1,5 @@
 package blackboard.sim;
 
-import blackboard.client.Stats;
 import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import blackboard.api.Rules;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Match;
 import blackboard.client.Saved;
+import blackboard.client.Stats;
 import blackboard.sim.TreeSum.Note;
 import blackboard.sim.TreeSum.Part;
 import blackboard.sim.TreeSum.Subtotal;
@@ -17,7 +17,6 @@ import blackboard.wire.Group;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.NodeStatus;
 import blackboard.wire.control.Placement;
-import blackboard.wire.space.Reply;
 import blackboard.wire.space.SpaceSpec;
 import java.time.Duration;
 import java.util.ArrayList;

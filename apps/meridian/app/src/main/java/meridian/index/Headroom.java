@@ -1,13 +1,12 @@
 package meridian.index;
 
-import blackboard.client.SpaceInfo;
 import blackboard.client.Client;
+import blackboard.client.SpaceInfo;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeLoad;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.NodeStatus;
-import blackboard.wire.space.SpaceSpec;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

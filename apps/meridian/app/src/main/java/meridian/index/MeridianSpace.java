@@ -1,9 +1,9 @@
 package meridian.index;
 
-import blackboard.client.SpaceInfo;
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
 import blackboard.client.Space;
+import blackboard.client.SpaceInfo;
 import blackboard.program.Layout;
 import blackboard.program.ProgramJar;
 import blackboard.wire.Digests;
@@ -26,7 +26,7 @@ public final class MeridianSpace {
    *
    * @throws BadInputException if the space runs another program
    */
-  public static Space open(Blackboard cluster, SpaceInfo spec) {
+  public static Space open(Blackboard cluster, SpaceSpec spec) {
     Layout layout = Layout.decode(spec.layout());
     if (Stream.of(Catalog.class, Shape.class, Change.class)
         .anyMatch(type -> layout.type(type.getSimpleName()).isEmpty())) {

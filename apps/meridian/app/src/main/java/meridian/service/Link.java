@@ -1,6 +1,5 @@
 package meridian.service;
 
-import blackboard.client.SpaceInfo;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
 import blackboard.client.Mirror;
@@ -108,7 +107,7 @@ final class Link implements AutoCloseable {
 
   private void refresh() {
     try {
-      Optional<SpaceInfo> spec = cluster.find(name);
+      Optional<SpaceSpec> spec = cluster.find(name);
       Open old = open;
       if (spec.isEmpty()) {
         forget();

@@ -1,6 +1,5 @@
 package blackboard.node.data;
 
-import blackboard.client.Progress;
 import static blackboard.node.data.Documents.object;
 
 import blackboard.client.BlackboardException;
@@ -8,9 +7,9 @@ import blackboard.client.Events;
 import blackboard.client.Match;
 import blackboard.client.Page;
 import blackboard.client.Parked;
+import blackboard.client.Progress;
 import blackboard.client.Space;
 import blackboard.node.command.CommandException;
-import blackboard.wire.space.Reply;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;

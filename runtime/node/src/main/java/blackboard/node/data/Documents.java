@@ -1,14 +1,12 @@
 package blackboard.node.data;
 
-import blackboard.client.SpaceInfo;
-import blackboard.client.Progress;
 import blackboard.client.AsyncSpace;
+import blackboard.client.Progress;
+import blackboard.client.SpaceInfo;
 import blackboard.program.Layout;
 import blackboard.program.RuleDef;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
-import blackboard.wire.space.Reply;
-import blackboard.wire.space.SpaceSpec;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;

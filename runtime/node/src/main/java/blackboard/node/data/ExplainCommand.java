@@ -1,12 +1,11 @@
 package blackboard.node.data;
 
-import blackboard.client.Progress;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import blackboard.client.Explanation;
 import blackboard.client.Match;
+import blackboard.client.Progress;
 import blackboard.client.Space;
-import blackboard.wire.space.Reply;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;

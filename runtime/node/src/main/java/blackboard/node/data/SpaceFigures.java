@@ -1,10 +1,9 @@
 package blackboard.node.data;
 
-import blackboard.client.Stats;
 import static java.util.stream.Collectors.toMap;
 
 import blackboard.client.AsyncSpace;
-import blackboard.wire.space.Reply;
+import blackboard.client.Stats;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -78,8 +77,7 @@ public record SpaceFigures(
         .handle((_, _) -> sum(partitions, calls));
   }
 
-  private static SpaceFigures sum(
-      List<Integer> numbers, List<CompletableFuture<Stats>> calls) {
+  private static SpaceFigures sum(List<Integer> numbers, List<CompletableFuture<Stats>> calls) {
     List<Stats> answers = new ArrayList<>();
     List<PartitionFigures> partitions = new ArrayList<>();
     Map<String, Long> tuples = new LinkedHashMap<>();

@@ -1,6 +1,5 @@
 package blackboard.node.http;
 
-import blackboard.client.SpaceInfo;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -8,9 +7,9 @@ import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Client;
+import blackboard.client.SpaceInfo;
 import blackboard.node.data.TupleJson;
 import blackboard.wire.control.ClusterMap;
-import blackboard.wire.space.SpaceSpec;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

@@ -1,8 +1,8 @@
 package blackboard.node.http;
 
-import blackboard.client.SpaceInfo;
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
+import blackboard.client.SpaceInfo;
 import blackboard.node.data.Documents;
 import blackboard.program.ProgramException;
 import blackboard.program.ProgramJar;
@@ -10,7 +10,6 @@ import blackboard.web.Call;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
 import blackboard.wire.control.ControlRequest;
-import blackboard.wire.space.SpaceSpec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -32,7 +31,10 @@ record SpaceAdmin(Blackboard cluster, Executor mayBlock) {
         .client()
         .map()
         .thenApply(map ->
-            Response.json(Map.of("spaces", map.specs().stream().map(SpaceInfo::of).map(Documents::spec).toList())));
+            Response.json(
+                Map.of(
+                    "spaces",
+                    map.specs().stream().map(SpaceInfo::of).map(Documents::spec).toList())));
   }
 
   CompletableFuture<Response> deploy(Call call) {

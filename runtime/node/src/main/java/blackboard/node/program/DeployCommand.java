@@ -1,15 +1,14 @@
 package blackboard.node.program;
 
-import blackboard.client.SpaceInfo;
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
+import blackboard.client.SpaceInfo;
 import blackboard.node.command.ClusterOption;
 import blackboard.node.command.SpaceOption;
 import blackboard.program.Layout;
 import blackboard.program.ProgramJar;
 import blackboard.program.Programs;
 import blackboard.program.TupleType;
-import blackboard.wire.space.SpaceSpec;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalInt;

@@ -1,10 +1,9 @@
 package blackboard.node.program;
 
-import blackboard.client.SpaceInfo;
 import blackboard.client.Blackboard;
+import blackboard.client.SpaceInfo;
 import blackboard.node.command.ClusterOption;
 import blackboard.node.command.SpaceOption;
-import blackboard.wire.space.SpaceSpec;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

@@ -1,10 +1,9 @@
 package blackboard.node.program;
 
-import blackboard.client.SpaceInfo;
 import blackboard.client.Blackboard;
+import blackboard.client.SpaceInfo;
 import blackboard.node.command.ClusterOption;
 import blackboard.program.Layout;
-import blackboard.wire.space.SpaceSpec;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;

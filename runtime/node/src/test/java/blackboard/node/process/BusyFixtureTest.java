@@ -1,7 +1,5 @@
 package blackboard.node.process;
 
-import blackboard.client.Step;
-import blackboard.client.SpaceInfo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.client.Backup;
@@ -10,6 +8,8 @@ import blackboard.client.Deployment;
 import blackboard.client.Match;
 import blackboard.client.Restore;
 import blackboard.client.Space;
+import blackboard.client.SpaceInfo;
+import blackboard.client.Step;
 import blackboard.node.Embedded;
 import blackboard.node.process.Everything.Account;
 import blackboard.node.process.Everything.Alarm;
@@ -24,8 +24,6 @@ import blackboard.node.process.Everything.Latch;
 import blackboard.node.process.Everything.Note;
 import blackboard.node.process.Everything.Scalars;
 import blackboard.node.process.Everything.Visitor;
-import blackboard.wire.space.SpaceSpec;
-import blackboard.wire.space.TraceEvent;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

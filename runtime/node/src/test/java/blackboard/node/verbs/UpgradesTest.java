@@ -1,15 +1,14 @@
 package blackboard.node.verbs;
 
-import blackboard.client.SpaceInfo;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
 import blackboard.client.Match;
+import blackboard.client.SpaceInfo;
 import blackboard.node.Embedded;
 import blackboard.program.ProgramJar;
-import blackboard.wire.space.SpaceSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

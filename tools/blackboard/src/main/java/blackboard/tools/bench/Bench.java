@@ -1,14 +1,13 @@
 package blackboard.tools.bench;
 
-import blackboard.client.Progress;
 import blackboard.api.Program;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
 import blackboard.client.Deployment;
+import blackboard.client.Progress;
 import blackboard.client.Space;
 import blackboard.node.command.ClusterOption;
 import blackboard.node.command.CommandException;
-import blackboard.wire.space.Reply;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Locale;
