@@ -6,6 +6,7 @@ import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.control.NodeRequest;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -74,6 +75,7 @@ final class Links {
   private final long silenceMillis;
   private final byte[] ping;
   private final Map<String, Link> links = new LinkedHashMap<>();
+  private final Map<Long, Consumer<byte[]>> listeners = new HashMap<>();
   private long lastCall = PING;
   private boolean ticking;
   private boolean closed;
@@ -110,6 +112,11 @@ final class Links {
     }
     long number = ++lastCall;
     link.add(number, new Open(envelope.apply(number), deadlineNanos, then, stalled));
+  }
+
+  /** Hands over what any node pushes to a listener, until it is set to null. */
+  void listen(long listener, @Nullable Consumer<byte[]> heard) {
+    listeners.compute(listener, (_, _) -> heard);
   }
 
   /** Whether a node is worth calling. Asking about one that is not starts to probe it. */
@@ -195,6 +202,8 @@ final class Links {
             end(call, new Redirected(leader, reason));
         case Envelope.Unread(long call, boolean forGood, String reason) ->
             end(call, new Unread(forGood, reason));
+        case Envelope.Pushed(long listener, byte[] body) ->
+            listeners.getOrDefault(listener, _ -> {}).accept(body);
         case Envelope.ToLeader _, Envelope.ToReplica _, Envelope.ToNode _ ->
             fail("it sent a call instead of an answer");
       }

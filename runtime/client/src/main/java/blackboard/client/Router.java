@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
@@ -109,6 +110,10 @@ final class Router {
       Futures.then(directory.refresh(timeoutMillis), trip.result, _ -> trip.attempt());
     }
     return trip.result;
+  }
+
+  void listen(long listener, @Nullable Consumer<byte[]> heard) {
+    links.listen(listener, heard);
   }
 
   void close() {

@@ -36,6 +36,9 @@ public sealed interface Envelope {
    */
   record Unread(long call, boolean forGood, String reason) implements Envelope {}
 
+  /** Sent unasked while a call is open, to the listener that the call's body named. */
+  record Pushed(long listener, byte[] body) implements Envelope {}
+
   /**
    * The number of the call whose encoding starts with these bytes. Each has it first, at full
    * width.

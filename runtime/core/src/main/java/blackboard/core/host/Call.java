@@ -24,6 +24,19 @@ final class Call implements Caller {
 
     /** The body of a call made no sense. */
     void malformed(long call, String reason);
+
+    /** Only clients are pushed to. Returns whether this one has much unread. */
+    default boolean push(Envelope.Pushed pushed) {
+      return false;
+    }
+
+    /** Counts the open calls that push. */
+    default void addPushers(int more) {}
+
+    /** Runs a job on a reader's thread. Any thread may call this. */
+    default void later(long delayMillis, Runnable job) {
+      throw new UnsupportedOperationException("only a client's call can be put off");
+    }
   }
 
   private final Executor loop;
@@ -31,6 +44,8 @@ final class Call implements Caller {
   private final long id;
   private @Nullable Set<Call> unanswered;
   private boolean replied;
+  private boolean pushes;
+  private volatile boolean swamped;
 
   Call(Executor loop, Origin origin, long id) {
     this.loop = loop;
@@ -57,6 +72,27 @@ final class Call implements Caller {
   @Override
   public boolean isGone() {
     return origin.isGone();
+  }
+
+  @Override
+  public void push(long listener, byte[] body) {
+    loop.execute(() -> {
+      if (!replied) {
+        origin.addPushers(pushes ? 0 : 1);
+        pushes = true;
+        swamped = origin.push(new Envelope.Pushed(listener, body));
+      }
+    });
+  }
+
+  @Override
+  public boolean isSwamped() {
+    return swamped;
+  }
+
+  @Override
+  public void later(long delayMillis, Runnable job) {
+    origin.later(delayMillis, () -> handle(job));
   }
 
   void answerOnLoop(byte[] body) {
@@ -91,6 +127,7 @@ final class Call implements Caller {
       return false;
     }
     replied = true;
+    origin.addPushers(pushes ? -1 : 0);
     if (unanswered != null) {
       unanswered.remove(this);
     }

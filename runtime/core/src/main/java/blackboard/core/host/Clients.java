@@ -51,7 +51,7 @@ final class Clients {
       client.malformed(0, String.valueOf(e.getMessage()));
       return;
     }
-    if (envelope instanceof Answer || envelope instanceof Redirect || envelope instanceof Unread) {
+    if (envelope instanceof Answer || envelope instanceof Redirect || envelope instanceof Unread || envelope instanceof Envelope.Pushed) {
       client.malformed(0, "it sent an answer, not a call");
     } else {
       host.serve(client, envelope);
@@ -73,6 +73,7 @@ final class Clients {
     Client client = clients.remove(connection);
     if (client != null) {
       client.open = false;
+      client.pushes.discard();
     }
   }
 
@@ -82,11 +83,13 @@ final class Clients {
 
   private final class Client implements Call.Origin {
     private final Connection connection;
+    private final Pushes pushes;
     private volatile boolean open = true;
     private boolean paused;
 
     Client(Connection connection) {
       this.connection = connection;
+      pushes = new Pushes(connection, host::schedule);
     }
 
     @Override
@@ -106,6 +109,33 @@ final class Clients {
                   ? new Redirect(
                       ((Answer) envelope).call(), 0, "this client has left too many answers unread")
                   : envelope));
+    }
+
+    @Override
+    public boolean push(Envelope.Pushed pushed) {
+      if (!open) {
+        return true;
+      }
+      // What was queued before tells of the client, and this frame only of a large version.
+      boolean swamped =
+          connection.queuedBytes() > Math.max(MIN_UNREAD_BYTES, host.limits.queueBytes()) / 2;
+      pushes.add(CODEC.encode(pushed));
+      return swamped;
+    }
+
+    @Override
+    public void addPushers(int more) {
+      pushes.addSenders(more);
+    }
+
+    @Override
+    public void later(long delayMillis, Runnable job) {
+      Runnable read = () -> host.threads.readers().execute(host.stopOnFailure(job));
+      if (delayMillis == 0) {
+        read.run();
+      } else {
+        host.execute(() -> host.schedule(delayMillis, read));
+      }
     }
 
     @Override

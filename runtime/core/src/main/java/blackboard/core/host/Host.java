@@ -321,7 +321,7 @@ public final class Host implements Network.Receiver {
         Call call = new Call(this::execute, origin, id);
         call.handle(() -> owner.call(call, body));
       }
-      case Answer _, Redirect _, Envelope.Unread _ ->
+      case Answer _, Redirect _, Envelope.Unread _, Envelope.Pushed _ ->
           throw new IllegalArgumentException("not a call: " + envelope);
     }
   }

@@ -55,7 +55,7 @@ final class NodeCalls {
           pending.retry(redirect.leader(), redirect.reason());
         }
       }
-      case Envelope.Unread _ -> {} // Only clients are told this.
+      case Envelope.Unread _, Envelope.Pushed _ -> {} // Only clients are told this.
       case ToLeader _, ToReplica _, ToNode _ -> host.serve(new From(this, from), envelope);
     }
   }

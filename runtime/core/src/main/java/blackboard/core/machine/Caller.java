@@ -14,4 +14,20 @@ public interface Caller {
   default boolean isClient() {
     return false;
   }
+
+  /**
+   * Sends a client's listener something before the answer, if the call is still open. Like {@link
+   * #answer}, it is only for what is committed.
+   */
+  default void push(long listener, byte[] body) {}
+
+  /** Whether the client had much unread at the last {@link #push}. */
+  default boolean isSwamped() {
+    return false;
+  }
+
+  /** Runs a job for a client's call on a reader's thread, after a delay that may be 0. */
+  default void later(long delayMillis, Runnable job) {
+    throw new UnsupportedOperationException("only a client's call can be put off");
+  }
 }

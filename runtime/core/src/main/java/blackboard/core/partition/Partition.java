@@ -267,11 +267,24 @@ public final class Partition implements Machine {
 
   @Override
   public void read(Caller caller, byte[] body) {
-    Reply reply;
     try {
       if (!(request(body) instanceof Request.Read read)) {
         throw Refusal.invalid("only a partition's leader answers this request");
       }
+      boolean releases = read instanceof Request.Pin pin && pin.millis() <= 0;
+      if (releases
+          || !snapshots.holdIfEarly(
+              read.version(), caller, body.length, () -> answer(caller, read))) {
+        answer(caller, read);
+      }
+    } catch (Refusal refusal) {
+      caller.answer(Outgoing.REPLIES.encode(refusal.reply));
+    }
+  }
+
+  private void answer(Caller caller, Request.Read read) {
+    Reply reply;
+    try {
       reply =
           new Reads(snapshots, surroundings.program().orElseThrow(Refusal::noProgram)).answer(read);
     } catch (Refusal refusal) {

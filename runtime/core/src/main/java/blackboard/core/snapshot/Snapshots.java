@@ -1,6 +1,7 @@
 package blackboard.core.snapshot;
 
 import blackboard.core.ledger.EntryHeader;
+import blackboard.core.machine.Caller;
 import blackboard.core.progress.Phase;
 import blackboard.core.room.Turnover;
 import blackboard.core.store.Store;
@@ -25,6 +26,7 @@ public final class Snapshots {
   private final Turnover turnover;
   private final TreeMap<Long, Recent> recent = new TreeMap<>();
   private final Pins pins;
+  private final EarlyReads early;
   private long newestClosed = -1;
 
   /** The state on leaving the version that is not closed yet, if this replica saw that happen. */
@@ -32,6 +34,7 @@ public final class Snapshots {
 
   public Snapshots(LongSupplier nanos, Turnover turnover, Account memory) {
     this.pins = new Pins(memory);
+    this.early = new EarlyReads(memory);
     this.nanos = nanos;
     this.turnover = turnover;
   }
@@ -49,17 +52,32 @@ public final class Snapshots {
     } else if (to.version() > from.version()) {
       left = before;
     }
-    newestClosed = Math.max(newestClosed, to.closed());
+    reach(to.closed());
   }
 
   /** Notes that the replica has a new state without having seen how it came about. */
   public synchronized void restored(Store frozen, Phase phase, long firstVersion) {
     left = null;
-    newestClosed = Math.max(newestClosed, phase.closed());
     if (!phase.isAdmitted() && phase.closed() >= firstVersion) {
       // Between runs the tuples are just as the last run left them.
       add(phase.closed(), frozen, null);
     }
+    reach(phase.closed());
+  }
+
+  private void reach(long closed) {
+    if (closed > newestClosed) {
+      newestClosed = closed;
+      early.reach(closed);
+    }
+  }
+
+  /**
+   * Puts off a client's read of a version that has not closed here, until it has or for a moment.
+   * False if the read should run now.
+   */
+  public boolean holdIfEarly(long version, Caller caller, int sizeBytes, Runnable read) {
+    return early.hold(version, caller, sizeBytes, read);
   }
 
   synchronized Snapshot get(long version) {
@@ -89,6 +107,7 @@ public final class Snapshots {
   /** Gives back what the pins have charged. */
   public synchronized void close() {
     pins.close();
+    early.close();
   }
 
   /**
