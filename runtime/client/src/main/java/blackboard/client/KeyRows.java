@@ -2,6 +2,7 @@ package blackboard.client;
 
 import blackboard.api.View;
 import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.Input;
 import blackboard.wire.codec.Output;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Patch;
@@ -91,12 +92,14 @@ final class KeyRows<R> implements View<R> {
         length = patched.size();
         Patch.applyInPlace(bytes, length, row.bytes());
       }
-      boolean same = row.patch() && Patch.isEmpty(row.bytes());
-      tuples[i] =
-          same
-              ? Objects.requireNonNull(Objects.requireNonNull(before).search(row.row()))
-              : codec.decode(bytes, 0, length);
-      boolean exact = encodesAs(tuples[i], codec, bytes, length);
+      var in = new Input(bytes, 0, length);
+      tuples[i] = codec.readAll(in);
+      if (row.patch() && Patch.isEmpty(row.bytes())) {
+        tuples[i] = Objects.requireNonNull(Objects.requireNonNull(before).search(row.row()));
+      }
+      // Packing is slow, and the rows that are worth it seldom change.
+      boolean exact = in.unpackedBytes() == 0 && encodesAs(tuples[i], codec, bytes, length);
+      weight += in.unpackedBytes();
       allExact &= exact;
       if (!exact && before != null) {
         odd.put(row.row(), Arrays.copyOf(bytes, length));
@@ -117,6 +120,11 @@ final class KeyRows<R> implements View<R> {
     if (odd == null) codec.write(Objects.requireNonNull(search(row)), out);
     else out.raw(odd);
     return out;
+  }
+
+  /** A row as it is stored. */
+  byte[] copyOf(long row, Codec<Object> codec) {
+    return bytesOf(row, codec).toArray();
   }
 
   private static boolean encodesAs(Object tuple, Codec<Object> codec, byte[] bytes, int length) {

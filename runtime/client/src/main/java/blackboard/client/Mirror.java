@@ -1,37 +1,31 @@
 package blackboard.client;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.wire.space.Reply;
-import blackboard.wire.space.Request;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A cache of some tables in this process that follows a space from version to version.
  *
- * <p>Each {@link MirrorView} shows exactly one version. Before a newer view is published, the
- * cached keys that changed are fetched again, as patches, so readers seldom wait for the cluster.
- * While the cluster cannot make a new version the last view stays, and any replica serves its
- * misses.
+ * <p>Each {@link MirrorView} shows exactly one version. The partitions push each version's patches
+ * to the cached keys, and its view is published once they are all in and it is announced. While the
+ * cluster cannot make a new version the last view stays, and any replica serves its misses.
  *
  * <p>It has no thread, clock or randomness but its client's, so the simulator runs it as it is.
  */
@@ -43,13 +37,6 @@ public final class Mirror implements AutoCloseable {
    */
   private static final Duration FREE_RUNNING_PACE = Duration.ofMillis(100);
 
-  /** How long a step may wait for one partition before it is given up. */
-  private static final long STEP_MILLIS = 3000;
-
-  /** Long, since in an outage the old view with its rows serves better than a new one without. */
-  private static final long REFETCH_MILLIS = 600_000;
-
-  private static final long PIN_MILLIS = 15_000;
   private static final long RETRY_MILLIS = 20;
 
   /** A coarse clock for the order of eviction, which costs a hit less than a real one. */
@@ -59,10 +46,10 @@ public final class Mirror implements AutoCloseable {
   final MirrorTable[] tables;
   private final OpenSpace open;
   final long maxBytes;
-  private final long holder;
   private final long startNanos;
   private final Deadlines deadlines;
   private final Executor waking;
+  private final AtomicBoolean stepping = new AtomicBoolean();
   private final AtomicBoolean evicting = new AtomicBoolean();
   private final AtomicReference<@Nullable CompletableFuture<Reply.Version>> nextFresh =
       new AtomicReference<>();
@@ -70,7 +57,8 @@ public final class Mirror implements AutoCloseable {
   private volatile @Nullable MirrorView latest;
   private volatile @Nullable Refused ended;
   private volatile String trouble = "";
-  private int steps;
+  private volatile Reply.Version announced = new Reply.Version(-1, 0);
+  private volatile @Nullable Following following;
 
   /** On the loop thread. */
   private Mirror(
@@ -79,13 +67,13 @@ public final class Mirror implements AutoCloseable {
     this.open = space.open;
     this.maxBytes = maxBytes;
     this.waking = waking;
-    this.holder = open.client.random.nextLong();
     this.startNanos = open.client.network.nanos();
     this.deadlines = new Deadlines(open.client.network);
     Types types = space.types();
+    List<Class<? extends Record>> distinct = classes.stream().distinct().toList();
     this.tables =
-        classes.stream()
-            .map(type -> new MirrorTable(this, open, types.bind(type)))
+        IntStream.range(0, distinct.size())
+            .mapToObj(i -> new MirrorTable(this, i, open, types.bind(distinct.get(i))))
             .toArray(MirrorTable[]::new);
   }
 
@@ -107,14 +95,18 @@ public final class Mirror implements AutoCloseable {
     return space
         .latestVersion(0, Duration.ZERO)
         .thenCompose(first -> first.version() < 0 ? space.freshVersion() : completedFuture(first))
-        .thenApply(first -> {
-          latest = new MirrorView(this, first, epochs(first.version()));
-          follow();
-          return this;
-        });
+        .thenCompose(first ->
+            open.client.onLoop(() -> {
+              latest = new MirrorView(this, first, epochs(first.version()));
+              announced = first;
+              following = new Following(this, first.version());
+              following().start();
+              listen();
+              return completedFuture(this);
+            }));
   }
 
-  private MirrorTable.Epoch[] epochs(long version) {
+  MirrorTable.Epoch[] epochs(long version) {
     return Arrays.stream(tables)
         .map(_ -> new MirrorTable.Epoch(version))
         .toArray(MirrorTable.Epoch[]::new);
@@ -228,18 +220,51 @@ public final class Mirror implements AutoCloseable {
     return sizeBytes() > maxBytes / 4 * 3;
   }
 
-  /** Takes one step, and then the next, until the mirror ends. */
-  private void follow() {
+  Following following() {
+    return Objects.requireNonNull(following);
+  }
+
+  /** Learns of each version as it is announced, until the mirror ends. */
+  private void listen() {
     if (ended != null) return;
     second = (int) ((open.client.network.nanos() - startNanos) / 1_000_000_000);
-    MirrorView view = Objects.requireNonNull(latest);
     Futures.when(
-        Futures.guarded(() -> after(view.version()))
-            .thenCompose(newest ->
-                newest.version() > view.version() ? step(view, newest) : completedFuture(view))
-            .thenAcceptAsync(this::publish, open.client.background),
-        _ -> follow(),
-        this::stumble);
+        Futures.guarded(() -> after(announced.version())),
+        newest -> {
+          if (newest.version() > announced.version()) announced = newest;
+          if (!stepping.get()) trouble = "";
+          listen();
+          release();
+          follow();
+        },
+        failure -> stumble(failure, this::listen));
+  }
+
+  /** Takes steps, one at a time, for as long as the view is behind. */
+  private void follow() {
+    while (ended == null && isBehind() && stepping.compareAndSet(false, true)) {
+      if (isBehind()) {
+        step();
+        return;
+      }
+      stepping.set(false);
+    }
+  }
+
+  private boolean isBehind() {
+    return Objects.requireNonNull(latest).version() < announced.version();
+  }
+
+  private void step() {
+    if (ended != null) return;
+    Futures.when(
+        Futures.guarded(() -> following().step(Objects.requireNonNull(latest), () -> announced)),
+        view -> {
+          publish(view);
+          stepping.set(false);
+          follow();
+        },
+        failure -> stumble(failure, this::step));
   }
 
   private void publish(MirrorView view) {
@@ -248,7 +273,7 @@ public final class Mirror implements AutoCloseable {
     release();
   }
 
-  private void stumble(Throwable failure) {
+  private void stumble(Throwable failure, Runnable again) {
     if (open.client.isClosed()) {
       close();
     } else if (failure instanceof Refused refused && refused.reason() == Reason.NOT_FOUND) {
@@ -256,7 +281,7 @@ public final class Mirror implements AutoCloseable {
     } else if (failure instanceof BlackboardException) {
       trouble = " (" + failure.getMessage() + ")";
       release();
-      Futures.when(pause(), _ -> follow(), this::stumble);
+      Futures.when(pause(), _ -> again.run(), worse -> stumble(worse, again));
     } else {
       // Readers must not go on with a view that has silently stopped following.
       end(new Refused(Reason.UNAVAILABLE, "the mirror failed: " + failure));
@@ -264,7 +289,7 @@ public final class Mirror implements AutoCloseable {
   }
 
   private CompletableFuture<Reply.Version> after(long version) {
-    AsyncSpace brief = space.within(Duration.ofMillis(STEP_MILLIS));
+    AsyncSpace brief = space.within(Duration.ofMillis(Following.STEP_MILLIS));
     if (space.schema().inRuns()) return brief.latestVersion(version + 1, POLL);
     return brief
         .latestVersion(version + 1, FREE_RUNNING_PACE)
@@ -286,57 +311,6 @@ public final class Mirror implements AutoCloseable {
     for (CompletableFuture<MirrorView> waiter : ready) {
       var _ = waiter.completeAsync(this::latest, waking);
     }
-  }
-
-  private CompletableFuture<MirrorView> step(MirrorView old, Reply.Version next) {
-    // Two holders take turns, so that both ends of this step stay pinned.
-    var pin = new Request.Pin(next.version(), holder + steps % 2, PIN_MILLIS);
-    var _ =
-        open.client.onLoop(() ->
-            open.partitions.onAll(p -> open.partitions.read(p, pin, Reply.class, STEP_MILLIS)));
-    return Futures.all(
-            Arrays.stream(tables)
-                .map(table -> changes(table, old.version(), next.version()))
-                .toList())
-        .thenComposeAsync(changes -> advance(old, next, changes), open.client.background);
-  }
-
-  private CompletableFuture<MirrorView> advance(
-      MirrorView old, Reply.Version next, List<MirrorTable.Changes> changes) {
-    steps++;
-    MirrorTable.Epoch[] epochs = epochs(next.version());
-    List<CompletableFuture<Boolean>> warming = new ArrayList<>();
-    for (int i = 0; i < tables.length; i++) {
-      warming.add(tables[i].advance(old.epochs[i], epochs[i], changes.get(i), REFETCH_MILLIS));
-    }
-    // A key that could not be fetched is only a miss in the new view.
-    return Futures.ended(warming).thenApply(_ -> new MirrorView(this, next, epochs));
-  }
-
-  private CompletableFuture<MirrorTable.Changes> changes(
-      MirrorTable table, long since, long version) {
-    var request = new Request.Changes(version, since, table.binding.type().id());
-    IntFunction<CompletableFuture<Optional<Reply.Changed>>> ask =
-        partition ->
-            open.partitions
-                .read(partition, request, Reply.Changed.class, STEP_MILLIS)
-                .thenApply(Optional::of)
-                .exceptionallyCompose(failure ->
-                    Futures.isRefusal(failure, Reason.EXPIRED)
-                        ? completedFuture(Optional.empty())
-                        : failedFuture(failure));
-    return open.client
-        .onLoop(() -> open.partitions.onAll(ask))
-        .thenApplyAsync(
-            replies -> {
-              var changes = new MirrorTable.Changes(new HashSet<>(), new BitSet());
-              for (int p = 0; p < replies.size(); p++) {
-                changes.unknown().set(p, replies.get(p).isEmpty());
-                replies.get(p).ifPresent(reply -> changes.keys().addAll(reply.keys()));
-              }
-              return changes;
-            },
-            open.client.background);
   }
 
   /**
@@ -370,7 +344,10 @@ public final class Mirror implements AutoCloseable {
   }
 
   private void end(Refused why) {
-    if (ended == null) ended = why;
+    if (ended == null) {
+      ended = why;
+      following().close();
+    }
     release();
   }
 }

@@ -9,10 +9,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -30,31 +30,17 @@ final class MirrorTable {
   /** In a crowded mirror, a key that changes is fetched again only if it was read this lately. */
   private static final int WARM_SECONDS = 120;
 
-  /**
-   * A flood is a step that changes more than this, or than half the cache, of keys that were not
-   * read just now. If floods go on, those keys are dropped: otherwise a step would take the longer
-   * the larger the space, however little is read.
-   */
-  private static final long FLOOD_BYTES = 256 << 20;
-
-  private static final int FLOOD_WARM_SECONDS = 2;
-
-  /** After a failover or a burst the steps shrink again before so many, and nothing is dropped. */
-  private static final int FLOODS_TO_BEAR = 5;
-
-  private static final int FLOOD_GAP_SECONDS = 20;
-
   private static final int KEYS_PER_FETCH = 1024;
-
-  /** The keys that differ between two versions. For some partitions it is not known which. */
-  record Changes(Set<Key> keys, BitSet unknown) {}
 
   /** This table at one version that has, or is about to have, a view. */
   static final class Epoch {
     final long version;
     private final Map<Key, KeyRows<Object>> replaced = new ConcurrentHashMap<>();
     private final Map<Key, CompletableFuture<KeyRows<Object>>> loading = new HashMap<>();
-    private @Nullable Changes changes;
+
+    /** For each partition, the keys that changed on the way to the next epoch. */
+    private @Nullable List<List<Stride.Names>> changes;
+
     private volatile @Nullable Epoch next;
 
     Epoch(long version) {
@@ -67,14 +53,14 @@ final class MirrorTable {
       Key key, @Nullable KeyRows<Object> before, CompletableFuture<KeyRows<Object>> rows) {}
 
   final Types.Binding binding;
+  private final int index;
   private final Mirror mirror;
   private final OpenSpace open;
   private final RowsByKey cache = new RowsByKey();
   private final AtomicLong weightBytes = new AtomicLong();
-  private int floods;
-  private int lastFloodSecond;
 
-  MirrorTable(Mirror mirror, OpenSpace open, Types.Binding binding) {
+  MirrorTable(Mirror mirror, int index, OpenSpace open, Types.Binding binding) {
+    this.index = index;
     this.mirror = mirror;
     this.open = open;
     this.binding = binding;
@@ -124,36 +110,64 @@ final class MirrorTable {
         });
   }
 
-  /** Ends an epoch: retires the rows that have changed, and starts to fetch the warm ones again. */
-  CompletableFuture<Boolean> advance(Epoch old, Epoch next, Changes changes, long timeoutMillis) {
+  /** Makes, ahead of need, the rows that a path from a version leads to for the cached keys. */
+  void prepare(long since, List<Stride> path) {
+    List<Stride.Part> parts = parts(path);
+    for (int i = 0; i < parts.size(); i++) {
+      if (path.get(i).prepared) continue;
+      for (Key key : parts.get(i).names.keys) {
+        KeyRows<Object> rows = cache.get(key);
+        if (rows != null && isWarm(rows)) {
+          var _ = Patching.along(parts, key, rows.covers(since) ? rows : null, binding.codec());
+        }
+      }
+    }
+  }
+
+  private List<Stride.Part> parts(List<Stride> path) {
+    List<Stride.Part> parts = new ArrayList<>(path.size());
+    for (Stride stride : path) parts.add(stride.tables.get(index));
+    return parts;
+  }
+
+  private boolean isWarm(KeyRows<Object> rows) {
+    return mirror.second - rows.usedSecond <= WARM_SECONDS || !mirror.isCrowded();
+  }
+
+  /**
+   * Ends an epoch, by one path for each partition. It replaces the rows that have changed, and
+   * starts to fetch the warm ones that the paths do not give.
+   */
+  CompletableFuture<Boolean> advance(
+      Epoch old, Epoch next, List<List<Stride>> paths, long timeoutMillis) {
+    List<List<Stride.Part>> parts = paths.stream().map(this::parts).toList();
     List<Wanted> patched = new ArrayList<>();
     List<Wanted> whole = new ArrayList<>();
     List<CompletableFuture<KeyRows<Object>>> warming = new ArrayList<>();
     synchronized (this) {
-      old.changes = changes;
+      old.changes =
+          parts.stream().map(path -> path.stream().map(part -> part.names).toList()).toList();
       old.next = next;
-      Collection<Key> changed =
-          changes.unknown().isEmpty()
-              ? changes.keys()
-              : cache.values().stream()
-                  .map(KeyRows::key)
-                  .filter(key -> differs(changes, key))
-                  .toList();
-      int warmSeconds = warmSeconds(changed);
-      for (Key key : changed) {
-        KeyRows<Object> rows = cache.get(key);
-        if (rows == null) continue;
-        boolean current = rows.covers(old.version);
-        if (current) {
-          rows.throughVersion = old.version;
-          old.replaced.put(key, rows);
-        }
-        if (mirror.second - rows.usedSecond > warmSeconds) {
-          evict(key);
-        } else if (current && rows.takesPatches() && !changes.unknown().get(partitionOf(key))) {
-          warming.add(want(key, rows, next, patched));
-        } else {
-          warming.add(want(key, rows, next, whole));
+      List<List<KeyRows<Object>>> changed = changedRows(parts);
+      for (int partition = 0; partition < parts.size(); partition++) {
+        for (KeyRows<Object> rows : changed.get(partition)) {
+          Key key = rows.key();
+          boolean current = rows.covers(old.version);
+          if (current) {
+            rows.throughVersion = old.version;
+            old.replaced.put(key, rows);
+          }
+          if (!isWarm(rows)) {
+            evict(key);
+            continue;
+          }
+          KeyRows<Object> made =
+              Patching.along(parts.get(partition), key, current ? rows : null, binding.codec());
+          if (made != null) {
+            put(made, rows);
+          } else {
+            warming.add(want(key, rows, next, current && rows.takesPatches() ? patched : whole));
+          }
         }
       }
     }
@@ -162,24 +176,34 @@ final class MirrorTable {
     return Futures.ended(warming);
   }
 
-  private int warmSeconds(Collection<Key> changed) {
-    long bytes = 0;
-    for (Key key : changed) {
-      KeyRows<Object> rows = cache.get(key);
-      if (rows != null && mirror.second - rows.usedSecond > FLOOD_WARM_SECONDS) {
-        bytes += rows.weightBytes;
+  /** For each partition, the cached rows that its path may have changed, once each. */
+  private List<List<KeyRows<Object>>> changedRows(List<List<Stride.Part>> paths) {
+    List<List<KeyRows<Object>>> changed = new ArrayList<>();
+    var unknown = new BitSet();
+    for (List<Stride.Part> path : paths) {
+      Collection<KeyRows<Object>> rows =
+          path.size() == 1 ? new ArrayList<>() : new LinkedHashSet<>();
+      if (path.stream().anyMatch(part -> part.names.isUnknown())) {
+        unknown.set(changed.size());
+      } else {
+        for (Stride.Part part : path) {
+          for (Key key : part.names.keys) {
+            KeyRows<Object> cached = cache.get(key);
+            if (cached != null) rows.add(cached);
+          }
+        }
       }
+      changed.add(new ArrayList<>(rows));
     }
-    if (bytes > Math.min(FLOOD_BYTES, mirror.maxBytes / 2)) {
-      floods = mirror.second - lastFloodSecond > FLOOD_GAP_SECONDS ? 1 : floods + 1;
-      lastFloodSecond = mirror.second;
-      if (floods > FLOODS_TO_BEAR) return FLOOD_WARM_SECONDS;
+    for (KeyRows<Object> rows : unknown.isEmpty() ? List.<KeyRows<Object>>of() : cache.values()) {
+      int partition = partitionOf(rows.key());
+      if (unknown.get(partition)) changed.get(partition).add(rows);
     }
-    return mirror.isCrowded() ? WARM_SECONDS : Integer.MAX_VALUE;
+    return changed;
   }
 
-  private boolean differs(Changes changes, Key key) {
-    return changes.keys().contains(key) || changes.unknown().get(partitionOf(key));
+  private boolean differs(List<List<Stride.Names>> changes, Key key) {
+    return changes.get(partitionOf(key)).stream().anyMatch(names -> names.mayInclude(key));
   }
 
   int partitionOf(Key key) {
@@ -248,20 +272,31 @@ final class MirrorTable {
     while (last.changes != null && !differs(last.changes, key))
       last = Objects.requireNonNull(last.next);
     KeyRows<Object> held = cache.get(key);
-    rows.usedSecond = held == null ? mirror.second : held.usedSecond;
     if (last.changes != null) {
       rows.throughVersion = last.version;
       last.replaced.put(key, rows);
       // Outdated rows still mark the key as one to keep warm, but must not displace newer ones.
       if (held != null) return;
     }
+    put(rows, held);
+  }
+
+  private void put(KeyRows<Object> rows, @Nullable KeyRows<Object> held) {
+    rows.usedSecond = held == null ? mirror.second : held.usedSecond;
+    if (held == null) tellLeader(rows.key(), true);
     cache.put(rows);
     weightBytes.addAndGet(rows.weightBytes - (held == null ? 0 : held.weightBytes));
   }
 
   private void evict(Key key) {
     KeyRows<Object> rows = cache.remove(key);
-    if (rows != null) weightBytes.addAndGet(-rows.weightBytes);
+    if (rows == null) return;
+    weightBytes.addAndGet(-rows.weightBytes);
+    tellLeader(key, false);
+  }
+
+  private void tellLeader(Key key, boolean holds) {
+    mirror.following().subscription(partitionOf(key)).note(index, key.high(), holds);
   }
 
   /** Adds the cache's bytes to a tally by when they were last read. */

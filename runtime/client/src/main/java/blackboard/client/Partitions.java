@@ -17,11 +17,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Single calls to the partitions of one space, and this client's session with them. */
 final class Partitions {
@@ -87,6 +89,26 @@ final class Partitions {
       int partition, Request.Read request, Class<R> reply, long timeoutMillis) {
     return send(partition, new Router.AnyReplica(), request, 0, timeoutMillis)
         .thenApply(reply::cast);
+  }
+
+  /** Holds a call open at the leader. Each copy is made anew, given the age of the first. */
+  CompletableFuture<Reply> subscribe(
+      int partition, LongFunction<Request> request, long leaseMillis, long timeoutMillis) {
+    return router.send(
+        new Router.Errand<>(
+            new Group(space, partition),
+            new Router.Leader(),
+            age -> REQUESTS.encode(request.apply(age)),
+            REPLIES,
+            Partitions::judge,
+            false,
+            leaseMillis),
+        leaseMillis + timeoutMillis);
+  }
+
+  /** Hands over what is pushed to a listener, until it is set to null. */
+  void listen(long listener, @Nullable Consumer<byte[]> heard) {
+    router.listen(listener, heard);
   }
 
   /** Tells every replica, and succeeds once one has agreed. */

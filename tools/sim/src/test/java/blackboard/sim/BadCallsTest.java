@@ -204,7 +204,9 @@ class BadCallsTest {
 
     @Override
     public void frame(Network.Connection from, ByteBuffer frame) {
-      heard.add(ENVELOPES.decode(frame));
+      Envelope envelope = ENVELOPES.decode(frame);
+      // A subscription is answered once too, whatever it is sent before.
+      if (!(envelope instanceof Envelope.Pushed)) heard.add(envelope);
     }
 
     @Override

@@ -51,7 +51,10 @@ final class Clients {
       client.malformed(0, String.valueOf(e.getMessage()));
       return;
     }
-    if (envelope instanceof Answer || envelope instanceof Redirect || envelope instanceof Unread || envelope instanceof Envelope.Pushed) {
+    if (envelope instanceof Answer
+        || envelope instanceof Redirect
+        || envelope instanceof Unread
+        || envelope instanceof Envelope.Pushed) {
       client.malformed(0, "it sent an answer, not a call");
     } else {
       host.serve(client, envelope);

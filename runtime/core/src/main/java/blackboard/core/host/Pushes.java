@@ -37,11 +37,13 @@ final class Pushes {
       flush();
     } else if (frames.size() == 1) {
       long expected = flushes;
-      schedule.accept(LINGER_MILLIS, () -> {
-        if (flushes == expected) {
-          flush();
-        }
-      });
+      schedule.accept(
+          LINGER_MILLIS,
+          () -> {
+            if (flushes == expected) {
+              flush();
+            }
+          });
     }
   }
 

@@ -137,7 +137,7 @@ final class Leader {
       case Request.ListParked(int most) ->
           outgoing.answerIfLeading(caller, inspection().parked(most));
       case Request.GetStats() -> outgoing.answer(caller, inspection().stats(term, busyNanos));
-      case Request.Read _, Request.ExportHeld _ ->
+      case Request.Read _, Request.ExportHeld _, Request.Follow _ ->
           throw Refusal.invalid("a snapshot is read at a replica");
     }
   }

@@ -19,6 +19,7 @@ import blackboard.core.room.Surroundings;
 import blackboard.core.snapshot.Exports;
 import blackboard.core.snapshot.Reads;
 import blackboard.core.snapshot.Snapshots;
+import blackboard.core.snapshot.Subscriptions;
 import blackboard.core.store.Delta;
 import blackboard.core.store.Pieces;
 import blackboard.core.store.Store;
@@ -65,6 +66,7 @@ public final class Partition implements Machine {
   private final SpaceSpec spec;
   private final Surroundings surroundings;
   private final Snapshots snapshots;
+  private final Subscriptions subscriptions;
   private final Committed committed;
   private final Footprint footprint;
 
@@ -85,6 +87,7 @@ public final class Partition implements Machine {
     this.spec = spec;
     this.surroundings = surroundings;
     snapshots = new Snapshots(surroundings::nanos, surroundings.turnover(), surroundings.memory());
+    subscriptions = new Subscriptions(group.partition(), snapshots, surroundings);
     committed = new Committed(surroundings.queueBytes());
     footprint = new Footprint(surroundings.quota());
     position = new EntryHeader(Phase.first(spec.firstVersion()));
@@ -104,6 +107,7 @@ public final class Partition implements Machine {
   /** Gives back all that the replica has charged. Any thread may call this. */
   public void close() {
     footprint.close();
+    subscriptions.close();
     snapshots.close();
   }
 
@@ -149,6 +153,7 @@ public final class Partition implements Machine {
       earlierBusyNanos += term.leader.busyNanos();
     }
     term = null;
+    subscriptions.clear();
     committed.replace(committed.store().fork());
   }
 
@@ -160,6 +165,8 @@ public final class Partition implements Machine {
         var program = surroundings.program().orElseThrow(Refusal::noProgram);
         Reply page = Exports.page(committed.store(), snapshots, program, export);
         caller.answer(Outgoing.REPLIES.encode(page));
+      } else if (request instanceof Request.Follow follow) {
+        subscriptions.call(caller, follow);
       } else {
         Objects.requireNonNull(term).leader.call(caller, request, body.length);
       }
@@ -342,6 +349,7 @@ public final class Partition implements Machine {
   private void moveTo(EntryHeader next) {
     if (!next.equals(position)) {
       snapshots.passed(committed.store().fork(), position, next);
+      subscriptions.wake();
       position = next;
       mayTrimLater = true;
     }

@@ -107,17 +107,34 @@ public final class Reads {
 
   private Reply changes(Store state, Request.Changes changes) {
     int tree = Trees.tuples(Search.type(program.schema(), changes.type()).id());
+    Store older = snapshots.get(changes.since()).state(program);
+    return new Reply.Changed(differingKeys(state, older, tree));
+  }
+
+  static List<Key> differingKeys(Store state, Store older, int tree) {
     var keys = new ArrayList<Key>();
     state.differingKeys(
         tree,
-        snapshots.get(changes.since()).state(program),
+        older,
         (high, low) -> {
           var key = new Key(high, low);
           if (keys.isEmpty() || !keys.getLast().equals(key)) {
             keys.add(key);
           }
         });
-    return new Reply.Changed(keys);
+    return keys;
+  }
+
+  /** The rows at a key, each as a patch to an older state's if one suits. */
+  static List<Reply.Row> rowsAt(Store state, Store older, int tree, Key key) {
+    var rows = new ArrayList<Reply.Row>(1);
+    state.scanPatchesAt(
+        tree,
+        key.high(),
+        key.low(),
+        older,
+        (row, isPatch, bytes) -> rows.add(new Reply.Row(row, isPatch, bytes)));
+    return rows;
   }
 
   private Reply fetch(Store state, Request.Fetch fetch) {
@@ -129,16 +146,8 @@ public final class Reads {
       if (replyBytes >= Search.MAX_BYTES) {
         break;
       }
-      var rows = new ArrayList<Reply.Row>(1);
-      state.scanPatchesAt(
-          tree,
-          key.high(),
-          key.low(),
-          older,
-          (row, isPatch, bytes) -> {
-            rows.add(new Reply.Row(row, isPatch, bytes));
-            replyBytes += bytes.length;
-          });
+      List<Reply.Row> rows = rowsAt(state, older, tree, key);
+      rows.forEach(row -> replyBytes += row.bytes().length);
       keys.add(rows);
     }
     return new Reply.Fetched(keys);

@@ -80,6 +80,10 @@ public final class Snapshots {
     return early.hold(version, caller, sizeBytes, read);
   }
 
+  synchronized long newestClosed() {
+    return newestClosed;
+  }
+
   synchronized Snapshot get(long version) {
     Snapshot snapshot = find(version);
     if (snapshot != null) {

@@ -141,31 +141,6 @@ class SnapshotsTest extends OnCluster {
   }
 
   @Test
-  void aMirrorDropsChangesThatNobodyReadsOnlyIfTheyKeepFloodingIn() throws InterruptedException {
-    Space space = deploy(new Shelves());
-    var moves = LongStream.range(0, Shelves.SHELVES).mapToObj(id -> new Shelves.Move(id, -1, 0, 1));
-    List<Shelves.Move> everywhere = moves.toList();
-    space.write(everywhere);
-    try (Mirror mirror = space.mirror(8 << 20, List.of(Shelf.class))) {
-      mirror.fresh(LONG).join().compute(SnapshotsTest::observe).join();
-      long fullBytes = mirror.sizeBytes();
-      assertThat(fullBytes).isBetween(3L << 20, 15L << 18);
-
-      // Its clock counts whole seconds, and moves once in each.
-      Thread.sleep(5000);
-      int writes = 1;
-      // A write that falls into two runs makes no flood, so it may take a few more than six.
-      for (; writes < 100 && mirror.sizeBytes() >= fullBytes; writes++) {
-        mirror.atLeast(space.write(everywhere).version(), LONG).join();
-      }
-      MirrorView view = mirror.latest();
-      assertThat(writes).isGreaterThan(6);
-      assertThat(mirror.sizeBytes()).isLessThan(fullBytes);
-      assertThat(view.compute(v -> v.get(Shelf.class, 7L)).join().slots()[0]).isEqualTo(writes);
-    }
-  }
-
-  @Test
   void aReaderSlowerThanVersionsAreKeptStillEndsOnOneRun() {
     Space space = deploy(new Shelves());
     var random = new SplittableRandom(3);

@@ -14,6 +14,8 @@ public enum Use {
   PINS,
   /** Changes kept for watches. */
   WATCHES,
+  /** The keys that mirrors follow, and the changes on their way to them. */
+  SUBSCRIPTIONS,
   /** Requests being read, and replies being built or sent. */
   REPLIES,
   /** What running queries allocate. */

@@ -193,4 +193,23 @@ public sealed interface Request {
 
   /** The trace, if the space keeps one, from this time on. Gets {@link Reply.Traced}. */
   record ScanTrace(long version, long from) implements Read {}
+
+  /** To the leader, from a mirror. Gets {@link Reply.Version}, with the last version pushed. */
+  sealed interface Follow extends Request {
+    long subscriber();
+  }
+
+  /**
+   * Has a {@link Push} sent to the listener {@code subscriber} for each version after {@code
+   * since}, as soon as the partition has left it. It replaces that subscriber's earlier call, and
+   * is answered when its lease is over.
+   */
+  record Subscribe(long subscriber, long since, List<Keys> tables, long leaseMillis)
+      implements Follow {}
+
+  /** Changes the keys whose rows a subscriber is sent. */
+  record Amend(long subscriber, List<Keys> added, List<Keys> dropped) implements Follow {}
+
+  /** Some keys of a table, as encoded {@link KeyRanges}. */
+  record Keys(int type, byte[] ranges) {}
 }

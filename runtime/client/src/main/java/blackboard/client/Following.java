@@ -1,0 +1,205 @@
+package blackboard.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import blackboard.client.BlackboardException.Reason;
+import blackboard.wire.space.Push;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Takes a mirror's tables from one version to a later one. Each partition's leader pushes what
+ * every version changed, so a step usually sends nothing. Where a push is missing, the step goes to
+ * the newest version instead and reads that partition's changes from any of its replicas.
+ */
+final class Following {
+  /** How long a step may wait for one partition's replicas before it is given up. */
+  static final long STEP_MILLIS = 3000;
+
+  /**
+   * A step that takes longer stops waiting for pushes, and pins its versions well before the
+   * replicas would drop them.
+   */
+  private static final long SLOW_MILLIS = 300;
+
+  /** Long, since in an outage the old view with its rows serves better than a new one without. */
+  private static final long REFETCH_MILLIS = 600_000;
+
+  private static final long PIN_MILLIS = 15_000;
+  private static final long LEAST_ROOM_BYTES = 16 << 20;
+
+  private final Mirror mirror;
+  private final OpenSpace open;
+  private final long subscriber;
+  private final List<Subscription> subscriptions = new ArrayList<>();
+  private final List<Inflow> inflows = new ArrayList<>();
+
+  /** On the loop thread. */
+  Following(Mirror mirror, long shown) {
+    this.mirror = mirror;
+    this.open = mirror.space.open;
+    this.subscriber = open.client.random.nextLong();
+    int[] types = Arrays.stream(mirror.tables).mapToInt(t -> t.binding.type().id()).toArray();
+    var room = new AtomicLong(Math.max(LEAST_ROOM_BYTES, mirror.maxBytes / 8));
+    for (int partition = 0; partition < open.partitions.count; partition++) {
+      var inflow = new Inflow(shown, open.client.background, this::prepare, room);
+      inflows.add(inflow);
+      subscriptions.add(new Subscription(open, partition, subscriber, types, inflow::heard));
+    }
+  }
+
+  /** On the loop thread. */
+  void start() {
+    open.partitions.listen(subscriber, body -> inflows.get(Push.partitionOf(body)).add(body));
+    subscriptions.forEach(Subscription::renew);
+  }
+
+  void close() {
+    var _ =
+        open.client.onLoop(() -> {
+          open.partitions.listen(subscriber, null);
+          subscriptions.forEach(Subscription::close);
+          inflows.forEach(inflow -> inflow.passed(Long.MAX_VALUE));
+          return completedFuture(true);
+        });
+  }
+
+  Subscription subscription(int partition) {
+    return subscriptions.get(partition);
+  }
+
+  private void prepare(long since, List<Stride> path) {
+    for (MirrorTable table : mirror.tables) table.prepare(since, path);
+  }
+
+  /** The view after one, once it is ready. A later version must have been announced. */
+  CompletableFuture<MirrorView> step(MirrorView old, Supplier<Reply.Version> announced) {
+    return new Step(old, announced).run();
+  }
+
+  private final class Step {
+    private final MirrorView old;
+    private final Supplier<Reply.Version> announced;
+    private volatile long target;
+    private volatile boolean over;
+
+    Step(MirrorView old, Supplier<Reply.Version> announced) {
+      this.old = old;
+      this.announced = announced;
+      // Every version is shown, unless that would keep the mirror from catching up.
+      long newest = announced.get().version();
+      target = newest - old.version() > Inflow.MOST_PREPARED ? newest : old.version() + 1;
+    }
+
+    CompletableFuture<MirrorView> run() {
+      var pushed = Futures.ended(inflows.stream().map(each -> each.await(target)).toList());
+      open.client.network.execute(() -> open.client.network.schedule(SLOW_MILLIS, this::hurry));
+      return pushed
+          .thenComposeAsync(_ -> complete(), open.client.background)
+          .whenComplete((_, _) -> over = true);
+    }
+
+    private void hurry() {
+      if (over) return;
+      pin(old.version());
+      pin(target);
+      inflows.forEach(Inflow::giveUp);
+    }
+
+    /** Holders take turns, so that both ends of a step stay pinned. On the loop thread. */
+    private void pin(long version) {
+      boolean isEnd = version != old.version();
+      var pin = new Request.Pin(version, subscriber + (isEnd ? 1 : 2), PIN_MILLIS);
+      var _ = open.partitions.onAll(p -> open.partitions.read(p, pin, Reply.class, STEP_MILLIS));
+    }
+
+    private CompletableFuture<MirrorView> complete() {
+      Reply.Version newest = announced.get();
+      List<List<Stride>> pushed = paths();
+      if (pushed.stream().allMatch(path -> end(path) == target)) {
+        long parked = pushed.stream().mapToLong(path -> path.getLast().parked).sum();
+        return advance(
+            target == newest.version() ? newest : new Reply.Version(target, parked), pushed);
+      }
+      target = newest.version();
+      List<List<Stride>> begun = paths();
+      return open.client
+          .onLoop(() -> open.partitions.onAll(p -> bridge(p, begun.get(p), newest)))
+          .thenComposeAsync(whole -> advance(newest, whole), open.client.background);
+    }
+
+    private List<List<Stride>> paths() {
+      return inflows.stream().map(inflow -> inflow.path(target)).toList();
+    }
+
+    private long end(List<Stride> path) {
+      return path.isEmpty() ? old.version() : path.getLast().version;
+    }
+
+    /** Ends a path at a version, by asking which keys changed in the gap. On the loop thread. */
+    private CompletableFuture<List<Stride>> bridge(
+        int partition, List<Stride> path, Reply.Version to) {
+      if (end(path) == to.version()) return completedFuture(path);
+      // The next step may have a gap here too.
+      var pin = new Request.Pin(to.version(), subscriber + 3 + to.version() % 2, PIN_MILLIS);
+      var _ = open.partitions.read(partition, pin, Reply.class, STEP_MILLIS);
+      return Futures.all(
+              Arrays.stream(mirror.tables)
+                  .map(table -> table.binding.type().id())
+                  .map(type ->
+                      changed(partition, new Request.Changes(to.version(), end(path), type)))
+                  .toList())
+          .thenApplyAsync(
+              changed -> {
+                List<Stride> whole = new ArrayList<>(path);
+                whole.add(new Stride(to, changed));
+                return whole;
+              },
+              open.client.background);
+    }
+
+    private CompletableFuture<Optional<Reply.Changed>> changed(
+        int partition, Request.Changes request) {
+      return open.partitions
+          .read(partition, request, Reply.Changed.class, STEP_MILLIS)
+          .thenApply(Optional::of)
+          .exceptionallyCompose(failure ->
+              Futures.isRefusal(failure, Reason.EXPIRED)
+                  ? completedFuture(Optional.empty())
+                  : failedFuture(failure));
+    }
+
+    private CompletableFuture<MirrorView> advance(Reply.Version next, List<List<Stride>> paths) {
+      List<CompletableFuture<Void>> late =
+          paths.stream()
+              .filter(path -> !path.stream().allMatch(stride -> stride.prepared))
+              .map(path ->
+                  CompletableFuture.runAsync(
+                      () -> prepare(old.version(), path), open.client.background))
+              .toList();
+      return Futures.ended(late).thenCompose(_ -> install(next, paths));
+    }
+
+    private CompletableFuture<MirrorView> install(Reply.Version next, List<List<Stride>> paths) {
+      MirrorTable.Epoch[] epochs = mirror.epochs(next.version());
+      List<CompletableFuture<Boolean>> warming =
+          IntStream.range(0, epochs.length)
+              .mapToObj(
+                  i -> mirror.tables[i].advance(old.epochs[i], epochs[i], paths, REFETCH_MILLIS))
+              .toList();
+      inflows.forEach(inflow -> inflow.passed(next.version()));
+      mirror.keepWithinBound();
+      // A key that could not be fetched is only a miss in the new view.
+      return Futures.ended(warming).thenApply(_ -> new MirrorView(mirror, next, epochs));
+    }
+  }
+}

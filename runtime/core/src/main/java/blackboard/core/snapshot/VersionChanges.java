@@ -1,0 +1,85 @@
+package blackboard.core.snapshot;
+
+import blackboard.core.engine.Trees;
+import blackboard.core.engine.Tuples;
+import blackboard.core.store.Store;
+import blackboard.wire.space.Key;
+import blackboard.wire.space.KeyRanges;
+import blackboard.wire.space.Push;
+import blackboard.wire.space.Reply;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The differences between two states of a partition. Each is worked out when the first subscriber
+ * needs it, and serves all the others.
+ */
+final class VersionChanges {
+  /** Past this a push only names its keys, and the subscriber fetches them in pages. */
+  private static final int MOST_ROW_BYTES = 8 << 20;
+
+  private static final int MOST_KEYS = 500_000;
+  private static final int ROW_BYTES = 16;
+
+  /** One table of a subscription. */
+  record Table(int type, KeyRanges held) {}
+
+  private record Changed(List<Push.Change> named, Map<Key, Push.Change> withRows) {}
+
+  private final Store before;
+  private final Store after;
+  private final Map<Integer, Changed> byType = new HashMap<>();
+
+  VersionChanges(Store before, Store after) {
+    this.before = before;
+    this.after = after;
+  }
+
+  Push push(int partition, long version, List<Table> tables) {
+    var pushed = new ArrayList<List<Push.Change>>();
+    long keyCount = 0;
+    long rowBytes = 0;
+    for (Table table : tables) {
+      Changed changed = byType.computeIfAbsent(table.type, this::compare);
+      keyCount += changed.named.size();
+      if (keyCount > MOST_KEYS) {
+        return Push.skipped(partition, version);
+      }
+      var changes = new ArrayList<>(changed.named);
+      for (int i = 0; i < changes.size() && rowBytes < MOST_ROW_BYTES; i++) {
+        Key key = changes.get(i).key();
+        if (table.held.contains(key.high())) {
+          Push.Change whole = changed.withRows.computeIfAbsent(key, _ -> read(table.type, key));
+          rowBytes += bytes(whole);
+          if (rowBytes < MOST_ROW_BYTES) {
+            changes.set(i, whole);
+          }
+        }
+      }
+      pushed.add(changes);
+    }
+    return new Push(partition, version, Tuples.parkedCount(after), pushed);
+  }
+
+  private Changed compare(int type) {
+    List<Push.Change> named =
+        Reads.differingKeys(after, before, Trees.tuples(type)).stream()
+            .map(key -> new Push.Change(key, null))
+            .toList();
+    return new Changed(named, new HashMap<>());
+  }
+
+  private Push.Change read(int type, Key key) {
+    return new Push.Change(key, Reads.rowsAt(after, before, Trees.tuples(type), key));
+  }
+
+  private static long bytes(Push.Change change) {
+    long bytes = 0;
+    for (Reply.Row row : change.rows() == null ? List.<Reply.Row>of() : change.rows()) {
+      bytes += row.bytes().length + ROW_BYTES;
+    }
+    return bytes;
+  }
+}

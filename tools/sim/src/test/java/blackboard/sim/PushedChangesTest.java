@@ -1,0 +1,252 @@
+package blackboard.sim;
+
+import static blackboard.sim.Timeline.MILLIS;
+import static blackboard.sim.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.api.Program;
+import blackboard.api.Rules;
+import blackboard.client.AsyncSpace;
+import blackboard.client.Mirror;
+import blackboard.client.MirrorView;
+import blackboard.core.host.Limits;
+import blackboard.core.machine.Caller;
+import blackboard.core.machine.Machine;
+import blackboard.wire.Envelope;
+import blackboard.wire.Network;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.memory.Use;
+import blackboard.wire.space.Filter;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A mirror is sent each version's patches, and whatever goes wrong with that costs only time. */
+class PushedChangesTest {
+  private static final int SHELVES = 24;
+  private static final int SLOTS = 500;
+  private static final Duration LONG = Duration.ofMinutes(1);
+
+  record Shelf(long id, int[] slots) {}
+
+  record Put(long shelf, int slot, int value) {}
+
+  record Shelving(boolean inRuns) implements Program {
+    @Override
+    public void define(Rules rules) {
+      if (inRuns) rules.inRuns();
+      var ids = rules.ranged(SHELVES);
+      rules
+          .rule("put", rules.bag(Put.class, ids, Put::shelf).inOrder())
+          .with(rules.table(Shelf.class, ids, Shelf::id).slot())
+          .fire((put, shelf, _) -> {
+            int[] slots = shelf.exists() ? shelf.get().slots().clone() : new int[SLOTS];
+            slots[put.slot()] = put.value();
+            shelf.set(new Shelf(put.shelf(), slots));
+          });
+    }
+  }
+
+  private final List<Request> reads = new ArrayList<>();
+  private final int[][] model = new int[SHELVES][SLOTS];
+  private final Dice dice = new Dice(5);
+
+  /** A mirror in a process of its own, which holds every shelf. */
+  private final class Scene {
+    final Script script;
+    final SimClients reader;
+    final Mirror mirror;
+
+    Scene(int nodes, boolean inRuns) {
+      script =
+          new Script(
+              nodes, 4, new Shelving(inRuns), Limits.forHeap(1L << 30), (_, it) -> counting(it));
+      script.await(
+          script.space.write(
+              IntStream.range(0, SHELVES).mapToObj(id -> new Put(id, 0, 0)).toList()));
+      script.finish();
+      reader = new SimClients("reader", script.world, script.cluster);
+      AsyncSpace space = reader.await(reader.operator().space("test"));
+      mirror = reader.await(Mirror.open(space, 1 << 30, List.of(Shelf.class), reader.process));
+      MirrorView view = reader.await(mirror.fresh(LONG));
+      for (int id = 0; id < SHELVES; id++) reader.await(view.load(Shelf.class, id));
+      script.runFor(SECONDS);
+      reads.clear();
+    }
+
+    void change() {
+      List<Put> puts = new ArrayList<>();
+      for (int i = 0; i < 10; i++) {
+        var put = new Put(dice.nextInt(SHELVES), dice.nextInt(SLOTS), dice.nextInt());
+        model[(int) put.shelf()][put.slot()] = put.value();
+        puts.add(put);
+      }
+      script.await(script.space.write(puts));
+      script.finish();
+    }
+
+    void assertCurrentWithoutAMiss() {
+      MirrorView view = reader.await(mirror.fresh(LONG));
+      for (int id = 0; id < SHELVES; id++) {
+        var rows = view.load(Shelf.class, id);
+        assertThat(rows).isDone();
+        assertThat(rows.join().iterator().next().slots()).isEqualTo(model[id]);
+      }
+    }
+
+    void assertFollowsWithoutReading() {
+      change();
+      script.runFor(2 * SECONDS);
+      reads.clear();
+      for (int i = 0; i < 20; i++) {
+        change();
+        assertCurrentWithoutAMiss();
+      }
+      assertThat(reads).isEmpty();
+    }
+
+    long subscribedBytes() {
+      return script.cluster.nodes().stream()
+          .mapToLong(node -> node.memory().heldBytes(Use.SUBSCRIPTIONS))
+          .sum();
+    }
+  }
+
+  private Machine counting(Machine machine) {
+    return PlantedBugsTest.replace(
+        Machine.class,
+        machine,
+        "read",
+        call -> {
+          reads.add(Codec.of(Request.class).decode((byte[]) call[1]));
+          machine.read((Caller) call[0], (byte[]) call[1]);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMirrorReadsNothingToFollowItsKeysAlsoPastItsLease(boolean inRuns) {
+    var scene = new Scene(3, inRuns);
+    scene.assertFollowsWithoutReading();
+    scene.script.runFor(100 * SECONDS);
+    scene.assertFollowsWithoutReading();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 12, 60})
+  void aMirrorThatWasPausedCatchesUp(int runs) {
+    var scene = new Scene(3, true);
+    scene.reader.process.pause();
+    for (int i = 0; i < runs; i++) scene.change();
+    scene.reader.process.resume();
+    scene.assertCurrentWithoutAMiss();
+    scene.assertFollowsWithoutReading();
+  }
+
+  @Test
+  void pushesGoOnFromTheNextLeaderAndAfterAMove() {
+    var scene = new Scene(4, true);
+    SimNode leader = scene.script.leader(scene.script.partition(1));
+    leader.kill();
+    scene.change();
+    scene.assertCurrentWithoutAMiss();
+    leader.start();
+    scene.script.rest();
+    scene.assertFollowsWithoutReading();
+
+    scene.script.operator.drain(scene.script.leader(scene.script.partition(2)));
+    for (int i = 0; i < 40; i++) {
+      scene.change();
+      scene.assertCurrentWithoutAMiss();
+      scene.script.runFor(100 * MILLIS);
+    }
+    scene.script.rest();
+    scene.assertFollowsWithoutReading();
+  }
+
+  @Test
+  void aLeaderThatTheMirrorCannotReachCostsItOnlyTime() {
+    var scene = new Scene(3, true);
+    SimNode coordinator = scene.script.leader(scene.script.partition(0));
+    SimNode other =
+        IntStream.range(1, 4)
+            .mapToObj(partition -> scene.script.leader(scene.script.partition(partition)))
+            .filter(node -> !node.equals(coordinator))
+            .findFirst()
+            .orElseThrow();
+    Runnable mend =
+        scene
+            .script
+            .world
+            .network()
+            .cut(List.of(other.address()), List.of(scene.reader.process.address()));
+    for (int i = 0; i < 5; i++) {
+      scene.change();
+      scene.assertCurrentWithoutAMiss();
+    }
+    assertThat(reads).anyMatch(Request.Changes.class::isInstance);
+    mend.run();
+    scene.script.runFor(10 * SECONDS);
+    scene.assertFollowsWithoutReading();
+  }
+
+  @Test
+  void aSubscriptionIsChargedUntilItsMirrorClosesOrFallsSilent() {
+    var closing = new Scene(3, true);
+    assertThat(closing.subscribedBytes()).isPositive();
+    closing.mirror.close();
+    closing.script.runFor(SECONDS);
+    assertThat(closing.subscribedBytes()).isZero();
+
+    var silent = new Scene(3, true);
+    silent.reader.process.pause();
+    silent.change();
+    silent.script.runFor(31 * SECONDS);
+    assertThat(silent.subscribedBytes()).isZero();
+  }
+
+  @Test
+  void aReadOfAVersionThatIsAboutToCloseIsAnsweredWhenItDoes() {
+    var script = new Script(3, 1, new Shelving(true));
+    long next = script.await(script.space.freshVersion()).version() + 1;
+    script.runFor(SECONDS);
+    List<Reply> replies = new ArrayList<>();
+    var receiver =
+        new Network.Receiver() {
+          @Override
+          public void frame(Network.Connection from, ByteBuffer frame) {
+            var answer = (Envelope.Answer) Codec.of(Envelope.class).decode(frame);
+            replies.add(Codec.of(Reply.class).decode(answer.body()));
+          }
+
+          @Override
+          public void closed(Network.Connection connection, String reason) {}
+        };
+    var all = new Filter(script.space.type("Shelf").id(), Optional.empty(), List.of());
+    script.clients.process.execute(() -> {
+      var line =
+          script.clients.process.connect(script.leader(script.partition(0)).address(), receiver);
+      for (long version : List.of(next, next + 1000)) {
+        byte[] count = Codec.of(Request.class).encode(new Request.Count(version, all));
+        line.send(
+            Codec.of(Envelope.class)
+                .encode(new Envelope.ToReplica(version, script.partition(0), count)));
+      }
+    });
+    script.runFor(50 * MILLIS);
+    assertThat(replies).isEmpty();
+
+    script.await(script.space.write(List.of(new Put(1, 1, 1))));
+    script.runFor(SECONDS);
+    assertThat(replies).hasSize(2).first().isEqualTo(new Reply.Counted(1));
+    assertThat(((Reply.Refused) replies.getLast()).why()).isEqualTo(Reply.Why.NOT_YET);
+  }
+}
