@@ -6,6 +6,10 @@ import blackboard.wire.memory.Charge;
 import blackboard.wire.memory.Use;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -24,6 +28,7 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
+import java.util.function.Supplier;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +41,11 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   private static final int MAX_PIPELINED = 256;
   private static final byte[] EMPTY = {};
   private static final int LINGER_SECONDS = 30;
+  private static final int IDLE_SECONDS = 600;
+  private static final int STALL_SECONDS = 30;
+
+  /** A move to another thread costs a few requests, which a short connection would not repay. */
+  private static final int REQUESTS_BEFORE_MOVING = 16;
 
   /** A smaller reply fits the socket's buffer, or else stops the connection from being read. */
   private static final int CHARGED_BYTES = 16 << 10;
@@ -71,6 +81,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   private final Guard guard;
   private final Capacity capacity;
   private final Door.Guest guest;
+  private final Supplier<EventLoop> seat;
   private final boolean secure;
   private final int maxBodyBytes;
 
@@ -95,12 +106,20 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   /** The charged replies that the client has not yet read. */
   private int unsent;
 
+  /** The replies whose ends this thread has yet to be told of, sent or not. */
+  private int awaited;
+
+  private long requests;
+  private boolean moving;
+
   Conversation(
       Routes routes,
       WebServer.Options options,
       AtomicLong room,
       Capacity capacity,
-      Door.Guest guest) {
+      Door.Guest guest,
+      Supplier<EventLoop> seat) {
+    this.seat = seat;
     this.capacity = capacity;
     this.guest = guest;
     this.routes = routes;
@@ -108,6 +127,18 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     this.maxBodyBytes = options.maxBodyBytes();
     this.secure = options.security().isPresent();
     this.room = room;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    startTimers(context);
+  }
+
+  private static void startTimers(ChannelHandlerContext context) {
+    context
+        .pipeline()
+        .addFirst(
+            new IdleStateHandler(true, STALL_SECONDS, STALL_SECONDS, IDLE_SECONDS, SECONDS));
   }
 
   @Override
@@ -125,6 +156,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
 
   private void begin(ChannelHandlerContext context, HttpRequest head) {
     guest.busy();
+    requests++;
     HttpError fault = Protocol.fault(head);
     if (fault != null) {
       refuse(context, head, fault, false);
@@ -238,12 +270,14 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     if (exchange.reply.isDone()) {
       settle(exchange);
     } else {
+      awaited++;
       var _ =
           exchange.reply.whenCompleteAsync(
               (_, _) -> {
+                awaited--;
                 settle(exchange);
                 writeReady(context);
-                context.flush();
+                flush(context);
               },
               context.executor());
     }
@@ -324,7 +358,32 @@ final class Conversation extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
+    flush(context);
+  }
+
+  private void flush(ChannelHandlerContext context) {
     context.flush();
+    EventLoop wanted = seat.get();
+    if (wanted != context.channel().eventLoop() && requests >= REQUESTS_BEFORE_MOVING && isAtRest(context.channel())) {
+      context.pipeline().remove(IdleStateHandler.class);
+      moving = true;
+      Handover.move(context.channel(), wanted, () -> {
+        moving = false;
+        startTimers(context);
+      });
+    }
+  }
+
+  /** Whether nothing of this connection is left for its thread to do. */
+  private boolean isAtRest(Channel channel) {
+    return exchanges.isEmpty()
+        && request == null
+        && awaited == 0
+        && unsent == 0
+        && !closing
+        && !moving
+        && channel.isActive()
+        && channel.bytesBeforeUnwritable() > channel.config().getWriteBufferHighWaterMark();
   }
 
   @Override

@@ -1,6 +1,8 @@
 package blackboard.web;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.EventLoop;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoopGroup;
@@ -28,24 +30,33 @@ final class Handover extends ChannelInboundHandlerAdapter {
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (!(event instanceof SslHandshakeCompletionEvent handshake) || !handshake.isSuccess()) return;
-    Channel channel = context.channel();
+    move(context.channel(), workers.next(), () -> arrive(context));
+  }
+
+  /** Reads nothing until it has moved, and then runs an action there, unless it has been closed. */
+  static void move(Channel channel, EventLoop thread, Runnable action) {
     channel.config().setAutoRead(false);
+    ChannelFutureListener resume =
+        moved -> {
+          if (!moved.isSuccess() || !channel.isActive()) return;
+          channel.config().setAutoRead(true);
+          action.run();
+        };
     var _ =
         channel
             .deregister()
             .addListener(_ -> {
               if (channel.isOpen()) {
-                var _ = workers.register(channel).addListener(_ -> arrive(context));
+                var _ = thread.register(channel).addListener(resume);
               }
             });
   }
 
   private void arrive(ChannelHandlerContext context) {
     Channel channel = context.channel();
-    if (context.isRemoved() || !channel.isActive()) return;
+    if (context.isRemoved()) return;
     channel.attr(Door.GUEST).get().idle();
     serve.accept(channel);
-    channel.config().setAutoRead(true);
     while (!early.isEmpty()) context.fireChannelRead(early.remove());
     context.fireChannelReadComplete();
     channel.pipeline().remove(this);

@@ -36,6 +36,10 @@ public final class HttpError extends RuntimeException {
     return new HttpError(503, "unavailable", message);
   }
 
+  public String code() {
+    return code;
+  }
+
   /** The reply, noted as overload if it is that. */
   Response response(Capacity capacity) {
     if (status == 429) capacity.refused(this);

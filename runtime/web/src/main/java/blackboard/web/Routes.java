@@ -144,7 +144,11 @@ public final class Routes {
 
   /** curl sends a query's UTF-8 bytes as they are, and Netty makes a character of each. */
   private static String escapeBytes(String target) {
-    return UNESCAPED
+    int ascii = 0;
+    while (ascii < target.length() && target.charAt(ascii) < 0x80) ascii++;
+    return ascii == target.length()
+        ? target
+        : UNESCAPED
         .matcher(target)
         .replaceAll(found -> "%" + Integer.toHexString(found.group().charAt(0)));
   }

@@ -32,9 +32,6 @@ import javax.net.ssl.SSLEngine;
 
 /** A running HTTP/1.1 server. */
 public final class WebServer implements AutoCloseable {
-  private static final int IDLE_SECONDS = 600;
-  private static final int STALL_SECONDS = 30;
-
   /** Linux cuts it to {@code net.core.somaxconn}. */
   private static final int BACKLOG = 65_535;
 
@@ -69,12 +66,19 @@ public final class WebServer implements AutoCloseable {
      */
     private final EventLoopGroup greeters;
 
+    final Crew crew;
     private volatile boolean closed;
 
     public Threads(int workerCount, Capacity capacity) {
       this.capacity = capacity;
       workers = group(workerCount, "http");
       greeters = group(Math.max(1, workerCount / 2), "http-accept");
+      crew = new Crew(workers, greeters.next());
+    }
+
+    /** How many of the threads serve busy connections now. */
+    public int workingCount() {
+      return crew.working;
     }
 
     /** Netty only logs the death of a thread, whose connections would then hang for good. */
@@ -175,12 +179,10 @@ public final class WebServer implements AutoCloseable {
             channel
                 .pipeline()
                 .addLast(
-                    new IdleStateHandler(
-                        true, STALL_SECONDS, STALL_SECONDS, IDLE_SECONDS, TimeUnit.SECONDS),
                     new HttpRequestDecoder(decoding),
                     new HttpResponseEncoder(),
                     new Conversation(
-                        routes, options, room, threads.capacity, channel.attr(Door.GUEST).get()));
+                        routes, options, room, threads.capacity, channel.attr(Door.GUEST).get(), threads.crew.seat(channel.eventLoop())));
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(SocketChannel channel) {
