@@ -28,23 +28,54 @@ paths:
           description: The answer at one run.
           content:
             application/json:
+              schema: { $ref: "#/components/schemas/Route" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/routes:
+    post:
+      operationId: routes
+      summary: Many routes, all at one run. Each lookup has exactly one of from and origin.
+      parameters:
+        - { name: radius, in: query, description: Metres from a position to a road., schema: { type: integer, minimum: 0, default: 10000 } }
+        - $ref: "#/components/parameters/stale"
+        - $ref: "#/components/parameters/min_run"
+        - $ref: "#/components/parameters/wait_ms"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: array
+              maxItems: 1000
+              items:
+                type: object
+                required: [to]
+                additionalProperties: false
+                properties:
+                  from: { type: [string, integer], description: "A vertex id, or longitude,latitude." }
+                  origin: { type: string }
+                  to: { type: [string, integer], description: "A vertex id, or longitude,latitude." }
+                  path: { type: boolean, default: false }
+                  geometry: { type: boolean, default: false }
+      responses:
+        "200":
+          description: For each lookup in turn, its route, or why a place or origin was not found.
+          content:
+            application/json:
               schema:
                 type: object
-                required: [run, reachable, time]
+                required: [run, routes]
                 properties:
                   run: { $ref: "#/components/schemas/Whole" }
-                  reachable: { type: boolean }
-                  time: { $ref: "#/components/schemas/WholeOrNull" }
-                  from: { $ref: "#/components/schemas/Whole", description: Only if a place was a position. }
-                  to: { $ref: "#/components/schemas/Whole", description: Only if a place was a position. }
-                  from_snap: { $ref: "#/components/schemas/Snap" }
-                  to_snap: { $ref: "#/components/schemas/Snap" }
-                  length: { type: number, description: "Metres. Given with a position or geometry, and on a map with a path." }
-                  path: { $ref: "#/components/schemas/Wholes" }
-                  geometry:
-                    description: The longitude and latitude of each vertex of the path, with its ends where they snapped.
+                  routes:
                     type: array
-                    items: { type: array, items: { type: number }, minItems: 2, maxItems: 2 }
+                    items:
+                      oneOf:
+                        - $ref: "#/components/schemas/Route"
+                        - type: object
+                          required: [error, message]
+                          properties:
+                            error: { type: string }
+                            message: { type: string }
         default: { $ref: "#/components/responses/Error" }
   /v1/traffic:
     post:
@@ -331,6 +362,23 @@ components:
               error: { type: string }
               message: { type: string }
   schemas:
+    Route:
+      type: object
+      required: [run, reachable, time]
+      properties:
+        run: { $ref: "#/components/schemas/Whole" }
+        reachable: { type: boolean }
+        time: { $ref: "#/components/schemas/WholeOrNull" }
+        from: { $ref: "#/components/schemas/Whole", description: Only if a place was a position. }
+        to: { $ref: "#/components/schemas/Whole", description: Only if a place was a position. }
+        from_snap: { $ref: "#/components/schemas/Snap" }
+        to_snap: { $ref: "#/components/schemas/Snap" }
+        length: { type: number, description: "Metres. Given with a position or geometry, and on a map with a path." }
+        path: { $ref: "#/components/schemas/Wholes" }
+        geometry:
+          description: The longitude and latitude of each vertex of the path, with its ends where they snapped.
+          type: array
+          items: { type: array, items: { type: number }, minItems: 2, maxItems: 2 }
     Snap:
       description: Where a position was put, how many metres away, and whether that road is part of a connected network.
       type: object

@@ -7,12 +7,10 @@ import blackboard.wire.memory.Use;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
-import io.netty.channel.EventLoop;
-import io.netty.handler.codec.http.HttpRequestDecoder;
-import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
@@ -25,12 +23,13 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
-import java.util.function.Supplier;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -137,8 +136,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   private static void startTimers(ChannelHandlerContext context) {
     context
         .pipeline()
-        .addFirst(
-            new IdleStateHandler(true, STALL_SECONDS, STALL_SECONDS, IDLE_SECONDS, SECONDS));
+        .addFirst(new IdleStateHandler(true, STALL_SECONDS, STALL_SECONDS, IDLE_SECONDS, SECONDS));
   }
 
   @Override
@@ -364,13 +362,18 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   private void flush(ChannelHandlerContext context) {
     context.flush();
     EventLoop wanted = seat.get();
-    if (wanted != context.channel().eventLoop() && requests >= REQUESTS_BEFORE_MOVING && isAtRest(context.channel())) {
+    if (wanted != context.channel().eventLoop()
+        && requests >= REQUESTS_BEFORE_MOVING
+        && isAtRest(context.channel())) {
       context.pipeline().remove(IdleStateHandler.class);
       moving = true;
-      Handover.move(context.channel(), wanted, () -> {
-        moving = false;
-        startTimers(context);
-      });
+      Handover.move(
+          context.channel(),
+          wanted,
+          () -> {
+            moving = false;
+            startTimers(context);
+          });
     }
   }
 

@@ -149,8 +149,8 @@ public final class Routes {
     return ascii == target.length()
         ? target
         : UNESCAPED
-        .matcher(target)
-        .replaceAll(found -> "%" + Integer.toHexString(found.group().charAt(0)));
+            .matcher(target)
+            .replaceAll(found -> "%" + Integer.toHexString(found.group().charAt(0)));
   }
 
   private static String decode(String segment) {

@@ -17,7 +17,6 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -182,7 +181,12 @@ public final class WebServer implements AutoCloseable {
                     new HttpRequestDecoder(decoding),
                     new HttpResponseEncoder(),
                     new Conversation(
-                        routes, options, room, threads.capacity, channel.attr(Door.GUEST).get(), threads.crew.seat(channel.eventLoop())));
+                        routes,
+                        options,
+                        room,
+                        threads.capacity,
+                        channel.attr(Door.GUEST).get(),
+                        threads.crew.seat(channel.eventLoop())));
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(SocketChannel channel) {

@@ -56,17 +56,26 @@ class CrewTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void connectionsThatKeepMovingLoseAndReorderNoReply(boolean tls, @TempDir Path folder) throws Exception {
+  void connectionsThatKeepMovingLoseAndReorderNoReply(boolean tls, @TempDir Path folder)
+      throws Exception {
     Authority.issue(folder, List.of("127.0.0.1"));
-    Optional<Credentials> credentials = tls ? Optional.of(Credentials.load(folder)) : Optional.empty();
-    var routes = new Routes().get("/", Takes.parameters("n"), call -> {
-      int n = (int) call.number("n", 0, Integer.MAX_VALUE).orElseThrow();
-      String padding = " ".repeat(n % 50 == 0 ? 300_000 : n % 5 == 0 ? 15_000 : 0);
-      String text = "reply " + n + " " + Thread.currentThread().getName() + padding + "\n";
-      Response reply = Response.of("text/plain", text.getBytes(ISO_8859_1));
-      return n % 3 == 0 ? CompletableFuture.supplyAsync(() -> reply) : reply.now();
-    });
-    var options = new WebServer.Options("127.0.0.1", 0, 4, 10, credentials.map(WebServer.Security::of));
+    Optional<Credentials> credentials =
+        tls ? Optional.of(Credentials.load(folder)) : Optional.empty();
+    var routes =
+        new Routes()
+            .get(
+                "/",
+                Takes.parameters("n"),
+                call -> {
+                  int n = (int) call.number("n", 0, Integer.MAX_VALUE).orElseThrow();
+                  String padding = " ".repeat(n % 50 == 0 ? 300_000 : n % 5 == 0 ? 15_000 : 0);
+                  String text =
+                      "reply " + n + " " + Thread.currentThread().getName() + padding + "\n";
+                  Response reply = Response.of("text/plain", text.getBytes(ISO_8859_1));
+                  return n % 3 == 0 ? CompletableFuture.supplyAsync(() -> reply) : reply.now();
+                });
+    var options =
+        new WebServer.Options("127.0.0.1", 0, 4, 10, credentials.map(WebServer.Security::of));
     try (var threads = new WebServer.Threads(4, Capacity.alone());
         var server = WebServer.start(options, routes, threads);
         var clients = Executors.newFixedThreadPool(4)) {
@@ -80,8 +89,12 @@ class CrewTest {
   }
 
   /** Returns the threads that answered. */
-  private static Set<String> converse(int port, Optional<Credentials> credentials, Crew crew) throws IOException {
-    SocketFactory factory = credentials.<SocketFactory>map(known -> known.sslContext().getSocketFactory()).orElseGet(SocketFactory::getDefault);
+  private static Set<String> converse(int port, Optional<Credentials> credentials, Crew crew)
+      throws IOException {
+    SocketFactory factory =
+        credentials
+            .<SocketFactory>map(known -> known.sslContext().getSocketFactory())
+            .orElseGet(SocketFactory::getDefault);
     String token = credentials.map(Credentials::token).orElse("none");
     Set<String> threads = new HashSet<>();
     try (Socket socket = factory.createSocket(InetAddress.getLoopbackAddress(), port)) {
@@ -91,7 +104,9 @@ class CrewTest {
         crew.working = 1 + ThreadLocalRandom.current().nextInt(4);
         int sent = answered + 1 + ThreadLocalRandom.current().nextInt(3);
         for (int n = answered; n < sent; n++) {
-          String request = "GET /?n=%d HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n\r\n".formatted(n, token);
+          String request =
+              "GET /?n=%d HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n\r\n"
+                  .formatted(n, token);
           socket.getOutputStream().write(request.getBytes(ISO_8859_1), 0, 20);
           socket.getOutputStream().write(request.substring(20).getBytes(ISO_8859_1));
         }

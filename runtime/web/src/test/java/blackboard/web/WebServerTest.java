@@ -272,7 +272,13 @@ class WebServerTest {
     var channel =
         new EmbeddedChannel(
             new HttpRequestDecoder(),
-            new Conversation(routes, options, room, Capacity.alone(), new Door.Guest(), new EmbeddedChannel()::eventLoop));
+            new Conversation(
+                routes,
+                options,
+                room,
+                Capacity.alone(),
+                new Door.Guest(),
+                new EmbeddedChannel()::eventLoop));
     String cut = request("POST /write", "xxx?").replace("?", "");
     channel.writeInbound(Unpooled.copiedBuffer(cut, UTF_8));
     assertThat(room).hasValue(MAX_BODY - 3);

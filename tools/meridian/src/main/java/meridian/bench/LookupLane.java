@@ -1,5 +1,6 @@
 package meridian.bench;
 
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,9 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** One thread's share of the lookups, which are due at random moments whatever the replies do. */
 final class LookupLane {
+  private record Due(Lookup lookup, double second) {}
+
+  private final List<Due> gathered = new ArrayList<>();
   private final Shared shared;
   private final List<HttpPool> services;
   private final LookupStream lookups;
@@ -45,15 +49,58 @@ final class LookupLane {
       }
       due += random.nextExponential() / (perSecond * shared.plan.ramp(due));
     }
+    if (due >= shared.plan.seconds() && !gathered.isEmpty()) {
+      sendGathered();
+    }
   }
 
   private void send(Lookup lookup, double scheduled) {
-    turn = (turn + 1) % services.size();
-    int service = turn;
     shared.unanswered.increment();
+    if (shared.plan.lookupsPerRequest() > 1) {
+      gathered.add(new Due(lookup, scheduled));
+      if (gathered.size() == shared.plan.lookupsPerRequest()) {
+        sendGathered();
+      }
+      return;
+    }
+    int service = nextService();
     services
         .get(service)
         .get(lookup.target(), (status, body) -> replied(lookup, scheduled, service, status, body));
+  }
+
+  private int nextService() {
+    turn = (turn + 1) % services.size();
+    return turn;
+  }
+
+  /** The wait for the rest of its batch is part of a lookup's delay. */
+  private void sendGathered() {
+    List<Due> batch = List.copyOf(gathered);
+    gathered.clear();
+    int service = nextService();
+    services
+        .get(service)
+        .post(
+            "/v1/routes?stale=ok",
+            "none",
+            Batch.request(batch.stream().map(Due::lookup).toList()),
+            (status, body) -> {
+              List<byte[]> routes = status == 200 ? Batch.routes(body) : List.of();
+              for (int i = 0; i < batch.size(); i++) {
+                Due one = batch.get(i);
+                if (i < routes.size()) {
+                  replied(one.lookup(), one.second(), service, status, routes.get(i));
+                } else {
+                  replied(
+                      one.lookup(),
+                      one.second(),
+                      service,
+                      status == 200 ? HttpPool.NO_REPLY : status,
+                      body);
+                }
+              }
+            });
   }
 
   private void replied(Lookup lookup, double scheduled, int service, int status, byte[] body) {

@@ -7,6 +7,7 @@ import meridian.generate.Lookup;
 /**
  * What load to offer. Times are seconds from the end of the warm-up, in which the rates climb.
  *
+ * @param lookupsPerRequest 1 in the main job
  * @param downSeconds how long a killed node stays down
  * @param skipped the kinds of lookup that are left out, and not made up for by others
  * @param checks how many answers to check, at most
@@ -15,6 +16,7 @@ import meridian.generate.Lookup;
 public record Plan(
     double updatesPerSecond,
     double lookupsPerSecond,
+    int lookupsPerRequest,
     int warmUpSeconds,
     int seconds,
     List<Event> events,
@@ -43,7 +45,17 @@ public record Plan(
 
   /** A few seconds at the same rates. */
   Plan practice() {
-    return new Plan(updatesPerSecond, lookupsPerSecond, 3, 2, List.of(), 0, skipped, checks, false);
+    return new Plan(
+        updatesPerSecond,
+        lookupsPerSecond,
+        lookupsPerRequest,
+        3,
+        2,
+        List.of(),
+        0,
+        skipped,
+        checks,
+        false);
   }
 
   /** The share of the full rates; they reach it two thirds of the way through the warm-up. */

@@ -18,6 +18,8 @@ final class StandIn {
   private static final byte[] ROUTE =
       "{\"run\":0,\"reachable\":true,\"time\":0,\"path\":[]}".getBytes(UTF_8);
 
+  private static final byte[] NO_ROUTES = "{\"run\":0,\"routes\":[]}".getBytes(UTF_8);
+
   private StandIn() {}
 
   static WebServer start() throws IOException {
@@ -25,6 +27,10 @@ final class StandIn {
         new WebServer.Options("127.0.0.1", 0, THREADS, 8 << 20, Optional.empty()),
         new Routes()
             .get("/v1/route", Takes.ANY_PARAMETERS, _ -> Response.encodedJson(ROUTE).now())
+            .post(
+                "/v1/routes",
+                Takes.ANY_PARAMETERS.andBody(),
+                _ -> Response.encodedJson(NO_ROUTES).now())
             .post("/v1/traffic", Takes.BODY, call -> receipt(call).now()));
   }
 

@@ -79,6 +79,12 @@ public final class BenchCommand implements Callable<Integer> {
   private @Nullable Long lookups;
 
   @Option(
+      names = "--batch",
+      paramLabel = "N",
+      description = "Lookups in a request. Default: 1, as in the main job.")
+  private long batch = 1;
+
+  @Option(
       names = "--seconds",
       paramLabel = "N",
       description = "Measured time. Default: ${DEFAULT-VALUE}.")
@@ -235,6 +241,7 @@ public final class BenchCommand implements Callable<Integer> {
         Flags.within("--rate", rate, 0, 10_000_000),
         Flags.within(
             "--lookups", lookups == null ? Math.ceilDiv(rate * 5, 4) : lookups, 1, 1_250_000),
+        Flags.within("--batch", batch, 1, 1000),
         Flags.within("--warm-up", warmUp, 0, 3600),
         length,
         events,

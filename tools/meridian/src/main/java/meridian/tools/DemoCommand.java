@@ -88,6 +88,7 @@ public final class DemoCommand implements Callable<Integer> {
             new Plan(
                 rate,
                 rate * 1.25,
+                1,
                 WARM_UP_SECONDS,
                 length,
                 List.of(kill),

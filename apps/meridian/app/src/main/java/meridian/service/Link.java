@@ -266,13 +266,23 @@ final class Link implements AutoCloseable {
 
   /** Runs a lookup: at once if it is short and its run and rows are here, and else elsewhere. */
   <T> CompletableFuture<T> lookUp(Call call, Searchers.Lookup<T> lookup) {
+    return atItsRun(call, view -> searchers.run(view, lookup));
+  }
+
+  /** The same for lookups that are too many for an HTTP thread. */
+  <T> CompletableFuture<T> lookUpAside(Call call, Searchers.Lookup<T> lookup) {
+    return atItsRun(call, view -> searchers.runAside(view, lookup));
+  }
+
+  private <T> CompletableFuture<T> atItsRun(
+      Call call, Function<MirrorView, CompletableFuture<T>> start) {
     return admit(
         call,
         () -> {
           CompletableFuture<MirrorView> view = view(call);
           return view.isDone()
-              ? searchers.run(view.join(), lookup)
-              : view.thenComposeAsync(v -> searchers.run(v, lookup), VIRTUAL_THREADS);
+              ? start.apply(view.join())
+              : view.thenComposeAsync(start, VIRTUAL_THREADS);
         });
   }
 

@@ -21,8 +21,25 @@ final class Lookups {
   private static final int MAX_TABLE_CELLS = 10_000;
 
   /** A trip from an origin if it is named, and otherwise from a place. */
-  private record Trip(
+  record Trip(
       @Nullable String origin, Place from, Place to, int radius, boolean path, boolean geometry) {
+    static Trip of(
+        @Nullable String origin,
+        @Nullable String from,
+        @Nullable String to,
+        int radius,
+        boolean path,
+        boolean geometry) {
+      if ((origin == null) == (from == null)) {
+        throw HttpError.badRequest("give either origin=NAME or from=VERTEX, with to=VERTEX");
+      }
+      if (to == null) {
+        throw HttpError.badRequest("the parameter to is missing");
+      }
+      Place end = Place.parse(to);
+      return new Trip(origin, from == null ? end : Place.parse(from), end, radius, path, geometry);
+    }
+
     boolean hasPosition() {
       return from instanceof Place.Position || to instanceof Place.Position;
     }
@@ -36,16 +53,11 @@ final class Lookups {
   }
 
   CompletableFuture<Response> route(Call call) {
-    String origin = call.query("origin").orElse(null);
-    if ((origin == null) == call.query("from").isEmpty()) {
-      throw HttpError.badRequest("give either origin=NAME or from=VERTEX, with to=VERTEX");
-    }
-    Place to = Place.of(call, "to");
-    var trip =
-        new Trip(
-            origin,
-            origin == null ? Place.of(call, "from") : to,
-            to,
+    Trip trip =
+        Trip.of(
+            call.query("origin").orElse(null),
+            call.query("from").orElse(null),
+            call.query("to").orElse(null),
             Place.radius(call),
             call.flag("path"),
             call.flag("geometry"));
@@ -53,7 +65,7 @@ final class Lookups {
     return link.lookUp(call, (index, run) -> answer(trip, index, run));
   }
 
-  private static Response answer(Trip trip, RoadIndex index, long run) {
+  static Response answer(Trip trip, RoadIndex index, long run) {
     String origin = trip.origin();
     boolean measured = trip.hasPosition() || trip.geometry() || (trip.path() && index.isMap());
     if (!measured

@@ -61,10 +61,6 @@ sealed interface Place {
     }
   }
 
-  static Place of(Call call, String parameter) {
-    return parse(required(call, parameter));
-  }
-
   static int radius(Call call) {
     return (int) call.number("radius", 0, LARGEST_RADIUS_METRES).orElse(USUAL_RADIUS_METRES);
   }

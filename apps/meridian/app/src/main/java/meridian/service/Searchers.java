@@ -41,9 +41,14 @@ final class Searchers implements AutoCloseable {
         .exceptionallyCompose(failure ->
             failure instanceof LongSearchException
                     || failure.getCause() instanceof LongSearchException
-                ? CompletableFuture.completedFuture(view)
-                    .thenComposeAsync(same -> inFull(same, lookup), threads)
+                ? runAside(view, lookup)
                 : CompletableFuture.failedFuture(failure));
+  }
+
+  /** Begins on one of these. */
+  <T> CompletableFuture<T> runAside(MirrorView view, Lookup<T> lookup) {
+    return CompletableFuture.completedFuture(view)
+        .thenComposeAsync(same -> inFull(same, lookup), threads);
   }
 
   private static <T> CompletableFuture<T> inFull(MirrorView view, Lookup<T> lookup) {

@@ -153,6 +153,10 @@ public final class Service implements AutoCloseable {
             "/v1/route",
             AT_A_RUN.and("origin", "from", "to", "radius", "path", "geometry"),
             lookups::route)
+        .post(
+            "/v1/routes",
+            AT_A_RUN.and("radius").andBody(),
+            new Batches(link, lookups.count)::routes)
         .post("/v1/traffic", Takes.BODY.and("add"), traffic::postWeights)
         .get("/v1/status", _ -> link.latest().compute(this::status))
         .translating(Service::translate);
@@ -212,10 +216,14 @@ public final class Service implements AutoCloseable {
     var metrics = new Metrics();
     metrics.counter("meridian_lookups", "Route lookups received.", lookups.count.sum());
     metrics.counter(
-        "meridian_long_searches", "Lookups moved to a search thread.", link.longSearchCount());
+        "meridian_long_searches", "Requests moved to a search thread.", link.longSearchCount());
     metrics.counter("meridian_traffic_rows", "Traffic rows saved.", traffic.savedRows.sum());
     metrics.gauge(
         "meridian_waiting_requests", "Requests waiting for the cluster.", link.waitingCount());
+    metrics.gauge(
+        "meridian_http_threads",
+        "Threads that serve the busy connections.",
+        threads.workingCount());
     metrics.gauge("meridian_cache_bytes", "The size of the cache.", link.cachedBytes());
     metrics.gauge("meridian_ready", "1 once the cache is warm.", link.isWarm() ? 1 : 0);
     for (Use use : List.of(Use.TUPLES, Use.PINS, Use.REPLIES)) {

@@ -96,7 +96,11 @@ class ServiceTest {
   private static String route(String query) {
     Reply reply = get(other, "/v1/route?" + query);
     assertThat(reply.status()).as("%s", reply).isEqualTo(200);
-    return reply.json().toString().replaceFirst("^\\{\"run\":\\d+,", "").replaceAll("[\"}]", "");
+    return withoutRun(reply.json()).replaceAll("[\"}]", "");
+  }
+
+  private static String withoutRun(JsonNode reply) {
+    return reply.toString().replaceFirst("^\\{\"run\":\\d+,", "");
   }
 
   private static void assertError(Reply reply, int status, String words) {
@@ -143,6 +147,51 @@ class ServiceTest {
       })
   void explainsABadLookup(String target, int status, String words) {
     assertError(get(target), status, words);
+  }
+
+  @Test
+  void manyLookupsInOneRequestGetWhatEachWouldAlone() {
+    String lookups =
+        """
+        [{"from":1,"to":3,"path":true}, {"origin":"near","to":"4"}, {"from":1,"to":99},
+         {"from":"0.0001,0","to":"0.0011,0","geometry":true}, {"from":1,"to":"100,50"}]
+        """;
+    long run = post("1,2,7").json().path("runs").path(0).asLong();
+    JsonNode reply = send(posting(other, "/v1/routes", lookups)).json();
+    assertThat(reply.path("run").asLong()).isGreaterThanOrEqualTo(run);
+    assertThat(reply.path("routes").path(0).path("time").asLong()).isEqualTo(107);
+    assertThat(reply.path("routes").valueStream().map(ServiceTest::withoutRun))
+        .containsExactlyElementsOf(
+            Stream.of(
+                    "from=1&to=3&path=true",
+                    "origin=near&to=4",
+                    "from=1&to=99",
+                    "from=0.0001,0&to=0.0011,0&geometry=true",
+                    "from=1&to=100,50")
+                .map(query -> withoutRun(get(other, "/v1/route?" + query).json()))
+                .toList());
+    assertThat(send(posting(one, "/v1/routes", "[]")).json().path("routes").toString())
+        .isEqualTo("[]");
+  }
+
+  @Test
+  void aMalformedOrOverlongListOfLookupsIsRefusedWhole() {
+    String good = "{\"from\":1,\"to\":2}";
+    for (String body :
+        List.of(
+            "",
+            "null",
+            good,
+            "[null]",
+            "[" + good,
+            "[{\"form\":1,\"to\":2}]",
+            "[{\"from\":1,\"to\":2,\"to\":3}]")) {
+      assertError(send(posting(one, "/v1/routes", body)), 400, "JSON array");
+    }
+    assertError(send(posting(one, "/v1/routes", "[" + good + ",{\"from\":1}]")), 400, "lookup 2");
+    assertError(send(posting(one, "/v1/routes", "[{\"from\":1.5,\"to\":2}]")), 400, "vertex id");
+    String tooMany = "[" + (good + ",").repeat(1000) + good + "]";
+    assertError(send(posting(one, "/v1/routes", tooMany)), 413, "at most 1000");
   }
 
   @Test
