@@ -29,6 +29,11 @@ class StoredShapesTest {
           "files1-partitions1-backups1-connections1-peers1.txt",
           "files1-partitions2-backups1-connections1-peers2.txt");
 
+  /** Of these, only the replies to changes were stored. */
+  private static final Map<String, Set<Integer>> STORED_CASES =
+      Map.of(
+          "wire.space.Reply", Set.of(0, 1, 2, 3, 4), "wire.control.ControlReply", Set.of(0, 1, 3));
+
   /** A type's fields, or else its cases, as a line of the list gives them. */
   private record Shape(boolean isRecord, List<String> parts) {}
 
@@ -49,6 +54,7 @@ class StoredShapesTest {
     "Reservations.Stored, Reservations.Stored",
     "Leases.Term, Leases.Term",
     "Watches.Stored, Watches.Stored",
+    "Reply, Reply",
     "TraceEvent, TraceEvent",
     "Taking.Step, Taking.Step",
     "Tokens.Token, Tokens.Token",
@@ -57,17 +63,7 @@ class StoredShapesTest {
   void whatAReleaseStoredHasAReader(String stored, String reader) throws IOException {
     for (String release : RELEASES) {
       var comparison = new Comparison(released(release), parse(PRESENT));
-      assertThat(comparison.of(stored, reader, Integer.MAX_VALUE)).as(release).isEmpty();
-    }
-  }
-
-  /** Only the replies to changes are stored, and they come first. */
-  @Test
-  void storedRepliesKeepTheirPlaces() throws IOException {
-    for (String release : RELEASES) {
-      assertThat(new Comparison(released(release), parse(PRESENT)).of("Reply", "Reply", 5))
-          .as(release)
-          .isEmpty();
+      assertThat(comparison.of(stored, reader)).as(release).isEmpty();
     }
   }
 
@@ -77,8 +73,8 @@ class StoredShapesTest {
     var moved = parse(List.of("a.S = a.Y | a.X", "a.X(int n)", "a.Y(List<a.X> all)"));
     var grown = parse(List.of("a.X(int n, int m)", "a.Y(List<a.X> all)"));
 
-    assertThat(new Comparison(old, moved).of("S", "S", 2)).isNotEmpty();
-    assertThat(new Comparison(old, grown).of("Y", "Y", 2)).containsExactly("a.X is now a.X");
+    assertThat(new Comparison(old, moved).of("S", "S")).isNotEmpty();
+    assertThat(new Comparison(old, grown).of("Y", "Y")).containsExactly("a.X is now a.X");
   }
 
   private static Map<String, Shape> released(String list) throws IOException {
@@ -102,10 +98,9 @@ class StoredShapesTest {
       this(old, now, new HashSet<>());
     }
 
-    /** The differences that matter, in the first so many parts of the type. */
-    List<String> of(String stored, String reader, int mostParts) {
+    List<String> of(String stored, String reader) {
       List<String> differences = new ArrayList<>();
-      compare(find(old, stored), find(now, reader), mostParts, differences);
+      compare(find(old, stored), find(now, reader), differences);
       return differences;
     }
 
@@ -115,7 +110,7 @@ class StoredShapesTest {
       return names.getFirst();
     }
 
-    private void compare(String was, String is, int mostParts, List<String> differences) {
+    private void compare(String was, String is, List<String> differences) {
       if (!seen.add(was + " " + is)) return;
       String wrapping = "[\\w.]+(?=[\\[\\]>]*$)";
       String wasInner = was.replaceAll(".*<|[\\[\\]>]", "");
@@ -126,7 +121,7 @@ class StoredShapesTest {
         if (!was.equals(is)) differences.add(was + " is now " + is);
         return;
       }
-      int count = Math.min(mostParts, before.parts().size());
+      int count = before.parts().size();
       if (!was.replaceFirst(wrapping, "").equals(is.replaceFirst(wrapping, ""))
           || before.isRecord() != after.isRecord()
           || (before.isRecord() ? after.parts().size() != count : after.parts().size() < count)) {
@@ -134,7 +129,9 @@ class StoredShapesTest {
         return;
       }
       for (int i = 0; i < count; i++) {
-        compare(before.parts().get(i), after.parts().get(i), Integer.MAX_VALUE, differences);
+        if (!STORED_CASES.containsKey(wasInner) || STORED_CASES.get(wasInner).contains(i)) {
+          compare(before.parts().get(i), after.parts().get(i), differences);
+        }
       }
     }
   }

@@ -19,6 +19,7 @@ import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
 import blackboard.wire.space.SpaceSpec;
+import blackboard.wire.space.Timings;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -51,7 +52,7 @@ public final class Client implements AutoCloseable {
    * @param pendingBytes the most bytes of writes that may be unfinished at once
    */
   public record Settings(long timeoutMillis, long silenceMillis, long pendingBytes) {
-    public static final Settings DEFAULT = new Settings(30_000, 1000, 256 << 20);
+    public static final Settings DEFAULT = new Settings(Timings.CALL_MILLIS, 1000, 256 << 20);
   }
 
   /** How long a name waits for the control group before the nodes themselves are asked. */

@@ -11,6 +11,7 @@ import blackboard.wire.codec.MalformedException;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.Placement;
+import blackboard.wire.space.Timings;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -69,9 +70,6 @@ final class Router {
       Function<R, Optional<Setback>> judge,
       boolean changes,
       long waitMillis) {}
-
-  /** A leader that answers pings, but not a call for this long past its wait, is asked again. */
-  private static final long ANSWER_MILLIS = 10_000;
 
   private static final int EAGER_TRIES = 3;
   private static final long MAX_PAUSE_MILLIS = 100;
@@ -187,7 +185,7 @@ final class Router {
     private void send(int node, String address, long now) {
       byte[] body = errand.body().apply((now - startNanos) / 1_000_000);
       boolean toLeader = errand.target() instanceof Leader;
-      long answerNanos = (errand.waitMillis() + ANSWER_MILLIS) * 1_000_000;
+      long answerNanos = (errand.waitMillis() + Timings.ANSWER_MILLIS) * 1_000_000;
       links.call(
           address,
           call ->

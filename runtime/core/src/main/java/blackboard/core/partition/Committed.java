@@ -10,7 +10,6 @@ import java.util.ArrayDeque;
  * up or the state is wanted: they mostly touch the same pages, which only the first finds cold.
  */
 final class Committed {
-  private static final int MAX_UNAPPLIED_BYTES = 512 << 10;
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
   private final long mostUnappliedBytes;
@@ -20,8 +19,8 @@ final class Committed {
   /** Changed in place while following, and frozen while leading. */
   private Store store = new Store();
 
-  Committed(long queueBytes) {
-    mostUnappliedBytes = Math.min(MAX_UNAPPLIED_BYTES, queueBytes / 8);
+  Committed(long mostUnappliedBytes) {
+    this.mostUnappliedBytes = mostUnappliedBytes;
   }
 
   void add(Input delta) {

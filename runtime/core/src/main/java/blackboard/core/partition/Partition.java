@@ -46,7 +46,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Partition implements Machine {
   private static final Codec<Request> REQUESTS = Codec.of(Request.class);
-  private static final int MAX_PIECE_BYTES = 1 << 20;
   private static final long TRIM_MILLIS = 1000;
 
   /**
@@ -88,7 +87,7 @@ public final class Partition implements Machine {
     this.surroundings = surroundings;
     snapshots = new Snapshots(surroundings::nanos, surroundings.turnover(), surroundings.memory());
     subscriptions = new Subscriptions(group.partition(), snapshots, surroundings);
-    committed = new Committed(surroundings.queueBytes());
+    committed = new Committed(surroundings.limits().unappliedBytes());
     footprint = new Footprint(surroundings.quota());
     position = new EntryHeader(Phase.first(spec.firstVersion()));
     trimNanos = surroundings.nanos();
@@ -303,7 +302,7 @@ public final class Partition implements Machine {
   @Override
   public Image image() {
     Store frozen = committed.store().fork();
-    int pieceBytes = (int) Math.min(MAX_PIECE_BYTES, surroundings.queueBytes() / 4 + 1);
+    int pieceBytes = surroundings.limits().imagePieceBytes();
     return new Image() {
       @Override
       public Iterator<byte[]> pieces() {

@@ -8,6 +8,7 @@ import blackboard.core.store.Store;
 import blackboard.core.verbs.Refusal;
 import blackboard.wire.memory.Account;
 import blackboard.wire.space.Reply;
+import blackboard.wire.space.Timings;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +18,7 @@ public final class Snapshots {
   public static final int USUALLY_KEPT = 3;
   private static final int MAX_KEPT = 512;
 
-  /** Long enough for a reader who was told of a version to come and read or pin it. */
-  private static final long KEEP_NANOS = 1_500_000_000L;
+  private static final long KEEP_NANOS = Timings.KEEP_VERSION_MILLIS * 1_000_000;
 
   private record Recent(Snapshot snapshot, long closedNanos, long closedTurnover) {}
 
