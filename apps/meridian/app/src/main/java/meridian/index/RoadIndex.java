@@ -21,6 +21,7 @@ import meridian.graph.BadInputException;
 import meridian.graph.Copy;
 import meridian.graph.Origin;
 import meridian.graph.TrafficRow;
+import meridian.rules.AddedEdges;
 import meridian.rules.Catalog;
 import meridian.rules.Clique;
 import meridian.rules.Define;
@@ -44,6 +45,7 @@ public final class RoadIndex {
       List.of(
           Catalog.class,
           Releases.class,
+          AddedEdges.class,
           IdPage.class,
           Standing.class,
           Shape.class,
@@ -98,6 +100,12 @@ public final class RoadIndex {
 
   public static Releases releases(MirrorView view) {
     return Objects.requireNonNullElse(view.get(Releases.class, Catalog.KEY), Releases.NONE);
+  }
+
+  /** How many edges between cells traffic has added to the served map. */
+  public static long addedEdges(MirrorView view) {
+    return Objects.requireNonNullElse(view.get(AddedEdges.class, Catalog.KEY), AddedEdges.NONE)
+        .count();
   }
 
   public Catalog catalog() {

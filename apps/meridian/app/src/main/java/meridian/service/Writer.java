@@ -115,7 +115,7 @@ final class Writer {
         true,
         translator.translate(index, this::isLeft),
         releases.safeUntil(view.version()),
-        EdgeBudget.limit(index.vertexCount(), index.edgeCount()) - releases.addedEdges(),
+        EdgeBudget.limit(index.vertexCount(), index.edgeCount()) - RoadIndex.addedEdges(view),
         view.version());
   }
 

@@ -36,8 +36,12 @@ public final class Meridian implements Program {
     var catalogs = rules.table(Catalog.class, numbers, Catalog::key);
     var pages = rules.table(IdPage.class, numbers, IdPage::page);
 
+    var addedEdges = rules.table(AddedEdges.class, numbers, AddedEdges::key);
+    var recounts = rules.bag(AddedEdges.Recount.class, numbers, _ -> Catalog.KEY);
+
     var index =
-        new Releasing.Index(shapes, weights, cliques, places, changes, origins, catalogs, pages);
+        new Releasing.Index(
+            shapes, weights, cliques, places, changes, origins, catalogs, pages, recounts);
     var releasing = new Releasing(rules, cells, numbers, index);
 
     rules
@@ -52,9 +56,14 @@ public final class Meridian implements Program {
           int added =
               Repair.run(waiting, shape, weight, clique, change -> out.emit(changes, change));
           if (added > 0) {
-            out.emit(releasing.steps, new Steer(new Steer.Added(added)));
+            out.emit(recounts, new AddedEdges.Recount(false, added));
           }
         });
+
+    rules
+        .rule("count added edges", recounts)
+        .with(addedEdges.slot())
+        .fire((change, total, _) -> total.set(total.orElse(AddedEdges.NONE).after(change)));
 
     rules
         .rule("define origin", definitions)

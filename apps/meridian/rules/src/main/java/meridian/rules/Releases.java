@@ -14,7 +14,6 @@ import java.util.Optional;
  * @param retired the maps that served until lately, oldest first. A repeated request needs their
  *     names for as long as its idempotency key lasts
  * @param originChanges rises whenever an origin changes
- * @param addedEdges how many edges between cells traffic has added to the served map
  */
 public record Releases(
     long key,
@@ -22,10 +21,9 @@ public record Releases(
     int nextCell,
     Optional<Next> next,
     List<Retired> retired,
-    long originChanges,
-    long addedEdges) {
+    long originChanges) {
   public static final Releases NONE =
-      new Releases(Catalog.KEY, 0, 0, Optional.empty(), List.of(), 0, 0);
+      new Releases(Catalog.KEY, 0, 0, Optional.empty(), List.of(), 0);
 
   /**
    * A switch comes at least this many runs after its notice. So a service that has seen no notice
@@ -69,15 +67,14 @@ public record Releases(
   }
 
   Releases with(Optional<Next> building) {
-    return new Releases(key, lastMap, nextCell, building, retired, originChanges, addedEdges);
+    return new Releases(key, lastMap, nextCell, building, retired, originChanges);
   }
 
   Releases with(List<Retired> kept) {
-    return new Releases(key, lastMap, nextCell, next, kept, originChanges, addedEdges);
+    return new Releases(key, lastMap, nextCell, next, kept, originChanges);
   }
 
-  Releases plus(long origins, long edges) {
-    return new Releases(
-        key, lastMap, nextCell, next, retired, originChanges + origins, addedEdges + edges);
+  Releases withOriginChanged() {
+    return new Releases(key, lastMap, nextCell, next, retired, originChanges + 1);
   }
 }

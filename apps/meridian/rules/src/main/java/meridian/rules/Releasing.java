@@ -47,7 +47,8 @@ final class Releasing {
       Bag<Long, Change> changes,
       Table<Long, Standing> origins,
       Table<Long, Catalog> catalogs,
-      Table<Long, IdPage> pages) {}
+      Table<Long, IdPage> pages,
+      Bag<Long, AddedEdges.Recount> recounts) {}
 
   final Bag<Long, Steer> steps;
   private final Index index;
@@ -140,8 +141,8 @@ final class Releasing {
         out.emit(sweeps, new Sweep(map, 0, new Chore.Delete()));
         yield state.with(state.retired().stream().filter(old -> old.map() != map).toList());
       }
-      case Steer.Redefined() -> state.plus(1, 0);
-      case Steer.Added(int edges) -> state.plus(0, edges);
+      case Steer.Redefined() -> state.withOriginChanged();
+      case Steer.Nothing() -> state;
     };
   }
 
@@ -157,8 +158,7 @@ final class Releasing {
             begin.nextCell(),
             Optional.empty(),
             state.retired(),
-            state.originChanges(),
-            state.addedEdges());
+            state.originChanges());
     return heardFrom(new Releases.Next(begin.map(), begin.loader(), 0, 0), 0, begun, out);
   }
 
@@ -188,7 +188,8 @@ final class Releasing {
     long old = served.get().map();
     List<Releases.Retired> retired = new ArrayList<>(state.retired());
     retired.add(new Releases.Retired(old, out.run()));
-    slot.set(state.with(Optional.empty()).with(retired).plus(0, -state.addedEdges()));
+    slot.set(state.with(Optional.empty()).with(retired));
+    out.emit(index.recounts(), new AddedEdges.Recount(true, 0));
     served.set(built.get().at(Catalog.KEY));
     out.emit(sweeps, new Sweep(old, 0, new Chore.Retire()));
     out.emit(timers, new Later(new Steer.Forget(old)));

@@ -3,7 +3,7 @@ package meridian.rules;
 /** A change to the {@link Releases}. One for a map that is no longer being built does nothing. */
 public record Steer(Step step) {
   /** A write that only makes a run, and learns its number. */
-  public static final Steer NOTHING = new Steer(new Added(0));
+  public static final Steer NOTHING = new Steer(new Nothing());
 
   /** What has happened. */
   public sealed interface Step {}
@@ -29,6 +29,5 @@ public record Steer(Step step) {
   /** An origin has changed. */
   public record Redefined() implements Step {}
 
-  /** Traffic has added edges between cells. */
-  public record Added(int edges) implements Step {}
+  public record Nothing() implements Step {}
 }
