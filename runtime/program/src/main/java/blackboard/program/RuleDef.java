@@ -32,6 +32,15 @@ public record RuleDef(
     return guard != null || priority != null || stage != null;
   }
 
+  /** Whether its tasks at a key go oldest first. A merged tuple has no one age. */
+  public boolean keepsOrder() {
+    return priority == null && trigger.merge() == null;
+  }
+
+  public boolean isTimed() {
+    return afterMillis > 0;
+  }
+
   /** A test of a trigger and one argument for each input. */
   @FunctionalInterface
   public interface Guard {

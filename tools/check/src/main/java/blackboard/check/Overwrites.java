@@ -97,7 +97,7 @@ final class Overwrites {
     switch (event) {
       case TraceEvent.Wrote it -> wrote.merge(Value.of(it.tuple()), step, (_, _) -> AMBIGUOUS);
       case TraceEvent.Removed it -> removed.merge(Value.of(it.tuple()), step, (_, _) -> AMBIGUOUS);
-      case TraceEvent.Merged _, TraceEvent.Fired _ -> {}
+      case TraceEvent.Merged _, TraceEvent.Fired _, TraceEvent.Waited _, TraceEvent.InRun _ -> {}
     }
   }
 

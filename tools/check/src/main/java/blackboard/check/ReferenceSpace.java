@@ -88,6 +88,11 @@ final class ReferenceSpace {
     return bag != null ? bag.toList() : List.copyOf(rowsAt(place).values());
   }
 
+  /** For a key of a table. */
+  boolean isEmpty(Place place) {
+    return rowsAt(place).isEmpty();
+  }
+
   List<Value> all() {
     List<Value> all = failedMerges.toList();
     bags.values().forEach(bag -> all.addAll(bag.toList()));

@@ -72,7 +72,7 @@ final class ReferenceTask {
   }
 
   /** Consumes the bound inputs and runs the body, which changes tables; returns what it emits. */
-  List<Value> run(List<List<Value>> chosen, int openStage) {
+  List<Value> run(List<List<Value>> chosen, int openStage, long run) {
     consumed.forEach(space::remove);
     List<Value> emitted = new ArrayList<>();
     Out out =
@@ -89,7 +89,7 @@ final class ReferenceTask {
 
           @Override
           public long run() {
-            throw new UnsupportedOperationException("a trace does not record a task's run");
+            return run;
           }
         };
     rule.body().run(trigger.decode(schema), arguments(chosen), out);
@@ -190,6 +190,14 @@ final class ReferenceTask {
     return places(input).stream()
         .flatMap(place -> space.at(place).stream())
         .filter(one -> suits == null || suits.test(trigger.decode(schema), one.decode(schema)))
+        .toList();
+  }
+
+  /** The keys of tables that it names. */
+  List<Place> tablePlaces() {
+    return rule.inputs().stream()
+        .filter(input -> !input.type().isBag())
+        .flatMap(input -> places(input).stream())
         .toList();
   }
 

@@ -35,6 +35,10 @@ final class SerialReplay {
   private final Multiset<Value> unmerged = new Multiset<>();
 
   private final SendOrder order = new SendOrder();
+  private final KeyOrder keyOrder;
+
+  /** The run that each partition's tasks are in. */
+  private final Map<Integer, Long> runs = new HashMap<>();
 
   /** Where the step that is being replayed took place. */
   private int partition;
@@ -44,6 +48,7 @@ final class SerialReplay {
     this.schema = ending.schema();
     this.verdict = verdict;
     space = new ReferenceSpace(schema);
+    keyOrder = new KeyOrder(schema, space);
     for (Schema revision : ending.revisions()) {
       revision.rules().forEach(rule -> rules.put(rule.name(), new Declared(revision, rule)));
     }
@@ -108,16 +113,19 @@ final class SerialReplay {
   private boolean replay(TraceEvent event) {
     return switch (event) {
       case TraceEvent.Wrote wrote -> {
+        keyOrder.sent(Value.of(wrote.tuple()), partition, true);
         send(Value.of(wrote.tuple()));
         yield true;
       }
       case TraceEvent.Removed removed -> {
         Value value = Value.of(removed.tuple());
+        keyOrder.excuse(value);
         yield space.failedMerges.remove(value)
             || (isThere(value, event, "a client") && space.remove(value));
       }
       case TraceEvent.Merged merged -> {
         Value value = Value.of(merged.tuple());
+        keyOrder.excuse(value);
         space.add(value);
         yield verdict.check(
                 ONCE,
@@ -132,6 +140,14 @@ final class SerialReplay {
                         + " was merged after a newer one from its sender");
       }
       case TraceEvent.Fired fired -> replay(fired);
+      case TraceEvent.Waited waited -> {
+        keyOrder.excuse(Value.of(waited.tuple()));
+        yield true;
+      }
+      case TraceEvent.InRun inRun -> {
+        runs.put(partition, inRun.run());
+        yield true;
+      }
     };
   }
 
@@ -160,6 +176,12 @@ final class SerialReplay {
             () -> at(fired) + task + " did not gather oldest first");
       }
     }
+    Optional<String> overtaker =
+        keyOrder.fires(declared.schema, rule, trigger, chosen, fired.stage());
+    verdict.check(
+        SERIAL,
+        overtaker.isEmpty(),
+        () -> at(fired) + task + " fired, but could have before " + overtaker.orElseThrow());
     Optional<String> fault = fire(task, chosen, fired);
     return verdict.check(
         SERIAL,
@@ -177,9 +199,10 @@ final class SerialReplay {
       if (fault.isPresent()) {
         return fault;
       }
-      List<Value> emitted = task.run(chosen, fired.stage());
+      List<Value> emitted = task.run(chosen, fired.stage(), runs.getOrDefault(partition, 0L));
       List<Value> traced = fired.emitted().stream().map(Value::of).toList();
       space.arrivals.endTask();
+      emitted.forEach(value -> keyOrder.sent(value, partition, false));
       emitted.forEach(this::send);
       return emitted.equals(traced)
           ? Optional.empty()

@@ -85,8 +85,8 @@ class LostMajorityTest {
       // Written together, so that they would share a round of reservations if anything let them.
       script.await(
           script.space.write(
-              new Pair(here, here + 1 + i, lost + i),
-              new Pair(here, there + 1 + i, lost + i),
+              new Pair(here + 1 + i, here + 1 + i, lost + i),
+              new Pair(here + 1 + i, there + 1 + i, lost + i),
               new Pair(here, here, there)));
       script.runFor(SECONDS / 10);
     }
@@ -96,6 +96,19 @@ class LostMajorityTest {
     down.forEach(id -> script.cluster.node(id).start());
     script.finish();
     assertThat(count(lost)).isEqualTo(2);
+  }
+
+  @Test
+  void aTaskWaitsBehindAnOlderOneAtItsKeyThatNeedsALostPartition() {
+    down.forEach(id -> script.cluster.node(id).kill());
+    script.await(script.space.write(new Pair(here, here + 1, lost)));
+    script.await(script.space.write(new Hop(here, here, new long[0])));
+    script.runFor(3 * SECONDS);
+    assertThat(count(here)).isZero();
+
+    down.forEach(id -> script.cluster.node(id).start());
+    script.finish();
+    assertThat(List.of(count(here), count(lost))).containsOnly(1L);
   }
 
   private long count(long key) {

@@ -8,17 +8,22 @@ import java.util.PriorityQueue;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The tasks that wait only for their turn, their stage or their time. */
+/**
+ * The tasks that wait only for their turn, their stage or their time. Of equals the oldest goes.
+ */
 final class Agenda {
   static final int NO_STAGE = Integer.MAX_VALUE;
 
-  /** Tasks of priority 0, which is nearly always all of them, need no heap. */
+  final Lanes lanes;
+
+  /** Tasks of priority 0 that came in the order of their ages, as nearly all do, need no heap. */
   private final ArrayDeque<Task> plain = new ArrayDeque<>();
 
-  private final PriorityQueue<Task> ranked =
-      new PriorityQueue<>(Comparator.comparingLong(task -> task.priority));
+  private final PriorityQueue<Task> ranked = new PriorityQueue<>(Agenda::compare);
   private final PriorityQueue<Task> timers =
-      new PriorityQueue<>(Comparator.comparingLong(task -> task.dueMillis));
+      new PriorityQueue<>(
+          Comparator.<Task>comparingLong(task -> task.dueMillis)
+              .thenComparingLong(task -> task.age));
   private final TreeMap<Integer, List<Task>> laterStages = new TreeMap<>();
   private final long[] readyByRule;
   private int openStage = -1;
@@ -26,27 +31,70 @@ final class Agenda {
 
   Agenda(int ruleCount) {
     readyByRule = new long[ruleCount];
+    lanes = new Lanes(ruleCount, this::add);
   }
 
+  private static int compare(Task a, Task b) {
+    if (a.priority != b.priority) {
+      return Long.compare(a.priority, b.priority);
+    }
+    return a.age != b.age ? Long.compare(a.age, b.age) : a.rule.index() - b.rule.index();
+  }
+
+  /** A task in a lane is always made ready. If it is not enabled, {@link #postpone} follows. */
   void add(Task task) {
+    if (task.lane != null || isEnabled(task)) {
+      readyByRule[task.rule.index()]++;
+      boolean inTurn = task.priority == 0 && (plain.isEmpty() || plain.getLast().age <= task.age);
+      (inTurn ? plain : ranked).add(task);
+      lanes.readied(task);
+    } else {
+      postpone(task);
+    }
+  }
+
+  /** Keeps a task for its time or its stage, and lets those behind it go. */
+  void postpone(Task task) {
+    lanes.leave(task);
     if (task.dueMillis > timerMillis) {
       timers.add(task);
-    } else if (task.stage > openStage) {
-      laterStages.computeIfAbsent(task.stage, _ -> new ArrayList<>()).add(task);
     } else {
-      readyByRule[task.rule.index()]++;
-      (task.priority == 0 ? plain : ranked).add(task);
+      laterStages.computeIfAbsent(task.stage, _ -> new ArrayList<>()).add(task);
     }
   }
 
   @Nullable Task poll() {
     Task first = ranked.peek();
     Task task =
-        first != null && (first.priority < 0 || plain.isEmpty()) ? ranked.poll() : plain.poll();
+        first != null && (plain.isEmpty() || compare(first, plain.element()) < 0)
+            ? ranked.poll()
+            : plain.poll();
     if (task != null) {
       readyByRule[task.rule.index()]--;
     }
     return task;
+  }
+
+  /** Takes out a ready task. It is quick for an old one. */
+  void remove(Task task) {
+    if (ranked.remove(task) || plain.remove(task)) {
+      readyByRule[task.rule.index()]--;
+    }
+  }
+
+  /** No ready task that keeps order is older than this. */
+  long oldestAge() {
+    long age = plain.isEmpty() ? Long.MAX_VALUE : plain.element().age;
+    Task first = ranked.peek();
+    if (first == null || first.priority > 0) {
+      return age;
+    }
+    return first.priority == 0
+        ? Math.min(age, first.age)
+        : ranked.stream()
+            .filter(task -> task.priority == 0)
+            .mapToLong(task -> task.age)
+            .reduce(age, Math::min);
   }
 
   boolean nextIsUnstored() {
@@ -63,11 +111,8 @@ final class Agenda {
     openStage = stage;
     timerMillis = millis;
     if (newRun) {
-      for (int left = readyCount(); left > 0; left--) {
-        Task task = poll();
-        if (task != null) {
-          laterStages.computeIfAbsent(task.stage, _ -> new ArrayList<>()).add(task);
-        }
+      for (Task task = poll(); task != null; task = poll()) {
+        postpone(task);
       }
     }
     while (!timers.isEmpty() && timers.element().dueMillis <= millis) {

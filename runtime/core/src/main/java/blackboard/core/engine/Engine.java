@@ -7,6 +7,8 @@ import blackboard.wire.space.Reply;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One leader's tasks under one revision of the program. They run one after another, so rivals for a
@@ -28,6 +30,8 @@ public final class Engine {
   private final Plan plan;
   private final Locks locks = new Locks();
   private final Agenda agenda;
+  private final Lanes lanes;
+  private final Fences fences;
   private final Blocked blocked;
   private final Reservations reservations;
   private final Rounds rounds;
@@ -60,10 +64,12 @@ public final class Engine {
     this.audience = audience;
     plan = new Plan(schema, pausedRules);
     agenda = new Agenda(schema.rules().size());
+    lanes = agenda.lanes;
+    fences = new Fences(context, plan, agenda);
     blocked = new Blocked(schema.rules().size(), this::noLongerWaitedOn);
     reservations = new Reservations(context, schema, locks, post);
-    rounds = new Rounds(context, locks, post, this::decide);
-    tally = new Tally(schema);
+    rounds = new Rounds(context, locks, lanes, post, this::decide);
+    tally = new Tally(schema, new Emissions(schema));
     matcher = new Matcher(context, plan, agenda, blocked, locks, reservations, audience);
     intake = new Intake(plan, matcher);
     throttle = new Throttle(context, plan, post, room, agenda, intake);
@@ -146,6 +152,24 @@ public final class Engine {
             });
   }
 
+  /** Those of a write's keys at which it might overtake a trigger that could fire. */
+  public List<Spot> contested(Stream<Spot> written) {
+    if (plan.schema.inRuns()
+        || (agenda.readyCount() == 0 && lanes.isEmpty() && !matcher.isRebuilding())) {
+      return List.of();
+    }
+    List<Spot> visible = written.filter(fences::isVisible).toList();
+    if (!visible.isEmpty()) {
+      matcher.storeFresh();
+    }
+    return visible.stream().filter(fences::hasStoredTrigger).toList();
+  }
+
+  /** Runs a job once the triggers that are at some keys now have fired, or been unable to. */
+  public void afterTriggers(List<Spot> spots, Runnable job) {
+    fences.add(spots, job);
+  }
+
   public void receive(int from, Letter letter) {
     intake.addOpen();
     runner.storeDecodedRows();
@@ -185,7 +209,7 @@ public final class Engine {
     if (!mayStartTasks) {
       return false;
     }
-    if (matcher.isRebuilding() && (plan.ordersTasks || agenda.readyCount() == 0)) {
+    if (matcher.isRebuilding()) {
       matcher.rebuildSome();
       return true;
     }
@@ -217,9 +241,25 @@ public final class Engine {
   }
 
   private void run(Task task) {
-    if (runner.run(task, null) == Runner.Outcome.NEEDS_ROUND) {
+    if (task.lane != null && !agenda.isEnabled(task)) {
+      agenda.postpone(task);
+    } else if (!lanes.admits(task)) {
+      runner.nameKeys(task);
+    } else if (!attempt(task, null)) {
+      lanes.keep(task);
       rounds.add(task);
     }
+  }
+
+  /** Tries a task whose turn it is; false if it needs a round, or another one. */
+  private boolean attempt(Task task, @Nullable Round round) {
+    Runner.Outcome outcome = runner.run(task, round);
+    if (outcome == Runner.Outcome.SETTLED || outcome == Runner.Outcome.SET_ASIDE) {
+      lanes.leave(task);
+    } else if (outcome == Runner.Outcome.HELD) {
+      lanes.hold(task);
+    }
+    return outcome != Runner.Outcome.NEEDS_ROUND;
   }
 
   public boolean hasWork() {
@@ -237,6 +277,9 @@ public final class Engine {
     }
     startRounds();
     intake.addAll();
+    if (!matcher.isRebuilding()) {
+      fences.release();
+    }
     matcher.storeFresh();
     runner.endBatch();
   }
@@ -252,16 +295,49 @@ public final class Engine {
     boolean current = !plan.schema.inRuns() || round.version == version;
     long mostBytes = runner.outputBytes() + ROUND_OUTPUT_BYTES;
     for (Task task : round.tasks) {
-      if (!current || !agenda.isEnabled(task) || runner.outputBytes() > mostBytes) {
+      boolean mayRun = current && runner.outputBytes() <= mostBytes;
+      if (mayRun) {
+        runThoseAhead(task, round);
+      }
+      if (!lanes.admits(task)) {
+        continue;
+      }
+      if (!mayRun || !agenda.isEnabled(task)) {
         agenda.add(task);
       } else if (round.lacksRowsOf(task) && round.tasks.size() > 1) {
         task.needsOwnRound = true;
         agenda.add(task);
-      } else if (runner.run(task, round) == Runner.Outcome.NEEDS_ROUND) {
+      } else if (!attempt(task, round)) {
         agenda.add(task);
       }
     }
     rounds.release(round, blocked::waitsOn);
+  }
+
+  /**
+   * Tries the older tasks that have woken at a task's key, if the round has what they need. One
+   * that each firing wakes in vain would otherwise let a round fire only one.
+   */
+  private void runThoseAhead(Task task, Round round) {
+    Task older;
+    while ((older = lanes.ahead(task)) != null
+        && older.place == Lanes.Place.AGENDA
+        && agenda.isEnabled(older)) {
+      runner.nameKeys(older);
+      if (!older.keys.stream().allMatch(need -> isAtHand(need, round))) {
+        return;
+      }
+      agenda.remove(older);
+      if (lanes.admits(older) && !attempt(older, round)) {
+        agenda.add(older);
+        return;
+      }
+    }
+  }
+
+  private boolean isAtHand(Need need, Round round) {
+    return round.hasPlentyOf(need, context.partition)
+        || (need.partition() == context.partition && !locks.isHeld(need.spot()));
   }
 
   private void noLongerWaitedOn(Need need) {
@@ -325,7 +401,7 @@ public final class Engine {
   }
 
   public long backlog() {
-    return agenda.readyCount() + throttle.heldCount() + rounds.taskCount();
+    return agenda.readyCount() + throttle.heldCount() + rounds.taskCount() + lanes.behindCount();
   }
 
   public long oldestWaitMillis() {

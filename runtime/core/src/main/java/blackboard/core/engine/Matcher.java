@@ -8,6 +8,7 @@ import blackboard.program.RuleDef;
 import blackboard.program.TupleType;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.TraceEvent;
+import blackboard.wire.space.Tuple;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,6 +45,9 @@ final class Matcher {
    * While false, an older revision's tasks may run elsewhere, and borrow what this one never lends.
    */
   boolean mayStartTasks;
+
+  /** The {@link Task#since} of the task whose changes are being made, if there is one. */
+  long committingSince = Long.MAX_VALUE;
 
   Matcher(
       Context context,
@@ -129,6 +133,7 @@ final class Matcher {
     task.high = parcel.high;
     task.low = parcel.low;
     task.row = context.newNumber();
+    task.age = task.row;
     task.createdMillis = context.clockMillis;
     task.hold(parcel.array, parcel.offset, parcel.length);
     announce(parcel);
@@ -208,6 +213,7 @@ final class Matcher {
     Role role = plan.role(type);
     byte[] bytes = store.get(Trees.tuples(type), high, low, row);
     if (role != null && bytes != null) {
+      context.trace(time -> new TraceEvent.Waited(time, new Tuple(type, bytes)));
       blocked.drop(type, high, low, row);
       schedule(role, new Parcel(type, high, low, row, bytes));
       changed(type, high, low);
@@ -266,8 +272,17 @@ final class Matcher {
 
   void wake(Spot spot) {
     if (!blocked.isEmpty()) {
-      blocked.wake(spot, agenda::add);
+      blocked.wake(spot, task -> ready(task, cause()));
     }
+  }
+
+  private long cause() {
+    return Math.min(committingSince, context.nextNumber);
+  }
+
+  private void ready(Task task, long cause) {
+    task.wokenAt = cause;
+    agenda.add(task);
   }
 
   boolean hasAudience() {
@@ -312,6 +327,7 @@ final class Matcher {
     if (rule.looksAtTrigger() && !rank(task, parcel.bytes())) {
       return null;
     }
+    task.age = rule.trigger().merge() == null ? row : context.nextNumber;
     task.dueMillis = due(rule, arrivedMillis);
     agenda.add(task);
     return task;

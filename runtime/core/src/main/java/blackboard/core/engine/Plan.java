@@ -18,6 +18,9 @@ final class Plan {
   /** The types that would trigger a paused rule. */
   final List<TupleType> pausedTriggers;
 
+  /** The types that trigger a rule which keeps order and is not paused. */
+  final List<TupleType> orderedTriggers;
+
   /** The bags to which a later program added fields that this one does not know. */
   final TupleType[] narrowedBags;
 
@@ -76,6 +79,12 @@ final class Plan {
         schema.rules().stream()
             .filter(r -> pausedRules.contains(r.name()))
             .map(RuleDef::trigger)
+            .toList();
+    orderedTriggers =
+        schema.rules().stream()
+            .filter(r -> r.keepsOrder() && !pausedRules.contains(r.name()))
+            .map(RuleDef::trigger)
+            .distinct()
             .toList();
     ordersTasks =
         schema.rules().stream().anyMatch(r -> r.priority() != null || r.trigger().merge() != null)

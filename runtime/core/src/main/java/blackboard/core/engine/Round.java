@@ -2,8 +2,11 @@ package blackboard.core.engine;
 
 import blackboard.core.engine.Letter.Wanted;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,8 @@ final class Round {
   /** The keys that were granted without their rows, which were too many. */
   final Set<Spot> withheld = new HashSet<>();
 
+  private final Map<Integer, Loan> byPartition = new HashMap<>();
+
   int loansGranted;
   Locks.@Nullable Claim localClaim;
 
@@ -32,23 +37,31 @@ final class Round {
     this.version = version;
     this.partitions = partitions;
     this.tasks = tasks;
-    partitions.forEach(partition -> loans.add(new Loan(partition)));
     for (Task task : tasks) {
       for (Need need : task.keys) {
-        loan(need.partition())
+        byPartition
+            .computeIfAbsent(need.partition(), Loan::new)
             .most
             .merge(need.spot(), need.most(), (a, b) -> (int) Math.min(Wanted.ALL, (long) a + b));
       }
     }
+    partitions.stream().map(byPartition::get).filter(Objects::nonNull).forEach(loans::add);
   }
 
   Loan loan(int partition) {
-    for (Loan loan : loans) {
-      if (loan.partition == partition) {
-        return loan;
-      }
+    Loan loan = byPartition.get(partition);
+    if (loan == null) {
+      throw new IllegalStateException("round " + number + " does not need partition " + partition);
     }
-    throw new IllegalStateException("round " + number + " does not need partition " + partition);
+    return loan;
+  }
+
+  /** Whether it holds a key, with all that one more task could use of it. */
+  boolean hasPlentyOf(Need need, int home) {
+    Loan loan = byPartition.get(need.partition());
+    Integer most = loan == null ? null : loan.most.get(need.spot());
+    return most != null
+        && (need.partition() == home || (most == Wanted.ALL && !withheld.contains(need.spot())));
   }
 
   boolean lacksRowsOf(Task task) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -20,10 +21,15 @@ import java.util.function.Predicate;
  * tells every partition that it had dealings with to forget them, and starts again from the tuples.
  */
 final class Rounds {
-  private static final int MAX_TASKS = 8192;
+  private static final int TASKS_PER_PARTITION = 4096;
+  private static final int MAX_LANE_TASKS = 1 << 15;
+
+  /** Lanes as long as this tend to need the same partitions, and so share their rounds. */
+  private static final int BUSY_TASKS_PER_PARTITION = 8;
 
   private final Context context;
   private final Locks locks;
+  private final Lanes lanes;
   private final Post post;
   private final Consumer<Round> decide;
 
@@ -34,11 +40,16 @@ final class Rounds {
 
   private final Map<List<Integer>, Round> underWay = new LinkedHashMap<>();
   private final Map<Long, Round> byNumber = new LinkedHashMap<>();
+
+  /** The tasks that were added in this batch. Their followers are known only as it ends. */
+  private final List<Task> heads = new ArrayList<>();
+
   private long taskCount;
 
-  Rounds(Context context, Locks locks, Post post, Consumer<Round> decide) {
+  Rounds(Context context, Locks locks, Lanes lanes, Post post, Consumer<Round> decide) {
     this.context = context;
     this.locks = locks;
+    this.lanes = lanes;
     this.post = post;
     this.decide = decide;
     var engaged = new ArrayList<Row>();
@@ -49,19 +60,43 @@ final class Rounds {
 
   /** Adds a task that needs its {@link Task#keys}. */
   void add(Task task) {
-    var partitions = new ArrayList<Integer>(2);
-    for (Need need : task.keys) {
-      if (!partitions.contains(need.partition())) {
-        partitions.add(need.partition());
+    heads.add(task);
+    taskCount++;
+  }
+
+  /**
+   * Queues a task with the followers in its lane that its partitions serve too. Taking turns costs
+   * a round for each change of partitions, so a busy lane goes whole, to all that it needs.
+   */
+  private void gather(Task head) {
+    List<Task> followers = lanes.followers(head, MAX_LANE_TASKS);
+    var partitions = new TreeSet<Integer>();
+    head.keys.forEach(need -> partitions.add(need.partition()));
+    if (!followers.isEmpty()) {
+      var all = new TreeSet<>(partitions);
+      followers.forEach(task -> task.keys.forEach(need -> all.add(need.partition())));
+      if (followers.size() >= BUSY_TASKS_PER_PARTITION * all.size()
+          || followers.size() > Math.max(1, lanes.count() / 2)) {
+        partitions.addAll(all);
       }
     }
-    partitions.sort(null);
-    gathering.computeIfAbsent(partitions, _ -> new ArrayDeque<>()).add(task);
-    taskCount++;
+    ArrayDeque<Task> queue =
+        gathering.computeIfAbsent(List.copyOf(partitions), _ -> new ArrayDeque<>());
+    queue.add(head);
+    for (Task task : followers) {
+      if (!task.keys.stream().allMatch(need -> partitions.contains(need.partition()))) {
+        break;
+      }
+      lanes.takeAlong(task);
+      queue.add(task);
+      taskCount++;
+    }
   }
 
   /** Starts a round for each set of partitions that has tasks and none under way. */
   void start(long version) {
+    heads.forEach(this::gather);
+    heads.clear();
     for (var entries = gathering.entrySet().iterator(); entries.hasNext(); ) {
       var entry = entries.next();
       if (underWay.containsKey(entry.getKey())) {
@@ -72,7 +107,8 @@ final class Rounds {
       do {
         tasks.add(waiting.remove());
       } while (!waiting.isEmpty()
-          && tasks.size() < MAX_TASKS
+          && tasks.size()
+              < Math.min(MAX_LANE_TASKS, TASKS_PER_PARTITION * Math.max(2, entry.getKey().size()))
           && !tasks.getFirst().needsOwnRound
           && !waiting.element().needsOwnRound);
       var round = new Round(context.newNumber(), version, entry.getKey(), tasks);

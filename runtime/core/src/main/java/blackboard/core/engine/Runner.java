@@ -5,6 +5,8 @@ import blackboard.program.TupleType;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.Output;
 import blackboard.wire.space.TraceEvent;
+import blackboard.wire.space.Tuple;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -28,14 +30,19 @@ final class Runner {
   /** The run under way, or 0 in a space without runs. */
   long openRun;
 
+  private long tracedRun;
   private long outputBytes;
   private Output buffer = new Output();
   private @Nullable Attempt batchsAttempt;
 
   /** How an attempt ended. */
   enum Outcome {
-    /** It is settled: committed, blocked, held, parked, or no longer wanted. */
+    /** It is settled: committed, blocked, parked, or no longer wanted. */
     SETTLED,
+    /** It could fire, and the {@link Throttle} has it. */
+    HELD,
+    /** The same, but it gives up its place: a recursion in strict order would be breadth first. */
+    SET_ASIDE,
     /** It must reserve its {@link Task#keys} first. */
     NEEDS_ROUND
   }
@@ -72,10 +79,7 @@ final class Runner {
 
   /** Tries a task, with the keys of {@code round} if it has one. */
   Outcome run(Task task, @Nullable Round round) {
-    if (batchsAttempt == null) {
-      batchsAttempt = new Attempt(context, plan, throttle, buffer);
-    }
-    Attempt attempt = batchsAttempt;
+    Attempt attempt = attempt();
     if (!findTrigger(task, attempt.input)) {
       return Outcome.SETTLED;
     }
@@ -105,12 +109,57 @@ final class Runner {
       case FIRED -> {
         if (attempt.heldBack) {
           throttle.holdWide(attempt);
-        } else if (throttle.admits(attempt, round != null)) {
-          commit(attempt, round);
+          return held(attempt);
         }
+        if (!throttle.admits(attempt, round != null)) {
+          return held(attempt);
+        }
+        matcher.committingSince = task.since();
+        commit(attempt, round);
+        matcher.committingSince = Long.MAX_VALUE;
       }
     }
     return Outcome.SETTLED;
+  }
+
+  private Outcome held(Attempt attempt) {
+    Task task = attempt.task;
+    for (int i = 0; i < attempt.outputs.emittedCount(); i++) {
+      tally.emissions.note(task.rule, attempt.outputs.emitted(i).type);
+    }
+    if (!tally.emissions.feedsItself(task.rule)) {
+      return Outcome.HELD;
+    }
+    if (task.rule.keepsOrder()) {
+      context.trace(
+          time -> new TraceEvent.Waited(time, new Tuple(task.type(), triggerBytes(attempt))));
+    }
+    return Outcome.SET_ASIDE;
+  }
+
+  /**
+   * Sets the keys of a task that waits in its lane, or none if that fails. Its turn will tell why.
+   */
+  void nameKeys(Task task) {
+    Attempt attempt = attempt();
+    Plan.Role role = plan.role(task.rule.trigger());
+    task.keys =
+        !findTrigger(task, attempt.input)
+            ? List.of()
+            : UserCode.orElse(
+                () -> {
+                  attempt.needs.name(
+                      task, role.type().codec().readAll(attempt.input), role.shared());
+                  return attempt.needs.toList();
+                },
+                _ -> List.of());
+  }
+
+  private Attempt attempt() {
+    if (batchsAttempt == null) {
+      batchsAttempt = new Attempt(context, plan, throttle, buffer);
+    }
+    return batchsAttempt;
   }
 
   /** Must come before anything but a task without a round looks at a table. */
@@ -211,7 +260,7 @@ final class Runner {
     for (int i = 0; i < outputs.emittedCount(); i++) {
       ParcelView parcel = outputs.emitted(i);
       int partition = outputs.partition(i);
-      tally.emitted(task.rule, parcel.type);
+      tally.emissions.note(task.rule, parcel.type);
       if (partition == context.partition) {
         intake.emit(parcel);
       } else if (round != null && isGuarded(parcel)) {
@@ -228,6 +277,10 @@ final class Runner {
   }
 
   private void trace(Attempt attempt) {
+    if (tracedRun != openRun) {
+      tracedRun = openRun;
+      context.trace(time -> new TraceEvent.InRun(time, openRun));
+    }
     byte[] trigger = triggerBytes(attempt);
     var emitted =
         IntStream.range(0, attempt.outputs.emittedCount())

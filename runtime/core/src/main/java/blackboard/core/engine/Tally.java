@@ -25,17 +25,17 @@ final class Tally {
   private record Sample(TupleType type, Object key) {}
 
   private final Schema schema;
+  final Emissions emissions;
   private final long[] fired;
-  private final boolean[][] emits;
   private final @Nullable Sample[] samples = new Sample[SAMPLES];
   private int nextSample;
   private int untilSample;
   private int samplesLeft;
 
-  Tally(Schema schema) {
+  Tally(Schema schema, Emissions emissions) {
+    this.emissions = emissions;
     this.schema = schema;
     fired = new long[schema.rules().size()];
-    emits = new boolean[fired.length][Schema.MAX_TYPES];
   }
 
   void beginBatch() {
@@ -44,10 +44,6 @@ final class Tally {
 
   void fired(RuleDef rule) {
     fired[rule.index()]++;
-  }
-
-  void emitted(RuleDef rule, int type) {
-    emits[rule.index()][type] = true;
   }
 
   /** Runs the key function, which is user code. */
@@ -63,7 +59,7 @@ final class Tally {
   Reply.RuleStats of(RuleDef rule, long backlog, long blocked) {
     List<String> types =
         schema.types().stream()
-            .filter(type -> emits[rule.index()][type.id()])
+            .filter(type -> emissions.has(rule, type.id()))
             .map(TupleType::name)
             .toList();
     return new Reply.RuleStats(rule.name(), fired[rule.index()], backlog, blocked, types);

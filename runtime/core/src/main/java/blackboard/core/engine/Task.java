@@ -15,6 +15,18 @@ final class Task {
   long row;
   long createdMillis;
 
+  /** Lower for a trigger that arrived earlier: its row, unless its bag has a merge. */
+  long age;
+
+  /** The {@link #since} of the change that last woke it. */
+  long wokenAt;
+
+  Lanes.@Nullable Lane lane;
+  Lanes.Place place = Lanes.Place.AWAY;
+
+  /** Tells it from equally old tasks in its lane. */
+  long ticket;
+
   /**
    * The array that the trigger lies in while it exists only here: from its arrival until it is
    * consumed or stored.
@@ -37,7 +49,7 @@ final class Task {
   /** Whether it was held back, and has been given its turn since. */
   boolean resumed;
 
-  /** While it is blocked, the keys that it waits on; while in a round, those that it needs. */
+  /** While it is blocked, the keys that it waits on; in a round or a lane, those that it needs. */
   List<Need> keys = List.of();
 
   /** While it is blocked, the input that is missing, or -1 if its guard said no. */
@@ -55,6 +67,11 @@ final class Task {
     unstored = array;
     unstoredOffset = offset;
     unstoredLength = length;
+  }
+
+  /** The {@link Context#newNumber} from which on it may have been able to fire. */
+  long since() {
+    return Math.max(age, wokenAt);
   }
 
   int type() {

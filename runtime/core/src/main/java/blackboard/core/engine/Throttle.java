@@ -304,6 +304,9 @@ final class Throttle {
         task.resumed = true;
         agenda.add(task);
         retried++;
+      } else {
+        // It will settle at once, and let go those behind it.
+        agenda.add(task);
       }
     }
   }

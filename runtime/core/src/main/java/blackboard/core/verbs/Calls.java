@@ -372,11 +372,11 @@ public final class Calls implements Audience {
 
   private Turn firstLook(Engine engine) {
     return new Turn(
-        engine, Set.of(), new Search.Stretch(Optional.empty(), stretchBytes / FIRST_LOOKS));
+        engine, Set.of(), new Search.Stretch(Optional.empty(), stretchBytes / FIRST_LOOKS), false);
   }
 
   private void goOn(Call call, Engine engine, Set<Spot> held) {
-    attempt(call, new Turn(engine, held, new Search.Stretch(call.searched, stretchBytes)));
+    attempt(call, new Turn(engine, held, new Search.Stretch(call.searched, stretchBytes), true));
   }
 
   private void attempt(Call call, Turn turn) {
@@ -397,6 +397,9 @@ public final class Calls implements Audience {
       outgoing.answerIfLeading(call.caller, refusal.reply);
     } catch (Turn.MustQueue must) {
       queue(call, turn.engine(), must.spots);
+      return;
+    } catch (Turn.MustFollow must) {
+      follow(call, turn.engine(), must.spots);
       return;
     } catch (Turn.MustGoOn must) {
       if (searching.isEmpty()) {
@@ -482,6 +485,17 @@ public final class Calls implements Audience {
         () -> {
           if (queuingForKeys.remove(call)) {
             goOn(call, engine, spots);
+          }
+        });
+  }
+
+  private void follow(Call call, Engine engine, List<Spot> spots) {
+    queuingForKeys.add(call);
+    engine.afterTriggers(
+        spots,
+        () -> {
+          if (queuingForKeys.remove(call)) {
+            goOn(call, engine, Set.of());
           }
         });
   }

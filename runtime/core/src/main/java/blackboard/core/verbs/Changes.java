@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Carries out clients' changes. Each checks all that it needs first, so it happens whole or not.
@@ -97,6 +98,7 @@ record Changes(
       throw busy();
     }
     List<Parcel> parcels = ownParcels(engine, write.tuples());
+    turn.follow(parcels.stream().map(Parcel::spot));
     needKeys(parcels, turn);
     return edit(new Edit.Add(parcels), engine);
   }
@@ -140,6 +142,7 @@ record Changes(
       throw Refusal.invalid("%s is a bag; take its tuples instead".formatted(type.name()));
     }
     Spot spot = spot(type, remove.position());
+    turn.follow(Stream.of(spot));
     turn.need(Set.of(spot));
     return edit(new Edit.Remove(spot, remove.position().row()), turn.engine());
   }

@@ -8,6 +8,7 @@ import blackboard.wire.space.Position;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * A client's right to touch keys. A reserved key may already have been changed by a task that
@@ -15,8 +16,9 @@ import java.util.Set;
  *
  * @param held the keys that the call has queued for and now holds
  * @param stretch how far the call may search
+ * @param hasFollowed whether the call has waited for the triggers that came before it
  */
-record Turn(Engine engine, Set<Spot> held, Search.Stretch stretch) {
+record Turn(Engine engine, Set<Spot> held, Search.Stretch stretch, boolean hasFollowed) {
   /** Ends a call, before it has changed anything, whose search must go on in a later batch. */
   static final class MustGoOn extends RuntimeException {
     final transient Search search;
@@ -36,6 +38,23 @@ record Turn(Engine engine, Set<Spot> held, Search.Stretch stretch) {
     MustQueue(Set<Spot> spots) {
       super(null, null, false, false);
       this.spots = spots;
+    }
+  }
+
+  /** Ends a write, before it has changed anything, that must let older triggers go first. */
+  static final class MustFollow extends RuntimeException {
+    final transient List<Spot> spots;
+
+    MustFollow(List<Spot> spots) {
+      super(null, null, false, false);
+      this.spots = spots;
+    }
+  }
+
+  void follow(Stream<Spot> written) {
+    List<Spot> contested = hasFollowed ? List.of() : engine.contested(written);
+    if (!contested.isEmpty()) {
+      throw new MustFollow(contested);
     }
   }
 

@@ -35,4 +35,10 @@ public sealed interface TraceEvent {
       List<List<byte[]>> chosen,
       List<Tuple> emitted)
       implements TraceEvent {}
+
+  /** A tuple may have been overtaken: it was parked or leased, or is held back in a recursion. */
+  record Waited(long time, Tuple tuple) implements TraceEvent {}
+
+  /** The run of the partition's tasks from here on. */
+  record InRun(long time, long run) implements TraceEvent {}
 }

@@ -1,0 +1,215 @@
+package blackboard.core.engine;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the order of the tasks at each key. The {@link Agenda} gives the oldest task first, which
+ * is enough until one leaves it unsettled, for a round or for back-pressure. That one opens a lane
+ * at its key, and younger tasks wait in it. A partition whose tasks all run at once has no lanes.
+ *
+ * <p>A rule that is held back moves to a siding, a lane of its own, since the tasks of other rules
+ * may be the ones that make room for it. journal/order-at-a-key.md has the reasons.
+ */
+final class Lanes {
+  private static final int ANY_RULE = -1;
+
+  /** Where a task of a lane is. */
+  enum Place {
+    AGENDA,
+    /** Only in its lane, behind an older task. */
+    BEHIND,
+    /** Being tried, in a round, or held back. */
+    AWAY
+  }
+
+  private record Name(long high, long low, int rule) {
+    @Override
+    public int hashCode() {
+      return Long.hashCode((high + 31 * low + ((long) rule << 40)) * 0x9E3779B97F4A7C15L);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Name n && high == n.high && low == n.low && rule == n.rule;
+    }
+  }
+
+  /**
+   * Unsettled tasks at one key. Those of one trigger are equally old, and none waits for another.
+   */
+  static final class Lane {
+    private static final Comparator<Task> ORDER =
+        (a, b) -> a.age != b.age ? Long.compare(a.age, b.age) : Long.compare(a.ticket, b.ticket);
+
+    private final Name name;
+    private final TreeSet<Task> tasks = new TreeSet<>(ORDER);
+
+    private Lane(Name name) {
+      this.name = name;
+    }
+  }
+
+  private final Map<Name, Lane> lanes = new HashMap<>();
+  private final int ruleCount;
+  private final Consumer<Task> ready;
+  private int sidingCount;
+  private long behindCount;
+  private long nextTicket;
+
+  /** {@code ready} puts on the agenda a task whose turn has come. */
+  Lanes(int ruleCount, Consumer<Task> ready) {
+    this.ruleCount = ruleCount;
+    this.ready = ready;
+  }
+
+  boolean isEmpty() {
+    return lanes.isEmpty();
+  }
+
+  int count() {
+    return lanes.size();
+  }
+
+  long behindCount() {
+    return behindCount;
+  }
+
+  /** Notes that a task is on the agenda, where it may be older than one that is in a round. */
+  void readied(Task task) {
+    if (joinIfOpen(task)) {
+      task.place = Place.AGENDA;
+    }
+  }
+
+  /** Whether a task may be tried now. If not, it returns to the agenda when it may. */
+  boolean admits(Task task) {
+    if (!joinIfOpen(task)) {
+      return true;
+    }
+    boolean first = ahead(task) == null;
+    task.place = first ? Place.AWAY : Place.BEHIND;
+    behindCount += first ? 0 : 1;
+    return first;
+  }
+
+  /** The oldest of the tasks that this one must wait for. */
+  @Nullable Task ahead(Task task) {
+    Task first = task.lane == null ? task : task.lane.tasks.first();
+    return first.age < task.age ? first : null;
+  }
+
+  /** Keeps the place of a task that has gone to a round. */
+  void keep(Task task) {
+    if (task.lane == null && task.rule.keepsOrder()) {
+      join(task, lanes.computeIfAbsent(new Name(task.high, task.low, ANY_RULE), Lane::new));
+      task.place = Place.AWAY;
+    }
+  }
+
+  /** Keeps the place of a task that is held back, among those of its rule. */
+  void hold(Task task) {
+    keep(task);
+    Lane lane = task.lane;
+    if (lane == null || lane.name.rule != ANY_RULE) {
+      return;
+    }
+    var siding = new Lane(new Name(task.high, task.low, task.rule.index()));
+    lanes.put(siding.name, siding);
+    sidingCount++;
+    for (Task other : List.copyOf(lane.tasks)) {
+      if (other.rule == task.rule) {
+        lane.tasks.remove(other);
+        join(other, siding);
+      }
+    }
+    advance(lane);
+  }
+
+  /** For a task that has fired, or cannot. */
+  void leave(Task task) {
+    Lane lane = task.lane;
+    if (lane != null) {
+      lane.tasks.remove(task);
+      task.lane = null;
+      advance(lane);
+    }
+  }
+
+  /** The tasks directly behind one, as far as their keys are known. */
+  List<Task> followers(Task task, int most) {
+    if (task.lane == null || task.lane.tasks.size() == 1) {
+      return List.of();
+    }
+    var followers = new ArrayList<Task>();
+    for (Task next : task.lane.tasks.tailSet(task, false)) {
+      if (followers.size() == most || next.place != Place.BEHIND || next.keys.isEmpty()) {
+        break;
+      }
+      followers.add(next);
+    }
+    return followers;
+  }
+
+  /** For a follower that goes along to a round. */
+  void takeAlong(Task follower) {
+    follower.place = Place.AWAY;
+    behindCount--;
+  }
+
+  /** Whether a task at a key has been unsettled since before a {@link Context#newNumber}. */
+  boolean hasTaskSince(long high, long low, long number) {
+    for (int rule = ANY_RULE; rule < (sidingCount == 0 ? 0 : ruleCount); rule++) {
+      Lane lane = lanes.get(new Name(high, low, rule));
+      if (lane != null
+          && lane.tasks.stream()
+              .takeWhile(task -> task.age < number)
+              .anyMatch(task -> task.since() < number)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean joinIfOpen(Task task) {
+    if (task.lane == null && !lanes.isEmpty() && task.rule.keepsOrder()) {
+      Lane lane =
+          sidingCount == 0 ? null : lanes.get(new Name(task.high, task.low, task.rule.index()));
+      lane = lane == null ? lanes.get(new Name(task.high, task.low, ANY_RULE)) : lane;
+      if (lane != null) {
+        join(task, lane);
+      }
+    }
+    return task.lane != null;
+  }
+
+  private void join(Task task, Lane lane) {
+    task.ticket = nextTicket++;
+    task.lane = lane;
+    lane.tasks.add(task);
+  }
+
+  private void advance(Lane lane) {
+    if (lane.tasks.isEmpty()) {
+      lanes.remove(lane.name);
+      sidingCount -= lane.name.rule == ANY_RULE ? 0 : 1;
+      return;
+    }
+    long age = lane.tasks.first().age;
+    for (Task task : lane.tasks) {
+      if (task.age != age) {
+        break;
+      }
+      if (task.place == Place.BEHIND) {
+        behindCount--;
+        ready.accept(task);
+      }
+    }
+  }
+}

@@ -1,0 +1,175 @@
+package blackboard.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.api.Program;
+import blackboard.api.Rules;
+import blackboard.check.Checkers;
+import blackboard.check.Ending;
+import blackboard.check.Promise;
+import blackboard.check.Verdict;
+import blackboard.client.AsyncSpace;
+import blackboard.client.Match;
+import blackboard.program.Schema;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What comes to a key first takes effect first, wherever the other inputs of its task are. */
+class KeyOrderTest {
+  private static final int PARTITIONS = 6;
+  private static final int PEERS = 50;
+
+  record Visit(long key, long number, long peer, int copies) {}
+
+  record Stamp(long key, long number) {}
+
+  record Peer(long id) {}
+
+  /** A row that only the client writes. */
+  record Era(long key, long since) {}
+
+  record Count(long key, long count) {}
+
+  record Seen(long key, long number, long position, long era) {}
+
+  record Copy(long id) {}
+
+  /** Notes the position at which each tuple fired at its key, and the era that it saw. */
+  record Visiting(boolean newestFirst) implements Program {
+    @Override
+    public void define(Rules rules) {
+      var keys = rules.hashed(Long.class);
+      var peers = rules.table(Peer.class, keys, Peer::id);
+      var eras = rules.table(Era.class, keys, Era::key);
+      var counts = rules.table(Count.class, keys, Count::key);
+      var seen = rules.bag(Seen.class, keys, Seen::key);
+      var copies = rules.bag(Copy.class, keys, Copy::id);
+      var visiting = rules.rule("visit", rules.bag(Visit.class, keys, Visit::key));
+      (newestFirst ? visiting.priority(visit -> -visit.number()) : visiting)
+          .with(peers.slot(Visit::peer))
+          .with(eras.slot())
+          .with(counts.slot())
+          .fire((visit, _, era, count, out) -> {
+            long position = count.exists() ? count.get().count() : 0;
+            count.set(new Count(visit.key(), position + 1));
+            long since = era.exists() ? era.get().since() : 0;
+            out.emit(seen, new Seen(visit.key(), visit.number(), position, since));
+            for (int i = 0; i < visit.copies(); i++) {
+              out.emit(copies, new Copy(i));
+            }
+          });
+      rules
+          .rule("stamp", rules.bag(Stamp.class, keys, Stamp::key))
+          .with(counts.slot())
+          .fire((stamp, count, out) -> {
+            long position = count.exists() ? count.get().count() : 0;
+            count.set(new Count(stamp.key(), position + 1));
+            out.emit(seen, new Seen(stamp.key(), stamp.number(), position, 0));
+          });
+      rules.rule("drop", copies).fire((_, _) -> {});
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 40})
+  void triggersOfAnyRuleFireInTheirOrderAndSeeNoLaterWriteThroughFailovers(int keys) {
+    Script script = new Script(3, PARTITIONS, new Visiting(false));
+    var random = new Random(keys);
+    int steps = 12;
+    int perStep = 10;
+    for (int step = 0; step < steps; step++) {
+      var tuples = new ArrayList<Record>();
+      for (long number = step * perStep; number < (step + 1) * perStep; number++) {
+        for (long key = 0; key < keys; key++) {
+          tuples.add(
+              number % 4 == 3
+                  ? new Stamp(key, number)
+                  : new Visit(key, number, random.nextInt(PEERS), 0));
+        }
+      }
+      script.await(script.space.write(tuples));
+      Runnable heal =
+          step % 3 == 1
+              ? script.isolate(script.leader(script.partition(step % PARTITIONS)))
+              : () -> {};
+      long since = (step + 1L) * perStep;
+      script.await(
+          script.space.write(LongStream.range(0, keys).mapToObj(k -> new Era(k, since)).toList()));
+      heal.run();
+    }
+    script.finish();
+
+    assertThat(script.readAll(Seen.class))
+        .hasSize(keys * steps * perStep)
+        .allMatch(seen -> seen.position() == seen.number())
+        .filteredOn(seen -> seen.number() % 4 != 3)
+        .allMatch(seen -> seen.era() == seen.number() / perStep * perStep);
+  }
+
+  @Test
+  void aTaskThatIsHeldBackIsNotOvertakenByItsRule() {
+    Script script = new Script(3, PARTITIONS, new Visiting(false), 32L << 20);
+    List<Visit> visits =
+        LongStream.range(0, 60).mapToObj(n -> new Visit(0, n, 0, n % 2 == 0 ? 20_000 : 0)).toList();
+    script.await(script.space.write(visits));
+    script.await(script.space.write(new Era(0, 1)));
+    script.finish();
+
+    assertThat(script.readAll(Seen.class))
+        .hasSize(visits.size())
+        .allMatch(seen -> seen.position() == seen.number() && seen.era() == 0);
+  }
+
+  @Test
+  void aBusyKeyTakesFewRoundsWhateverPartitionsItsTasksName() {
+    Script script = new Script(3, PARTITIONS, new Visiting(false));
+    long one = nanosToVisit(script, 1);
+    assertThat(nanosToVisit(script, 3000)).isLessThan(20 * one);
+  }
+
+  private static long nanosToVisit(Script script, int count) {
+    long start = script.world.timeline().nanos();
+    script.await(script.space.write(visits(count)));
+    script.finish();
+    return script.world.timeline().nanos() - start;
+  }
+
+  /** The planted bug is a priority that the checker is not told of. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theCheckerCatchesARuntimeThatFiresTheNewestFirst(boolean planted) {
+    Script script = new Script(3, 1, new Visiting(false));
+    script.await(script.clients.create("traced", new Visiting(planted), PARTITIONS, true));
+    AsyncSpace space =
+        script.await(script.clients.operator().space("traced")).within(Duration.ofSeconds(50));
+    script.await(space.write(visits(40)));
+    assertThat(script.await(space.await(Duration.ofSeconds(50))).finished()).isTrue();
+
+    var tuples = new ArrayList<Record>(script.await(space.readAll(Match.of(Seen.class))));
+    tuples.addAll(script.await(space.readAll(Match.of(Count.class))));
+    var verdict = new Verdict();
+    Checkers.checkSnapshot(
+        new Ending(
+            List.of(Schema.of(new Visiting(false), null)),
+            tuples,
+            List.of(),
+            Optional.of(script.await(space.storedTrace())),
+            false),
+        verdict);
+
+    assertThat(verdict.passed()).as("%s", verdict).isEqualTo(!planted);
+    assertThat(verdict.violations(Promise.SERIAL).toString().contains("before the younger"))
+        .isEqualTo(planted);
+  }
+
+  private static List<Visit> visits(int count) {
+    return LongStream.range(0, count).mapToObj(n -> new Visit(0, n, n % PEERS, 0)).toList();
+  }
+}
