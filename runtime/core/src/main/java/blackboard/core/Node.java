@@ -1,17 +1,12 @@
 package blackboard.core;
 
-import blackboard.core.control.Agent;
-import blackboard.core.control.Dismissal;
-import blackboard.core.control.Enrolment;
-import blackboard.core.control.Tuning;
-import blackboard.core.host.Handshake;
-import blackboard.core.host.Limits;
-import blackboard.core.log.Storage;
-import blackboard.core.machine.Machine;
-import blackboard.program.Layout;
-import blackboard.program.Schema;
+import blackboard.core.agent.Agent;
+import blackboard.core.agent.Dismissal;
+import blackboard.core.agent.Enrolment;
+import blackboard.core.agent.NodeConfig;
+import blackboard.core.agent.NodeParts;
+import blackboard.core.mesh.Handshake;
 import blackboard.wire.Envelope;
-import blackboard.wire.Group;
 import blackboard.wire.Network;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.control.ClusterMap;
@@ -19,15 +14,8 @@ import blackboard.wire.control.Incarnation;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.NodeStatus;
-import blackboard.wire.memory.Account;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Executor;
-import java.util.function.BiFunction;
-import java.util.function.LongSupplier;
-import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,89 +24,14 @@ import org.jspecify.annotations.Nullable;
  * loop thread may use it.
  */
 public final class Node implements Network.Receiver, AutoCloseable {
-  /**
-   * What an operator chooses.
-   *
-   * @param id 0 to take the data folder's, or else to be given one
-   * @param create whether an empty data folder starts a new cluster
-   * @param join addresses of other nodes, for an empty data folder or when all known ones fail
-   * @param address where others reach this node, as {@code host:port}
-   * @param http the URL of its HTTP service, or empty
-   * @param queueBytes what one partition may keep queued, for each purpose
-   * @param oldVersionBytes what all partitions together may hold for readers who might come
-   */
-  public record Config(
-      int id,
-      boolean create,
-      List<String> join,
-      String address,
-      String http,
-      String host,
-      String zone,
-      int cores,
-      long queueBytes,
-      long oldVersionBytes,
-      Limits limits,
-      Tuning tuning) {}
-
-  /**
-   * What the node runs on.
-   *
-   * @param background loads programs and reads checkpoints
-   * @param loader turns a jar and its space's layout into a program, as {@code Programs::load} does
-   * @param wrap gives the machine that really runs in place of each one that the node makes
-   * @param memory the account that all of the node charges
-   * @param heapFull why the heap is full though the account is not, if so; any thread may call it
-   * @param cpuNanos the processor time that the whole process has used
-   */
-  public record Parts(
-      Network network,
-      Storage storage,
-      Executor workers,
-      Executor readers,
-      Executor background,
-      RandomGenerator random,
-      BiFunction<byte[], Layout, Schema> loader,
-      BiFunction<Group, Machine, Machine> wrap,
-      Account memory,
-      Supplier<Optional<String>> heapFull,
-      LongSupplier cpuNanos,
-      Events events) {
-    /** Why the disk or the heap has no room for more tuples, if so. Any thread may ask. */
-    public Optional<String> full() {
-      Optional<String> disk = storage.full();
-      return disk.isPresent() ? disk : heapFull.get();
-    }
-  }
-
-  /** What the process around a node hears, on the loop thread. */
-  public interface Events {
-    /** The node knows its id and answers calls. */
-    void serving(int id);
-
-    /** The node has been drained or removed, and is no longer a member. It should stop. */
-    void left();
-
-    /** The cluster has gone on without the node, which now joins it as a new one. */
-    default void departed(int oldId) {
-      log("node " + oldId + " is no longer a member, so this machine joins as a new node");
-    }
-
-    /** The node cannot go on, for a reason in words for a user. It should stop. */
-    void failed(String message);
-
-    /** Something that an operator may want in the node's log. */
-    void log(String message);
-  }
-
-  private final Config config;
-  private final Parts parts;
+  private final NodeConfig config;
+  private final NodeParts parts;
   private final Enrolment enrolment;
   private volatile @Nullable Agent agent;
   private boolean closed;
 
   /** Makes a node, which starts on the loop's next turn. */
-  public Node(Config config, Parts parts) {
+  public Node(NodeConfig config, NodeParts parts) {
     this.config = config;
     this.parts = parts;
     enrolment = new Enrolment(config, parts, this::serve);

@@ -4,7 +4,7 @@ import blackboard.api.Program;
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
 import blackboard.client.Space;
-import blackboard.core.control.Tuning;
+import blackboard.core.limits.Tuning;
 import blackboard.net.Address;
 import blackboard.node.process.FolderDisk;
 import blackboard.node.process.RunningNode;

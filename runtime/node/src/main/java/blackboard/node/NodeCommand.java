@@ -1,7 +1,7 @@
 package blackboard.node;
 
 import blackboard.cli.CredentialsOption;
-import blackboard.core.control.Tuning;
+import blackboard.core.limits.Tuning;
 import blackboard.core.log.DamagedException;
 import blackboard.net.Address;
 import blackboard.net.Credentials;

@@ -1,6 +1,9 @@
 package blackboard.sim;
 
 import blackboard.core.Node;
+import blackboard.core.agent.NodeConfig;
+import blackboard.core.agent.NodeEvents;
+import blackboard.core.agent.NodeParts;
 import blackboard.core.log.Storage;
 import blackboard.core.machine.Machine;
 import blackboard.wire.Group;
@@ -155,7 +158,7 @@ final class SimNode {
     boolean create = number == 1 && !cluster.isCreated();
     node =
         new Node(
-            new Node.Config(
+            new NodeConfig(
                 toldItsId ? id : 0,
                 create,
                 create ? List.of() : others,
@@ -168,7 +171,7 @@ final class SimNode {
                 sizes.oldVersionBytes(),
                 sizes.limits(),
                 sizes.tuning()),
-            new Node.Parts(
+            new NodeParts(
                 self,
                 storage,
                 self.pool(() -> workerSlowdown * weather.workNanos()),
@@ -326,7 +329,7 @@ final class SimNode {
     return id == number ? "node " + id : "node " + id + " at " + address();
   }
 
-  private final class Events implements Node.Events {
+  private final class Events implements NodeEvents {
     @Override
     public void serving(int given) {
       world.note(SimNode.this + " serves");

@@ -1,7 +1,7 @@
 package blackboard.sim;
 
-import blackboard.core.control.Tuning;
-import blackboard.core.host.Limits;
+import blackboard.core.limits.Limits;
+import blackboard.core.limits.Tuning;
 import blackboard.core.log.Storage;
 import java.util.List;
 

@@ -5,8 +5,8 @@ import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import blackboard.core.control.Health;
-import blackboard.core.control.Removal;
+import blackboard.core.health.Health;
+import blackboard.core.health.Removal;
 import blackboard.sim.TreeSum.Note;
 import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;

@@ -4,7 +4,7 @@ import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import blackboard.core.host.Limits;
+import blackboard.core.limits.Limits;
 import blackboard.sim.TreeSum.Note;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -6,9 +6,10 @@ import static blackboard.sim.Timeline.SECONDS;
 import blackboard.core.host.Founder;
 import blackboard.core.host.GroupStatus;
 import blackboard.core.host.Host;
-import blackboard.core.host.Limits;
 import blackboard.core.host.Outcome;
 import blackboard.core.host.Owner;
+import blackboard.core.host.Threads;
+import blackboard.core.limits.Limits;
 import blackboard.core.log.Storage;
 import blackboard.core.machine.Caller;
 import blackboard.wire.Group;
@@ -160,7 +161,7 @@ final class HostCluster {
               random,
               new Storage.Options(16 << 10, 48 << 10, 0, 8 << 20));
       Limits limits = new Limits(200, 200, 5, 8 << 10, 64 << 10, 16 << 10);
-      Host.Threads threads = new Host.Threads(pool, pool, background);
+      Threads threads = new Threads(pool, pool, background);
       host =
           new Host(
               7,

@@ -5,10 +5,10 @@ import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.core.host.GroupStatus;
-import blackboard.core.host.Handshake;
 import blackboard.core.host.Outcome;
 import blackboard.core.host.Outcome.Answered;
 import blackboard.core.host.Outcome.Failed;
+import blackboard.core.mesh.Handshake;
 import blackboard.sim.HostCluster.Member;
 import blackboard.wire.Envelope;
 import blackboard.wire.Group;

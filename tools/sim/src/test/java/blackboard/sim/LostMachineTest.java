@@ -4,7 +4,7 @@ import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import blackboard.core.control.Tuning;
+import blackboard.core.limits.Tuning;
 import blackboard.wire.control.ClusterMap;
 import java.util.ArrayList;
 import java.util.HashSet;

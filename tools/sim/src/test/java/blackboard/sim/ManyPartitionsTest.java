@@ -3,7 +3,7 @@ package blackboard.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.client.Match;
-import blackboard.core.host.Limits;
+import blackboard.core.limits.Limits;
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Machine;
 import blackboard.wire.Group;

@@ -9,7 +9,7 @@ import blackboard.api.Rules;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
-import blackboard.core.host.Limits;
+import blackboard.core.limits.Limits;
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Machine;
 import blackboard.wire.Envelope;

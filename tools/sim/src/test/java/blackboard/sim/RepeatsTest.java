@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.client.AsyncSpace;
 import blackboard.client.Match;
-import blackboard.core.host.Limits;
+import blackboard.core.limits.Limits;
 import blackboard.core.machine.Machine;
 import blackboard.sim.Depot.Job;
 import java.lang.reflect.Proxy;

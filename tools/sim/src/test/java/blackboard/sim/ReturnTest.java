@@ -3,7 +3,7 @@ package blackboard.sim;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import blackboard.core.host.Limits;
+import blackboard.core.limits.Limits;
 import blackboard.sim.TreeSum.Note;
 import blackboard.wire.Group;
 import blackboard.wire.space.Key;

@@ -18,7 +18,7 @@ import java.util.TreeSet;
 import java.util.regex.Pattern;
 
 /** Checks an operator's change, and turns it into edits of the map. */
-final class Changes {
+public final class Changes {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
 
   private static final int MAX_SPEC_BYTES = 1 << 20;
@@ -280,7 +280,7 @@ final class Changes {
   }
 
   /** A program's name is the hash of its jar. */
-  static String nameOf(byte[] jar) {
+  public static String nameOf(byte[] jar) {
     return HexFormat.of().formatHex(Digests.sha256().digest(jar));
   }
 }

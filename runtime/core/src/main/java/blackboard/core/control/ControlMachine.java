@@ -5,6 +5,7 @@ import blackboard.core.control.ControlState.Entry;
 import blackboard.core.control.ControlState.Founded;
 import blackboard.core.control.ControlState.Jar;
 import blackboard.core.control.ControlState.Receipt;
+import blackboard.core.limits.Tuning;
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Image;
 import blackboard.core.machine.Leadership;

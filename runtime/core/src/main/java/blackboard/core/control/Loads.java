@@ -1,5 +1,6 @@
 package blackboard.core.control;
 
+import blackboard.core.limits.Tuning;
 import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.Member;

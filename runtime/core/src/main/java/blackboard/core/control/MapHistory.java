@@ -10,22 +10,22 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** A map with the last deltas that led to it, for bringing others up to date cheaply. */
-final class MapHistory {
+public final class MapHistory {
   private static final int MAX_DELTAS = 64;
 
   private final ArrayDeque<MapDelta> deltas = new ArrayDeque<>();
   private volatile ClusterMap map;
 
-  MapHistory(ClusterMap map) {
+  public MapHistory(ClusterMap map) {
     this.map = map;
   }
 
-  ClusterMap map() {
+  public ClusterMap map() {
     return map;
   }
 
   /** A node as the map has it or, if it has lately left, as it last was. */
-  Optional<Member> lastRecordOf(int node) {
+  public Optional<Member> lastRecordOf(int node) {
     return map.member(node)
         .or(() ->
             deltas.stream()
@@ -48,7 +48,7 @@ final class MapHistory {
   }
 
   /** Takes whatever is new in a reply, and says whether anything was. */
-  boolean learn(NodeReply reply) {
+  public boolean learn(NodeReply reply) {
     long before = map.version();
     if (reply instanceof NodeReply.Whole(ClusterMap whole)) {
       if (whole.cluster() == map.cluster() && whole.version() > before) {
@@ -65,7 +65,7 @@ final class MapHistory {
     return map.version() > before;
   }
 
-  NodeReply since(long version) {
+  public NodeReply since(long version) {
     if (map.version() == 0) {
       return new NodeReply.Refused("this node has lost its map and is looking for another");
     }

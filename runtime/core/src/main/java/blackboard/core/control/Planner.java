@@ -1,6 +1,7 @@
 package blackboard.core.control;
 
 import blackboard.core.control.Tally.Share;
+import blackboard.core.limits.Tuning;
 import blackboard.wire.Group;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.Placement;

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.function.Function;
 
 /** How many replicas a group should have, and how well a set of nodes keeps them apart. */
-final class Spread {
+public final class Spread {
   private static final int REPLICAS = 3;
   private static final int LARGE_CONTROL_GROUP = 5;
   private static final int LARGE_CLUSTER = 7;
@@ -18,7 +18,7 @@ final class Spread {
   }
 
   /** A node that is down counts, so that a failure never lowers the number. */
-  static int replicasWanted(ClusterMap map) {
+  public static int replicasWanted(ClusterMap map) {
     return Math.min(REPLICAS, staying(map));
   }
 

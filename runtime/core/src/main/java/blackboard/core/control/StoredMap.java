@@ -12,7 +12,7 @@ import java.util.List;
  * A map without its {@link Roll}, as 0.1.0 and 0.2.0 stored it. What is stored today starts with
  * the same bytes, and the roll follows.
  */
-record StoredMap(
+public record StoredMap(
     long cluster,
     long version,
     long term,
@@ -32,11 +32,11 @@ record StoredMap(
   }
 
   /** Reads what follows a stored map, which ends the input. */
-  static Roll rollAfter(Input in) {
+  public static Roll rollAfter(Input in) {
     return in.hasRemaining() ? Codec.of(Roll.class).readAll(in) : Roll.EMPTY;
   }
 
-  ClusterMap with(Roll roll) {
+  public ClusterMap with(Roll roll) {
     return new ClusterMap(cluster, version, term, members, control, spaces, lastSpace, roll);
   }
 }

@@ -12,16 +12,16 @@ import java.util.Map;
  * talks to more than a few others while nothing changes. It is a heap over the members' slots, in
  * which a grandparent stands in for a parent that is down or gone.
  */
-final class Tree {
+public final class Tree {
   /** Stands for the control group's leader, whichever node that is. */
-  static final int ROOT = 0;
+  public static final int ROOT = 0;
 
   private static final int FAN_OUT = 8;
 
   private final ClusterMap map;
   private final Map<Integer, Integer> upBySlot = new HashMap<>();
 
-  Tree(ClusterMap map) {
+  public Tree(ClusterMap map) {
     this.map = map;
     for (Member member : map.members()) {
       if (member.up()) {
@@ -30,7 +30,7 @@ final class Tree {
     }
   }
 
-  int parent(Member member) {
+  public int parent(Member member) {
     for (int slot = (member.slot() - 1) / FAN_OUT; slot > 0; slot = (slot - 1) / FAN_OUT) {
       Integer node = upBySlot.get(slot);
       if (node != null) {
@@ -41,7 +41,7 @@ final class Tree {
   }
 
   /** The children that are thought to be up. */
-  List<Integer> children(int node) {
+  public List<Integer> children(int node) {
     List<Integer> children = new ArrayList<>();
     for (Member member : map.members()) {
       if (member.up() && parent(member) == node) {

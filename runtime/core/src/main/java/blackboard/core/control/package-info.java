@@ -1,4 +1,4 @@
-/** Who is in the cluster and what lives where: the control group, and each node's agent. */
+/** The replicated state of the control group, and the planner that decides where replicas live. */
 @NullMarked
 package blackboard.core.control;
 

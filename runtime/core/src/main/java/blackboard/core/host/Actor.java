@@ -1,9 +1,11 @@
 package blackboard.core.host;
 
 import blackboard.core.machine.Machine;
+import blackboard.core.mesh.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +27,9 @@ final class Actor {
   private static final long MAX_SLEEP_MILLIS = 3_600_000;
   private static final long NANOS_PER_MILLI = 1_000_000;
 
-  private final Host host;
+  private final Loop loop;
+  private final Threads threads;
+  private final AtomicLong waitingBytes;
   private final Machine machine;
   private final Runnable turn;
   private final Runnable handOverLater;
@@ -47,10 +51,12 @@ final class Actor {
   private final ArrayDeque<Job> jobs = new ArrayDeque<>();
   private @Nullable Tenure tenure;
 
-  Actor(Host host, int space, Machine machine) {
-    this.host = host;
+  Actor(Facilities shared, int space, Machine machine) {
+    loop = shared.loop();
+    threads = shared.threads();
+    waitingBytes = shared.waitingBytes();
     this.machine = machine;
-    turn = new Turn(space, host.stopOnFailure(this::takeTurn));
+    turn = new Turn(space, loop.stopOnFailure(this::takeTurn));
     handOverLater =
         () -> {
           handOverDue = false;
@@ -73,13 +79,13 @@ final class Actor {
   /** Adds an event whose bytes count against the node's limit until the machine takes it. */
   void tell(Runnable event, long bytes) {
     gatheredBytes += bytes;
-    host.waitingBytes.addAndGet(bytes);
+    waitingBytes.addAndGet(bytes);
     tell(event);
   }
 
   /** Runs a job on the loop thread once the machine has taken every event so far. */
   void then(Runnable onLoop) {
-    tell(() -> host.execute(onLoop));
+    tell(() -> loop.execute(onLoop));
   }
 
   void lead(Tenure started) {
@@ -114,7 +120,7 @@ final class Actor {
       handOver();
     } else if (!gathered.isEmpty() && !handOverDue) {
       handOverDue = true;
-      host.network.execute(handOverLater);
+      loop.network().execute(handOverLater);
     }
   }
 
@@ -144,7 +150,7 @@ final class Actor {
       }
       scheduled = true;
     }
-    host.threads.workers().execute(turn);
+    threads.workers().execute(turn);
   }
 
   void close() {
@@ -160,7 +166,7 @@ final class Actor {
       jobs.addAll(mailbox);
       mailbox.clear();
       if (mailboxBytes != 0) {
-        host.waitingBytes.addAndGet(-mailboxBytes);
+        waitingBytes.addAndGet(-mailboxBytes);
         mailboxBytes = 0;
       }
       woken = false;
@@ -177,7 +183,7 @@ final class Actor {
         return;
       }
     }
-    host.threads.workers().execute(turn);
+    threads.workers().execute(turn);
   }
 
   private long work() {
@@ -205,10 +211,10 @@ final class Actor {
       return;
     }
     long delayMillis = Math.min(sleepMillis, MAX_SLEEP_MILLIS);
-    long dueNanos = host.network.nanos() + delayMillis * NANOS_PER_MILLI;
+    long dueNanos = loop.nanos() + delayMillis * NANOS_PER_MILLI;
     if (alarmNanos == NEVER || alarmNanos - dueNanos > NANOS_PER_MILLI) {
       alarmNanos = dueNanos;
-      host.execute(() -> host.schedule(delayMillis, () -> ring(dueNanos)));
+      loop.execute(() -> loop.schedule(delayMillis, () -> ring(dueNanos)));
     }
   }
 

@@ -39,6 +39,11 @@ final class Call implements Caller {
     }
   }
 
+  /** What takes calls. */
+  interface Server {
+    void serve(Origin origin, Envelope envelope);
+  }
+
   private final Executor loop;
   private final Origin origin;
   private final long id;

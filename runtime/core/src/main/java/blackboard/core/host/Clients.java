@@ -1,5 +1,7 @@
 package blackboard.core.host;
 
+import blackboard.core.limits.Limits;
+import blackboard.core.mesh.Loop;
 import blackboard.wire.Envelope;
 import blackboard.wire.Envelope.Answer;
 import blackboard.wire.Envelope.Redirect;
@@ -11,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Clients' connections. One is not read while the node's mailboxes are full or while the client
@@ -24,11 +27,30 @@ final class Clients {
   private static final String BUSY = "its node has too many large calls waiting";
   private static final long MIN_UNREAD_BYTES = 8 << 20;
 
-  private final Host host;
+  private final int self;
+  private final Loop loop;
+  private final Threads threads;
+  private final Limits limits;
+  private final Owner owner;
+  private final AtomicLong waitingBytes;
+  private final Call.Server server;
   private final Map<Connection, Client> clients = new LinkedHashMap<>();
 
-  Clients(Host host) {
-    this.host = host;
+  Clients(
+      int self,
+      Loop loop,
+      Threads threads,
+      Limits limits,
+      Owner owner,
+      AtomicLong waitingBytes,
+      Call.Server server) {
+    this.self = self;
+    this.loop = loop;
+    this.threads = threads;
+    this.limits = limits;
+    this.owner = owner;
+    this.waitingBytes = waitingBytes;
+    this.server = server;
   }
 
   void frame(Connection from, ByteBuffer frame) {
@@ -40,8 +62,7 @@ final class Clients {
     Envelope envelope;
     try {
       // A connection is paused only after a frame, and there may be any number of connections.
-      if (frame.remaining() > LARGE_CALL_BYTES
-          && host.waitingBytes.get() > 2 * host.limits.queueBytes()) {
+      if (frame.remaining() > LARGE_CALL_BYTES && waitingBytes.get() > 2 * limits.queueBytes()) {
         client.reply(new Unread(Envelope.callOf(frame), false, BUSY));
         client.pauseIfFull();
         return;
@@ -57,7 +78,7 @@ final class Clients {
         || envelope instanceof Envelope.Pushed) {
       client.malformed(0, "it sent an answer, not a call");
     } else {
-      host.serve(client, envelope);
+      server.serve(client, envelope);
       client.pauseIfFull();
     }
   }
@@ -67,7 +88,7 @@ final class Clients {
     String reason =
         forGood
             ? "this call has %d bytes, and node %d takes at most %d, an eighth of its heap"
-                .formatted(bytes, host.node, mostBytes)
+                .formatted(bytes, self, mostBytes)
             : BUSY;
     from.send(CODEC.encode(new Unread(Envelope.callOf(head), forGood, reason)));
   }
@@ -92,7 +113,7 @@ final class Clients {
 
     Client(Connection connection) {
       this.connection = connection;
-      pushes = new Pushes(connection, host::schedule);
+      pushes = new Pushes(connection, loop::schedule);
     }
 
     @Override
@@ -104,8 +125,7 @@ final class Clients {
       boolean swamped =
           envelope instanceof Answer answer
               && answer.body().length > LARGE_ANSWER_BYTES
-              && connection.queuedBytes()
-                  > Math.max(MIN_UNREAD_BYTES, 2 * host.limits.queueBytes());
+              && connection.queuedBytes() > Math.max(MIN_UNREAD_BYTES, 2 * limits.queueBytes());
       connection.send(
           CODEC.encode(
               swamped
@@ -121,7 +141,7 @@ final class Clients {
       }
       // What was queued before tells of the client, and this frame only of a large version.
       boolean swamped =
-          connection.queuedBytes() > Math.max(MIN_UNREAD_BYTES, host.limits.queueBytes()) / 2;
+          connection.queuedBytes() > Math.max(MIN_UNREAD_BYTES, limits.queueBytes()) / 2;
       pushes.add(CODEC.encode(pushed));
       return swamped;
     }
@@ -133,11 +153,11 @@ final class Clients {
 
     @Override
     public void later(long delayMillis, Runnable job) {
-      Runnable read = () -> host.threads.readers().execute(host.stopOnFailure(job));
+      Runnable read = () -> threads.readers().execute(loop.stopOnFailure(job));
       if (delayMillis == 0) {
         read.run();
       } else {
-        host.execute(() -> host.schedule(delayMillis, read));
+        loop.execute(() -> loop.schedule(delayMillis, read));
       }
     }
 
@@ -154,7 +174,7 @@ final class Clients {
     @Override
     public void malformed(long call, String reason) {
       if (open) {
-        host.owner.note("closed a client's connection: " + reason);
+        owner.note("closed a client's connection: " + reason);
         close();
       }
     }
@@ -168,13 +188,13 @@ final class Clients {
       if (open && !paused && isFull()) {
         paused = true;
         connection.setReading(false);
-        host.schedule(RECHECK_MILLIS, this::recheck);
+        loop.schedule(RECHECK_MILLIS, this::recheck);
       }
     }
 
     private void recheck() {
       if (open && isFull()) {
-        host.schedule(RECHECK_MILLIS, this::recheck);
+        loop.schedule(RECHECK_MILLIS, this::recheck);
       } else if (open) {
         paused = false;
         connection.setReading(true);
@@ -182,8 +202,8 @@ final class Clients {
     }
 
     private boolean isFull() {
-      long limit = host.limits.queueBytes();
-      return host.waitingBytes.get() > limit || connection.queuedBytes() > limit / 4;
+      long limit = limits.queueBytes();
+      return waitingBytes.get() > limit || connection.queuedBytes() > limit / 4;
     }
   }
 }

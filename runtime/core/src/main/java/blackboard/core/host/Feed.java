@@ -1,9 +1,11 @@
 package blackboard.core.host;
 
+import blackboard.core.limits.Limits;
 import blackboard.core.log.CheckpointReader;
 import blackboard.core.log.Entry;
 import blackboard.core.machine.Image;
 import blackboard.core.machine.Machine;
+import blackboard.core.mesh.Loop;
 import blackboard.core.raft.Members;
 import blackboard.core.raft.Raft;
 import java.util.function.Consumer;
@@ -23,7 +25,8 @@ final class Feed {
   /** The machine's committed state as of an entry. */
   record Frozen(long index, long term, Members members, Image image) {}
 
-  private final Host host;
+  private final Loop loop;
+  private final Limits limits;
   private final Replica replica;
   private final StoredLog log;
   private final Machine machine;
@@ -33,8 +36,9 @@ final class Feed {
   private int portionsInMailbox;
   private int restoresUnderWay;
 
-  Feed(Host host, Replica replica, StoredLog log, Machine machine, Actor actor) {
-    this.host = host;
+  Feed(Facilities shared, Replica replica, StoredLog log, Machine machine, Actor actor) {
+    loop = shared.loop();
+    limits = shared.limits();
     this.replica = replica;
     this.log = log;
     this.machine = machine;
@@ -82,7 +86,7 @@ final class Feed {
     Members members = replica.raft.membersAt(index);
     actor.tell(() -> {
       Frozen frozen = new Frozen(frozenIndex, term, members, machine.image());
-      host.execute(() -> then.accept(frozen));
+      loop.execute(() -> then.accept(frozen));
     });
     replica.flushSoon();
   }
@@ -90,7 +94,7 @@ final class Feed {
   private void apply(Entry entry) {
     actor.tell(() -> machine.apply(entry.body()));
     portionBytes += entry.body().length + ENTRY_OVERHEAD_BYTES;
-    if (portionBytes >= Math.min(MAX_PORTION_BYTES, host.limits.windowBytes() / 2)) {
+    if (portionBytes >= Math.min(MAX_PORTION_BYTES, limits.windowBytes() / 2)) {
       portionBytes = 0;
       portionsInMailbox++;
       actor.then(() -> {

@@ -1,11 +1,14 @@
 package blackboard.core.host;
 
-import blackboard.core.host.PeerMessage.Post;
+import blackboard.core.limits.Limits;
 import blackboard.core.machine.Machine;
+import blackboard.core.mesh.Loop;
+import blackboard.core.mesh.PeerMessage.Post;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Admits calls and posts to one replica's machine. While the group is between leaders they wait
@@ -22,7 +25,12 @@ final class Gate {
    */
   private record Waiting(long bytes, Runnable retry, Runnable giveUp) {}
 
-  private final Host host;
+  private final int self;
+  private final Loop loop;
+  private final Threads threads;
+  private final Limits limits;
+  private final Router router;
+  private final AtomicLong waitingBytes;
   private final Replica replica;
   private final Machine machine;
   private final Actor actor;
@@ -31,8 +39,13 @@ final class Gate {
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
   private long holds;
 
-  Gate(Host host, Replica replica, Machine machine, Actor actor) {
-    this.host = host;
+  Gate(Facilities shared, Replica replica, Machine machine, Actor actor) {
+    self = shared.node();
+    loop = shared.loop();
+    threads = shared.threads();
+    limits = shared.limits();
+    router = shared.router();
+    waitingBytes = shared.waitingBytes();
     this.replica = replica;
     this.machine = machine;
     this.actor = actor;
@@ -52,8 +65,8 @@ final class Gate {
 
   void post(Post post) {
     if (!replica.isServing()) {
-      if (host.waitingBytes.get() <= host.limits.queueBytes()) {
-        hold(new Waiting(cost(post.body()), () -> host.router.route(post), () -> {}));
+      if (waitingBytes.get() <= limits.queueBytes()) {
+        hold(new Waiting(cost(post.body()), () -> router.route(post), () -> {}));
       }
     } else if (!isSwamped()) {
       actor.tell(() -> machine.receive(post.from(), post.body()), cost(post.body()));
@@ -65,17 +78,17 @@ final class Gate {
     if (!replica.mayAnswer()) {
       int leader = replica.raft.leader();
       call.redirect(
-          leader == host.node ? 0 : leader, leader == 0 ? replica.reason() : Reasons.CATCHING_UP);
+          leader == self ? 0 : leader, leader == 0 ? replica.reason() : Reasons.CATCHING_UP);
       return;
     }
     call.joinUntilAnswered(reads);
-    host.waitingBytes.addAndGet(cost(body));
+    waitingBytes.addAndGet(cost(body));
     Runnable read =
         () -> {
-          host.waitingBytes.addAndGet(-cost(body));
+          waitingBytes.addAndGet(-cost(body));
           call.handle(() -> machine.read(call, body));
         };
-    host.threads.readers().execute(host.stopOnFailure(read));
+    threads.readers().execute(loop.stopOnFailure(read));
   }
 
   /** The machine will never answer the calls that it has. They may still take effect. */
@@ -101,7 +114,7 @@ final class Gate {
   private void hold(Waiting held) {
     if (waiting.isEmpty()) {
       long expected = ++holds;
-      host.schedule(
+      loop.schedule(
           HOLD_MILLIS,
           () -> {
             if (holds == expected) {
@@ -110,14 +123,14 @@ final class Gate {
           });
     }
     waiting.add(held);
-    host.waitingBytes.addAndGet(held.bytes());
+    waitingBytes.addAndGet(held.bytes());
   }
 
   private void release(boolean retry) {
     List<Waiting> released = List.copyOf(waiting);
     waiting.clear();
     for (Waiting held : released) {
-      host.waitingBytes.addAndGet(-held.bytes());
+      waitingBytes.addAndGet(-held.bytes());
       (retry ? held.retry() : held.giveUp()).run();
     }
   }
@@ -128,8 +141,8 @@ final class Gate {
 
   /** Posts cannot be pushed back without holding up consensus, but their senders repeat them. */
   private boolean isSwamped() {
-    return host.waitingBytes.get() > 2 * host.limits.queueBytes()
-        && actor.mailboxBytes() > host.limits.windowBytes();
+    return waitingBytes.get() > 2 * limits.queueBytes()
+        && actor.mailboxBytes() > limits.windowBytes();
   }
 
   private static long cost(byte[] body) {

@@ -1,15 +1,20 @@
 package blackboard.core.host;
 
-import blackboard.core.host.PeerMessage.Enveloped;
-import blackboard.core.host.PeerMessage.ForReplica;
-import blackboard.core.host.PeerMessage.Hint;
-import blackboard.core.host.PeerMessage.Post;
-import blackboard.core.host.PeerMessage.Reconnected;
-import blackboard.core.host.PeerMessage.Relayed;
+import blackboard.core.limits.Limits;
 import blackboard.core.log.GroupLog;
 import blackboard.core.log.Storage;
 import blackboard.core.machine.Allowance;
 import blackboard.core.machine.Machine;
+import blackboard.core.mesh.Detours;
+import blackboard.core.mesh.Links;
+import blackboard.core.mesh.Loop;
+import blackboard.core.mesh.PeerMessage;
+import blackboard.core.mesh.PeerMessage.Enveloped;
+import blackboard.core.mesh.PeerMessage.ForReplica;
+import blackboard.core.mesh.PeerMessage.Hint;
+import blackboard.core.mesh.PeerMessage.Post;
+import blackboard.core.mesh.PeerMessage.Reconnected;
+import blackboard.core.mesh.PeerMessage.Relayed;
 import blackboard.core.raft.Members;
 import blackboard.core.raft.Message;
 import blackboard.wire.Envelope;
@@ -31,7 +36,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -46,38 +50,20 @@ import org.jspecify.annotations.Nullable;
  * and each peer gets one frame. So batches close at once when idle and grow under load.
  */
 public final class Host implements Network.Receiver {
-  /**
-   * Where work that is too slow for the loop thread runs.
-   *
-   * @param workers run the machines, and must take each space's {@link Turn}s in order
-   * @param readers run {@link Machine#read}
-   * @param background cuts images into pieces
-   */
-  public record Threads(Executor workers, Executor readers, Executor background) {}
 
   /** Leaders hear of a change in this node's room once it is this part of what is free. */
   private static final int ROOM_PARTS = 64;
 
   private static final long LEAST_ROOM_CHANGE_BYTES = 16 << 10;
 
-  final int node;
-  final Network network;
-  final Storage storage;
-  final Threads threads;
-  final RandomGenerator random;
-  final Limits limits;
-  final Owner owner;
-  final Links links;
-  final Detours detours;
-  final Router router;
-
-  /** The bytes of calls and posts that no machine has taken yet. */
-  final AtomicLong waitingBytes = new AtomicLong();
-
-  /** The bytes of committed entries that stay in memory for a slow reader. */
-  long retainedBytes;
-
-  final ImageQueue images = new ImageQueue();
+  private final Loop loop;
+  private final Storage storage;
+  private final Limits limits;
+  private final Owner owner;
+  private final Links links;
+  private final Detours detours;
+  private final Router router;
+  private final Facilities shared;
   private final Account memory;
   private final Charge entries;
   private long reviewedFreeBytes;
@@ -90,7 +76,6 @@ public final class Host implements Network.Receiver {
   private final Runnable endTurn = this::endTurn;
   private boolean turnEndScheduled;
   private long tickCount;
-  private boolean closed;
 
   public Host(
       long cluster,
@@ -103,22 +88,36 @@ public final class Host implements Network.Receiver {
       Limits limits,
       Account memory,
       Owner owner) {
-    this.node = node;
-    this.network = network;
+    loop = new Loop(network);
     this.storage = storage;
-    this.threads = threads;
-    this.random = random;
+
     this.limits = limits;
     this.owner = owner;
     this.memory = memory;
     entries = memory.open(Use.ENTRIES);
-    links = new Links(this, cluster, address);
+    links = new Links(cluster, node, address, loop, random, limits, owner, new FromLinks());
     detours = new Detours(node, links, owner);
-    router = new Router(this);
-    clients = new Clients(this);
-    calls = new NodeCalls(this);
+    router = new Router(node, owner, links, detours, this::replica);
+    shared =
+        new Facilities(
+            node,
+            loop,
+            threads,
+            random,
+            limits,
+            storage,
+            owner,
+            links,
+            router,
+            new AtomicLong(),
+            new Retention.Budget(limits.retainBytes()),
+            new ImageQueue(),
+            this::flushAtEndOfTurn,
+            this::roomSlackBytes);
+    clients = new Clients(node, loop, threads, limits, owner, shared.waitingBytes(), this::serve);
+    calls = new NodeCalls(node, loop, owner, router, detours, this::serve, random);
     founding = new Founding(node, storage);
-    schedule(beatMillis(), this::tick);
+    loop.schedule(links.beatMillis(), this::tick);
   }
 
   /** The groups with a replica on disk. Each must be opened or dropped, or it pins the log. */
@@ -142,11 +141,11 @@ public final class Host implements Network.Receiver {
    */
   public void open(Group group, Machine machine, List<Founder> founders) {
     if (isOpen(group)) {
-      throw new IllegalStateException(group + " is already open on node " + node);
+      throw new IllegalStateException(group + " is already open on node " + shared.node());
     }
     GroupLog log = storage.group(group);
     Members first = founding.begin(log, founders);
-    Replica replica = new Replica(this, log, machine, first);
+    Replica replica = new Replica(shared, log, machine, first);
     byGroup.put(group, replica);
     replicas.add(replica);
     replica.start();
@@ -240,14 +239,14 @@ public final class Host implements Network.Receiver {
     replicas.forEach(Replica::close);
     replicas.clear();
     byGroup.clear();
-    closed = true;
+    loop.close();
     links.close();
     clients.close();
   }
 
   @Override
   public void frame(Connection from, ByteBuffer frame) {
-    if (closed) {
+    if (loop.isClosed()) {
       from.close();
     } else if (!links.frame(from, frame)) {
       clients.frame(from, frame);
@@ -265,11 +264,11 @@ public final class Host implements Network.Receiver {
     clients.closed(connection);
   }
 
-  @Nullable Replica replica(Group group) {
+  private @Nullable Replica replica(Group group) {
     return byGroup.get(group);
   }
 
-  void receive(int from, PeerMessage message) {
+  private void receive(int from, PeerMessage message) {
     switch (message) {
       case ForReplica(Group group, Message said) -> {
         Replica replica = replica(group);
@@ -299,7 +298,7 @@ public final class Host implements Network.Receiver {
           withReplica(
               group,
               replica -> {
-                replica.allowances.heard(from, allowance, network.nanos());
+                replica.allowances.heard(from, allowance, loop.nanos());
                 replica.reviewRoom();
               });
       case Reconnected() -> {
@@ -311,14 +310,14 @@ public final class Host implements Network.Receiver {
     }
   }
 
-  void serve(Call.Origin origin, Envelope envelope) {
+  private void serve(Call.Origin origin, Envelope envelope) {
     switch (envelope) {
       case ToLeader(long id, Group group, byte[] body) ->
-          serve(group, new Call(this::execute, origin, id), Gate::call, body);
+          serve(group, new Call(loop::execute, origin, id), Gate::call, body);
       case ToReplica(long id, Group group, byte[] body) ->
-          serve(group, new Call(this::execute, origin, id), Gate::read, body);
+          serve(group, new Call(loop::execute, origin, id), Gate::read, body);
       case ToNode(long id, byte[] body) -> {
-        Call call = new Call(this::execute, origin, id);
+        Call call = new Call(loop::execute, origin, id);
         call.handle(() -> owner.call(call, body));
       }
       case Answer _, Redirect _, Envelope.Unread _, Envelope.Pushed _ ->
@@ -339,72 +338,26 @@ public final class Host implements Network.Receiver {
     }
   }
 
-  boolean needs(int peer) {
-    return calls.needs(peer)
-        || detours.needs(peer)
-        || replicas.stream().anyMatch(replica -> replica.watches(peer));
-  }
-
-  void peerLost(int peer) {
-    for (Replica replica : replicas) {
-      replica.abortImage(peer);
-      replica.raft.peerLost(peer);
-    }
-    calls.peerLost(peer);
-  }
-
-  void peersRoomChanged() {
-    replicas.forEach(Replica::reviewRoom);
-  }
-
-  void peerFound(int peer) {
-    for (Replica replica : replicas) {
-      replica.raft.peerFound(peer);
-      replica.allowances.tellAgain();
-    }
-  }
-
-  /** Runs a job on the loop thread unless the host has closed. Any thread may call this. */
-  void execute(Runnable job) {
-    network.execute(() -> runIfOpen(job));
-  }
-
-  void schedule(long delayMillis, Runnable job) {
-    network.schedule(delayMillis, () -> runIfOpen(job));
-  }
-
-  /** Wraps a job for another thread. Its failure is a broken invariant, so it stops the loop. */
-  Runnable stopOnFailure(Runnable job) {
-    return () -> {
-      try {
-        job.run();
-      } catch (RuntimeException | Error failure) {
-        execute(() -> {
-          throw failure;
-        });
-      }
-    };
-  }
-
-  void flushAtEndOfTurn(Replica replica) {
+  private void flushAtEndOfTurn(Replica replica) {
     unflushed.add(replica);
     endTurnSoon();
   }
 
-  void endTurnSoon() {
+  private void endTurnSoon() {
     if (!turnEndScheduled) {
       turnEndScheduled = true;
-      network.atEndOfTurn(endTurn);
+      loop.network().atEndOfTurn(endTurn);
     }
   }
 
-  long roomSlackBytes() {
+  private long roomSlackBytes() {
     return Math.max(LEAST_ROOM_CHANGE_BYTES, Math.abs(memory.freeTupleBytes()) / ROOM_PARTS);
   }
 
   /** A small heap can fill between two ticks, so this is done in every turn. */
   private void account() {
-    entries.set(waitingBytes.get() + retainedBytes + storage.unsyncedBytes());
+    entries.set(
+        shared.waitingBytes().get() + shared.retained().usedBytes() + storage.unsyncedBytes());
     long freeBytes = memory.freeTupleBytes();
     if (Math.abs(freeBytes - reviewedFreeBytes) >= roomSlackBytes()) {
       reviewedFreeBytes = freeBytes;
@@ -414,7 +367,7 @@ public final class Host implements Network.Receiver {
 
   private void endTurn() {
     account();
-    while (!closed) {
+    while (!loop.isClosed()) {
       Replica replica;
       while ((replica = unflushed.poll()) != null) {
         replica.flush();
@@ -427,12 +380,8 @@ public final class Host implements Network.Receiver {
     turnEndScheduled = false;
   }
 
-  int beatMillis() {
-    return owner.isLargeCluster() ? limits.crowdedBeatMillis() : limits.beatMillis();
-  }
-
   private void tick() {
-    schedule(beatMillis(), this::tick);
+    loop.schedule(links.beatMillis(), this::tick);
     links.tick();
     detours.tick();
     account();
@@ -454,9 +403,52 @@ public final class Host implements Network.Receiver {
     }
   }
 
-  private void runIfOpen(Runnable job) {
-    if (!closed) {
-      job.run();
+  private final class FromLinks implements Links.Listener {
+    @Override
+    public void receive(int from, PeerMessage message) {
+      Host.this.receive(from, message);
+    }
+
+    @Override
+    public boolean needs(int peer) {
+      return calls.needs(peer)
+          || detours.needs(peer)
+          || replicas.stream().anyMatch(replica -> replica.watches(peer));
+    }
+
+    @Override
+    public void lost(int peer) {
+      for (Replica replica : replicas) {
+        replica.abortImage(peer);
+        replica.raft.peerLost(peer);
+      }
+      calls.peerLost(peer);
+    }
+
+    @Override
+    public void roomChanged() {
+      replicas.forEach(Replica::reviewRoom);
+    }
+
+    @Override
+    public void found(int peer) {
+      for (Replica replica : replicas) {
+        replica.raft.peerFound(peer);
+        replica.allowances.tellAgain();
+      }
+    }
+
+    @Override
+    public void flushSoon() {
+      endTurnSoon();
+    }
+
+    @Override
+    public void pushBackIfFull(Connection from) {
+      if (storage.unsyncedBytes() > limits.queueBytes()) {
+        from.setReading(false);
+        storage.sync(() -> from.setReading(true));
+      }
     }
   }
 }

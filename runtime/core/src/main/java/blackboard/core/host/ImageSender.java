@@ -1,5 +1,7 @@
 package blackboard.core.host;
 
+import blackboard.core.limits.Limits;
+import blackboard.core.mesh.Loop;
 import blackboard.core.raft.Message.ImageOffer;
 import blackboard.core.raft.Message.ImagePiece;
 import java.util.ArrayDeque;
@@ -17,7 +19,9 @@ final class ImageSender {
   /** A copy at full speed would fill the disk's queue, and every commit would wait behind it. */
   private static final int BYTES_PER_MILLI = 40 << 10;
 
-  private final Host host;
+  private final Loop loop;
+  private final Threads threads;
+  private final Limits limits;
   private final Replica replica;
   private final Feed feed;
   private final int node;
@@ -31,12 +35,14 @@ final class ImageSender {
   private boolean cutting;
   private boolean stopped;
 
-  ImageSender(Host host, Replica replica, Feed feed, int node) {
+  ImageSender(Facilities shared, Replica replica, Feed feed, int node) {
     this.feed = feed;
-    this.host = host;
+    loop = shared.loop();
+    threads = shared.threads();
+    limits = shared.limits();
     this.replica = replica;
     this.node = node;
-    stream = host.random.nextLong();
+    stream = shared.random().nextLong();
   }
 
   /** Where the follower will go on from, once that is known. */
@@ -77,7 +83,7 @@ final class ImageSender {
 
   private void cutNext() {
     Iterator<byte[]> source = pieces;
-    int aheadBytes = Math.min(host.limits.windowBytes(), MAX_BYTES_AHEAD);
+    int aheadBytes = Math.min(limits.windowBytes(), MAX_BYTES_AHEAD);
     if (source == null || cutting || unwrittenBytes >= aheadBytes) {
       return;
     }
@@ -86,9 +92,9 @@ final class ImageSender {
         () -> {
           boolean last = !source.hasNext();
           byte[] bytes = last ? new byte[0] : source.next();
-          host.execute(() -> send(last, bytes));
+          loop.execute(() -> send(last, bytes));
         };
-    host.threads.background().execute(host.stopOnFailure(cut));
+    threads.background().execute(loop.stopOnFailure(cut));
   }
 
   private void send(boolean last, byte[] bytes) {
@@ -97,7 +103,7 @@ final class ImageSender {
       unwrittenSizes.add(bytes.length);
       unwrittenBytes += bytes.length;
       pieces = last ? null : pieces;
-      host.schedule(
+      loop.schedule(
           bytes.length / BYTES_PER_MILLI,
           () -> {
             cutting = false;
@@ -108,7 +114,7 @@ final class ImageSender {
 
   private void watch() {
     int before = writtenCount;
-    host.schedule(
+    loop.schedule(
         PATIENCE_MILLIS,
         () -> {
           if (writtenCount == before) {

@@ -2,7 +2,9 @@ package blackboard.core.host;
 
 import blackboard.core.host.Outcome.Answered;
 import blackboard.core.host.Outcome.Failed;
-import blackboard.core.host.PeerMessage.Enveloped;
+import blackboard.core.mesh.Detours;
+import blackboard.core.mesh.Loop;
+import blackboard.core.mesh.PeerMessage.Enveloped;
 import blackboard.wire.Envelope;
 import blackboard.wire.Envelope.Answer;
 import blackboard.wire.Envelope.Redirect;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Calls between nodes. They travel on the peer links, and those to a group follow redirects. */
@@ -22,15 +25,32 @@ final class NodeCalls {
   private static final int RETRY_MILLIS = 50;
   private static final int PROMPT_ATTEMPTS = 3;
 
-  private final Host host;
+  private final int self;
+  private final Loop loop;
+  private final Owner owner;
+  private final Router router;
+  private final Detours detours;
+  private final Call.Server server;
   private final Map<Long, Pending> awaitingReply = new LinkedHashMap<>();
 
   /** Starts anywhere, so that an answer meant for an earlier process matches no call. */
   private long lastId;
 
-  NodeCalls(Host host) {
-    this.host = host;
-    lastId = host.random.nextLong(1L << 48);
+  NodeCalls(
+      int self,
+      Loop loop,
+      Owner owner,
+      Router router,
+      Detours detours,
+      Call.Server server,
+      RandomGenerator random) {
+    this.self = self;
+    this.loop = loop;
+    this.owner = owner;
+    this.router = router;
+    this.detours = detours;
+    this.server = server;
+    lastId = random.nextLong(1L << 48);
   }
 
   void toLeader(Group group, byte[] body, long timeoutMillis, Consumer<Outcome> done) {
@@ -56,7 +76,7 @@ final class NodeCalls {
         }
       }
       case Envelope.Unread _, Envelope.Pushed _ -> {} // Only clients are told this.
-      case ToLeader _, ToReplica _, ToNode _ -> host.serve(new From(this, from), envelope);
+      case ToLeader _, ToReplica _, ToNode _ -> server.serve(new From(this, from), envelope);
     }
   }
 
@@ -66,7 +86,7 @@ final class NodeCalls {
 
   void peerLost(int node) {
     for (Pending pending : List.copyOf(awaitingReply.values())) {
-      if (pending.node == node && host.router.reaches(node)) {
+      if (pending.node == node && router.reaches(node)) {
         awaitingReply.remove(pending.id);
         pending.send(node);
       } else if (pending.node == node) {
@@ -80,10 +100,10 @@ final class NodeCalls {
   }
 
   private void deliver(int node, Envelope envelope) {
-    if (node == host.node) {
-      host.execute(() -> receive(node, envelope));
+    if (node == self) {
+      loop.execute(() -> receive(node, envelope));
     } else {
-      host.detours.send(node, new Enveloped(envelope));
+      detours.send(node, new Enveloped(envelope));
     }
   }
 
@@ -121,21 +141,21 @@ final class NodeCalls {
       this.group = group;
       this.request = request;
       this.done = done;
-      host.schedule(timeoutMillis, this::timeOut);
+      loop.schedule(timeoutMillis, this::timeOut);
     }
 
     void find() {
       if (group == null || request == null) {
         return;
       }
-      int target = host.router.knownLeader(group);
-      if (host.isOpen(group) && attempts % PROMPT_ATTEMPTS == 0) {
-        target = host.node;
+      int target = router.knownLeader(group);
+      if (router.hasReplica(group) && attempts % PROMPT_ATTEMPTS == 0) {
+        target = self;
       } else if (target == 0) {
-        target = host.router.otherReplica(group, attempts);
+        target = router.otherReplica(group, attempts);
       }
       if (target == 0) {
-        List<Integer> replicas = host.owner.replicas(group);
+        List<Integer> replicas = owner.replicas(group);
         retry(0, trouble.isEmpty() ? Reasons.unreachable(replicas.size(), replicas) : trouble);
       } else {
         send(target);
@@ -150,7 +170,7 @@ final class NodeCalls {
       id = ++lastId;
       awaitingReply.put(id, this);
       deliver(target, request.apply(id));
-      if (!host.router.reaches(target)) {
+      if (!router.reaches(target)) {
         retry(0, unreachable(target));
       }
     }
@@ -159,15 +179,15 @@ final class NodeCalls {
       awaitingReply.remove(id);
       trouble = reason.isEmpty() ? trouble : reason;
       if (group == null) {
-        host.execute(() -> finish(new Failed(reason)));
+        loop.execute(() -> finish(new Failed(reason)));
         return;
       }
-      host.router.learn(group, leader);
+      router.learn(group, leader);
       attempts++;
       if (leader == 0) {
-        host.schedule(RETRY_MILLIS, this::find);
+        loop.schedule(RETRY_MILLIS, this::find);
       } else {
-        host.schedule(attempts < PROMPT_ATTEMPTS ? 0 : RETRY_MILLIS, () -> send(leader));
+        loop.schedule(attempts < PROMPT_ATTEMPTS ? 0 : RETRY_MILLIS, () -> send(leader));
       }
     }
 

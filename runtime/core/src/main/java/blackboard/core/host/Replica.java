@@ -1,9 +1,13 @@
 package blackboard.core.host;
 
-import blackboard.core.host.PeerMessage.ForReplica;
+import blackboard.core.limits.Limits;
 import blackboard.core.log.GroupLog;
 import blackboard.core.machine.Allowance;
 import blackboard.core.machine.Machine;
+import blackboard.core.mesh.Links;
+import blackboard.core.mesh.Loop;
+import blackboard.core.mesh.PeerMessage;
+import blackboard.core.mesh.PeerMessage.ForReplica;
 import blackboard.core.raft.Environment;
 import blackboard.core.raft.Members;
 import blackboard.core.raft.Message;
@@ -28,7 +32,12 @@ final class Replica implements Environment {
   /** The parts of the status whose change the node wants to hear of. */
   private record Standing(int leader, boolean serving, boolean sure, Members members) {}
 
-  private final Host host;
+  private final Facilities shared;
+  private final int self;
+  private final Loop loop;
+  private final Limits limits;
+  private final Links links;
+  private final Owner owner;
   final Group group;
   private final StoredLog log;
   final Raft raft;
@@ -47,23 +56,28 @@ final class Replica implements Environment {
   private boolean checkpointing;
   private boolean closed;
 
-  Replica(Host host, GroupLog stored, Machine machine, Members founders) {
-    this.host = host;
+  Replica(Facilities shared, GroupLog stored, Machine machine, Members founders) {
+    this.shared = shared;
+    self = shared.node();
+    loop = shared.loop();
+    limits = shared.limits();
+    links = shared.links();
+    owner = shared.owner();
     group = stored.group();
-    log = new StoredLog(host.storage, stored);
+    log = new StoredLog(shared.storage(), stored);
     Members base = stored.checkpoint().map(each -> MEMBERS.decode(each.meta())).orElse(founders);
-    raft = new Raft(host.node, log, base, host.limits.windowBytes(), this);
-    actor = new Actor(host, group.space(), machine);
-    gate = new Gate(host, this, machine, actor);
-    feed = new Feed(host, this, log, machine, actor);
-    retention = new Retention(host, stored);
+    raft = new Raft(self, log, base, limits.windowBytes(), this);
+    actor = new Actor(shared, group.space(), machine);
+    gate = new Gate(shared, this, machine, actor);
+    feed = new Feed(shared, this, log, machine, actor);
+    retention = new Retention(shared.retained(), stored);
   }
 
   void start() {
     raft.start();
     feed.advanceTo(raft.commitIndex());
     if (raft.members().all().isEmpty()) {
-      for (int node : host.owner.replicas(group)) {
+      for (int node : owner.replicas(group)) {
         send(node, new Message.Seek());
       }
     }
@@ -92,10 +106,10 @@ final class Replica implements Environment {
   /** Whether this replica leads, or takes part in an election that can succeed. */
   boolean expectsToKnowLeader() {
     if (raft.leader() != 0) {
-      return raft.leader() == host.node;
+      return raft.leader() == self;
     }
     List<Integer> voters = raft.members().voters();
-    return voters.contains(host.node)
+    return voters.contains(self)
         && !raft.isElectionStuck()
         // It makes no attempt, so it would never find out that the others have a leader.
         && !raft.lacksCommitted()
@@ -105,8 +119,7 @@ final class Replica implements Environment {
   /** Whether this replica must find out if the node dies or comes back. */
   boolean watches(int node) {
     int leader = raft.leader();
-    return leader == node
-        || ((leader == 0 || leader == host.node) && raft.members().contains(node));
+    return leader == node || ((leader == 0 || leader == self) && raft.members().contains(node));
   }
 
   void receive(int from, Message message) {
@@ -182,12 +195,12 @@ final class Replica implements Environment {
     int leader = raft.leader();
     if (tenure != null) {
       tenure.setFollowersRoom(
-          raft.peers().stream().flatMap(peer -> host.links.full(peer.node()).stream()).findFirst(),
-          allowances.ofFollowers(raft, host.network.nanos()));
-    } else if (leader != 0 && leader != host.node && !group.equals(Group.CONTROL)) {
-      Allowance own = host.owner.allowance(group);
-      if (allowances.isNews(raft, own, host.roomSlackBytes())) {
-        host.links.send(leader, new PeerMessage.Allows(group, own));
+          raft.peers().stream().flatMap(peer -> links.full(peer.node()).stream()).findFirst(),
+          allowances.ofFollowers(raft, loop.nanos()));
+    } else if (leader != 0 && leader != self && !group.equals(Group.CONTROL)) {
+      Allowance own = owner.allowance(group);
+      if (allowances.isNews(raft, own, shared.roomSlackBytes().getAsLong())) {
+        links.send(leader, new PeerMessage.Allows(group, own));
       }
     }
   }
@@ -242,19 +255,19 @@ final class Replica implements Environment {
 
   @Override
   public void send(int node, Message message) {
-    if (!closed && node != host.node) {
-      host.links.send(node, new ForReplica(group, message));
+    if (!closed && node != self) {
+      links.send(node, new ForReplica(group, message));
     }
   }
 
   @Override
   public boolean reachable(int node) {
-    return host.links.reachable(node);
+    return links.reachable(node);
   }
 
   @Override
   public boolean hasRoom(int node) {
-    if (host.links.hasRoom(node)) {
+    if (links.hasRoom(node)) {
       return true;
     }
     if (!awaitingRoom) {
@@ -271,13 +284,13 @@ final class Replica implements Environment {
 
   @Override
   public boolean isAtHand(long index) {
-    int aheadBytes = Math.min(MAX_READ_AHEAD_BYTES, host.limits.windowBytes() / 2);
-    return log.log().isAtHand(index, aheadBytes, host.threads.background(), entriesRead);
+    int aheadBytes = Math.min(MAX_READ_AHEAD_BYTES, limits.windowBytes() / 2);
+    return log.log().isAtHand(index, aheadBytes, shared.threads().background(), entriesRead);
   }
 
   @Override
   public void schedule(long delayMillis, Runnable job) {
-    host.schedule(
+    loop.schedule(
         delayMillis,
         () -> {
           if (!closed) {
@@ -289,14 +302,14 @@ final class Replica implements Environment {
 
   @Override
   public int random(int bound) {
-    return host.random.nextInt(bound);
+    return shared.random().nextInt(bound);
   }
 
   @Override
   public void flushSoon() {
     if (!flushDue) {
       flushDue = true;
-      host.flushAtEndOfTurn(this);
+      shared.flushAtEndOfTurn().accept(this);
     }
   }
 
@@ -313,9 +326,9 @@ final class Replica implements Environment {
 
   @Override
   public void startImage(int node) {
-    ImageSender sender = new ImageSender(host, this, feed, node);
+    ImageSender sender = new ImageSender(shared, this, feed, node);
     senders.put(node, sender);
-    host.images.add(sender);
+    shared.images().add(sender);
   }
 
   @Override
@@ -323,7 +336,7 @@ final class Replica implements Environment {
     ImageSender sender = senders.remove(node);
     if (sender != null) {
       sender.stop();
-      host.images.remove(sender);
+      shared.images().remove(sender);
     }
   }
 
@@ -338,7 +351,7 @@ final class Replica implements Environment {
   private void follow() {
     feed.advanceTo(raft.commitIndex());
     if (raft.isEstablished() && feed.index() == raft.commitIndex()) {
-      tenure = new Tenure(host, this, raft.term());
+      tenure = new Tenure(shared, this, raft.term());
       reviewRoom();
       actor.lead(tenure);
     }
@@ -366,7 +379,7 @@ final class Replica implements Environment {
 
   private List<Integer> missingVoters() {
     return raft.members().voters().stream()
-        .filter(node -> node != host.node && !raft.gone().contains(node))
+        .filter(node -> node != self && !raft.gone().contains(node))
         .filter(node -> !reachable(node) || raft.silentVoters().contains(node))
         .toList();
   }
@@ -380,7 +393,7 @@ final class Replica implements Environment {
         || reported.members() != members) {
       reported = new Standing(raft.leader(), isServing(), log.sure(), members);
       reviewRoom();
-      host.execute(() -> host.owner.changed(group));
+      loop.execute(() -> owner.changed(group));
     }
   }
 }

@@ -8,15 +8,29 @@ import java.util.ArrayDeque;
  * has yet to take stay while the node's budget lasts; after that they are read back from disk.
  */
 final class Retention {
+  /** What all of a node's replicas may keep, and do. */
+  static final class Budget {
+    private final long mostBytes;
+    private long usedBytes;
+
+    Budget(long mostBytes) {
+      this.mostBytes = mostBytes;
+    }
+
+    long usedBytes() {
+      return usedBytes;
+    }
+  }
+
   private record Stretch(long lastIndex, long bytes) {}
 
-  private final Host host;
+  private final Budget budget;
   private final GroupLog log;
   private final ArrayDeque<Stretch> kept = new ArrayDeque<>();
   private long countedIndex;
 
-  Retention(Host host, GroupLog log) {
-    this.host = host;
+  Retention(Budget budget, GroupLog log) {
+    this.budget = budget;
     this.log = log;
   }
 
@@ -30,21 +44,20 @@ final class Retention {
     countedIndex = commitIndex;
     if (bytes > 0) {
       kept.add(new Stretch(commitIndex, bytes));
-      host.retainedBytes += bytes;
+      budget.usedBytes += bytes;
     }
     long releasedIndex = takenIndex;
     while (!kept.isEmpty()
-        && (kept.getFirst().lastIndex() <= takenIndex
-            || host.retainedBytes > host.limits.retainBytes())) {
+        && (kept.getFirst().lastIndex() <= takenIndex || budget.usedBytes > budget.mostBytes)) {
       Stretch oldest = kept.removeFirst();
-      host.retainedBytes -= oldest.bytes();
+      budget.usedBytes -= oldest.bytes();
       releasedIndex = Math.max(releasedIndex, oldest.lastIndex());
     }
     log.release(releasedIndex);
   }
 
   void close() {
-    kept.forEach(stretch -> host.retainedBytes -= stretch.bytes());
+    kept.forEach(stretch -> budget.usedBytes -= stretch.bytes());
     kept.clear();
   }
 }

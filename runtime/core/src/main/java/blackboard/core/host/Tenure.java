@@ -1,8 +1,10 @@
 package blackboard.core.host;
 
+import blackboard.core.limits.Limits;
 import blackboard.core.machine.Allowance;
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Leadership;
+import blackboard.core.mesh.Loop;
 import blackboard.core.raft.Raft;
 import blackboard.wire.Group;
 import java.util.ArrayDeque;
@@ -28,7 +30,9 @@ final class Tenure implements Leadership {
 
   private record Held(long index, long round, Runnable effect) {}
 
-  private final Host host;
+  private final Loop loop;
+  private final Limits limits;
+  private final Router router;
   private final Replica replica;
   private final long term;
   private final Runnable flushReplica;
@@ -49,8 +53,10 @@ final class Tenure implements Leadership {
   private final ArrayDeque<Held> awaitingRound = new ArrayDeque<>();
   private long lastProposedIndex;
 
-  Tenure(Host host, Replica replica, long term) {
-    this.host = host;
+  Tenure(Facilities shared, Replica replica, long term) {
+    loop = shared.loop();
+    limits = shared.limits();
+    router = shared.router();
     this.replica = replica;
     this.term = term;
     flushReplica = replica::flushSoon;
@@ -85,7 +91,7 @@ final class Tenure implements Leadership {
 
   @Override
   public void sendAfterCommit(Group to, byte[] body, int lingerMillis) {
-    gathered.add(new AfterCommit(() -> host.router.send(replica.group, to, body, lingerMillis)));
+    gathered.add(new AfterCommit(() -> router.send(replica.group, to, body, lingerMillis)));
   }
 
   @Override
@@ -115,9 +121,9 @@ final class Tenure implements Leadership {
     }
     gathered.clear();
     if (first && idle) {
-      host.network.executeOrStandIn(flushReplica);
+      loop.network().executeOrStandIn(flushReplica);
     } else if (first) {
-      host.network.execute(flushReplica);
+      loop.network().execute(flushReplica);
     }
   }
 
@@ -126,7 +132,7 @@ final class Tenure implements Leadership {
   }
 
   boolean isFarAhead() {
-    return uncommittedBytes > (long) AHEAD_WINDOWS * host.limits.windowBytes();
+    return uncommittedBytes > (long) AHEAD_WINDOWS * limits.windowBytes();
   }
 
   /** On the loop thread, carries out or holds what the machine has asked for. */

@@ -1,5 +1,6 @@
 package blackboard.core.control;
 
+import blackboard.core.limits.Tuning;
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Leadership;
 import blackboard.wire.Group;
@@ -24,12 +25,12 @@ import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 
 /** The control machine among nodes that exist only on paper: they report, and moves just finish. */
-final class PaperCluster implements Leadership {
+public final class PaperCluster implements Leadership {
   static final Tuning TUNING = Tuning.DEFAULT;
   private static final long CLUSTER = 77;
 
   final List<byte[]> log = new ArrayList<>();
-  final TreeSet<Integer> dead = new TreeSet<>();
+  public final TreeSet<Integer> dead = new TreeSet<>();
   final ControlMachine machine;
   boolean movesFinish = true;
   int finishedMoves;
@@ -52,7 +53,7 @@ final class PaperCluster implements Leadership {
   private long nanos;
   private long lastToken;
 
-  PaperCluster(int nodes) {
+  public PaperCluster(int nodes) {
     this(nodes, _ -> "here", _ -> "");
   }
 
@@ -102,7 +103,7 @@ final class PaperCluster implements Leadership {
     return ++lastToken;
   }
 
-  ClusterMap map() {
+  public ClusterMap map() {
     return ((ControlReply.Current) ask(new ControlRequest.GetMap())).map();
   }
 
@@ -121,7 +122,7 @@ final class PaperCluster implements Leadership {
     return map().spaces().stream().flatMap(space -> space.partitions().stream()).toList();
   }
 
-  void pass(int seconds) {
+  public void pass(int seconds) {
     for (int second = 0; second < seconds; second++) {
       ClusterMap map = map();
       for (int node : new Tree(map).children(Tree.ROOT)) {

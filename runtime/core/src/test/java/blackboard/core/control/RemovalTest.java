@@ -2,6 +2,8 @@ package blackboard.core.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.core.health.Health;
+import blackboard.core.health.Removal;
 import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.Incarnation;

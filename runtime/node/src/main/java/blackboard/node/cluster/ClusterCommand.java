@@ -1,7 +1,7 @@
 package blackboard.node.cluster;
 
 import blackboard.cli.CredentialsOption;
-import blackboard.core.control.Health;
+import blackboard.core.health.Health;
 import blackboard.net.Credentials;
 import blackboard.node.command.CommandException;
 import blackboard.wire.Group;

@@ -1,6 +1,6 @@
 package blackboard.node.cluster;
 
-import blackboard.core.control.Health;
+import blackboard.core.health.Health;
 import blackboard.net.Credentials;
 import blackboard.node.cluster.ClusterFolder.Settings;
 import blackboard.node.command.CommandException;

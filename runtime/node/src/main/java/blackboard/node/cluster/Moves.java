@@ -1,7 +1,7 @@
 package blackboard.node.cluster;
 
-import blackboard.core.control.Health;
-import blackboard.core.control.Removal;
+import blackboard.core.health.Health;
+import blackboard.core.health.Removal;
 import blackboard.node.command.CommandException;
 import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;

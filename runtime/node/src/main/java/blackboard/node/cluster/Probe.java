@@ -1,7 +1,7 @@
 package blackboard.node.cluster;
 
-import blackboard.core.control.DirectCall;
-import blackboard.core.control.Health;
+import blackboard.core.agent.DirectCall;
+import blackboard.core.health.Health;
 import blackboard.net.Credentials;
 import blackboard.net.NioNetwork;
 import blackboard.node.command.CommandException;

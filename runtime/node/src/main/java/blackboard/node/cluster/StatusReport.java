@@ -1,6 +1,6 @@
 package blackboard.node.cluster;
 
-import blackboard.core.control.Health;
+import blackboard.core.health.Health;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeStatus;

@@ -3,7 +3,7 @@ package blackboard.node.http;
 import static blackboard.node.data.Documents.object;
 
 import blackboard.client.Client;
-import blackboard.core.control.Health;
+import blackboard.core.health.Health;
 import blackboard.web.Call;
 import blackboard.web.Response;
 import blackboard.wire.control.ClusterMap;

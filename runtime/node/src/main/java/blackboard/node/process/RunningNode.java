@@ -1,9 +1,12 @@
 package blackboard.node.process;
 
 import blackboard.core.Node;
-import blackboard.core.control.SavedMap;
-import blackboard.core.control.Tuning;
-import blackboard.core.host.Limits;
+import blackboard.core.agent.NodeConfig;
+import blackboard.core.agent.NodeEvents;
+import blackboard.core.agent.NodeParts;
+import blackboard.core.agent.SavedMap;
+import blackboard.core.limits.Limits;
+import blackboard.core.limits.Tuning;
 import blackboard.core.log.Recovery;
 import blackboard.core.log.Storage;
 import blackboard.net.Address;
@@ -206,8 +209,8 @@ public final class RunningNode implements AutoCloseable {
     // Only now, so that callers are refused and go elsewhere while a long log is being read.
     Listener bound = bind();
     listener = bound;
-    Node.Parts parts =
-        new Node.Parts(
+    NodeParts parts =
+        new NodeParts(
             network,
             opened,
             workers,
@@ -260,8 +263,8 @@ public final class RunningNode implements AutoCloseable {
     }
   }
 
-  private Node.Config config(Address advertised, long heapBytes) {
-    return new Node.Config(
+  private NodeConfig config(Address advertised, long heapBytes) {
+    return new NodeConfig(
         settings.id(),
         settings.create(),
         settings.join().stream().map(Address::toString).toList(),
@@ -288,8 +291,8 @@ public final class RunningNode implements AutoCloseable {
     }
   }
 
-  private Node.Events events(Address listening) {
-    return new Node.Events() {
+  private NodeEvents events(Address listening) {
+    return new NodeEvents() {
       @Override
       public void serving(int id) {
         log.accept("node " + id + " is serving on " + listening);

@@ -8,7 +8,7 @@ import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
 import blackboard.client.Match;
 import blackboard.client.Space;
-import blackboard.core.control.Health;
+import blackboard.core.health.Health;
 import blackboard.node.Ran;
 import blackboard.wire.control.NodeRequest;
 import java.io.IOException;

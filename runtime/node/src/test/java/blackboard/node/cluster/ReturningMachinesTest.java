@@ -3,7 +3,7 @@ package blackboard.node.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import blackboard.core.control.Tuning;
+import blackboard.core.limits.Tuning;
 import blackboard.net.Address;
 import blackboard.node.process.RunningNode;
 import blackboard.program.Programs;

@@ -3,7 +3,7 @@ package blackboard.tools.chaos;
 import static blackboard.tools.chaos.Switchboard.CLIENT;
 
 import blackboard.check.History.Span;
-import blackboard.core.control.Health;
+import blackboard.core.health.Health;
 import blackboard.node.cluster.LocalCluster;
 import blackboard.node.command.CommandException;
 import java.time.Duration;

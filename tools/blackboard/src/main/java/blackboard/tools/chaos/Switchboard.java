@@ -1,6 +1,6 @@
 package blackboard.tools.chaos;
 
-import blackboard.core.host.Handshake;
+import blackboard.core.mesh.Handshake;
 import blackboard.net.Address;
 import blackboard.net.Listener;
 import blackboard.net.NioNetwork;

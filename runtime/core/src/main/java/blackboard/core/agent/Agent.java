@@ -1,0 +1,435 @@
+package blackboard.core.agent;
+
+import blackboard.core.control.MapHistory;
+import blackboard.core.control.Tree;
+import blackboard.core.host.Host;
+import blackboard.core.host.Owner;
+import blackboard.core.host.Threads;
+import blackboard.core.machine.Allowance;
+import blackboard.core.machine.Caller;
+import blackboard.wire.Envelope;
+import blackboard.wire.Group;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.MalformedException;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.ControlReply;
+import blackboard.wire.control.ControlRequest;
+import blackboard.wire.control.Incarnation;
+import blackboard.wire.control.Member;
+import blackboard.wire.control.NodeReply;
+import blackboard.wire.control.NodeRequest;
+import blackboard.wire.control.NodeStatus;
+import blackboard.wire.control.Placement;
+import blackboard.wire.control.Standing;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * The control group's hand on one node. It follows the map, keeps a copy on disk and makes the
+ * node's replicas match that copy, so the node works and restarts without the control group. It
+ * also answers the calls that are addressed to the node itself.
+ */
+public final class Agent implements Owner {
+  /** Changes that do not concern this node reach its disk within this many beats. */
+  private static final int BEATS_PER_SAVE = 30;
+
+  private final int self;
+  private final Consumer<Dismissal> whenDismissed;
+  private final NodeConfig config;
+  private final NodeParts parts;
+  private final MapHistory history;
+  private final Host host;
+  private final Calls calls;
+  private final MapFeed feed;
+  private final Jars jars;
+  private final LoadMeter meter;
+  private final Replicas replicas;
+
+  /** Addresses that nodes have announced and the map lacks; it cannot change without a majority. */
+  private final Map<Integer, String> announced = new HashMap<>();
+
+  private Incarnation incarnation;
+  private Grid grid;
+  private ClusterMap saved;
+  private boolean saving;
+  private int beatsUnsaved;
+  private boolean joining;
+  private boolean draining;
+  private String joinProblem = "";
+  private boolean dismissed;
+  private boolean closed;
+
+  /**
+   * Makes an agent that has yet to start.
+   *
+   * @param whenDismissed runs if the node turns out to be no member, after the agent has closed
+   */
+  public Agent(
+      Incarnation incarnation,
+      ClusterMap map,
+      NodeConfig config,
+      NodeParts parts,
+      Consumer<Dismissal> whenDismissed) {
+    self = incarnation.node();
+    this.incarnation = incarnation;
+    this.whenDismissed = whenDismissed;
+    this.config = config;
+    this.parts = parts;
+    saved = map;
+    history = new MapHistory(map);
+    grid = new Grid(map, self);
+    host =
+        new Host(
+            map.cluster(),
+            self,
+            config.address(),
+            parts.network(),
+            parts.storage(),
+            new Threads(parts.workers(), parts.readers(), parts.background()),
+            parts.random(),
+            config.limits(),
+            parts.memory(),
+            this);
+    calls = new Calls(host, config.tuning());
+    feed =
+        new MapFeed(
+            this::incarnation, config, parts, calls, history, this::mapChanged, this::dismiss);
+    jars = new Jars(parts.storage(), calls, this::anyPeer);
+    meter = new LoadMeter(self, config, parts, host, calls);
+    replicas =
+        new Replicas(self, map.cluster(), config, parts, host, calls, jars, meter, this::map);
+  }
+
+  public void start() {
+    draining = map().member(self).map(Member::draining).orElse(false);
+    jars.want(saved);
+    replicas.match(saved);
+    meter.saved(saved);
+    feed.start();
+    // Its folder must know of a boot id before the map does, or it would seem to be another's.
+    joining = true;
+    parts
+        .storage()
+        .sync(() -> {
+          joining = false;
+          joinIfNeeded();
+        });
+    parts.network().schedule(1 + parts.random().nextLong(config.tuning().beatMillis()), this::beat);
+  }
+
+  public void close() {
+    if (!closed) {
+      closed = true;
+      feed.close();
+      host.close();
+    }
+  }
+
+  public Host host() {
+    return host;
+  }
+
+  public ClusterMap map() {
+    return history.map();
+  }
+
+  private void beat() {
+    if (closed) {
+      return;
+    }
+    parts.network().schedule(config.tuning().beatMillis(), this::beat);
+    feed.beat();
+    jars.beat();
+    replicas.beat();
+    meter.beat(map().term());
+    joinIfNeeded();
+    if (saved.control().replicas().size() == 1) {
+      parts.storage().syncMark();
+    }
+    if (saved.version() < map().version() && ++beatsUnsaved >= BEATS_PER_SAVE) {
+      save();
+    }
+  }
+
+  private void mapChanged() {
+    ClusterMap map = map();
+    // The drain of a node that holds nothing can begin and end between two of its maps.
+    draining = history.lastRecordOf(self).map(Member::draining).orElse(draining);
+    dismiss(incarnation.standingIn(map));
+    if (dismissed) {
+      return;
+    }
+    incarnation = incarnation.seenIn(map.version());
+    host.reviewPeers();
+    grid = new Grid(map, self);
+    announced
+        .entrySet()
+        .removeIf(
+            e -> map.member(e.getKey()).map(m -> m.address().equals(e.getValue())).orElse(true));
+    jars.want(map);
+    if (!concerns(saved).equals(concerns(map))) {
+      save();
+    } else if (!saving) {
+      replicas.prune(map);
+    }
+    joinIfNeeded();
+  }
+
+  /** The parts of a map that this node acts on, or needs in order to find the others. */
+  private List<Object> concerns(ClusterMap map) {
+    List<Object> concerns = new ArrayList<>();
+    map.spaces()
+        .forEach(space -> concerns.add(List.of(space.spec().id(), space.spec().revision())));
+    map.forEachGroup((group, placement) -> {
+      if (placement.holds(self) || group.equals(Group.CONTROL)) {
+        concerns.add(group);
+        concerns.add(placement);
+        placement.holders().forEach(node -> concerns.add(map.member(node).map(Member::address)));
+      }
+    });
+    concerns.add(map.member(self).map(Member::draining));
+    concerns.add(map.roll().removals());
+    concerns.add(map.members().size() == 1);
+    return concerns;
+  }
+
+  private void save() {
+    if (saving || dismissed) {
+      return;
+    }
+    saving = true;
+    beatsUnsaved = 0;
+    ClusterMap map = map();
+    SavedMap.write(
+        parts.storage(),
+        map,
+        () -> {
+          saving = false;
+          saved = map;
+          if (!closed && !dismissed) {
+            act(map);
+          }
+        });
+  }
+
+  private void act(ClusterMap map) {
+    replicas.match(map);
+    meter.saved(map);
+    jars.keepOnly(map, map());
+    if (!concerns(map).equals(concerns(map()))) {
+      save();
+    } else {
+      replicas.prune(map());
+    }
+  }
+
+  @Override
+  public void dismiss(Standing standing) {
+    if (standing == Standing.MEMBER || dismissed) {
+      return;
+    }
+    dismissed = true;
+    // The host may be in the middle of a frame.
+    parts
+        .network()
+        .execute(() -> {
+          if (!closed) {
+            close();
+            whenDismissed.accept(new Dismissal(standing, draining, map()));
+          }
+        });
+  }
+
+  @Override
+  public Incarnation incarnation() {
+    return incarnation;
+  }
+
+  @Override
+  public Standing standing(Incarnation peer) {
+    return peer.standingIn(map());
+  }
+
+  @Override
+  public long since(int node) {
+    return map().member(node).isPresent() ? map().roll().since(node) : UNKNOWN;
+  }
+
+  /** Tells the control group about this node whenever the map has it wrong. */
+  private void joinIfNeeded() {
+    ClusterMap map = map();
+    Member.Profile profile = Enrolment.profile(config, parts.storage());
+    if (map.member(self).filter(m -> m.up() && m.profile().equals(profile)).isPresent()) {
+      joinProblem = "";
+      return;
+    }
+    if (joining || closed || dismissed) {
+      return;
+    }
+    joining = true;
+    meter.reportAgain();
+    calls.report(
+        new ControlRequest.Join(map.cluster(), self, incarnation.since(), profile, map.version()),
+        reply -> {
+          if (reply instanceof ControlReply.Refused refused) {
+            joinProblem = "it cannot announce itself: " + refused.message();
+          }
+          joining = false;
+        });
+  }
+
+  private int anyPeer() {
+    List<Member> members = map().members();
+    int node = members.get(parts.random().nextInt(members.size())).id();
+    return node == self ? Tree.ROOT : node;
+  }
+
+  public NodeStatus status() {
+    List<String> problems = new ArrayList<>(replicas.problems());
+    problems.addAll(meter.overload.problems());
+    parts.storage().stall().ifPresent(problems::add);
+    if (map().version() == 0) {
+      problems.add("it has lost its map, and waits for another from a node that --join names");
+    } else if (!joinProblem.isEmpty()) {
+      problems.add(joinProblem);
+    } else {
+      feed.problem().ifPresent(problems::add);
+    }
+    return new NodeStatus(
+        map().cluster(),
+        incarnation,
+        map().version(),
+        parts.cpuNanos().getAsLong(),
+        meter.latest(),
+        problems,
+        replicas.statuses(),
+        meter.overload.memory());
+  }
+
+  @Override
+  public Optional<String> address(int node) {
+    return Optional.ofNullable(announced.get(node))
+        .or(() -> map().member(node).map(Member::address));
+  }
+
+  @Override
+  public List<Integer> replicas(Group group) {
+    return map().placement(group).map(Placement::holders).orElse(List.of());
+  }
+
+  @Override
+  public boolean hasMovedSince(Group group, long reachedEpoch) {
+    return map()
+        .placement(group)
+        .map(at -> at.settledEpoch() > reachedEpoch)
+        .orElse(group.space() <= map().lastSpace());
+  }
+
+  @Override
+  public boolean isUp(int node) {
+    return map().isUp(node);
+  }
+
+  @Override
+  public List<Integer> nodes() {
+    return map().members().stream().map(Member::id).toList();
+  }
+
+  @Override
+  public boolean isLargeCluster() {
+    return config.tuning().isLarge(map());
+  }
+
+  @Override
+  public List<Integer> relays(int node) {
+    return isLargeCluster() ? grid.relays(node) : List.of();
+  }
+
+  @Override
+  public Optional<String> full() {
+    return parts.full();
+  }
+
+  @Override
+  public Allowance allowance(Group group) {
+    return meter.allowance(group);
+  }
+
+  @Override
+  public void changed(Group group) {
+    if (!closed && replicas.isMoving(group)) {
+      replicas.reportSettled();
+    }
+  }
+
+  @Override
+  public void note(String event) {
+    parts.events().log(event);
+  }
+
+  @Override
+  public void call(Caller caller, byte[] body) {
+    NodeRequest request;
+    try {
+      request = Codec.of(NodeRequest.class).decodeAtMost(Envelope.MAX_ITEMS, body);
+    } catch (MalformedException malformed) {
+      answer(caller, new NodeReply.Refused("unreadable request: " + malformed.getMessage()));
+      return;
+    }
+    switch (request) {
+      case NodeRequest.GetMap(long have) -> answer(caller, history.since(have));
+      case NodeRequest.GetStatus _ -> answer(caller, new NodeReply.Status(status()));
+      case NodeRequest.GetJar(String program) ->
+          jars.get(
+              program,
+              jar ->
+                  answer(
+                      caller,
+                      jar.<NodeReply>map(NodeReply.Jar::new)
+                          .orElse(new NodeReply.Refused("node " + self + " lacks that program"))));
+      case NodeRequest.Follow follow -> follow(caller, follow);
+      case NodeRequest.Introduce question -> answer(caller, verdict(question, incarnation, map()));
+      case NodeRequest.WantLead(int node, List<Group> groups) -> {
+        replicas.handOver(node, groups);
+        answer(caller, new NodeReply.Noted());
+      }
+      case NodeRequest.Forward forward when forward.request().isReport() && caller.isClient() ->
+          answer(caller, new NodeReply.Refused("only a node may report that"));
+      case NodeRequest.Forward(int hops, ControlRequest report) ->
+          calls.forward(hops, report, reply -> answer(caller, new NodeReply.Forwarded(reply)));
+      case NodeRequest.Abandon(List<Integer> nodes, List<NodeRequest.BestLog> groups) -> {
+        replicas.abandon(nodes, groups);
+        parts.storage().sync(() -> answer(caller, new NodeReply.Status(status())));
+      }
+    }
+  }
+
+  private void follow(Caller caller, NodeRequest.Follow follow) {
+    NodeReply verdict =
+        verdict(new NodeRequest.Introduce(follow.cluster(), follow.from()), incarnation, map());
+    if (!(verdict instanceof NodeReply.Verdict given && given.standing() == Standing.MEMBER)) {
+      answer(caller, verdict);
+      return;
+    }
+    if (map().member(follow.node()).filter(m -> m.address().equals(follow.address())).isPresent()) {
+      announced.remove(follow.node());
+    } else if (map().member(follow.node()).isPresent()) {
+      announced.put(follow.node(), follow.address());
+    }
+    feed.serve(caller, follow);
+  }
+
+  static NodeReply verdict(NodeRequest.Introduce question, Incarnation judge, ClusterMap map) {
+    return question.cluster() == map.cluster()
+        ? new NodeReply.Verdict(question.from().standingIn(map), judge)
+        : new NodeReply.Refused("node " + judge.node() + " belongs to another cluster");
+  }
+
+  private static void answer(Caller caller, NodeReply reply) {
+    caller.answer(Codec.of(NodeReply.class).encode(reply));
+  }
+}

@@ -1,0 +1,300 @@
+package blackboard.core.agent;
+
+import blackboard.core.host.Host;
+import blackboard.core.log.Identity;
+import blackboard.core.log.Storage;
+import blackboard.wire.Envelope;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.ControlReply;
+import blackboard.wire.control.ControlRequest;
+import blackboard.wire.control.Incarnation;
+import blackboard.wire.control.Member;
+import blackboard.wire.control.NodeReply;
+import blackboard.wire.control.NodeRequest;
+import blackboard.wire.control.Placement;
+import blackboard.wire.control.Roll;
+import blackboard.wire.control.Standing;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out who a starting node is, and gets it a first map. Only an explicit first start makes a
+ * cluster: any other empty data folder waits, however long, for a node that has one. A folder whose
+ * stay in the cluster is over counts as empty.
+ */
+public final class Enrolment {
+  private static final long RETRY_MILLIS = 200;
+
+  /** After this many failures to join, the control group may be waiting for this very node. */
+  private static final int PATIENT_REFUSALS = 2;
+
+  private final NodeConfig config;
+  private final NodeParts parts;
+  private final Storage storage;
+  private final BiConsumer<Incarnation, ClusterMap> then;
+  private final int firstSeed;
+  private final Set<String> seeds = new LinkedHashSet<>();
+
+  /** Who the folder says that the node is, or last was. */
+  private @Nullable Incarnation self;
+
+  /** The map that it judges others by while it asks whether it is still a member. */
+  private @Nullable ClusterMap duringRollCall;
+
+  private int attempts;
+  private int refusals;
+  private String lastWait = "";
+  private boolean closed;
+
+  /**
+   * Prepares to enrol a node.
+   *
+   * @param then gets who the node is and its map, and again each time that it has joined anew
+   */
+  public Enrolment(NodeConfig config, NodeParts parts, BiConsumer<Incarnation, ClusterMap> then) {
+    this.config = config;
+    this.parts = parts;
+    this.then = then;
+    storage = parts.storage();
+    firstSeed = parts.random().nextInt(1 + config.join().size());
+    addSeeds(config.join());
+  }
+
+  static Member.Profile profile(NodeConfig config, Storage storage) {
+    return new Member.Profile(
+        config.address(),
+        config.http(),
+        config.host(),
+        config.zone(),
+        config.cores(),
+        storage.bootId());
+  }
+
+  public void start() {
+    Identity identity = storage.identity().orElse(null);
+    Optional<ClusterMap> saved = SavedMap.read(storage);
+    if (identity != null) {
+      resume(identity, saved.filter(map -> map.cluster() == identity.cluster()));
+    } else if (config.create() && saved.filter(map -> map.version() > 1).isEmpty()) {
+      int id = Math.max(1, config.id());
+      long cluster = parts.random().nextLong() | 1;
+      adopt(id, alone(cluster, 1, id, List.of(new Placement.Founder(id, storage.bootId()))));
+    } else {
+      join();
+    }
+  }
+
+  private void resume(Identity identity, Optional<ClusterMap> saved) {
+    SavedIncarnation found = SavedIncarnation.read(storage, identity.node());
+    Incarnation was = found.restarted(config.address(), storage.bootId(), saved);
+    self = was;
+    ClusterMap map = saved.orElseGet(() -> alone(identity.cluster(), 0, was.node(), List.of()));
+    if (found.ended()) {
+      joinAnew(map);
+    } else if (config.id() != 0 && config.id() != was.node()) {
+      parts
+          .events()
+          .failed(
+              "the data folder is node %d's, not node %d's; check --data and --id"
+                  .formatted(was.node(), config.id()));
+    } else if (was.standingIn(map) != Standing.MEMBER) {
+      dismissed(new Dismissal(was.standingIn(map), false, map));
+    } else {
+      askMembers(was.seenIn(map.version()), map);
+    }
+  }
+
+  private void askMembers(Incarnation claim, ClusterMap map) {
+    self = claim;
+    duringRollCall = map;
+    new SavedIncarnation(claim, false).write(storage);
+    RollCall.make(
+        claim,
+        map,
+        config,
+        parts,
+        standing -> {
+          duringRollCall = null;
+          if (standing == Standing.MEMBER) {
+            then.accept(claim, map);
+          } else if (!closed) {
+            boolean draining = map.member(claim.node()).map(Member::draining).orElse(false);
+            dismissed(new Dismissal(standing, draining, map));
+          }
+        });
+  }
+
+  /** Acts on the news that the node is no member. None of its replicas may be open. */
+  public void dismissed(Dismissal news) {
+    Incarnation was = Objects.requireNonNull(self);
+    String advice = "; to join as a new node, start it on an empty data folder";
+    switch (news.standing()) {
+      case MEMBER -> throw new IllegalArgumentException("node " + was.node() + " is a member");
+      case REMOVED -> {
+        // The folder stays as it is, since it may hold the only copy of what the removal lost.
+        parts.events().log("node " + was.node() + " was removed from the cluster" + advice);
+        parts.events().left();
+      }
+      case SUPERSEDED ->
+          parts
+              .events()
+              .failed(
+                  "another machine has run as node %d since this data folder last did%s"
+                      .formatted(was.node(), advice));
+      case DEPARTED -> {
+        new SavedIncarnation(was, true).write(storage);
+        dropReplicas();
+        storage.sync(news.draining() ? parts.events()::left : () -> joinAnew(news.map()));
+      }
+    }
+  }
+
+  private void dropReplicas() {
+    Host.stored(storage).forEach(storage::remove);
+  }
+
+  private void joinAnew(ClusterMap last) {
+    dropReplicas();
+    addSeeds(last.members().stream().map(Member::address).toList());
+    parts.events().departed(Objects.requireNonNull(self).node());
+    join();
+  }
+
+  private void addSeeds(List<String> addresses) {
+    seeds.addAll(addresses);
+    seeds.remove(config.address());
+  }
+
+  private void join() {
+    if (seeds.isEmpty()) {
+      parts
+          .events()
+          .failed(
+              "the data folder belongs to no cluster; start with --join ADDRESS to join one, or with"
+                  + " --create for the first start of a new one");
+    } else {
+      askSeed();
+    }
+  }
+
+  /** Answers the few calls that cannot wait for the node to serve, since it may wait for them. */
+  public Optional<NodeReply> answer(NodeRequest request) {
+    if (duringRollCall != null) {
+      return request instanceof NodeRequest.Introduce question
+          ? Optional.of(Agent.verdict(question, Objects.requireNonNull(self), duringRollCall))
+          : Optional.empty();
+    }
+    // The node that this one waits to join may itself wait to hear that it holds nothing.
+    return request instanceof NodeRequest.GetStatus && attempts > 0
+        ? Optional.of(new NodeReply.Refused("it has not joined a cluster yet"))
+        : Optional.empty();
+  }
+
+  public void close() {
+    closed = true;
+  }
+
+  /** A map of this node alone. Version 0 stands in for one that was lost, and is never acted on. */
+  private ClusterMap alone(long cluster, long version, int id, List<Placement.Founder> founders) {
+    var only = new Member(id, profile(config, storage), 1, true, false);
+    var control = new Placement(1, List.of(id), List.of(), 0, founders);
+    return new ClusterMap(cluster, version, 0, List.of(only), control, List.of(), 0, Roll.EMPTY);
+  }
+
+  private void askSeed() {
+    String seed = List.copyOf(seeds).get((firstSeed + attempts++) % seeds.size());
+    ask(
+        seed,
+        new NodeRequest.GetMap(0),
+        reply -> {
+          if (reply.orElse(null) instanceof NodeReply.Whole(ClusterMap map)) {
+            consider(seed, map);
+          } else {
+            retry("waiting for an answer from " + String.join(", ", seeds));
+          }
+        });
+  }
+
+  /** A member that has lost its data takes its place again without a majority. */
+  private void consider(String seed, ClusterMap map) {
+    if (storage.identity().filter(it -> it.cluster() != map.cluster()).isPresent()) {
+      retry("the node at " + seed + " belongs to another cluster");
+      return;
+    }
+    // That seed has yet to hear that this folder's stay is over.
+    if (self != null && self.standingIn(map) != Standing.DEPARTED) {
+      retry(seed + " has an old map");
+      return;
+    }
+    Optional<Member> place =
+        map.members().stream()
+            .filter(member -> member.address().equals(config.address()))
+            .filter(member ->
+                config.id() == 0 ? refusals >= PATIENT_REFUSALS : config.id() == member.id())
+            .findFirst();
+    if (place.isPresent()) {
+      adopt(place.get().id(), map);
+      return;
+    }
+    var join = new ControlRequest.Join(0, config.id(), 0, profile(config, storage), map.version());
+    ask(
+        seed,
+        new NodeRequest.Forward(0, join),
+        reply -> {
+          switch (reply.orElse(null)) {
+            case NodeReply.Forwarded(ControlReply.Joined(int id, ClusterMap current)) ->
+                adopt(id, current);
+            case NodeReply.Forwarded(ControlReply.Refused refused) -> {
+              refusals++;
+              retry(refused.message());
+            }
+            case null, default -> retry(seed + " has stopped answering");
+          }
+        });
+  }
+
+  private void ask(String seed, NodeRequest request, Consumer<Optional<NodeReply>> then) {
+    DirectCall.make(
+        parts.network(),
+        seed,
+        new Envelope.ToNode(1, Codec.of(NodeRequest.class).encode(request)),
+        2 * config.tuning().callMillis(),
+        body -> {
+          if (!closed) {
+            then.accept(body.map(Codec.of(NodeReply.class)::decode));
+          }
+        });
+  }
+
+  private void retry(String why) {
+    // In a new cluster most seeds are themselves just starting.
+    if (attempts > seeds.size() && !why.equals(lastWait)) {
+      lastWait = why;
+      parts.events().log("cannot join yet: " + why);
+    }
+    parts.network().schedule(Math.min(RETRY_MILLIS, 5L * attempts), this::askSeed);
+  }
+
+  /** The map goes first, so that a folder with an identity also knows whom to call. */
+  private void adopt(int id, ClusterMap map) {
+    SavedMap.write(
+        storage,
+        map,
+        () -> {
+          List<Long> boots = List.of(storage.bootId());
+          var admitted =
+              new Incarnation(id, map.roll().since(id), config.address(), boots, map.version());
+          self = admitted;
+          new SavedIncarnation(admitted, false).write(storage);
+          storage.setIdentity(new Identity(map.cluster(), id));
+          storage.sync(() -> then.accept(admitted, map));
+        });
+  }
+}

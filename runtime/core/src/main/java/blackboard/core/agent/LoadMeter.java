@@ -1,0 +1,225 @@
+package blackboard.core.agent;
+
+import blackboard.core.host.GroupStatus;
+import blackboard.core.host.Host;
+import blackboard.core.machine.Allowance;
+import blackboard.core.partition.Partition;
+import blackboard.core.room.Quota;
+import blackboard.wire.Group;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.ControlReply;
+import blackboard.wire.control.ControlRequest;
+import blackboard.wire.control.Member;
+import blackboard.wire.control.NodeLoad;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Measures how busy and how full a node and its partitions are. It reports only a marked change, so
+ * neither an idle cluster nor a steady one gives the control group anything to do.
+ */
+final class LoadMeter {
+  /** Less work than this, in thousandths of a core, counts as none. */
+  private static final int NOISE = 30;
+
+  private static final int NOISE_TASKS = 1000;
+
+  /** Sizes are reported again once they have changed by this part of the node's capacity. */
+  private static final int NOISE_OF_CAPACITY = 50;
+
+  private static final class Gauge {
+    final Partition partition;
+    long busyNanos;
+
+    /** The term in which this node led at the last reading, or 0. */
+    long term;
+
+    /** Smoothed over the windows of that term; negative until there has been a whole one. */
+    double work = -1;
+
+    Gauge(Partition partition) {
+      this.partition = partition;
+    }
+  }
+
+  private final int self;
+  private final NodeConfig config;
+  private final NodeParts parts;
+  private final Host host;
+  private final Calls calls;
+  private final TreeMap<Group, Gauge> gauges = new TreeMap<>();
+  final Overload overload;
+  private long readAtNanos;
+  private long cpuNanos;
+  private NodeLoad latest;
+  private @Nullable NodeLoad reported;
+  private long reportedInTerm;
+  private boolean reporting;
+  private boolean leaving;
+
+  LoadMeter(int self, NodeConfig config, NodeParts parts, Host host, Calls calls) {
+    this.self = self;
+    this.config = config;
+    this.parts = parts;
+    this.host = host;
+    this.calls = calls;
+    overload = new Overload(parts);
+    readAtNanos = parts.network().nanos();
+    cpuNanos = parts.cpuNanos().getAsLong();
+    latest = new NodeLoad(self, config.cores(), 0, 0, List.of(), holdings());
+  }
+
+  void add(Group group, Partition partition, LocalSpace space) {
+    overload.add(group, partition, space);
+    gauges.put(group, new Gauge(partition));
+  }
+
+  void remove(Group group) {
+    Gauge gauge = gauges.remove(group);
+    if (gauge != null) {
+      gauge.partition.close();
+    }
+    overload.remove(group);
+  }
+
+  Allowance allowance(Group group) {
+    Gauge gauge = gauges.get(group);
+    return gauge == null ? Allowance.UNLIMITED : gauge.partition.allowance();
+  }
+
+  long sizeBytes(Group group) {
+    Gauge gauge = gauges.get(group);
+    return gauge == null ? 0 : gauge.partition.load().sizeBytes();
+  }
+
+  long parked(Group group) {
+    Gauge gauge = gauges.get(group);
+    return gauge == null ? 0 : gauge.partition.load().parked();
+  }
+
+  NodeLoad latest() {
+    return latest;
+  }
+
+  /** Notes a map that is on disk. */
+  void saved(ClusterMap map) {
+    leaving = map.member(self).map(Member::draining).orElse(false);
+    if (leaving != latest.holdings().leaving()) {
+      latest =
+          new NodeLoad(
+              self, latest.cores(), latest.work(), latest.backlog(), latest.leading(), holdings());
+    }
+  }
+
+  /** The control group may have forgotten this node. */
+  void reportAgain() {
+    reported = null;
+  }
+
+  /**
+   * Takes a reading if a window has passed. A new term of the control group has heard nothing, and
+   * balances nothing until it has, so it is told at once.
+   */
+  void beat(long controlTerm) {
+    overload.beat();
+    parts
+        .storage()
+        .expectImageOf(gauges.keySet().stream().mapToLong(this::sizeBytes).max().orElse(0));
+    long elapsedNanos = parts.network().nanos() - readAtNanos;
+    if (elapsedNanos >= config.tuning().loadWindowMillis() * 1_000_000) {
+      readAtNanos += elapsedNanos;
+      latest = read(elapsedNanos);
+    }
+    NodeLoad load = latest;
+    // A late copy of an older report can undo the one that a drain waits for.
+    boolean due =
+        leaving || reported == null || reportedInTerm != controlTerm || differs(reported, load);
+    if (due && !reporting) {
+      reporting = true;
+      calls.report(
+          new ControlRequest.ReportLoad(load),
+          reply -> {
+            reporting = false;
+            reported = reply instanceof ControlReply.Done ? load : null;
+            reportedInTerm = controlTerm;
+          });
+    }
+  }
+
+  private NodeLoad.Holdings holdings() {
+    return new NodeLoad.Holdings(
+        Math.min(Quota.ofLoneSpace(parts.memory()), parts.storage().capacityBytes()),
+        overload.isFull(),
+        leaving,
+        gauges.keySet().stream()
+            .map(group -> new NodeLoad.GroupSize(group, sizeBytes(group)))
+            .toList());
+  }
+
+  private NodeLoad read(long elapsedNanos) {
+    List<NodeLoad.GroupLoad> leading = new ArrayList<>();
+    long backlog = 0;
+    for (var entry : gauges.entrySet()) {
+      Gauge gauge = entry.getValue();
+      var load = gauge.partition.load();
+      long term =
+          host.status(entry.getKey())
+              .filter(GroupStatus::serving)
+              .map(GroupStatus::term)
+              .orElse(0L);
+      double work = 1000.0 * (load.busyNanos() - gauge.busyNanos) / elapsedNanos;
+      if (term != 0 && term == gauge.term) {
+        gauge.work = gauge.work < 0 ? work : (gauge.work + work) / 2;
+        leading.add(new NodeLoad.GroupLoad(entry.getKey(), aboveNoise(gauge.work)));
+      } else {
+        gauge.work = -1;
+      }
+      backlog += term != 0 ? load.backlog() : 0;
+      gauge.busyNanos = load.busyNanos();
+      gauge.term = term;
+    }
+    long usedNanos = parts.cpuNanos().getAsLong() - cpuNanos;
+    cpuNanos += usedNanos;
+    int work = aboveNoise(1000.0 * usedNanos / elapsedNanos);
+    return new NodeLoad(self, config.cores(), work, backlog, leading, holdings());
+  }
+
+  private static int aboveNoise(double work) {
+    return work < NOISE ? 0 : (int) work;
+  }
+
+  private static boolean differs(NodeLoad old, NodeLoad now) {
+    if (differs(old.work(), now.work(), NOISE)
+        || differs(old.backlog(), now.backlog(), NOISE_TASKS)
+        || differs(old.holdings(), now.holdings())
+        || old.leading().size() != now.leading().size()) {
+      return true;
+    }
+    for (int i = 0; i < now.leading().size(); i++) {
+      NodeLoad.GroupLoad before = old.leading().get(i);
+      NodeLoad.GroupLoad after = now.leading().get(i);
+      if (!before.group().equals(after.group()) || differs(before.work(), after.work(), NOISE)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean differs(NodeLoad.Holdings old, NodeLoad.Holdings now) {
+    Map<Group, Long> growth = new TreeMap<>();
+    now.replicas().forEach(each -> growth.put(each.group(), each.sizeBytes()));
+    old.replicas().forEach(each -> growth.merge(each.group(), -each.sizeBytes(), Long::sum));
+    long changedBytes = growth.values().stream().mapToLong(Math::abs).sum();
+    return old.full() != now.full()
+        || old.leaving() != now.leaving()
+        || differs(old.capacityBytes(), now.capacityBytes(), 1)
+        || changedBytes > now.capacityBytes() / NOISE_OF_CAPACITY;
+  }
+
+  private static boolean differs(long old, long now, long noise) {
+    return Math.abs(old - now) >= Math.max(noise, Math.max(old, now) / 8);
+  }
+}

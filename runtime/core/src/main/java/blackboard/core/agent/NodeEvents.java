@@ -1,0 +1,21 @@
+package blackboard.core.agent;
+
+/** What the process around a node hears, on the loop thread. */
+public interface NodeEvents {
+  /** The node knows its id and answers calls. */
+  void serving(int id);
+
+  /** The node has been drained or removed, and is no longer a member. It should stop. */
+  void left();
+
+  /** The cluster has gone on without the node, which now joins it as a new one. */
+  default void departed(int oldId) {
+    log("node " + oldId + " is no longer a member, so this machine joins as a new node");
+  }
+
+  /** The node cannot go on, for a reason in words for a user. It should stop. */
+  void failed(String message);
+
+  /** Something that an operator may want in the node's log. */
+  void log(String message);
+}

@@ -1,0 +1,98 @@
+package blackboard.core.agent;
+
+import blackboard.core.partition.Partition;
+import blackboard.wire.Group;
+import blackboard.wire.control.NodeStatus;
+import blackboard.wire.memory.Account;
+import blackboard.wire.memory.Use;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Says what a node has no room for, in its status and, as it begins and ends, in its log. */
+final class Overload {
+  private record Replica(Partition partition, LocalSpace space) {}
+
+  private final NodeParts parts;
+  private final TreeMap<Group, Replica> replicas = new TreeMap<>();
+  private Map<String, String> logged = Map.of();
+
+  Overload(NodeParts parts) {
+    this.parts = parts;
+  }
+
+  void add(Group group, Partition partition, LocalSpace space) {
+    replicas.put(group, new Replica(partition, space));
+  }
+
+  void remove(Group group) {
+    replicas.remove(group);
+  }
+
+  /** Whether writes to some space are refused here. */
+  boolean isFull() {
+    return parts.full().isPresent()
+        || replicas.values().stream().anyMatch(each -> each.space.quota().full().isPresent());
+  }
+
+  List<String> problems() {
+    return List.copyOf(bySubject().values());
+  }
+
+  NodeStatus.Memory memory() {
+    Account account = parts.memory();
+    return new NodeStatus.Memory(
+        account.limitBytes(),
+        Stream.of(Use.values())
+            .map(use -> new NodeStatus.Held(use.label(), account.heldBytes(use)))
+            .toList(),
+        account.refusals(),
+        List.copyOf(ofSpaces().values()));
+  }
+
+  void beat() {
+    Map<String, String> now = bySubject();
+    Set<String> before = logged.keySet();
+    now.forEach((subject, problem) -> {
+      if (!before.contains(subject)) {
+        parts.events().log(problem);
+      }
+    });
+    before.stream()
+        .filter(subject -> !now.containsKey(subject))
+        .forEach(subject -> parts.events().log(subject + " is no longer short of room"));
+    logged = now;
+  }
+
+  private Map<String, String> bySubject() {
+    var problems = new LinkedHashMap<String, String>();
+    parts.storage().full().ifPresent(why -> problems.put("its disk", why));
+    parts.heapFull().get().ifPresent(why -> problems.put("its heap", why));
+    problems.putAll(ofSpaces());
+    return problems;
+  }
+
+  private Map<String, String> ofSpaces() {
+    var problems = new LinkedHashMap<String, String>();
+    for (Replica replica : replicas.values()) {
+      String space = "space " + replica.space.name();
+      if (!problems.containsKey(space)) {
+        replica
+            .space
+            .quota()
+            .full()
+            .ifPresent(why -> problems.put(space, space + " takes no writes: " + why));
+      }
+      replica
+          .partition
+          .load()
+          .stall()
+          .ifPresent(why ->
+              problems.putIfAbsent("a rule of " + space, space + " makes no progress: " + why));
+    }
+    return problems;
+  }
+}

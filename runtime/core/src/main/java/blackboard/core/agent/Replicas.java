@@ -1,0 +1,350 @@
+package blackboard.core.agent;
+
+import blackboard.core.control.ControlMachine;
+import blackboard.core.host.Founder;
+import blackboard.core.host.GroupStatus;
+import blackboard.core.host.Host;
+import blackboard.core.machine.Machine;
+import blackboard.core.partition.Partition;
+import blackboard.core.room.Turnover;
+import blackboard.wire.Group;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.ControlRequest;
+import blackboard.wire.control.NodeRequest;
+import blackboard.wire.control.NodeStatus;
+import blackboard.wire.control.Placement;
+import blackboard.wire.space.SpaceSpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Makes a node's replicas match the map: opens and deletes them, tells each where its group should
+ * live, hands leadership to the node that should have it, and reports finished moves.
+ */
+final class Replicas {
+  /** A follower at most this far behind counts as current: a busy leader is always a bit ahead. */
+  private static final long CURRENT_LAG_ENTRIES = 64;
+
+  /** A node that has just come back must look well for this long before it asks to lead. */
+  private static final int BEATS_BEFORE_ASKING = 2;
+
+  /** So that one replica that never catches up does not keep its node from leading the others. */
+  private static final int MOST_BEATS_REPLAYING = 60;
+
+  private static final int BEATS_AFTER_ASKING = 6;
+  private static final int BEATS_TO_TAKE_ALL = 4;
+  private static final int MOST_PRACTISING = 2;
+
+  private static final class Replica {
+    final Machine machine;
+    Placement placement;
+    int readyBeats;
+
+    Replica(Machine machine, Placement placement) {
+      this.machine = machine;
+      this.placement = placement;
+    }
+  }
+
+  private final int self;
+  private final NodeConfig config;
+  private final NodeParts parts;
+  private final Host host;
+  private final Calls calls;
+  private final Jars jars;
+  private final Turnover turnover;
+  private final LoadMeter meter;
+  private final LoneVoters loneVoters;
+  private final TreeMap<Group, Replica> open = new TreeMap<>();
+  private final TreeMap<Integer, LocalSpace> spaces = new TreeMap<>();
+
+  /** The groups on disk that are not open: the map does not place them here, or not yet. */
+  private final TreeSet<Group> strays;
+
+  private boolean reporting;
+  private long beats;
+
+  Replicas(
+      int self,
+      long cluster,
+      NodeConfig config,
+      NodeParts parts,
+      Host host,
+      Calls calls,
+      Jars jars,
+      LoadMeter meter,
+      Supplier<ClusterMap> newestMap) {
+    this.self = self;
+    this.config = config;
+    turnover = new Turnover(config.oldVersionBytes());
+    this.parts = parts;
+    this.host = host;
+    this.calls = calls;
+    this.jars = jars;
+    this.meter = meter;
+    loneVoters = new LoneVoters(self, cluster, config, parts.network(), host, newestMap);
+    strays = new TreeSet<>(host.stored());
+  }
+
+  /**
+   * Opens and steers what a map places here. The map must be on disk, so that a restart does not go
+   * back on it.
+   */
+  void match(ClusterMap map) {
+    // The control group may need this voter to elect the leader that has a newer map.
+    if (strays.contains(Group.CONTROL)) {
+      open(Group.CONTROL, map, map.control());
+    }
+    if (map.version() == 0) {
+      return;
+    }
+    map.forEachGroup((group, placement) -> {
+      Replica replica = open.get(group);
+      if (replica == null && placement.holds(self)) {
+        replica = open(group, map, placement);
+      }
+      if (replica != null) {
+        replica.placement = placement;
+        host.fence(group, placement.settledEpoch());
+        host.place(group, placement.epoch(), placement.replicas());
+      }
+    });
+    spaces.forEach((id, space) -> map.space(id).ifPresent(each -> space.want(each.spec())));
+    reportSettled();
+  }
+
+  private Replica open(Group group, ClusterMap map, Placement placement) {
+    Machine machine =
+        group.equals(Group.CONTROL)
+            ? new ControlMachine(
+                config.tuning(),
+                parts.network()::nanos,
+                map.version() == 1 ? Optional.of(map) : Optional.empty())
+            : partition(group, map.space(group.space()).orElseThrow().spec());
+    List<Founder> founders =
+        placement.founders().stream().map(each -> new Founder(each.node(), each.boot())).toList();
+    Replica replica = new Replica(machine, placement);
+    open.put(group, replica);
+    strays.remove(group);
+    host.open(group, parts.wrap().apply(group, machine), founders);
+    loneVoters.opened(group);
+    return replica;
+  }
+
+  private Partition partition(Group group, SpaceSpec spec) {
+    LocalSpace space =
+        spaces.computeIfAbsent(
+            spec.id(),
+            id ->
+                new LocalSpace(
+                    spec, config, parts, jars, turnover, () -> groupsOf(id).forEach(host::wake)));
+    var partition = new Partition(group, spec, space);
+    meter.add(group, partition, space);
+    return partition;
+  }
+
+  private List<Group> groupsOf(int space) {
+    return List.copyOf(open.subMap(new Group(space, 0), new Group(space + 1, 0)).keySet());
+  }
+
+  /** Deletes the replicas that a map has no more use for. */
+  void prune(ClusterMap map) {
+    List<Group> groups = new ArrayList<>(open.keySet());
+    groups.addAll(strays);
+    for (Group group : groups) {
+      if (map.version() > 0 && isSpare(group, map)) {
+        host.drop(group);
+        open.remove(group);
+        strays.remove(group);
+        meter.remove(group);
+      }
+    }
+    spaces.keySet().removeIf(space -> groupsOf(space).isEmpty());
+  }
+
+  private boolean isSpare(Group group, ClusterMap map) {
+    Placement placement = map.placement(group).orElse(null);
+    if (placement == null) {
+      return group.space() <= map.lastSpace();
+    }
+    // A replica that has seen a later placement knows better than this map.
+    long reached = host.status(group).map(GroupStatus::placementEpoch).orElse(-1L);
+    return !placement.holds(self) && reached <= placement.epoch();
+  }
+
+  /** Tells the control group of the moves that this node's leaders have finished. */
+  void reportSettled() {
+    if (reporting) {
+      return;
+    }
+    List<ControlRequest.GroupEpoch> done = new ArrayList<>();
+    open.forEach((group, replica) -> {
+      long epoch = replica.placement.epoch();
+      if (!replica.placement.settled()
+          && leading(group).filter(s -> s.placementEpoch() == epoch).isPresent()) {
+        done.add(new ControlRequest.GroupEpoch(group, epoch));
+      }
+    });
+    if (!done.isEmpty()) {
+      reporting = true;
+      calls.report(new ControlRequest.Settled(done), _ -> reporting = false);
+    }
+  }
+
+  boolean isMoving(Group group) {
+    Replica replica = open.get(group);
+    return replica != null && !replica.placement.settled();
+  }
+
+  void beat() {
+    loneVoters.beat();
+    reportSettled();
+    if (++beats > MOST_BEATS_REPLAYING || !isReplaying()) {
+      askForLeads();
+    }
+  }
+
+  /**
+   * A node that has just started fills its workers and its collector with checkpoints and old
+   * entries. If it led any partition meanwhile, the whole space would wait for that one.
+   */
+  private boolean isReplaying() {
+    return host.statuses().stream().anyMatch(status -> status.leader() != 0 && !isApplied(status));
+  }
+
+  private static boolean isApplied(GroupStatus status) {
+    return status.lastIndex() - status.appliedIndex() <= CURRENT_LAG_ENTRIES;
+  }
+
+  /**
+   * Only this node knows when it has loaded the program and replayed the log, so it asks. It takes
+   * a few groups at a time, because the first tasks in a fresh JVM are slow.
+   */
+  private void askForLeads() {
+    long preferred = open.values().stream().filter(each -> each.placement.leader() == self).count();
+    long turns = Math.ceilDiv(preferred, BEATS_TO_TAKE_ALL);
+    TreeMap<Integer, List<Group>> byLeader = new TreeMap<>();
+    TreeMap<Integer, List<Group>> soonBySpace = new TreeMap<>();
+    for (var entry : open.entrySet()) {
+      Replica replica = entry.getValue();
+      int leader = replica.placement.leader() == self ? leaderToRelieve(entry.getKey()) : 0;
+      if (leader == 0) {
+        // Only the rest after asking outlasts this, so that a node that cannot keep the lead is not
+        // handed it again and again.
+        replica.readyBeats = Math.min(0, replica.readyBeats + 1);
+      } else if (++replica.readyBeats >= BEATS_BEFORE_ASKING && turns-- > 0) {
+        replica.readyBeats = -BEATS_AFTER_ASKING;
+        byLeader.computeIfAbsent(leader, _ -> new ArrayList<>()).add(entry.getKey());
+      } else if (replica.readyBeats == BEATS_BEFORE_ASKING - 1) {
+        soonBySpace
+            .computeIfAbsent(entry.getKey().space(), _ -> new ArrayList<>())
+            .add(entry.getKey());
+      }
+    }
+    soonBySpace.forEach(this::practiseIfCold);
+    byLeader.forEach(
+        (leader, groups) -> calls.node(leader, new NodeRequest.WantLead(self, groups), _ -> {}));
+  }
+
+  /** A node that leads none of a space may never have run its program. */
+  private void practiseIfCold(int space, List<Group> groups) {
+    if (groupsOf(space).stream().allMatch(group -> leading(group).isEmpty())) {
+      for (Group group : groups.subList(0, Math.min(groups.size(), MOST_PRACTISING))) {
+        if (Objects.requireNonNull(open.get(group)).machine instanceof Partition partition) {
+          partition.practise();
+          host.wake(group);
+        }
+      }
+    }
+  }
+
+  /** The other node that leads a group, if this replica could take over at once; else 0. */
+  private int leaderToRelieve(Group group) {
+    return host.status(group)
+        .filter(status -> status.leader() != self && status.sure() && isReady(group))
+        .filter(status -> status.voters().contains(self))
+        .filter(Replicas::isApplied)
+        .map(GroupStatus::leader)
+        .orElse(0);
+  }
+
+  private boolean isReady(Group group) {
+    LocalSpace space = spaces.get(group.space());
+    return space == null || space.isReady();
+  }
+
+  void handOver(int node, List<Group> groups) {
+    for (Group group : groups) {
+      Replica replica = open.get(group);
+      if (replica != null
+          && replica.placement.leader() == node
+          && leading(group).filter(status -> current(status).contains(node)).isPresent()) {
+        host.transfer(group, node);
+      }
+    }
+  }
+
+  private Optional<GroupStatus> leading(Group group) {
+    return host.status(group).filter(GroupStatus::serving);
+  }
+
+  private List<Integer> current(GroupStatus status) {
+    List<Integer> current = new ArrayList<>();
+    if (status.serving()) {
+      current.add(self);
+      for (GroupStatus.Follower follower : status.followers()) {
+        if (follower.reachable()
+            && follower.sure()
+            && follower.lagEntries() <= CURRENT_LAG_ENTRIES
+            && status.voters().contains(follower.node())) {
+          current.add(follower.node());
+        }
+      }
+    }
+    return current;
+  }
+
+  void abandon(List<Integer> nodes, List<NodeRequest.BestLog> groups) {
+    for (NodeRequest.BestLog best : groups) {
+      for (int node : nodes) {
+        host.forceRemove(best.group(), node, best.lastTerm(), best.lastIndex());
+      }
+    }
+  }
+
+  List<NodeStatus.Replica> statuses() {
+    List<NodeStatus.Replica> all = new ArrayList<>();
+    for (GroupStatus status : host.statuses()) {
+
+      all.add(
+          new NodeStatus.Replica(
+              status.group(),
+              status.term(),
+              status.leader(),
+              status.sure(),
+              status.lastTerm(),
+              status.lastIndex(),
+              status.voters(),
+              status.learners(),
+              current(status),
+              status.reason(),
+              isReady(status.group()),
+              meter.sizeBytes(status.group()),
+              meter.parked(status.group())));
+    }
+    return all;
+  }
+
+  List<String> problems() {
+    return Stream.concat(
+            loneVoters.problem().stream(),
+            spaces.values().stream().flatMap(space -> space.problem().stream()))
+        .toList();
+  }
+}

@@ -1,0 +1,96 @@
+package blackboard.core.agent;
+
+import blackboard.wire.Envelope;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.Incarnation;
+import blackboard.wire.control.Member;
+import blackboard.wire.control.NodeReply;
+import blackboard.wire.control.NodeRequest;
+import blackboard.wire.control.Standing;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * A restarted node's question whether it is still a member, asked before it opens a replica. It
+ * waits for every answer, since those who agree may have been removed along with it.
+ */
+final class RollCall {
+  /** In a large cluster, all of whose nodes may be starting. */
+  private static final int MOST_ASKED = 6;
+
+  private final ClusterMap map;
+  private final Consumer<Standing> then;
+  private final Set<String> awaited;
+
+  private RollCall(ClusterMap map, Set<String> awaited, Consumer<Standing> then) {
+    this.map = map;
+    this.awaited = awaited;
+    this.then = then;
+  }
+
+  /** Hands on the first objection, or else that the node is a member for all that anyone knows. */
+  static void make(
+      Incarnation self,
+      ClusterMap map,
+      NodeConfig config,
+      NodeParts parts,
+      Consumer<Standing> then) {
+    List<String> asked = whomToAsk(self.node(), map, config, parts);
+    if (asked.isEmpty()) {
+      then.accept(Standing.MEMBER);
+      return;
+    }
+    var call = new RollCall(map, new TreeSet<>(asked), then);
+    byte[] question =
+        Codec.of(NodeRequest.class).encode(new NodeRequest.Introduce(map.cluster(), self));
+    for (String address : asked) {
+      DirectCall.make(
+          parts.network(),
+          address,
+          new Envelope.ToNode(1, question),
+          config.tuning().callMillis(),
+          body -> call.heard(address, body.map(Codec.of(NodeReply.class)::decode)));
+    }
+  }
+
+  /** Those who share a group with it come first, since they are told of a removal. */
+  private static List<String> whomToAsk(
+      int self, ClusterMap map, NodeConfig config, NodeParts parts) {
+    Set<Integer> partners = new TreeSet<>();
+    map.forEachGroup((_, at) -> partners.addAll(at.holds(self) ? at.holders() : List.of()));
+    List<Member> members = new ArrayList<>(map.members());
+    members.removeIf(member -> member.id() == self);
+    Collections.shuffle(members, parts.random());
+    Set<String> addresses = new LinkedHashSet<>();
+    members.stream()
+        .filter(it -> partners.contains(it.id()))
+        .forEach(it -> addresses.add(it.address()));
+    members.forEach(it -> addresses.add(it.address()));
+    addresses.addAll(config.join());
+    addresses.remove(config.address());
+    return addresses.stream()
+        .limit(config.tuning().isLarge(map) ? MOST_ASKED : Integer.MAX_VALUE)
+        .toList();
+  }
+
+  private void heard(String address, Optional<NodeReply> reply) {
+    if (!awaited.remove(address)) {
+      return;
+    }
+    if (reply.orElse(null) instanceof NodeReply.Verdict(Standing standing, Incarnation judge)
+        && standing != Standing.MEMBER
+        && judge.standingIn(map) != Standing.REMOVED) {
+      awaited.clear();
+      then.accept(standing);
+    } else if (awaited.isEmpty()) {
+      then.accept(Standing.MEMBER);
+    }
+  }
+}

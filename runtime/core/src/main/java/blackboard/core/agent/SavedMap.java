@@ -1,0 +1,53 @@
+package blackboard.core.agent;
+
+import blackboard.core.control.StoredMap;
+import blackboard.core.log.Identity;
+import blackboard.core.log.Recovery;
+import blackboard.core.log.Storage;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.Input;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.Placement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** A node's copy of the map on disk, from which it restarts without the control group. */
+public final class SavedMap {
+  private static final String NAME = "map";
+
+  private SavedMap() {}
+
+  static Optional<ClusterMap> read(Storage storage) {
+    return storage.readBlob(NAME).map(SavedMap::decode);
+  }
+
+  private static ClusterMap decode(byte[] bytes) {
+    var in = new Input(bytes);
+    return Codec.of(StoredMap.class).read(in).with(StoredMap.rollAfter(in));
+  }
+
+  static void write(Storage storage, ClusterMap map, Runnable done) {
+    storage.saveBlob(NAME, Codec.of(ClusterMap.class).encode(map), done);
+  }
+
+  /**
+   * Whether the folder may hold a group's only replica, which no peer could repair. Without a map,
+   * it may unless the node has been told of others.
+   */
+  public static boolean showsLoneNode(Recovery folder, boolean hasSeeds) {
+    int self = folder.identity().map(Identity::node).orElse(0);
+    return folder
+        .readBlob(NAME)
+        .map(SavedMap::decode)
+        .map(map -> map.members().size() == 1 || holdsAlone(map, self))
+        .orElse(self != 0 && !hasSeeds);
+  }
+
+  /** The others may be gone from the group long before they are gone from the map. */
+  private static boolean holdsAlone(ClusterMap map, int node) {
+    List<Placement> placements = new ArrayList<>();
+    map.forEachGroup((_, placement) -> placements.add(placement));
+    return placements.stream().anyMatch(it -> it.replicas().equals(List.of(node)));
+  }
+}

@@ -1,0 +1,239 @@
+package blackboard.core.health;
+
+import blackboard.core.control.Spread;
+import blackboard.core.host.GroupStatus;
+import blackboard.wire.Group;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.NodeRequest;
+import blackboard.wire.control.NodeStatus;
+import blackboard.wire.control.Placement;
+import blackboard.wire.control.Standing;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The state of a whole cluster, put together from what single nodes say, so it needs no majority.
+ *
+ * @param nodes the nodes that answered, by id
+ */
+public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupHealth> groups) {
+  /**
+   * The state of one group.
+   *
+   * @param leader the node that serves it, or 0
+   * @param consulted the learners that an election needs, as it does if one of two voters is unsure
+   * @param answering the nodes that answered and have a replica
+   * @param sure those of them whose disks count towards a majority
+   * @param current the voters that the leader finds caught up
+   * @param problem what it waits for and what to do, in words for a user; empty if it is healthy
+   */
+  public record GroupHealth(
+      Group group,
+      Placement placement,
+      int leader,
+      NodeRequest.BestLog bestLog,
+      List<Integer> voters,
+      List<Integer> learners,
+      List<Integer> consulted,
+      List<Integer> answering,
+      List<Integer> sure,
+      List<Integer> current,
+      String problem) {
+
+    /** Whether it would still have a leader's majority without these nodes. */
+    public boolean survives(Collection<Integer> stopped) {
+      return 2 * current.stream().filter(node -> !stopped.contains(node)).count() > voters.size();
+    }
+
+    /** Whether it has no leader, and its election counts on one of these nodes. */
+    boolean mayWaitFor(Collection<Integer> gone) {
+      return leader == 0
+          && Stream.concat(voters.stream(), consulted.stream()).anyMatch(gone::contains);
+    }
+
+    boolean hasSureMajorityWithout(Collection<Integer> gone) {
+      return 2 * sureVoters(gone) > voters.size();
+    }
+
+    /** Whether some saved data may be only on these nodes. */
+    boolean couldLoseDataWithout(Collection<Integer> gone) {
+      return GroupStatus.removalCouldLoseData(voters.size(), sureVoters(gone));
+    }
+
+    private int sureVoters(Collection<Integer> gone) {
+      return (int) sure.stream().filter(n -> voters.contains(n) && !gone.contains(n)).count();
+    }
+  }
+
+  public static Health of(ClusterMap map, Collection<NodeStatus> statuses) {
+    Map<Integer, NodeStatus> nodes = new TreeMap<>();
+    Map<Group, TreeMap<Integer, NodeStatus.Replica>> replicas = new TreeMap<>();
+    for (NodeStatus status : statuses) {
+      if (status.cluster() == map.cluster() && status.self().standingIn(map) == Standing.MEMBER) {
+        nodes.put(status.node(), status);
+        for (NodeStatus.Replica replica : status.replicas()) {
+          replicas
+              .computeIfAbsent(replica.group(), _ -> new TreeMap<>())
+              .put(status.node(), replica);
+        }
+      }
+    }
+    int wanted = Spread.replicasWanted(map);
+    List<GroupHealth> groups = new ArrayList<>();
+    map.forEachGroup((group, placement) ->
+        groups.add(judge(group, placement, replicas.getOrDefault(group, new TreeMap<>()), wanted)));
+    return new Health(map, nodes, groups);
+  }
+
+  /** Whether every group has a leader, and all its replicas are current. */
+  public boolean healthy() {
+    return groups.stream().allMatch(group -> group.problem().isEmpty());
+  }
+
+  /** Whether it is healthy, and each group is led by the node that should lead it. */
+  public boolean isAtRest() {
+    return healthy()
+        && groups.stream().allMatch(each -> each.leader() == each.placement().leader());
+  }
+
+  /** Whether every group has a leader. */
+  public boolean available() {
+    return groups.stream().allMatch(group -> group.leader() != 0);
+  }
+
+  /** One line for each distinct problem, naming the groups that have it. */
+  public List<String> problems() {
+    Map<String, List<Group>> byProblem = new TreeMap<>();
+    for (GroupHealth group : groups) {
+      if (!group.problem().isEmpty()) {
+        byProblem.computeIfAbsent(group.problem(), _ -> new ArrayList<>()).add(group.group());
+      }
+    }
+    List<String> lines = new ArrayList<>();
+    byProblem.forEach((problem, which) -> lines.add(describe(which) + ": " + problem));
+    map.roll()
+        .remains()
+        .forEach(it -> lines.add("the drop of " + it.name() + " is unfinished; drop it again"));
+    nodes.forEach(
+        (id, status) -> status.problems().forEach(each -> lines.add("node " + id + ": " + each)));
+    return lines;
+  }
+
+  /** Names some groups briefly, as in "the control group; partitions 0-3, 7 of bank". */
+  public String describe(List<Group> which) {
+    Map<Integer, List<Integer>> bySpace = new TreeMap<>();
+    which.forEach(
+        g -> bySpace.computeIfAbsent(g.space(), _ -> new ArrayList<>()).add(g.partition()));
+    List<String> parts = new ArrayList<>();
+    bySpace.forEach((space, partitions) ->
+        parts.add(
+            partitions.size() == 1
+                ? map.describe(new Group(space, partitions.getFirst()))
+                : "partitions %s of %s"
+                    .formatted(ranges(partitions), map.space(space).orElseThrow().spec().name())));
+    return String.join("; ", parts);
+  }
+
+  private static String ranges(List<Integer> sorted) {
+    List<String> ranges = new ArrayList<>();
+    int start = 0;
+    for (int i = 0; i < sorted.size(); i++) {
+      if (i + 1 == sorted.size() || sorted.get(i + 1) != sorted.get(i) + 1) {
+        ranges.add(start == i ? "" + sorted.get(i) : sorted.get(start) + "-" + sorted.get(i));
+        start = i + 1;
+      }
+    }
+    return String.join(", ", ranges);
+  }
+
+  private static GroupHealth judge(
+      Group group, Placement placement, TreeMap<Integer, NodeStatus.Replica> replicas, int wanted) {
+    // The leader of the latest term knows best; without one, the log that would win an election.
+    NodeStatus.Replica best =
+        replicas.entrySet().stream()
+            // A newcomer that is still short of the entry that adds it can never stand.
+            .filter(e ->
+                e.getValue().voters().contains(e.getKey())
+                    || e.getValue().learners().contains(e.getKey()))
+            .map(Map.Entry::getValue)
+            .max(
+                Comparator.comparingLong(NodeStatus.Replica::lastTerm)
+                    .thenComparing(r -> !r.current().isEmpty())
+                    .thenComparingLong(NodeStatus.Replica::lastIndex))
+            .orElse(null);
+    List<Integer> voters = best == null ? placement.replicas() : best.voters();
+    List<Integer> answering = List.copyOf(replicas.keySet());
+    List<Integer> sure =
+        replicas.entrySet().stream()
+            .filter(e -> e.getValue().sure())
+            .map(Map.Entry::getKey)
+            .toList();
+    int leader = best == null || best.current().isEmpty() ? 0 : best.leader();
+    List<Integer> current =
+        best == null ? List.of() : best.current().stream().filter(sure::contains).toList();
+    List<Integer> missing = voters.stream().filter(n -> !answering.contains(n)).sorted().toList();
+    List<Integer> behind = voters.stream().filter(n -> !current.contains(n)).sorted().toList();
+    List<Integer> learners = best == null ? List.of() : best.learners();
+    List<Integer> consulted = voters.size() > 2 || sure.containsAll(voters) ? List.of() : learners;
+    String problem = "";
+    if (leader == 0 || 2 * missing.size() >= voters.size()) {
+      leader = 0;
+      problem =
+          whyLeaderless(
+              voters,
+              Stream.concat(
+                      missing.stream(), consulted.stream().filter(n -> !answering.contains(n)))
+                  .toList(),
+              sure);
+    } else if (!missing.isEmpty()) {
+      problem = "working without " + name(missing);
+    } else if (!behind.isEmpty()) {
+      problem = "catching up on " + name(behind);
+    } else if (voters.size() < wanted) {
+      problem = "growing from %d replicas to %d".formatted(voters.size(), wanted);
+    } else if (!replicas.values().stream().allMatch(NodeStatus.Replica::ready)) {
+      problem = "loading the program";
+    }
+    return new GroupHealth(
+        group,
+        placement,
+        leader,
+        new NodeRequest.BestLog(
+            group, best == null ? 0 : best.lastTerm(), best == null ? 0 : best.lastIndex()),
+        voters,
+        learners,
+        consulted,
+        answering,
+        sure,
+        current,
+        problem);
+  }
+
+  private static String whyLeaderless(
+      List<Integer> voters, List<Integer> missing, List<Integer> sure) {
+    if (missing.isEmpty() || 2 * voters.stream().filter(sure::contains).count() > voters.size()) {
+      return "electing a leader";
+    }
+    List<Integer> unsure =
+        voters.stream().filter(n -> !sure.contains(n) && !missing.contains(n)).sorted().toList();
+    return "no leader: waiting for %s%s; start %s, or run 'cluster remove' for one that is gone for good"
+        .formatted(
+            name(missing),
+            unsure.isEmpty()
+                ? ""
+                : ", because " + name(unsure) + " restarted on a disk that may be out of date",
+            missing.size() == 1 ? "it" : "them");
+  }
+
+  /** As in "node 4" or "nodes 4, 9". */
+  public static String name(Collection<Integer> nodes) {
+    return (nodes.size() == 1 ? "node " : "nodes ")
+        + nodes.stream().map(String::valueOf).collect(Collectors.joining(", "));
+  }
+}

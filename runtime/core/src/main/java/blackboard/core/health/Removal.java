@@ -1,0 +1,91 @@
+package blackboard.core.health;
+
+import blackboard.core.health.Health.GroupHealth;
+import blackboard.wire.Group;
+import blackboard.wire.control.NodeRequest.BestLog;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeSet;
+
+/**
+ * What it takes, at one moment, to give up on nodes that are gone for good. A group can come to
+ * wait for them later, so whoever removes them plans again until they are no longer members.
+ *
+ * @param waiting the groups to be told that the nodes are gone
+ * @param survivors the nodes that hold those groups' other replicas, all of which must hear
+ * @param risky those of the groups that may have saved data only on the nodes
+ * @param obstacles why some other group cannot be freed, in words for a user
+ */
+public record Removal(
+    List<BestLog> waiting, List<Integer> survivors, List<Group> risky, List<String> obstacles) {
+
+  public static Removal plan(Health health, Collection<Integer> gone) {
+    List<BestLog> waiting = new ArrayList<>();
+    TreeSet<Integer> survivors = new TreeSet<>();
+    List<Group> risky = new ArrayList<>();
+    List<String> obstacles = new ArrayList<>();
+    for (GroupHealth group : health.groups()) {
+      if (!group.mayWaitFor(gone)) {
+        continue;
+      }
+      String name = health.map().describe(group.group());
+      List<Integer> rest = group.voters().stream().filter(node -> !gone.contains(node)).toList();
+      // If those are no majority, the gone may have taken in a newcomer or put them out, unseen.
+      boolean outnumbered = 2 * rest.size() <= group.voters().size();
+      TreeSet<Integer> silent = new TreeSet<>(rest);
+      if (outnumbered) {
+        silent.addAll(group.learners());
+        silent.addAll(group.placement().holders());
+      }
+      silent.removeIf(node -> gone.contains(node) || health.nodes().containsKey(node));
+      if (rest.isEmpty()) {
+        obstacles.add(
+            "%s has no other replica. Start one of %s, or drop the space and restore it from a backup"
+                .formatted(name, Health.name(group.voters())));
+      } else if (!silent.isEmpty() && !group.hasSureMajorityWithout(gone)) {
+        obstacles.add(
+            "%s also waits for %s. Start what can be started, and name the rest in one command"
+                .formatted(name, Health.name(silent)));
+      } else if (group.answering().containsAll(rest)) {
+        // A voter that has yet to open its replica would not hear. The next plan has its group.
+        waiting.add(group.bestLog());
+        survivors.addAll(group.answering());
+        if (group.couldLoseDataWithout(gone)
+            || (outnumbered && !group.placement().replicas().containsAll(rest))) {
+          risky.add(group.group());
+        }
+      }
+    }
+    return new Removal(waiting, List.copyOf(survivors), risky, obstacles);
+  }
+
+  /**
+   * What is left of a removal once some of its nodes have come back. A group takes back a node that
+   * has its best log. Any other that was told, and still has no leader, is told again: a survivor
+   * may have lost the word, and the node holds nothing that the survivors lack.
+   */
+  public static Removal resume(Health health, Collection<Integer> gone, Collection<Group> told) {
+    Health without =
+        Health.of(
+            health.map(),
+            health.nodes().values().stream().filter(it -> !gone.contains(it.node())).toList());
+    Removal all = plan(without, gone);
+    List<BestLog> waiting =
+        health.groups().stream()
+            .filter(group -> told.contains(group.group()) && group.mayWaitFor(gone))
+            // Or they could elect one of themselves, beside the survivors' leader.
+            .filter(group ->
+                2 * group.answering().stream().filter(gone::contains).count()
+                    <= group.voters().size())
+            .map(GroupHealth::bestLog)
+            .filter(all.waiting::contains)
+            .toList();
+    return new Removal(
+        waiting, waiting.isEmpty() ? List.of() : all.survivors, List.of(), List.of());
+  }
+
+  public List<Group> waitingGroups() {
+    return waiting.stream().map(BestLog::group).toList();
+  }
+}

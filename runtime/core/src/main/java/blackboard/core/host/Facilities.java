@@ -1,0 +1,32 @@
+package blackboard.core.host;
+
+import blackboard.core.limits.Limits;
+import blackboard.core.log.Storage;
+import blackboard.core.mesh.Links;
+import blackboard.core.mesh.Loop;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * What all of a node's replicas share.
+ *
+ * @param waitingBytes the calls and posts that no machine has taken yet
+ * @param roomSlackBytes the least change in the node's room that a leader should hear of
+ */
+record Facilities(
+    int node,
+    Loop loop,
+    Threads threads,
+    RandomGenerator random,
+    Limits limits,
+    Storage storage,
+    Owner owner,
+    Links links,
+    Router router,
+    AtomicLong waitingBytes,
+    Retention.Budget retained,
+    ImageQueue images,
+    Consumer<Replica> flushAtEndOfTurn,
+    LongSupplier roomSlackBytes) {}

@@ -1,0 +1,13 @@
+package blackboard.core.host;
+
+import blackboard.core.machine.Machine;
+import java.util.concurrent.Executor;
+
+/**
+ * Where work that is too slow for the loop thread runs.
+ *
+ * @param workers run the machines, and must take each space's {@link Turn}s in order
+ * @param readers run {@link Machine#read}
+ * @param background cuts images into pieces
+ */
+public record Threads(Executor workers, Executor readers, Executor background) {}

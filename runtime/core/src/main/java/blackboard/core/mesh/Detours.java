@@ -1,0 +1,154 @@
+package blackboard.core.mesh;
+
+import blackboard.core.mesh.PeerMessage.Detoured;
+import blackboard.core.mesh.PeerMessage.Knock;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Ways round a link that is cut, through a node that reaches both of its ends. Posts and calls take
+ * them, so a partial cut stops nothing that has its majority. Consensus never does.
+ *
+ * <p>A way counts only while messages come back along it, so a dead node has none.
+ */
+public final class Detours {
+  /** How long a way is trusted, and sought, after it was last heard or wanted. */
+  private static final int TRUSTED_TICKS = 5;
+
+  private static final int SOUGHT_TICKS = 50;
+  private static final int TRIES_PER_TICK = 3;
+
+  /** Longer than the control group takes to mark a dead node down. */
+  private static final int INSIST_AFTER_TICKS = 90;
+
+  /** The direct links. */
+  interface Direct {
+    /** True until an attempt to reach the node has failed. */
+    boolean reachable(int node);
+
+    void send(int node, PeerMessage message);
+
+    /** The nodes with which there is a link already. */
+    Set<Integer> linked();
+  }
+
+  private static final class Way {
+    int through;
+    long heardTick = -TRUSTED_TICKS - 1;
+    long wantedTick;
+    int tries;
+    int fruitlessTicks;
+  }
+
+  private final int self;
+  private final Direct direct;
+  private final Peers peers;
+  private final Map<Integer, Way> ways = new LinkedHashMap<>();
+  private long tick;
+
+  public Detours(int self, Direct direct, Peers peers) {
+    this.self = self;
+    this.direct = direct;
+    this.peers = peers;
+  }
+
+  /** Whether a node that cannot be reached directly answers by a detour. If not, one is sought. */
+  public boolean leadTo(int node) {
+    if (direct.reachable(node)) {
+      return false;
+    }
+    Way way = way(node);
+    way.wantedTick = tick;
+    return isOpen(way);
+  }
+
+  /** While a way is wanted its failed link must stay, or the node would seem reachable again. */
+  public boolean needs(int node) {
+    return ways.containsKey(node);
+  }
+
+  /** Sends by a detour if that is the way to the node, and otherwise directly. */
+  public void send(int node, PeerMessage message) {
+    if (leadTo(node)) {
+      direct.send(way(node).through, new Detoured(self, node, message));
+    } else {
+      direct.send(node, message);
+    }
+  }
+
+  /**
+   * Passes a message on, or returns true if it is for this node and its receivers should see it.
+   */
+  public boolean receive(int neighbour, Detoured detoured) {
+    if (detoured.to() != self) {
+      if (detoured.from() == neighbour && mayPassOn(detoured)) {
+        direct.send(detoured.to(), detoured);
+      }
+      return false;
+    }
+    Way way = way(detoured.from());
+    // Keeping to one way keeps a channel's chunks in order.
+    if (!isOpen(way) || way.through == neighbour) {
+      way.through = neighbour;
+      way.heardTick = tick;
+    }
+    if (!(detoured.message() instanceof Knock(boolean answer, boolean _))) {
+      return true;
+    }
+    if (!answer) {
+      knock(detoured.from(), neighbour, new Knock(true, false));
+    }
+    return false;
+  }
+
+  public void tick() {
+    tick++;
+    ways.entrySet()
+        .removeIf(entry ->
+            direct.reachable(entry.getKey()) || tick - entry.getValue().wantedTick > SOUGHT_TICKS);
+    List.copyOf(ways.keySet()).forEach(node -> seek(node, way(node)));
+  }
+
+  private boolean mayPassOn(Detoured detoured) {
+    boolean insists = detoured.message() instanceof Knock knock && knock.insists();
+    return peers.isLargeCluster() && !insists
+        ? direct.linked().contains(detoured.to())
+        : peers.address(detoured.to()).isPresent();
+  }
+
+  /**
+   * In a large cluster no link is opened for a detour at first, or every node would dial each one
+   * that dies. But one that stays up in the map is alive, and is worth the new links.
+   */
+  private void seek(int node, Way way) {
+    if (isOpen(way)) {
+      way.fruitlessTicks = 0;
+      knock(node, way.through, new Knock(false, false));
+      return;
+    }
+    boolean insists = ++way.fruitlessTicks > INSIST_AFTER_TICKS && peers.isUp(node);
+    Collection<Integer> helpers =
+        peers.isLargeCluster() && !insists ? direct.linked() : peers.nodes();
+    List<Integer> others =
+        helpers.stream().filter(other -> other != self && direct.reachable(other)).toList();
+    for (int i = 0; i < Math.min(insists ? 1 : TRIES_PER_TICK, others.size()); i++) {
+      int through = others.get(Math.floorMod(self + way.tries++, others.size()));
+      knock(node, through, new Knock(false, insists));
+    }
+  }
+
+  private void knock(int node, int through, Knock knock) {
+    direct.send(through, new Detoured(self, node, knock));
+  }
+
+  private boolean isOpen(Way way) {
+    return tick - way.heardTick <= TRUSTED_TICKS && direct.reachable(way.through);
+  }
+
+  private Way way(int node) {
+    return ways.computeIfAbsent(node, _ -> new Way());
+  }
+}

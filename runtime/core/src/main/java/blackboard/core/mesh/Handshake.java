@@ -1,0 +1,62 @@
+package blackboard.core.mesh;
+
+import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.MalformedException;
+import blackboard.wire.control.Incarnation;
+import blackboard.wire.control.Standing;
+import java.nio.ByteBuffer;
+
+/** The frames that open a connection between nodes and show that it still works. */
+public sealed interface Handshake {
+  /** Changes with any change to what nodes say to each other. */
+  int VERSION = 3;
+
+  /** Opens every hello. No client's frame starts with it. */
+  int MAGIC = 0xFFBB_BB01;
+
+  /**
+   * The first frame from the node that connects.
+   *
+   * @param toSince the incarnation that it means to reach, or {@link Peers#UNKNOWN}
+   * @param session drawn afresh by each process
+   */
+  record Hello(long cluster, Incarnation from, int to, long toSince, long session)
+      implements Handshake {}
+
+  /**
+   * The answer to a hello, repeated at every beat. Nothing else travels in that direction.
+   *
+   * @param starved in an answer to a hello, whether the sender has just been kept from running
+   * @param rare whether the next will be long in coming, since the two nodes share no group
+   * @param full why the sender has no room for more tuples, or empty
+   */
+  record Beat(long session, boolean starved, boolean rare, String full) implements Handshake {}
+
+  record Refusal(String reason) implements Handshake {}
+
+  /** Refuses a node that is no member, which must stop acting as one. */
+  record Dismissal(Standing standing, Incarnation judge) implements Handshake {}
+
+  static boolean isHandshake(ByteBuffer frame) {
+    return frame.remaining() >= 8 && frame.duplicate().getInt() == MAGIC;
+  }
+
+  static Handshake read(ByteBuffer frame) {
+    if (!isHandshake(frame)) {
+      throw new MalformedException("it does not speak Blackboard's peer protocol");
+    }
+    ByteBuffer rest = frame.duplicate().position(frame.position() + Integer.BYTES);
+    int version = rest.getInt();
+    if (version != VERSION) {
+      throw new MalformedException(
+          "one node speaks peer protocol %d and the other %d; run one release on both"
+              .formatted(version, VERSION));
+    }
+    return Codec.of(Handshake.class).decode(rest);
+  }
+
+  default byte[] frame() {
+    byte[] body = Codec.of(Handshake.class).encode(this);
+    return ByteBuffer.allocate(8 + body.length).putInt(MAGIC).putInt(VERSION).put(body).array();
+  }
+}

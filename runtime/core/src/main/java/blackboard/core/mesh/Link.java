@@ -1,0 +1,415 @@
+package blackboard.core.mesh;
+
+import blackboard.core.limits.Limits;
+import blackboard.core.mesh.Handshake.Beat;
+import blackboard.core.mesh.Handshake.Dismissal;
+import blackboard.core.mesh.Handshake.Hello;
+import blackboard.core.mesh.Handshake.Refusal;
+import blackboard.core.mesh.PeerMessage.Detoured;
+import blackboard.core.mesh.PeerMessage.Hint;
+import blackboard.core.mesh.PeerMessage.Post;
+import blackboard.core.mesh.PeerMessage.Relayed;
+import blackboard.wire.Network;
+import blackboard.wire.Network.Connection;
+import blackboard.wire.codec.MalformedException;
+import blackboard.wire.control.Incarnation;
+import blackboard.wire.control.Standing;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's dealings with one other. Each sends its messages on a connection that it opened
+ * itself, and the other sends beats back along it, so a beat never waits behind entries.
+ *
+ * <p>Silence is counted in this node's own ticks, not on the clock, so a node that was paused does
+ * not blame its peers when it wakes.
+ */
+final class Link implements Network.Receiver {
+  private static final int FRAME_BYTES = 1 << 20;
+
+  /** A frame of this size is worth its system calls, and waits for no more. */
+  private static final int LINGERING_BYTES = 16 << 10;
+
+  private static final long ROOM_BYTES = 4 << 20;
+  private static final long UNREAD_BYTES = 128 << 20;
+  private static final int FIRST_RETRY_MILLIS = 10;
+  private static final int MAX_RETRY_MILLIS = 1000;
+  private static final int OPENING_TURN_MILLIS = 10;
+
+  /** A connection has this many times the usual patience to open, since TLS starts slowly. */
+  private static final int OPENING_FACTOR = 4;
+
+  private static final int MAX_PATIENCE_FACTOR = 4;
+  private static final int FORGIVING_TICKS = 25;
+
+  /** The patience that can be added with a failover still done in two seconds. */
+  private static final int SPARE_TICKS = 2;
+
+  private static final int LATE_TICKS = 2;
+
+  final int node;
+  private final Links links;
+  private final Limits limits;
+  private final Batch batch = new Batch();
+  private @Nullable Connection outbound;
+  private @Nullable Connection inbound;
+
+  /** Who the peer last said that it is. */
+  private @Nullable Incarnation peer;
+
+  private String dialled = "";
+  private long session;
+  private boolean flushDue;
+
+  /** Whether the batch has more than posts, which can wait their turn for a connection. */
+  private boolean mustOpen;
+
+  private boolean welcomed;
+
+  /** Whether messages for the peer are dropped. Its hello ends that, so that it can be answered. */
+  private boolean down;
+
+  /** Whether the peer has been given up. Only its beat ends that: a hello shows one direction. */
+  private boolean givenUp;
+
+  private boolean retired;
+  private boolean noted;
+  private String lastRefusal = "";
+  private int retryMillis;
+  private int silentTicks;
+  private int patienceTicks;
+  private int ticksSinceSilence = Integer.MAX_VALUE / 2;
+  private int idleTicks;
+  private int ticksSinceBeat;
+  private boolean sentRare;
+  private boolean heardRare;
+  private long largestFrameBytes;
+  private String full = "";
+
+  Link(int node, Links links, Limits limits) {
+    this.node = node;
+    this.links = links;
+    this.limits = limits;
+    patienceTicks = limits.silentBeats();
+  }
+
+  boolean isGivenUp() {
+    return givenUp;
+  }
+
+  /** Whether its beat is late, though perhaps not yet late enough to give it up. */
+  boolean isOverdue() {
+    return silentTicks > (heardRare ? limits.silentBeats() : 0) + LATE_TICKS;
+  }
+
+  boolean isOpening() {
+    return outbound != null && !welcomed && !down;
+  }
+
+  int idleTicks() {
+    return idleTicks;
+  }
+
+  void markUsed() {
+    idleTicks = 0;
+  }
+
+  boolean hasRoom() {
+    return queuedBytes() < Math.min(ROOM_BYTES, limits.queueBytes() / 2);
+  }
+
+  void send(PeerMessage message) {
+    idleTicks = 0;
+    boolean repeated =
+        message instanceof Post || message instanceof Relayed || message instanceof Detoured;
+    if (down || (repeated && queuedBytes() > 2 * limits.queueBytes())) {
+      return;
+    }
+    batch.add(message);
+    mustOpen |= !repeated && !(message instanceof Hint);
+    int lingerMillis = batch.sizeBytes() < LINGERING_BYTES ? lingerMillis(message) : 0;
+    if (lingerMillis > 0 && !flushDue) {
+      links.flushWithin(lingerMillis, this);
+    } else if (!flushDue) {
+      flushDue = true;
+      links.flushAtEndOfTurn(this);
+    }
+    largestFrameBytes = Math.max(largestFrameBytes, batch.sizeBytes());
+    if (batch.sizeBytes() >= FRAME_BYTES && outbound != null) {
+      outbound.send(batch.take());
+    }
+  }
+
+  private static int lingerMillis(PeerMessage message) {
+    PeerMessage inner = message instanceof Relayed relayed ? relayed.message() : message;
+    return inner instanceof Post post ? post.lingerMillis() : 0;
+  }
+
+  void flush() {
+    flushDue = false;
+    if (retired) {
+      return;
+    }
+    if (batch.sizeBytes() > 0 && outbound == null) {
+      if (mustOpen || links.mayOpenAnother()) {
+        connect();
+      } else {
+        links.flushWithin(OPENING_TURN_MILLIS, this);
+      }
+    }
+    mustOpen = false;
+    if (batch.sizeBytes() > 0 && outbound != null) {
+      outbound.send(batch.take());
+    }
+  }
+
+  long heardSince() {
+    return peer == null ? Peers.UNKNOWN : peer.since();
+  }
+
+  /** Whether the hello is from a second process, such as one on a copy of the peer's folder. */
+  boolean answersElsewhere(Hello hello) {
+    return outbound != null
+        && welcomed
+        && !down
+        && session != hello.session()
+        && !dialled.equals(hello.from().address());
+  }
+
+  /** The peer is told why when it connects again. */
+  void review() {
+    if (peer != null && links.standing(peer) != Standing.MEMBER) {
+      peer = null;
+      closeInbound();
+      fail("it is no longer a member");
+    }
+  }
+
+  /** The peer has connected to this node. */
+  void accept(Connection connection, Hello hello) {
+    boolean restarted = session != 0 && session != hello.session();
+    boolean lost = restarted || inbound != null;
+    closeInbound();
+    inbound = connection;
+    sentRare = false;
+    peer = hello.from();
+    session = hello.session();
+    idleTicks = 0;
+    if (restarted || (down && silentTicks > patience())) {
+      closeOutbound();
+    }
+    if (outbound == null) {
+      connect();
+    }
+    if (lost) {
+      links.lost(node);
+    }
+    comeUp();
+  }
+
+  void inboundClosed(Connection connection) {
+    if (connection.equals(inbound)) {
+      inbound = null;
+      links.lost(node);
+    }
+  }
+
+  void tick() {
+    idleTicks++;
+    if (++ticksSinceSilence % FORGIVING_TICKS == 0 && patienceTicks > limits.silentBeats()) {
+      patienceTicks--;
+    }
+    boolean rare = links.beatsRarely(node);
+    if (!rare || !sentRare || ++ticksSinceBeat >= limits.silentBeats()) {
+      sendBeat(rare);
+    }
+    if (outbound == null) {
+      return;
+    }
+    silentTicks++;
+    // Among many nodes, the handshakes that follow false alarms would cause more of them.
+    int closingTicks =
+        links.isLargeCluster()
+            ? OPENING_FACTOR * patience()
+            : welcomed ? patience() : OPENING_FACTOR * patienceTicks;
+    if (silentTicks > closingTicks) {
+      ticksSinceSilence = welcomed ? 0 : ticksSinceSilence;
+      closeInbound();
+      fail("it has stopped answering");
+    } else if (silentTicks > patience()) {
+      goDown("it does not answer");
+    } else if (queuedBytes() > 2 * limits.queueBytes() + UNREAD_BYTES + largestFrameBytes) {
+      fail("it has stopped reading");
+    }
+  }
+
+  private int patience() {
+    int ticks =
+        links.isShortOfTime()
+            ? patienceTicks
+            : Math.min(patienceTicks, limits.silentBeats() + SPARE_TICKS);
+    return heardRare ? ticks + 2 * limits.silentBeats() : ticks;
+  }
+
+  void sendBeat(boolean rare) {
+    sentRare = rare;
+    ticksSinceBeat = 0;
+    if (inbound != null) {
+      inbound.send(links.beat(false, rare));
+    }
+  }
+
+  Optional<String> full() {
+    return down || full.isEmpty()
+        ? Optional.empty()
+        : Optional.of("node " + node + " holds a replica, and " + full);
+  }
+
+  void retire() {
+    retired = true;
+    closeInbound();
+    closeOutbound();
+  }
+
+  @Override
+  public void frame(Connection from, ByteBuffer frame) {
+    if (!from.equals(outbound)) {
+      return;
+    }
+    Handshake answer;
+    try {
+      answer = Handshake.read(frame);
+    } catch (MalformedException e) {
+      answer = new Refusal(String.valueOf(e.getMessage()));
+    }
+    switch (answer) {
+      case Beat beat -> heard(beat);
+      case Refusal(String reason) -> {
+        noted = noted && reason.equals(lastRefusal);
+        lastRefusal = reason;
+        fail(reason);
+      }
+      case Dismissal(Standing standing, Incarnation judge) -> {
+        links.dismissedBy(judge, standing);
+        fail("it says that this node is no member");
+      }
+      case Hello _ -> fail("it answered a hello with a hello");
+    }
+  }
+
+  @Override
+  public void closed(Connection connection, String reason) {
+    if (connection.equals(outbound)) {
+      outbound = null;
+      if (!links.retireIfUnneeded(this)) {
+        fail(reason);
+      }
+    }
+  }
+
+  private void heard(Beat beat) {
+    silentTicks = 0;
+    heardRare = beat.rare();
+    if (!beat.full().equals(full)) {
+      full = beat.full();
+      links.roomChanged();
+    }
+    if (!welcomed || down) {
+      if (welcomed || (beat.starved() && ticksSinceSilence <= limits.silentBeats())) {
+        // It was only starved of time, and may be again. Elections would add to its load.
+        int most = MAX_PATIENCE_FACTOR * limits.silentBeats();
+        int more =
+            patienceTicks == limits.silentBeats() && !links.isCrowded()
+                ? SPARE_TICKS
+                : limits.silentBeats();
+        patienceTicks = Math.min(most, patienceTicks + more);
+      }
+      if (noted) {
+        links.note(this + " is reachable");
+      }
+      welcomed = true;
+      session = beat.session();
+      noted = false;
+      retryMillis = 0;
+      comeUp();
+      if (givenUp) {
+        givenUp = false;
+        links.found(node);
+      }
+    }
+  }
+
+  private void connect() {
+    Optional<String> known = links.address(node);
+    if (peer != null && (inbound != null || known.isEmpty())) {
+      known = Optional.of(peer.address());
+    }
+    if (known.isEmpty()) {
+      fail("its address is not known here");
+      return;
+    }
+    welcomed = false;
+    heardRare = false;
+    silentTicks = 0;
+    dialled = known.get();
+    outbound = links.connect(dialled, this);
+  }
+
+  private void fail(String reason) {
+    closeOutbound();
+    batch.clear();
+    goDown(reason);
+    links.schedule(
+        retryMillis,
+        () -> {
+          if (outbound == null && !retired) {
+            connect();
+          }
+        });
+    retryMillis = Math.clamp(2L * retryMillis, FIRST_RETRY_MILLIS, MAX_RETRY_MILLIS);
+  }
+
+  private void goDown(String reason) {
+    if (!noted) {
+      noted = true;
+      links.note(this + " is unreachable: " + reason);
+    }
+    if (!down) {
+      down = true;
+      givenUp = true;
+      links.lost(node);
+    }
+  }
+
+  private void comeUp() {
+    if (down && outbound != null) {
+      down = false;
+      send(new PeerMessage.Reconnected());
+    }
+  }
+
+  private long queuedBytes() {
+    return batch.sizeBytes() + (outbound == null ? 0 : outbound.queuedBytes());
+  }
+
+  private void closeOutbound() {
+    if (outbound != null) {
+      outbound.close();
+      outbound = null;
+    }
+  }
+
+  private void closeInbound() {
+    if (inbound != null) {
+      links.forget(inbound);
+      inbound.close();
+      inbound = null;
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "node " + node + (dialled.isEmpty() ? "" : " at " + dialled);
+  }
+}

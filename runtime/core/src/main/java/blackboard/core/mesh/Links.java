@@ -1,0 +1,389 @@
+package blackboard.core.mesh;
+
+import blackboard.core.limits.Limits;
+import blackboard.core.mesh.Handshake.Beat;
+import blackboard.core.mesh.Handshake.Dismissal;
+import blackboard.core.mesh.Handshake.Hello;
+import blackboard.core.mesh.Handshake.Refusal;
+import blackboard.wire.Network.Connection;
+import blackboard.wire.codec.MalformedException;
+import blackboard.wire.control.Incarnation;
+import blackboard.wire.control.Standing;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/**
+ * The links to other nodes. One opens when it is first used and closes once no group or call needs
+ * it, so a node at rest talks only to the few that share its groups.
+ */
+public final class Links implements Detours.Direct {
+  private static final int IDLE_TICKS = 100;
+
+  /** Each of many links is used more seldom, and costs less while it waits. */
+  private static final int LARGE_CLUSTER_IDLE_TICKS = 500;
+
+  private static final int MOST_OPENING = 2;
+  private static final int STARVED_TICKS = 50;
+  private static final int REFUSAL_LINGER_MILLIS = 1000;
+
+  /** Hears what happens on the links. */
+  public interface Listener {
+    void receive(int from, PeerMessage message);
+
+    /** Messages to or from a node may have been lost, and it may be dead. */
+    void lost(int node);
+
+    /** A node that was given up answers again. */
+    void found(int node);
+
+    /** Some node has run out of room, or has room again. */
+    void roomChanged();
+
+    /** Whether some group or call must find out if the node dies. */
+    boolean needs(int node);
+
+    /** Asks for {@link #flush} at the end of the loop's turn. */
+    void flushSoon();
+
+    /** Stops reading from a node for as long as what it has sent cannot be stored. */
+    void pushBackIfFull(Connection from);
+  }
+
+  private final int self;
+  private final Loop loop;
+  private final Limits limits;
+  private final Peers peers;
+  private final Listener listener;
+  private final long cluster;
+  private final String address;
+  private final long session;
+
+  private final Map<Integer, Link> byNode = new LinkedHashMap<>();
+  private final Map<Connection, Link> byInbound = new HashMap<>();
+  private final Set<Connection> refused = new HashSet<>();
+  private final List<Link> unflushed = new ArrayList<>();
+  private final Set<Link> lingering = new LinkedHashSet<>();
+  private long lingerEndNanos;
+  private long lastTickNanos;
+
+  /** Why this node has no room, as its peers last heard it, or empty. */
+  private String full = "";
+
+  private long ticksSinceStarved = STARVED_TICKS;
+
+  public Links(
+      long cluster,
+      int self,
+      String address,
+      Loop loop,
+      RandomGenerator random,
+      Limits limits,
+      Peers peers,
+      Listener listener) {
+    this.self = self;
+    this.loop = loop;
+    this.limits = limits;
+    this.peers = peers;
+    this.listener = listener;
+    this.cluster = cluster;
+    this.address = address;
+    session = random.nextLong(1, Long.MAX_VALUE);
+    lastTickNanos = loop.nanos();
+  }
+
+  @Override
+  public boolean reachable(int node) {
+    Link link = byNode.get(node);
+    return link == null || !link.isGivenUp();
+  }
+
+  /**
+   * Whether a node is worth a post that could go another way. In a large cluster, giving a node up
+   * takes seconds, and a run would wait that long for each dead one that it meets in turn.
+   */
+  public boolean isLively(int node) {
+    Link link = byNode.get(node);
+    return link == null
+        || !(link.isGivenUp() || (link.isOverdue() && isLargeCluster() && !isShortOfTime()));
+  }
+
+  /**
+   * Whether time is short for this node too. Elections would then only add to the load, whereas a
+   * node that is well does better to take over from one that is not.
+   */
+  boolean isShortOfTime() {
+    return ticksSinceStarved < STARVED_TICKS || isCrowded();
+  }
+
+  public int beatMillis() {
+    return isLargeCluster() ? limits.crowdedBeatMillis() : limits.beatMillis();
+  }
+
+  boolean isCrowded() {
+    return beatMillis() > limits.beatMillis();
+  }
+
+  /** Why a node that answers has no room for more tuples, if so. */
+  public Optional<String> full(int node) {
+    Link link = byNode.get(node);
+    return link == null ? Optional.empty() : link.full();
+  }
+
+  public boolean hasRoom(int node) {
+    return link(node).hasRoom();
+  }
+
+  @Override
+  public void send(int node, PeerMessage message) {
+    link(node).send(message);
+  }
+
+  @Override
+  public Set<Integer> linked() {
+    return byNode.keySet();
+  }
+
+  public void flush() {
+    for (int i = 0; i < unflushed.size(); i++) {
+      unflushed.get(i).flush();
+    }
+    unflushed.clear();
+  }
+
+  public void tick() {
+    ticksSinceStarved = isTickOverdue() ? 0 : ticksSinceStarved + 1;
+    lastTickNanos = loop.nanos();
+    announceRoom();
+    for (Link link : List.copyOf(byNode.values())) {
+      link.tick();
+      if (link.idleTicks() >= mostIdleTicks() && !retireIfUnneeded(link)) {
+        link.markUsed();
+      }
+    }
+  }
+
+  public void review() {
+    List.copyOf(byNode.values()).forEach(Link::review);
+  }
+
+  Standing standing(Incarnation peer) {
+    return peers.standing(peer);
+  }
+
+  void dismissedBy(Incarnation judge, Standing standing) {
+    if (standing(judge) != Standing.REMOVED) {
+      peers.dismiss(standing);
+    }
+  }
+
+  public void close() {
+    byNode.values().forEach(Link::retire);
+    byNode.clear();
+  }
+
+  /** Handles a frame on an accepted connection, and says whether it came from a node. */
+  public boolean frame(Connection from, ByteBuffer frame) {
+    Link link = byInbound.get(from);
+    if (link != null) {
+      receive(link, from, frame);
+    } else if (Handshake.isHandshake(frame)) {
+      greet(from, frame);
+    } else {
+      // What was read along with a refused hello must not be taken for a client's calls.
+      return refused.contains(from);
+    }
+    return true;
+  }
+
+  public void closed(Connection connection) {
+    Link link = byInbound.remove(connection);
+    if (link != null) {
+      link.inboundClosed(connection);
+    }
+  }
+
+  /** Both ends count the same idle time, so a close that comes after half of it is no failure. */
+  boolean retireIfUnneeded(Link link) {
+    if (link.idleTicks() < IDLE_TICKS / 2 || listener.needs(link.node)) {
+      return false;
+    }
+    link.retire();
+    byNode.remove(link.node);
+    return true;
+  }
+
+  boolean isLargeCluster() {
+    return peers.isLargeCluster();
+  }
+
+  /** No election hangs on a link that only carries posts, and in a large cluster most are such. */
+  boolean beatsRarely(int node) {
+    return isLargeCluster() && !listener.needs(node);
+  }
+
+  byte[] beat(boolean starved, boolean rare) {
+    return new Beat(session, starved, rare, full).frame();
+  }
+
+  private int mostIdleTicks() {
+    return isLargeCluster() ? LARGE_CLUSTER_IDLE_TICKS : IDLE_TICKS;
+  }
+
+  /** A node that shook hands with all its peers at once would be too busy to send its beats. */
+  boolean mayOpenAnother() {
+    return byNode.values().stream().filter(Link::isOpening).count() < MOST_OPENING;
+  }
+
+  Connection connect(String to, Link link) {
+    Connection connection = loop.network().connect(to, link);
+    connection.allowLargeFrames();
+    long since = Math.max(peers.since(link.node), link.heardSince());
+    connection.send(new Hello(cluster, peers.incarnation(), link.node, since, session).frame());
+    return connection;
+  }
+
+  void flushAtEndOfTurn(Link link) {
+    unflushed.add(link);
+    listener.flushSoon();
+  }
+
+  /** All links that linger are flushed together, so that the node wakes once for them. */
+  void flushWithin(int millis, Link link) {
+    long endNanos = loop.nanos() + millis * 1_000_000L;
+    if (lingering.isEmpty() || endNanos - lingerEndNanos < 0) {
+      lingerEndNanos = endNanos;
+      schedule(millis, () -> endLinger(endNanos));
+    }
+    lingering.add(link);
+  }
+
+  private void endLinger(long endNanos) {
+    if (endNanos == lingerEndNanos) {
+      lingering.forEach(this::flushAtEndOfTurn);
+      lingering.clear();
+    }
+  }
+
+  void forget(Connection inbound) {
+    byInbound.remove(inbound);
+  }
+
+  Optional<String> address(int node) {
+    return peers.address(node);
+  }
+
+  void schedule(long delayMillis, Runnable job) {
+    loop.schedule(delayMillis, job);
+  }
+
+  void note(String event) {
+    peers.note(event);
+  }
+
+  void lost(int node) {
+    listener.lost(node);
+  }
+
+  void found(int node) {
+    listener.found(node);
+  }
+
+  void roomChanged() {
+    listener.roomChanged();
+  }
+
+  /** A small heap can run out between two beats, so a change is told at once. */
+  private void announceRoom() {
+    Optional<String> why = peers.full();
+    if (why.isEmpty() != full.isEmpty()) {
+      full = why.orElse("");
+      byNode.values().forEach(link -> link.sendBeat(false));
+    }
+  }
+
+  private boolean isTickOverdue() {
+    return loop.nanos() - lastTickNanos > 2_000_000L * beatMillis();
+  }
+
+  private Link link(int node) {
+    Link link = byNode.get(node);
+    if (link == null) {
+      link = new Link(node, this, limits);
+      byNode.put(node, link);
+    }
+    return link;
+  }
+
+  private void receive(Link link, Connection from, ByteBuffer frame) {
+    List<PeerMessage> messages;
+    try {
+      messages = Batch.read(frame);
+    } catch (MalformedException e) {
+      note("closed a connection from " + link + ": " + e.getMessage());
+      from.close();
+      closed(from);
+      return;
+    }
+    link.markUsed();
+    announceRoom();
+    for (PeerMessage message : messages) {
+      listener.receive(link.node, message);
+    }
+    listener.pushBackIfFull(from);
+  }
+
+  private void greet(Connection from, ByteBuffer frame) {
+    try {
+      if (!(Handshake.read(frame) instanceof Hello hello)) {
+        refuse(from, "a connection must open with a hello");
+      } else if (hello.cluster() != cluster) {
+        refuse(from, "the node at " + address + " belongs to another cluster");
+      } else if (standing(hello.from()) != Standing.MEMBER) {
+        refuse(from, new Dismissal(standing(hello.from()), peers.incarnation()));
+      } else if (hello.to() != self) {
+        refuse(from, "the node at " + address + " is node " + self);
+      } else if (hello.toSince() != Peers.UNKNOWN
+          && hello.toSince() != peers.incarnation().since()) {
+        refuse(from, "the node at " + address + " is another incarnation of node " + self);
+      } else if (hello.from().node() == self || hello.from().node() <= 0) {
+        refuse(from, "no other node can have id " + hello.from().node());
+      } else if (link(hello.from().node()).answersElsewhere(hello)) {
+        refuse(from, link(hello.from().node()) + " still answers, so no other can have its id");
+      } else {
+        Link link = link(hello.from().node());
+        byInbound.put(from, link);
+        from.allowLargeFrames();
+        boolean starved = ticksSinceStarved < 2L * limits.silentBeats() || isTickOverdue();
+        from.send(beat(starved, false));
+        link.accept(from, hello);
+      }
+    } catch (MalformedException e) {
+      refuse(from, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void refuse(Connection connection, String reason) {
+    refuse(connection, new Refusal(reason));
+  }
+
+  private void refuse(Connection connection, Handshake answer) {
+    connection.send(answer.frame());
+    connection.setReading(false);
+    refused.add(connection);
+    schedule(
+        REFUSAL_LINGER_MILLIS,
+        () -> {
+          refused.remove(connection);
+          connection.close();
+        });
+  }
+}

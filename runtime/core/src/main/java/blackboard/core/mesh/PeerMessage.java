@@ -1,0 +1,51 @@
+package blackboard.core.mesh;
+
+import blackboard.core.machine.Allowance;
+import blackboard.core.raft.Message;
+import blackboard.wire.Envelope;
+import blackboard.wire.Group;
+
+/** What one node says to another. */
+public sealed interface PeerMessage {
+  /** From one replica of a group to another. */
+  record ForReplica(Group group, Message message) implements PeerMessage {}
+
+  /**
+   * From one group's leader to another's.
+   *
+   * @param origin the node that first sent it
+   * @param hops how many nodes have passed it on
+   * @param lingerMillis how long it may wait at each node for others to share its frame
+   */
+  record Post(Group from, Group to, int origin, int hops, int lingerMillis, byte[] body)
+      implements PeerMessage {
+    public Post onward() {
+      return new Post(from, to, origin, hops + 1, lingerMillis, body);
+    }
+  }
+
+  /** Where to send the next post for a group; 0 if the sender does not know either. */
+  record Hint(Group group, int leader) implements PeerMessage {}
+
+  /** A post or a hint, to be passed on to another node. */
+  record Relayed(int node, PeerMessage message) implements PeerMessage {}
+
+  /** A post, a hint or a call on its way round a cut link; see {@link Detours}. */
+  record Detoured(int from, int to, PeerMessage message) implements PeerMessage {}
+
+  /**
+   * Asks whether a detour leads through, or says that it does.
+   *
+   * @param insists whether the node in between should open a link for it, even in a large cluster
+   */
+  record Knock(boolean answer, boolean insists) implements PeerMessage {}
+
+  /** The sender could not reach this node for a while, and may have dropped answers. */
+  record Reconnected() implements PeerMessage {}
+
+  /** From a follower to its leader. */
+  record Allows(Group group, Allowance allowance) implements PeerMessage {}
+
+  /** A call from the node itself, or the answer to one. */
+  record Enveloped(Envelope envelope) implements PeerMessage {}
+}

@@ -1,0 +1,53 @@
+package blackboard.core.mesh;
+
+import blackboard.wire.control.Incarnation;
+import blackboard.wire.control.Standing;
+import java.util.List;
+import java.util.Optional;
+
+/** What the links need to know of this node and of the others. Every call is on the loop thread. */
+public interface Peers {
+  /** In place of the incarnation of a node that the map lacks. */
+  long UNKNOWN = -1;
+
+  /** Who this node is. */
+  Incarnation incarnation();
+
+  /** Which incarnation of a node is the member; see {@link Incarnation#since}. */
+  default long since(int node) {
+    return UNKNOWN;
+  }
+
+  default Standing standing(Incarnation peer) {
+    return Standing.MEMBER;
+  }
+
+  /** A peer says that this node is no member. */
+  default void dismiss(Standing standing) {}
+
+  /** Where a node listens, as {@code host:port}. */
+  Optional<String> address(int node);
+
+  /** The ids of all nodes. */
+  default List<Integer> nodes() {
+    return List.of();
+  }
+
+  /** Whether the control group hears from a node, as far as this one knows. */
+  default boolean isUp(int node) {
+    return true;
+  }
+
+  /** Whether the cluster has so many nodes that small ones share their machines by the hundred. */
+  default boolean isLargeCluster() {
+    return false;
+  }
+
+  /** Why the node has no room for more tuples, in words for a user, or empty if it has. */
+  default Optional<String> full() {
+    return Optional.empty();
+  }
+
+  /** Something that an operator may want in the node's log. */
+  void note(String event);
+}
