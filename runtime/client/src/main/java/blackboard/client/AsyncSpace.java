@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
+import blackboard.program.AddedFields;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.wire.control.ClusterMap;
@@ -24,6 +25,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -391,8 +393,8 @@ public final class AsyncSpace {
                 List<byte[]> tuples = outcome.delivered().taken().tuples();
                 var decoded =
                     Futures.guarded(() -> decodeWhole(match, tuples))
-                        .thenApply(
-                            it -> followsUpgrades(match) ? Decoding.losingNothing(it, tuples) : it);
+                        .thenApply(it ->
+                            Decoding.losingNothing(it, tuples, tooWide(types, it.type(), fields)));
                 return Futures.ended(List.of(decoded))
                     .thenCompose(well ->
                         well
@@ -403,6 +405,16 @@ public final class AsyncSpace {
         result,
         _ -> {});
     return result;
+  }
+
+  /**
+   * A partition judges what it takes, but a repeat gets what an attempt with another record took.
+   */
+  private Predicate<byte[]> tooWide(Types types, TupleType type, int fields) {
+    if (fields == Request.Taker.ALL_FIELDS) return type::wouldLoseData;
+    if (idempotencyKey.isEmpty()) return _ -> false;
+    var stored = new AddedFields(types.schema.layout().types().get(type.id()));
+    return tuple -> stored.hasDataAfter(fields, tuple);
   }
 
   public CompletableFuture<Void> complete(String lease, List<? extends Record> outputs) {

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Turns a reply's tuples into the caller's records. */
@@ -64,8 +65,9 @@ final class Decoding {
                 : newest.get().thenCompose(it -> with(it, match, encoded, background)));
   }
 
-  /** Also refuses the tuples that hold more than a rolled-back program's records can. */
-  static <T> Decoded<T> losingNothing(Decoded<T> decoded, List<byte[]> encoded) {
+  /** Also refuses the tuples that hold more than their records can. */
+  static <T> Decoded<T> losingNothing(
+      Decoded<T> decoded, List<byte[]> encoded, Predicate<byte[]> tooWide) {
     List<T> tuples = new ArrayList<>();
     Set<Integer> refused = new TreeSet<>(decoded.refused());
     String error = decoded.error();
@@ -73,9 +75,9 @@ final class Decoding {
     for (int i = 0; i < encoded.size(); i++) {
       if (decoded.refused().contains(i)) continue;
       T tuple = made.next();
-      if (decoded.type().wouldLoseData(encoded.get(i))) {
+      if (tooWide.test(encoded.get(i))) {
         refused.add(i);
-        error = "a stored %s has data in fields that the program lacks".formatted(decoded.type());
+        error = "a stored %s has data in fields that its record lacks".formatted(decoded.type());
       } else {
         tuples.add(tuple);
       }

@@ -14,7 +14,7 @@ public final class AddedFields {
   private final boolean fixedWidth;
   private final int required;
 
-  AddedFields(Layout.Type type) {
+  public AddedFields(Layout.Type type) {
     shapes = type.fields().stream().map(field -> Shape.parse(field.type())).toList();
     fixedWidth = type.fixedWidth();
     required = type.required();
@@ -38,6 +38,12 @@ public final class AddedFields {
   /** The bytes of whatever follows a tuple's first fields. */
   public byte[] after(int fields, byte[] tuple) {
     return Arrays.copyOfRange(tuple, end(fields, tuple), tuple.length);
+  }
+
+  /** Whether a tuple has more than defaults, which are zeros, after its first fields. */
+  public boolean hasDataAfter(int fields, byte[] tuple) {
+    byte[] rest = after(fields, tuple);
+    return !Arrays.equals(rest, new byte[rest.length]);
   }
 
   public static byte[] join(byte[] first, byte[] rest) {

@@ -17,7 +17,6 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.RecordComponent;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -282,8 +281,7 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
 
   /** Whether a tuple has more than defaults, which are zeros, in fields that this program lacks. */
   public boolean wouldLoseData(byte[] tuple) {
-    byte[] rest = lacked == null ? new byte[0] : lacked.after(fields.size(), tuple);
-    return !Arrays.equals(rest, new byte[rest.length]);
+    return lacked != null && lacked.hasDataAfter(fields.size(), tuple);
   }
 
   /** None unless a later program added fields that this one does not know. */

@@ -64,6 +64,10 @@ public final class History {
   public final List<Watch> watches = new ArrayList<>();
   public final List<Take> takes = new ArrayList<>();
   public final List<Lease> leases = new ArrayList<>();
+
+  /** The leased tuples whose completion was asked for. */
+  public final List<Record> completions = new ArrayList<>();
+
   public final List<Read> reads = new ArrayList<>();
   public final List<Miss> misses = new ArrayList<>();
   public final List<Finish> finishes = new ArrayList<>();

@@ -234,6 +234,7 @@ public final class Session {
   /** Completes a lease, and tells whether it was in time. */
   public CompletableFuture<Boolean> complete(Leased<?> leased, List<? extends Record> outputs) {
     long began = clock.getAsLong();
+    history.completions.add((Record) leased.tuple());
     return change(space ->
             space
                 .complete(leased.lease(), outputs)

@@ -6,7 +6,6 @@ import static blackboard.check.Promise.ONCE;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.check.Feature;
-import blackboard.check.History;
 import blackboard.check.Session;
 import blackboard.client.AsyncSpace;
 import blackboard.program.Schema;
@@ -93,8 +92,7 @@ record CopyAudit(World world, SimClients clients, Session session, Snapshots sna
     Schema schema = session.any().schema();
     TupleType type = Objects.requireNonNull(schema.type(stored.type));
     return schema.inRuns()
-        && session.history.leases.stream()
-            .map(History.Lease::tuple)
+        && session.history.completions.stream()
             .filter(type.recordClass()::isInstance)
             .anyMatch(it -> ByteBuffer.wrap(type.codec().encode(it)).equals(stored.bytes));
   }

@@ -94,6 +94,18 @@ class TakesAcrossUpgradesTest {
   }
 
   @Test
+  void aRepeatWithAnOlderRecordIsNotHandedPartOfATuple() {
+    var full = new Wide.Job(1, 1, "the only copy");
+    AsyncSpace newer = upgrade(new Wide());
+    script.await(newer.write(full));
+    script.await(newer.once("k").take(Match.of(Wide.Job.class)));
+
+    assertThat(Depot.failureOf(script, script.space.once("k").take(Match.of(Plain.Job.class))))
+        .isInstanceOf(Unknown.class);
+    assertThat(script.await(newer.once("k").take(Match.of(Wide.Job.class)))).contains(full);
+  }
+
+  @Test
   void aTupleThatTheProgramNoLongerAcceptsStaysAndIsNamed() {
     writeAmounts();
     AsyncSpace space = upgrade(new Strict());
