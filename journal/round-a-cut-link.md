@@ -17,10 +17,23 @@ side, or the one in between was cut off from that leader itself, nothing got thr
 | Seek a way by knocking through a few neighbours, and trust it only while answers come back | Chosen. |
 
 A way is sought only for a node that has been given up and that some post or call has wanted lately. A dead node answers no
-knock, so failover is as before. In a large cluster only open links are used: otherwise every node asked would dial the dead one,
+knock, so failover is as before. In a large cluster only open links are used at first: otherwise every node asked would dial the dead one,
 give it up, and begin to knock in its turn.
 
 ## Result
 
 `PartialCutTest` cuts five nodes in this way, in five rotations and both kinds of space. With detours switched off, all 8 cases
 stall. With them, each write, `await` and scan together take under a simulated second, and no replica is moved.
+
+## Large clusters
+
+Open links were not enough. About 1 ordinary seed in 10,000 stalled, and 11 of 1,000 once `--focus cuts` leaned to them: the one
+node that reached both sides had no link to the far one. Each fix uncovered the next cause.
+
+| Change | Seeds that still stalled |
+|---|--:|
+| After about 18 s, if the map still says that the node is up, neighbours dial it. A dead node is down in the map by then. | 1 of 3,000 |
+| A link that such a knock has opened is not retired as idle. | 2 of 3,000 |
+| A replica that may not stand for election stops holding posts. A leaving node repeats its load report, which a late copy of an older one had undone. | 0 of 4,000 |
+
+These numbers are from the simulator alone.

@@ -52,7 +52,7 @@ The first three are written out in `MeetingFeaturesTest`.
 | Retry, long run | Each attempt at a retry waited for the run's end, until they filled the queue and the partition refused every call. Leases lapsed, watches ended, and a keyed take's repeat came after its window. | 4 of 200 long seeds |
 | Take, rollback | A take consumed a tuple without the fields that the rolled-back program lacked. | 140 of 300 seeds that had the second space |
 | Drop, old disk | A disk from when the cluster had one node led a dropped space alone, since no other node still knew of its voters. | 1 of about 10,000: seed 5231 at 95d5660 |
-| Partial cut, nodes without a full mesh | Runs stopped for the whole cut when the one node that reached both sides held no replica of the far groups. | 1 of about 10,000: seed 8398 at 95d5660. Seed 3392 at 0ba15d8 also stalls in a cut; neither is fixed |
+| Partial cut, nodes without a full mesh | Runs stopped for the whole cut when the one node that reached both sides held no replica of the far groups. | 1 of about 10,000: seed 8398 at 95d5660. Seed 3392 at 0ba15d8 also stalls in a cut; see [detours](round-a-cut-link.md#large-clusters) |
 | Upgrade, network faults | A client that failed to load the newer program called a record with its fields invalid. | 1 of 6,000: seed 1858 at 0ba15d8 |
 
 Two of the new checkers were wrong at first. A copy may finish although a paused rule's trigger was written, if a running rule
