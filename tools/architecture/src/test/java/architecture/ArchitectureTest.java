@@ -1,6 +1,5 @@
 package architecture;
 
-import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -61,13 +60,7 @@ class ArchitectureTest {
   /** Each package counts by itself, a module's root included. */
   @Test
   void noPackagesFormACycle() {
-    slices()
-        .matching("(**)")
-        .should()
-        .beFreeOfCycles()
-        .ignoreDependency(
-            resideInAPackage("blackboard.core.control"), resideInAPackage("blackboard.core"))
-        .check(PRODUCT);
+    slices().matching("(**)").should().beFreeOfCycles().check(PRODUCT);
   }
 
   @Test

@@ -150,9 +150,8 @@ public final class Blackboard implements AutoCloseable {
     return currentMap().specs().stream().map(SpaceInfo::of).toList();
   }
 
-  @Internal
-  public Optional<SpaceSpec> find(String name) {
-    return currentMap().space(name).map(ClusterMap.Space::spec);
+  public Optional<SpaceInfo> find(String name) {
+    return currentMap().space(name).map(ClusterMap.Space::spec).map(SpaceInfo::of);
   }
 
   private ClusterMap currentMap() {

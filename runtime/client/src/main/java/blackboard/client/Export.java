@@ -63,8 +63,8 @@ final class Export {
           .thenCompose(_ ->
               client.onLoop(
                   () -> open.reads.pin(version, holder, 0, count, 0, UNPIN_TIMEOUT_MILLIS)))
-          .handle((_, _) -> result)
-          .thenCompose(ended -> ended);
+          .handle((_, _) -> true)
+          .thenCompose(_ -> result);
     });
   }
 

@@ -80,6 +80,6 @@ final class RowsByKey {
 
   private static int hash(long high, long low) {
     long mixed = (high ^ low) * 0x9e3779b97f4a7c15L;
-    return (int) ((mixed ^ mixed >>> 32) * 0xd6e8feb86659fd93L >>> 32);
+    return (int) (((mixed ^ (mixed >>> 32)) * 0xd6e8feb86659fd93L) >>> 32);
   }
 }

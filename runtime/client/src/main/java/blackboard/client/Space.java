@@ -105,18 +105,18 @@ public final class Space {
 
   /** All matches, fetched a page ahead of the stream's reader, who may pause for up to a minute. */
   public <T extends Record> Stream<T> scan(Match<T> match) {
-    record Step<T>(List<T> tuples, Optional<CompletableFuture<Page<T>>> next) {}
-    Function<CompletableFuture<Page<T>>, Step<T>> receive =
+    record Stretch<T>(List<T> tuples, Optional<CompletableFuture<Page<T>>> next) {}
+    Function<CompletableFuture<Page<T>>, Stretch<T>> receive =
         coming -> {
           Page<T> page = Futures.await(coming);
-          return new Step<>(
+          return new Stretch<>(
               page.tuples(), page.next().map(_ -> async.page(match, SCAN_PAGE, page.next())));
         };
     return Stream.iterate(
             Optional.of(receive.apply(async.page(match, SCAN_PAGE, Optional.empty()))),
             Optional::isPresent,
-            step -> step.flatMap(Step::next).map(receive))
-        .flatMap(step -> step.orElseThrow().tuples().stream());
+            stretch -> stretch.flatMap(Stretch::next).map(receive))
+        .flatMap(stretch -> stretch.orElseThrow().tuples().stream());
   }
 
   /**

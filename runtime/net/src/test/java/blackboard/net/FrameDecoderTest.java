@@ -72,7 +72,9 @@ class FrameDecoderTest {
   void anotherVersionIsNamed() {
     ByteBuffer greeting = ByteBuffer.wrap(FrameDecoder.greeting()).putInt(4, 9);
     assertThatThrownBy(() -> new FrameDecoder().next(greeting))
-        .hasMessage("it speaks protocol 9 and this build speaks 1");
+        .hasMessage(
+            "it speaks protocol 9 and this build speaks "
+                + ByteBuffer.wrap(FrameDecoder.greeting()).getInt(4));
   }
 
   private static List<byte[]> frames(SplittableRandom random) {

@@ -14,6 +14,7 @@ public final class Lines {
       String name = frame.getClassName();
       if (frame.getModuleName() == null
           && !name.startsWith("blackboard.wire.")
+          && !name.startsWith("blackboard.program.")
           && !name.startsWith("blackboard.core.")
           && !name.startsWith("blackboard.api.")) {
         return (frame.getFileName() == null ? name : frame.getFileName())

@@ -111,7 +111,7 @@ class CrewTest {
           socket.getOutputStream().write(request.substring(20).getBytes(ISO_8859_1));
         }
         while (answered < sent) {
-          String[] words = replies.readLine().strip().split(" ");
+          String[] words = replies.readLine().strip().split(" ", -1);
           if (words[0].equals("reply")) {
             assertThat(Integer.parseInt(words[1])).isEqualTo(answered++);
             threads.add(words[2]);

@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An enum gains a constant, and a bag gains a merge; and both go back. */
+@SuppressWarnings("SameNameButDifferent") // A type keeps its name through an upgrade.
 class GrowingProgramsTest {
   record Before() implements Program {
     enum Tier {

@@ -27,6 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore gives just what was backed up, or nothing. */
+@SuppressWarnings("SameNameButDifferent") // A type keeps its name through an upgrade.
 class RestoreTest {
   record Order(long key, long cents) {}
 

@@ -17,6 +17,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** A take consumes only what its caller's record can hold. */
+@SuppressWarnings("SameNameButDifferent") // A type keeps its name through an upgrade.
 class TakesAcrossUpgradesTest {
   record Plain() implements Program {
     record Job(long queue, long amount) {}

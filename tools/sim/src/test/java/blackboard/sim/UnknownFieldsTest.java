@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A writer that does not know a field leaves it as it is. */
+@SuppressWarnings("SameNameButDifferent") // A type keeps its name through an upgrade.
 class UnknownFieldsTest {
   record Bump(long from, long id) {}
 

@@ -7,7 +7,6 @@ import blackboard.client.SpaceInfo;
 import blackboard.program.Layout;
 import blackboard.program.ProgramJar;
 import blackboard.wire.Digests;
-import blackboard.wire.space.SpaceSpec;
 import java.util.HexFormat;
 import java.util.stream.Stream;
 import meridian.graph.BadInputException;
@@ -26,7 +25,7 @@ public final class MeridianSpace {
    *
    * @throws BadInputException if the space runs another program
    */
-  public static Space open(Blackboard cluster, SpaceSpec spec) {
+  public static Space open(Blackboard cluster, SpaceInfo spec) {
     Layout layout = Layout.decode(spec.layout());
     if (Stream.of(Catalog.class, Shape.class, Change.class)
         .anyMatch(type -> layout.type(type.getSimpleName()).isEmpty())) {

@@ -5,12 +5,12 @@ import blackboard.client.BlackboardException;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
 import blackboard.client.Space;
+import blackboard.client.SpaceInfo;
 import blackboard.web.Call;
 import blackboard.web.HttpError;
 import blackboard.wire.memory.Account;
 import blackboard.wire.memory.Charge;
 import blackboard.wire.memory.Use;
-import blackboard.wire.space.SpaceSpec;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -107,7 +107,7 @@ final class Link implements AutoCloseable {
 
   private void refresh() {
     try {
-      Optional<SpaceSpec> spec = cluster.find(name);
+      Optional<SpaceInfo> spec = cluster.find(name);
       Open old = open;
       if (spec.isEmpty()) {
         forget();

@@ -100,7 +100,7 @@ class RandomMapsTest {
     }
 
     void addWay(long one, long other, boolean local) {
-      long way = ways.size() + 1;
+      long way = ways.size() + 1L;
       ways.put(List.of(one, other), way);
       ways.put(List.of(other, one), way);
       String oneWay = List.of("yes", "-1", "no", "no", "no", "no").get(random.nextInt(6));

@@ -114,7 +114,7 @@ public final class Detours {
 
   private boolean mayPassOn(Detoured detoured) {
     boolean insists = detoured.message() instanceof Knock knock && knock.insists();
-    return peers.isLargeCluster() && !insists
+    return (peers.isLargeCluster() && !insists)
         ? direct.linked().contains(detoured.to())
         : peers.address(detoured.to()).isPresent();
   }

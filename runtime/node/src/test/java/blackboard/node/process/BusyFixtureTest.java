@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import blackboard.client.Backup;
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
+import blackboard.client.Events;
 import blackboard.client.Match;
 import blackboard.client.Restore;
 import blackboard.client.Space;
@@ -28,6 +29,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -80,8 +82,7 @@ class BusyFixtureTest {
           .isBetween(Everything.ALARM.toMillis() / 2, Everything.ALARM.toMillis() - SLEPT_MILLIS);
       assertThat(all.discard(tokens.getProperty("parked"))).isTrue();
 
-      assertThat(all.poll(tokens.getProperty("watch"), Job.class, Duration.ZERO).tuples())
-          .containsExactlyInAnyOrder(new Job(1, "leased"), new Job(2, "taken"));
+      assertThat(watched(all)).containsExactlyInAnyOrder(new Job(1, "leased"), new Job(2, "taken"));
       all.once("write").write(new Job(1, "leased"), new Job(2, "taken"));
       assertThat(all.once("take").take(TAKEN)).contains(new Job(2, "taken"));
       assertThat(all.take(Match.of(Job.class))).isEmpty();
@@ -105,6 +106,19 @@ class BusyFixtureTest {
       assertFinishesWhole(restore(cluster, "all"));
       assertThat(noteKeys(restore(cluster, "notes"))).isEqualTo(tokens.getProperty("notes"));
     }
+  }
+
+  /** Each partition answers a poll by itself, so one poll may bring only some of the events. */
+  private List<Job> watched(Space all) {
+    List<Job> jobs = new ArrayList<>();
+    String cursor = tokens.getProperty("watch");
+    Events<Job> events;
+    do {
+      events = all.poll(cursor, Job.class, jobs.size() < 2 ? Duration.ofMinutes(1) : Duration.ZERO);
+      jobs.addAll(events.tuples());
+      cursor = events.cursor();
+    } while (!events.tuples().isEmpty());
+    return jobs;
   }
 
   private void unpack(String fixture) throws IOException {

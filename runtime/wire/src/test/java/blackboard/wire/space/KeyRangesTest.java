@@ -2,13 +2,14 @@ package blackboard.wire.space;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.SortedSet;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class KeyRangesTest {
-  private static KeyRanges of(TreeSet<Long> keys) {
+  private static KeyRanges of(SortedSet<Long> keys) {
     var ranges = new KeyRanges.Builder();
     keys.forEach(key -> ranges.add(key, key));
     return KeyRanges.decode(ranges.build().encode());

@@ -72,8 +72,10 @@ final class LeaseBench extends Bench {
   }
 
   private void work(Space space) {
-    List<Leased<Queue.Job>> held;
-    while (!(held = space.lease(Match.of(Queue.Job.class), batch, TERM, Duration.ZERO)).isEmpty()) {
+    while (true) {
+      List<Leased<Queue.Job>> held =
+          space.lease(Match.of(Queue.Job.class), batch, TERM, Duration.ZERO);
+      if (held.isEmpty()) return;
       List<String> expired =
           space.complete(
               held.stream()
