@@ -16,10 +16,7 @@ import meridian.graph.Graph;
  * the same pieces.
  */
 public final class Dissection {
-  /** A vertex with this many neighbours joins places that are far apart, and is cut first. */
-  private static final int HUB_DEGREE = 200;
-
-  private static final int MAX_HUBS = 64;
+  static final int MAX_HUBS = 64;
 
   /** From this size up, a region's directions are tried side by side. */
   private static final int LARGE = 200_000;
@@ -40,25 +37,28 @@ public final class Dissection {
     this.placed = placed;
   }
 
-  public Piece of(Graph graph) {
-    Region whole = Region.of(graph, HUB_DEGREE);
+  /** Cuts the first {@code count} vertices, and ignores the others. */
+  public Piece of(Graph graph, int count) {
+    Region whole = Region.of(graph, Graph.HUB_DEGREE);
     int[] hubs =
-        IntStream.range(0, whole.size())
-            .filter(v -> whole.degree(v) >= HUB_DEGREE)
+        IntStream.range(0, count)
+            .filter(v -> whole.degree(v) >= Graph.HUB_DEGREE)
             .boxed()
             .sorted(Comparator.comparingInt(v -> -whole.degree(v)))
             .limit(MAX_HUBS)
             .mapToInt(Integer::intValue)
             .sorted()
             .toArray();
-    return divide(whole, new Cut(neighboursTogether(whole, hubs), hubs, new int[0]));
+    Piece all = divide(whole, new Cut(neighboursTogether(whole, count, hubs), hubs, new int[0]));
+    return new Piece(all.vertices(), all.children(), count);
   }
 
   /** All but the hubs, breadth first: a file's own order may scatter neighbours over memory. */
-  private static int[] neighboursTogether(Region whole, int[] hubs) {
+  private static int[] neighboursTogether(Region whole, int count, int[] hubs) {
     int[] hops = new int[whole.size()];
     Arrays.stream(hubs).forEach(hub -> hops[hub] = 1);
-    int[] order = new int[whole.size() - hubs.length];
+    Arrays.fill(hops, count, hops.length, 1);
+    int[] order = new int[count - hubs.length];
     for (int v = 0, end = 0; v < hops.length; v++) {
       if (hops[v] == 0) {
         end = whole.flood(v, hops, order, end);

@@ -14,13 +14,13 @@ import java.util.Optional;
  */
 final class Flow {
   /** The share of the vertices at each end. */
-  private static final double END_SHARE = 0.3;
+  static final double END_SHARE = 0.3;
 
   private static final int SAMPLES = 200;
   private static final int UNUSED = -1;
   private static final int SOURCE = -2;
-  private static final byte NEAR = 1;
-  private static final byte FAR = 2;
+  static final byte NEAR = 1;
+  static final byte FAR = 2;
 
   private final int size;
   private final int[] first;
@@ -42,11 +42,17 @@ final class Flow {
   private final IntArrayList stack = new IntArrayList();
 
   Flow(Region region, int[] positions) {
-    this.size = region.size();
-    this.first = region.first();
-    this.neighbours = region.neighbours();
+    this(region.first(), region.neighbours(), positions, new byte[region.size()]);
+    markEnds();
+  }
+
+  /** {@code ends} has {@link #NEAR}, {@link #FAR} or 0 for each vertex. */
+  Flow(int[] first, int[] neighbours, int[] positions, byte[] ends) {
+    this.size = ends.length;
+    this.first = first;
+    this.neighbours = neighbours;
     this.positions = positions;
-    this.ends = new byte[size];
+    this.ends = ends;
     this.before = new int[size];
     this.seen = new int[size];
     this.cameFrom = new int[size];
@@ -56,7 +62,6 @@ final class Flow {
 
   /** The least cut, unless it is sure to cost more than {@code toBeat}. */
   Optional<Cut> cut(double toBeat) {
-    markEnds();
     int[] starts = frontier();
     int paths = 0;
     int pathsBefore;

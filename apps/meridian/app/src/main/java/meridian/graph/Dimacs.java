@@ -1,5 +1,6 @@
 package meridian.graph;
 
+import java.util.function.Consumer;
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongIntHashMap;
 import java.io.IOException;
@@ -12,11 +13,25 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the .gr and .co files of the 9th DIMACS challenge, plain or gzipped. */
 public final class Dimacs {
+  private static final long MAX_EDGES = 100_000_000_000L;
+  private static final int LINES_PER_REPORT = 1 << 20;
+
+  /** What the columns take, with those of {@link StoredParts}. */
+  private static final long BYTES_PER_VERTEX = 56;
+
+  private static final long BYTES_PER_EDGE = 28;
+
   private final Path file;
-  private EdgeList edges = new EdgeList(1024);
+  private final Columns columns;
+  private final Pace pace;
+
+  /** Each edge's tail, head and weight. */
+  private Column edges;
+
+  private long edgeCount;
   private long problemLine;
   private int declaredVertices;
-  private int declaredEdges;
+  private long declaredEdges;
   private long leastId = Long.MAX_VALUE;
   private long greatestId;
 
@@ -28,31 +43,43 @@ public final class Dimacs {
   /** The complaint about the first id beyond the p line's count, in case it is a mistake. */
   private @Nullable BadInputException uncounted;
 
-  private Dimacs(Path file) {
+  private Dimacs(Path file, Columns columns, Consumer<String> progress) {
     this.file = file;
+    this.columns = columns;
+    pace = new Pace(progress, "", 0);
+    edges = columns.ints(3 * 1024);
   }
 
   public static Graph read(Path file) {
-    try (InputStream in = InputFiles.open(file)) {
-      return new Dimacs(file).readEdges(new Words(in, file.toString()));
-    } catch (IOException e) {
-      throw InputFiles.unreadable(file, e);
-    }
+    return read(file, null);
   }
 
   public static Graph read(Path file, @Nullable Path coordinates) {
-    Graph graph = read(file);
+    return store(file, coordinates, Columns.TEMPORARY, _ -> {}).toGraph();
+  }
+
+  /** Reads a graph into columns, so that it may be larger than the heap. */
+  public static StoredGraph store(
+      Path file, @Nullable Path coordinates, Columns columns, Consumer<String> progress) {
+    var reader = new Dimacs(file, columns, progress);
+    StoredGraph graph;
+    try (InputStream in = InputFiles.open(file)) {
+      graph = reader.readEdges(new Words(in, file.toString()));
+    } catch (IOException e) {
+      throw InputFiles.unreadable(file, e);
+    }
     if (coordinates == null) {
       return graph;
     }
     try (InputStream in = InputFiles.open(coordinates)) {
-      return graph.withCoordinates(readCoordinates(in, coordinates.toString(), graph));
+      var plane = reader.readCoordinates(new Words(in, coordinates.toString()), graph.ids());
+      return new StoredGraph(graph.ids(), graph.firstArc(), graph.arcs(), plane);
     } catch (IOException e) {
       throw InputFiles.unreadable(coordinates, e);
     }
   }
 
-  private Graph readEdges(Words words) throws IOException {
+  private StoredGraph readEdges(Words words) throws IOException {
     while (words.nextLine()) {
       switch (words.kind()) {
         case 'c' -> {}
@@ -62,33 +89,51 @@ public final class Dimacs {
           int head = readVertex(words);
           int weight = (int) words.number("weight", 0, Integer.MAX_VALUE);
           words.endLine();
-          if (edges.size() == Graph.MAX_SIZE) {
-            throw words.error("a graph may have at most " + Graph.MAX_SIZE + " edges");
-          }
-          edges.add(tail, head, weight);
+          add(tail, head, weight);
         }
         default -> throw words.unknownLine("\"a FROM TO WEIGHT\", \"p sp N M\" or a comment");
       }
     }
-    if (problemLine > 0 && declaredEdges != edges.size()) {
+    if (problemLine > 0 && declaredEdges != edgeCount) {
       throw new BadInputException(
           file.toString(),
           problemLine,
           "the p line counts %d edges but the file has %d; if it is complete, correct the p line"
-              .formatted(declaredEdges, edges.size()));
+              .formatted(declaredEdges, edgeCount));
     }
-    long[] ids = vertexIds();
-    if (ids.length == 0) {
+    StoredGraph.Ids ids = vertexIds();
+    if (ids.count() == 0) {
       throw new BadInputException(
           file + ": the graph is empty; expected \"a FROM TO WEIGHT\" lines");
     }
-    var numbering = new Graph(ids, new int[0], new int[0], new int[0], null);
-    edges.renumber(held -> numbering.vertexOf(held < 0 ? largeIds.get(~held) : held));
-    return edges.toGraph(ids);
+    LongStream.range(0, 2 * edgeCount)
+        .parallel()
+        .map(Dimacs::placeOfEnd)
+        .forEach(place -> {
+          int held = edges.intAt(place);
+          edges.setInt(place, ids.rankOf(held < 0 ? largeIds.get(~held) : held));
+        });
+    return StoredGraph.of(ids, edges, edgeCount, columns);
+  }
+
+  private static long placeOfEnd(long end) {
+    return end / 2 * 3 + end % 2;
+  }
+
+  private void add(int tail, int head, int weight) {
+    if (12 * edgeCount == edges.bytes().byteSize()) {
+      edges = columns.doubled(edges);
+    }
+    edges.setInt(3 * edgeCount, tail);
+    edges.setInt(3 * edgeCount + 1, head);
+    edges.setInt(3 * edgeCount + 2, weight);
+    if (++edgeCount % LINES_PER_REPORT == 0) {
+      pace.mention("read %,d edges".formatted(edgeCount));
+    }
   }
 
   private void readProblem(Words words) {
-    if (problemLine > 0 || edges.size() > 0) {
+    if (problemLine > 0 || edgeCount > 0) {
       throw words.error("there may be only one p line, before the first edge");
     }
     if (!words.word().equalsIgnoreCase("sp")) {
@@ -96,15 +141,14 @@ public final class Dimacs {
     }
     problemLine = words.line();
     declaredVertices = (int) words.number("number of vertices", 0, Graph.MAX_SIZE);
-    declaredEdges = (int) words.number("number of edges", 0, Graph.MAX_SIZE);
+    declaredEdges = words.number("number of edges", 0, MAX_EDGES);
     words.endLine();
-    long bytes = 16L * declaredVertices + 28L * declaredEdges;
-    if (bytes > Runtime.getRuntime().maxMemory()) {
-      throw words.error(
-          "a graph of this size needs over %d MiB of memory, and this process has %d"
-              .formatted(bytes >> 20, Runtime.getRuntime().maxMemory() >> 20));
+    try {
+      columns.requireRoom(BYTES_PER_VERTEX * declaredVertices + BYTES_PER_EDGE * declaredEdges);
+    } catch (BadInputException e) {
+      throw words.error(e.reason());
     }
-    edges = new EdgeList(declaredEdges);
+    edges = columns.ints(3 * Math.max(1, declaredEdges));
   }
 
   private int readVertex(Words words) {
@@ -127,46 +171,57 @@ public final class Dimacs {
     return ~place;
   }
 
-  private long[] vertexIds() {
+  private StoredGraph.Ids vertexIds() {
     if (problemLine > 0 && greatestId <= declaredVertices) {
-      boolean fromZero = leastId == 0 && greatestId < declaredVertices;
-      return LongStream.rangeClosed(leastId == 0 ? 0 : 1, declaredVertices - (fromZero ? 1 : 0))
-          .toArray();
+      int first = leastId == 0 ? 0 : 1;
+      int last = declaredVertices - (leastId == 0 && greatestId < declaredVertices ? 1 : 0);
+      return stored(LongStream.rangeClosed(first, last), last - first + 1);
     }
     var small = new BitSet();
-    edges.ends().filter(held -> held >= 0).forEach(small::set);
-    long[] ids =
-        LongStream.concat(small.stream().asLongStream(), Arrays.stream(largeIds.toArray()).sorted())
-            .toArray();
+    LongStream.range(0, 2 * edgeCount)
+        .mapToInt(end -> edges.intAt(placeOfEnd(end)))
+        .filter(held -> held >= 0)
+        .forEach(small::set);
+    int count = Math.addExact(small.cardinality(), largeIds.size());
     // Files with ids of their own, such as OpenStreetMap's, use the p line as a mere count. A few
     // small ids beyond it, among many within it, are a mistake.
     if (uncounted != null) {
-      long counted = Arrays.stream(ids).filter(id -> id <= declaredVertices).count();
-      if (ids.length > declaredVertices || (largeIds.isEmpty() && counted * 2 >= ids.length)) {
+      long counted = small.stream().filter(id -> id <= declaredVertices).count();
+      if (count > declaredVertices || (largeIds.isEmpty() && counted * 2 >= count)) {
         throw uncounted;
       }
     }
-    return ids;
+    return stored(
+        LongStream.concat(small.stream().asLongStream(), Arrays.stream(largeIds.toArray()).sorted()),
+        count);
   }
 
-  private static Graph.Coordinates readCoordinates(InputStream in, String source, Graph graph)
-      throws IOException {
-    var words = new Words(in, source);
-    int[] longitudes = new int[graph.vertexCount()];
-    int[] latitudes = new int[graph.vertexCount()];
+  private StoredGraph.Ids stored(LongStream ascending, int count) {
+    Column values = columns.longs(count);
+    var each = ascending.iterator();
+    for (int rank = 0; rank < count; rank++) {
+      values.setLong(rank, each.nextLong());
+    }
+    return new StoredGraph.Ids(values, count);
+  }
+
+  private StoredGraph.Plane readCoordinates(Words words, StoredGraph.Ids ids) throws IOException {
+    var plane = new StoredGraph.Plane(columns, ids.count());
     var placed = new BitSet();
     while (words.nextLine()) {
       switch (words.kind()) {
         case 'c', 'p' -> {}
         case 'v' -> {
-          int vertex = graph.vertexOf(words.number("vertex id", 0, Long.MAX_VALUE));
+          int vertex = ids.rankOf(words.number("vertex id", 0, Long.MAX_VALUE));
           long longitude = words.number("longitude x 10^6", -180_000_000, 180_000_000);
           long latitude = words.number("latitude x 10^6", -90_000_000, 90_000_000);
           words.endLine();
+          if (words.line() % LINES_PER_REPORT == 0) {
+            pace.mention("read %,d positions".formatted(words.line()));
+          }
           // A graph without a p line does not know its vertices that have no edge.
           if (vertex >= 0) {
-            longitudes[vertex] = (int) longitude;
-            latitudes[vertex] = (int) latitude;
+            plane.set(vertex, (int) longitude, (int) latitude);
             placed.set(vertex);
           }
         }
@@ -174,11 +229,11 @@ public final class Dimacs {
       }
     }
     int missing = placed.nextClearBit(0);
-    if (missing < graph.vertexCount()) {
+    if (missing < ids.count()) {
       throw words.error(
           "the file ends with no position for vertex %d; it must place every vertex of the graph"
-              .formatted(graph.ids()[missing]));
+              .formatted(ids.at(missing)));
     }
-    return new Graph.Coordinates(longitudes, latitudes);
+    return plane;
   }
 }

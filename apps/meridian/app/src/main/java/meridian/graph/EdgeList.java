@@ -33,12 +33,6 @@ public final class EdgeList {
     return tails.size();
   }
 
-  /** Every edge's tail and head. */
-  IntStream ends() {
-    return IntStream.concat(
-        Arrays.stream(tails.buffer, 0, size()), Arrays.stream(heads.buffer, 0, size()));
-  }
-
   /** Replaces every tail and head. The function is called from several threads. */
   public void renumber(IntUnaryOperator numbers) {
     IntStream.range(0, size())
@@ -85,7 +79,7 @@ public final class EdgeList {
   }
 
   /** Sorts one vertex's arcs, moves those worth keeping to the front, and counts them. */
-  private static int tidy(int vertex, long[] arcs, int from, int to) {
+  static int tidy(int vertex, long[] arcs, int from, int to) {
     Arrays.sort(arcs, from, to);
     int end = from;
     long lastHead = -1;

@@ -24,6 +24,9 @@ public record Graph(
   /** The most vertices, and the most edges, that a graph may have. */
   public static final int MAX_SIZE = 2_000_000_000;
 
+  /** A vertex with this many neighbours joins places that are far apart, and is cut first. */
+  public static final int HUB_DEGREE = 200;
+
   /** Each vertex's position, in millionths of a degree. */
   public record Coordinates(int[] longitudes, int[] latitudes) {}
 

@@ -28,9 +28,9 @@ public final class OriginsCsv {
 
   private OriginsCsv() {}
 
-  public static List<Origin> read(Path file, Graph graph) {
+  public static List<Origin> read(Path file, LongPredicate isVertex) {
     try (InputStream in = InputFiles.open(file)) {
-      return read(in, file.toString(), id -> graph.vertexOf(id) >= 0);
+      return read(in, file.toString(), isVertex);
     } catch (IOException e) {
       throw InputFiles.unreadable(file, e);
     }

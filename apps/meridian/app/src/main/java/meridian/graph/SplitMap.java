@@ -1,5 +1,9 @@
 package meridian.graph;
 
+import com.carrotsearch.hppc.IntIntHashMap;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
 /**
  * A map as a car may drive it. Where the ways on from a node depend on how the car came there, the
  * node has a {@link Copy} for each case, and a segment becomes an edge from each copy that may take
@@ -15,6 +19,48 @@ public record SplitMap(Graph graph, int[] firstVertex) {
 
   public int end(int node) {
     return firstVertex[node];
+  }
+
+  /** The node's own vertex and its copies. */
+  public int count(int node) {
+    return firstVertex[node + 1] - firstVertex[node];
+  }
+
+  /** All but certain to differ if a turn does. */
+  public int fingerprint() {
+    return Arrays.deepHashCode(new Object[] {graph.ids(), graph.firstEdge(), graph.heads()});
+  }
+
+  /** Some nodes as a map of their own, with the edges that touch one of the first few. */
+  public SplitMap of(int[] nodes, int few) {
+    int[] first = new int[nodes.length + 1];
+    Arrays.setAll(first, i -> i == 0 ? 0 : count(nodes[i - 1]));
+    Arrays.parallelPrefix(first, Integer::sum);
+    int[] kept =
+        IntStream.of(nodes).flatMap(node -> IntStream.range(end(node), end(node + 1))).toArray();
+    var numbers = new IntIntHashMap(kept.length);
+    for (int v = 0; v < kept.length; v++) {
+      numbers.put(kept[v], v);
+    }
+    var edges = new EdgeList(2 * kept.length);
+    for (int tail = 0; tail < kept.length; tail++) {
+      for (int e = graph.firstEdge()[kept[tail]]; e < graph.firstEdge()[kept[tail] + 1]; e++) {
+        int head = numbers.getOrDefault(graph.heads()[e], -1);
+        if (head >= 0 && Math.min(tail, head) < first[few]) {
+          edges.add(tail, head, graph.weights()[e]);
+        }
+      }
+    }
+    Graph part = edges.toGraph(IntStream.of(kept).mapToLong(v -> graph.ids()[v]).toArray());
+    Graph.Coordinates at = graph.coordinates();
+    return new SplitMap(
+        at == null
+            ? part
+            : part.withCoordinates(
+                new Graph.Coordinates(
+                    IntStream.of(kept).map(v -> at.longitudes()[v]).toArray(),
+                    IntStream.of(kept).map(v -> at.latitudes()[v]).toArray())),
+        first);
   }
 
   /** The edge by which a vertex takes the segment to another node, or -1 if it may not. */

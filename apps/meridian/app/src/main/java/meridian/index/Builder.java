@@ -7,71 +7,59 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import meridian.graph.BadInputException;
+import meridian.cut.Excerpt;
 import meridian.graph.Earth;
 import meridian.graph.Graph;
-import meridian.graph.Origin;
 import meridian.graph.SplitMap;
-import meridian.rules.Catalog;
 import meridian.rules.Cell;
 import meridian.rules.Draft;
 import meridian.rules.Edit;
-import meridian.rules.IdPage;
 import meridian.rules.Names;
 import meridian.rules.Places;
 import meridian.rules.Shape;
-import meridian.rules.Standing;
-import org.jspecify.annotations.Nullable;
 
-/** Makes every tuple of a graph's index, from the leaves up and on all cores. */
-final class Builder implements Segment.Finder {
-  private static final int IDS_PER_PAGE = 4096;
+/** Makes the tuples of the cells of one excerpt, from the leaves up and on all cores. */
+final class Builder {
+  /**
+   * What a parent needs of a finished child.
+   *
+   * @param firstCell the least of its subtree
+   */
+  record Finished(Edit.Reshaped outline, long firstCell, Places places) {}
 
-  /** What a parent needs of a finished child. */
-  private record Finished(Edit.Reshaped outline, Box box, float speed) {}
-
-  /** The graph as its file has it. */
-  private final Graph input;
-
-  /** The same, with a map's nodes split. */
+  /** The excerpt's graph, with a map's nodes split. */
   private final Graph graph;
 
+  private final boolean isMap;
   private final CellTree root;
   private final int widestBoundary;
-  private final long map;
   private final long[] names;
-  private final List<Standing> origins;
-  private final Map<Long, List<Edit.Members>> membersByCell = new HashMap<>();
+  private final Map<Long, List<Edit.Members>> membersByCell;
 
   /** The edges that belong to their head's cell, as tail and edge number, by that cell. */
   private final Map<Long, LongArrayList> incomingByCell = new HashMap<>();
 
-  Builder(Graph input, List<Origin> origins, CellTree cells, int widestBoundary) {
-    this(input, origins, cells, widestBoundary, 0);
-  }
-
-  /** {@code map} is its number among the space's maps. */
-  Builder(Graph input, List<Origin> origins, CellTree cells, int widestBoundary, long map) {
-    this.map = map;
-    SplitMap split = input.split();
-    this.input = input;
-    this.graph = split == null ? input : split.graph();
+  /** Enters its vertices' names in the register, which must have those of the excerpt's rim. */
+  Builder(Excerpt excerpt, CellTree cells, Register register, int widestBoundary) {
+    SplitMap split = register.split(excerpt);
+    this.isMap = split != null;
+    this.graph = split == null ? excerpt.graph() : split.graph();
     this.root = split == null ? cells : withCopies(cells, split.firstVertex());
     this.widestBoundary = widestBoundary;
     this.names = new long[graph.vertexCount()];
     name(root);
-    this.origins = origins.stream().map(this::standing).toList();
-    for (Standing origin : this.origins) {
-      origin
-          .membersByCell()
-          .forEach((cell, members) ->
-              membersByCell
-                  .computeIfAbsent(cell, _ -> new ArrayList<>())
-                  .add(new Edit.Members(origin.source(), members)));
+    for (int node = 0; node < excerpt.vertices().length; node++) {
+      int own = split == null ? node : split.end(node);
+      if (node < excerpt.members()) {
+        register.enter(excerpt.vertices()[node], names[own]);
+        continue;
+      }
+      for (int v = own; v < (split == null ? own + 1 : split.end(node + 1)); v++) {
+        names[v] = register.nameOf(excerpt.vertices()[node]) + v - own;
+      }
     }
+    membersByCell = register.membersIn(excerpt);
     for (int tail = 0; tail < names.length; tail++) {
       for (int edge = graph.firstEdge()[tail]; edge < graph.firstEdge()[tail + 1]; edge++) {
         long entry = Names.entry(names[tail], names[graph.heads()[edge]]);
@@ -86,7 +74,7 @@ final class Builder implements Segment.Finder {
 
   /** Copies share their node's cell, so that one task sets all the edges of a segment. */
   private static CellTree withCopies(CellTree tree, int[] firstVertex) {
-    return CellTree.of(
+    return new CellTree(
         tree.cell(),
         Arrays.stream(tree.natives())
             .flatMap(node -> IntStream.range(firstVertex[node], firstVertex[node + 1]))
@@ -95,148 +83,41 @@ final class Builder implements Segment.Finder {
   }
 
   private void name(CellTree tree) {
+    CellTree.requireNames(tree.natives().length);
     for (int i = 0; i < tree.natives().length; i++) {
       names[tree.natives()[i]] = Names.vertex(tree.cell(), i);
     }
-    tree.children().parallelStream().forEach(this::name);
-  }
-
-  /** Refuses origins that could not be built. */
-  static void check(Graph graph, List<Origin> origins) {
-    origins.forEach(origin -> RoadIndex.standing(origin, id -> vertexOf(graph, id), 0));
-  }
-
-  long map() {
-    return map;
-  }
-
-  Standing standing(Origin origin) {
-    return RoadIndex.standing(origin, this::startOf, map);
-  }
-
-  /** The keys of all that it makes outside the cells, and of a spare catalog. */
-  long[] keys() {
-    return keys(map, pageCount(), origins);
-  }
-
-  static long[] keys(long map, int pages, List<Standing> origins) {
-    LongStream.Builder keys = LongStream.builder().add(Catalog.spareKey(map));
-    IntStream.range(0, pages).forEach(page -> keys.add(Catalog.pageKey(map, page)));
-    origins.forEach(origin -> keys.add(origin.source()));
-    return keys.build().toArray();
-  }
-
-  private int pageCount() {
-    return (input.isMap() ? 1 : 0) + Math.ceilDiv(input.vertexCount(), IDS_PER_PAGE);
-  }
-
-  long nameOfId(long id) {
-    return nameOfNode(vertexOf(input, id));
-  }
-
-  private long nameOfNode(int node) {
-    SplitMap split = input.split();
-    return names[split == null ? node : split.end(node)];
-  }
-
-  private long startOf(long id) {
-    SplitMap split = input.split();
-    return split == null ? nameOfId(id) : names[split.start(vertexOf(input, id))];
-  }
-
-  @Override
-  public boolean knows(long id) {
-    return input.vertexOf(id) >= 0;
-  }
-
-  @Override
-  public @Nullable Segment segment(long from, long to) {
-    int tail = input.vertexOf(from);
-    int head = input.vertexOf(to);
-    SplitMap split = input.split();
-    if (tail < 0 || head < 0) {
-      return null;
-    }
-    if (split == null) {
-      return Segment.single(names[tail], names[head]);
-    }
-    // A node's vertices follow one another both in the graph and in their names.
-    long tailOffset = nameOfNode(tail) - split.end(tail);
-    long headOffset = nameOfNode(head) - split.end(head);
-    return Segment.between(
-        Arrays.copyOfRange(names, split.start(tail), split.firstVertex()[tail + 1]),
-        Arrays.copyOfRange(names, split.start(head), split.firstVertex()[head + 1]),
-        (one, other) -> graph.edge((int) (one - tailOffset), (int) (other - headOffset)) >= 0);
-  }
-
-  private static int vertexOf(Graph graph, long id) {
-    int vertex = graph.vertexOf(id);
-    if (vertex < 0) {
-      throw new BadInputException("an origin has the vertex " + id + ", which the graph lacks");
-    }
-    return vertex;
+    tree.children().forEach(this::name);
   }
 
   /**
-   * Hands out everything but the catalog, from several threads, and returns that.
+   * Hands out every tuple but the root's {@link Places}, from several threads.
    *
-   * @param built told of each count of vertices whose cell is finished
+   * @param below the root's children, if they were built from other excerpts
    */
-  Catalog build(Consumer<Record> out, IntConsumer built) {
-    build(root, Names.NO_CELL, out, built);
-    origins.forEach(out);
-    int marks = input.isMap() ? 1 : 0;
-    long[] firstIds = new long[pageCount()];
-    if (input.isMap()) {
-      firstIds[0] = Nodes.MAP_MARK;
-      out.accept(new IdPage(Catalog.pageKey(map, 0), new long[0], new long[0]));
-    }
-    IntStream.range(marks, firstIds.length)
-        .parallel()
-        .forEach(page -> {
-          int from = (page - marks) * IDS_PER_PAGE;
-          firstIds[page] = input.ids()[from];
-          out.accept(idPage(page, from));
-        });
-    return new Catalog(
-        Catalog.KEY,
-        input.vertexCount(),
-        input.edgeCount(),
-        root.cell(),
-        firstIds,
-        map,
-        Names.number(root.firstCell()));
+  Finished build(long parent, List<Finished> below, Consumer<Record> out) {
+    return build(root, parent, below, out);
   }
 
-  private IdPage idPage(int page, int from) {
-    int to = Math.min(input.vertexCount(), from + IDS_PER_PAGE);
-    boolean gapless = input.ids()[to - 1] - input.ids()[from] == to - 1 - from;
-    long[] ids = gapless ? new long[0] : Arrays.copyOfRange(input.ids(), from, to);
-    return new IdPage(
-        Catalog.pageKey(map, page),
-        ids,
-        IntStream.range(from, to).mapToLong(this::nameOfNode).toArray());
-  }
-
-  private Finished build(CellTree tree, long parent, Consumer<Record> out, IntConsumer built) {
-    List<Finished> children =
+  private Finished build(CellTree tree, long parent, List<Finished> below, Consumer<Record> out) {
+    List<Finished> own =
         tree.children().parallelStream()
-            .map(child -> build(child, tree.cell(), out, built))
+            .map(child -> build(child, tree.cell(), List.of(), out))
             .toList();
-    int[] natives = tree.natives();
+    own.forEach(child -> out.accept(child.places()));
+    List<Finished> children = new ArrayList<>(below);
+    children.addAll(own);
+    long firstCell = children.isEmpty() ? tree.cell() : children.getFirst().firstCell();
     Draft draft =
         new Draft(
-            new Shape.Site(tree.cell(), parent, tree.firstCell(), natives.length, widestBoundary));
+            new Shape.Site(tree.cell(), parent, firstCell, tree.natives().length, widestBoundary));
     float speed = loadEdges(tree, draft);
     for (Edit.Members members : membersByCell.getOrDefault(tree.cell(), List.of())) {
       draft.setMembers(members.source(), members.vertices());
     }
     Cell cell = Cell.build(draft, children.stream().map(Finished::outline).toList());
     cell.tuples().forEach(out);
-    Finished finished = summary(cell.outline(), boxed(tree), speed, children);
-    out.accept(places(tree, children, finished));
-    built.accept(natives.length);
-    return finished;
+    return new Finished(cell.outline(), firstCell, places(tree, speed, children));
   }
 
   /** Gives a draft its edges, and returns the greatest speed among them. */
@@ -264,7 +145,7 @@ final class Builder implements Segment.Finder {
 
   /** A map's boxes hold whole segments, because a position may snap to any point of one. */
   private int[] boxed(CellTree tree) {
-    if (!input.isMap()) {
+    if (!isMap) {
       return tree.natives();
     }
     IntStream heads =
@@ -279,37 +160,32 @@ final class Builder implements Segment.Finder {
         .toArray();
   }
 
-  private Finished summary(
-      Edit.Reshaped outline, int[] boxed, float ownSpeed, List<Finished> children) {
-    Box box = Box.EMPTY;
-    float speed = ownSpeed;
-    Graph.Coordinates at = graph.coordinates();
-    for (int i = 0; at != null && i < boxed.length; i++) {
-      box = box.union(Box.of(at.longitudes()[boxed[i]], at.latitudes()[boxed[i]]));
-    }
-    for (Finished child : children) {
-      box = box.union(child.box());
-      speed = Math.max(speed, child.speed());
-    }
-    return new Finished(outline, box, speed);
-  }
 
-  private Places places(CellTree tree, List<Finished> children, Finished whole) {
+  private Places places(CellTree tree, float ownSpeed, List<Finished> children) {
     int[] natives = tree.natives();
     long[] ids = Arrays.stream(natives).mapToLong(v -> graph.ids()[v]).toArray();
     Graph.Coordinates at = graph.coordinates();
-    if (at == null || names.length == 0) {
+    if (at == null) {
       return new Places(tree.cell(), ids, new int[0], new int[0], new int[0], new float[0]);
     }
-    int[] boxes = new int[4 * children.size() + 4];
-    float[] speeds = new float[children.size() + 1];
-    for (int i = 0; i < speeds.length; i++) {
-      Finished part = i < children.size() ? children.get(i) : whole;
-      Box box = part.box();
-      System.arraycopy(
-          new int[] {box.west(), box.south(), box.east(), box.north()}, 0, boxes, 4 * i, 4);
-      speeds[i] = part.speed();
+    Box whole = Box.EMPTY;
+    for (int vertex : boxed(tree)) {
+      whole = whole.union(Box.of(at.longitudes()[vertex], at.latitudes()[vertex]));
     }
+    int count = children.size();
+    int[] boxes = new int[4 * count + 4];
+    float[] speeds = new float[count + 1];
+    speeds[count] = ownSpeed;
+    for (int i = 0; i < count; i++) {
+      Places child = children.get(i).places();
+      int last = child.speeds().length - 1;
+      System.arraycopy(child.boxes(), 4 * last, boxes, 4 * i, 4);
+      whole = whole.union(Box.at(boxes, i));
+      speeds[i] = child.speeds()[last];
+      speeds[count] = Math.max(speeds[count], speeds[i]);
+    }
+    int[] own = {whole.west(), whole.south(), whole.east(), whole.north()};
+    System.arraycopy(own, 0, boxes, 4 * count, 4);
     return new Places(
         tree.cell(),
         ids,

@@ -12,9 +12,9 @@ import meridian.rules.Names;
  * A cell and its subtree, as planned before anything is built. A cell takes in a few rounds of
  * cuts, so that a change passes through few tasks on its way to the root.
  *
- * @param natives the graph's numbers of the vertices whose home it is
+ * @param natives the numbers of the vertices whose home it is, in the excerpt that was cut
  */
-record CellTree(long cell, long firstCell, int[] natives, List<CellTree> children) {
+record CellTree(long cell, int[] natives, List<CellTree> children) {
   /**
    * How large cells are.
    *
@@ -25,29 +25,50 @@ record CellTree(long cell, long firstCell, int[] natives, List<CellTree> childre
   record Sizes(int leaf, int growth, int widestBoundary) {
     static final Sizes USUAL = new Sizes(256, 8, 800);
 
-    int level(Piece piece) {
+    /** A subtree up to this level is cut and built whole, in the heap. */
+    static final int REGION_LEVEL = 4;
+
+    int level(long vertices) {
       int level = 0;
-      for (long room = leaf; piece.size() > room; room *= growth) {
+      while (vertices > room(level)) {
         level++;
       }
       return level;
     }
+
+    /** The most vertices under a cell. */
+    long room(int level) {
+      return level == 0 ? leaf : room(level - 1) * growth;
+    }
+
+    int blockSize() {
+      return (int) Math.max(3, room(REGION_LEVEL) / 256);
+    }
   }
 
-  /** Plans cells that all have place 0, until {@link Dealer} spreads them. */
-  static CellTree of(Piece root, Sizes sizes) {
-    return new Planner(sizes).plan(root);
+  /**
+   * Plans cells that all have place 0, until {@link Dealer} spreads them. They take the last of a
+   * plot's numbers, so that the root's is known beforehand.
+   */
+  static CellTree of(Piece root, Sizes sizes, Plot plot) {
+    var planner = new Planner(sizes);
+    CellTree tree = planner.plan(root);
+    if (planner.cellCount > plot.cellCount()) {
+      return of(root, new Sizes(2 * sizes.leaf(), sizes.growth(), sizes.widestBoundary()), plot);
+    }
+    return tree.numberedFrom(plot.lastCell() + 1 - planner.cellCount);
   }
 
-  /** Takes its first cell from its children. */
-  static CellTree of(long cell, int[] natives, List<CellTree> children) {
-    long firstCell = children.isEmpty() ? cell : children.getFirst().firstCell();
-    return new CellTree(cell, firstCell, natives, children);
+  /** Refuses a cell whose vertices could not all be named. */
+  static void requireNames(int natives) {
+    if (natives > Names.MAX_NATIVES) {
+      throw new BadInputException(
+          "the graph is too large for its cuts, one of which has " + natives + " vertices");
+    }
   }
 
-  /** The same tree, with this added to the number of each cell. */
-  CellTree numberedFrom(int first) {
-    return of(
+  private CellTree numberedFrom(int first) {
+    return new CellTree(
         cell + Names.cell(first, 0),
         natives,
         children.stream().map(child -> child.numberedFrom(first)).toList());
@@ -61,6 +82,10 @@ record CellTree(long cell, long firstCell, int[] natives, List<CellTree> childre
         .toArray();
   }
 
+  int vertexCount() {
+    return natives.length + children.stream().mapToInt(CellTree::vertexCount).sum();
+  }
+
   private static final class Planner {
     final Sizes sizes;
     int cellCount;
@@ -70,7 +95,7 @@ record CellTree(long cell, long firstCell, int[] natives, List<CellTree> childre
     }
 
     CellTree plan(Piece top) {
-      int level = sizes.level(top);
+      int level = sizes.level(top.size());
       IntArrayList natives = new IntArrayList();
       List<Piece> lower = new ArrayList<>();
       absorb(top, level, natives, lower);
@@ -78,19 +103,13 @@ record CellTree(long cell, long firstCell, int[] natives, List<CellTree> childre
       for (Piece piece : lower) {
         children.add(plan(piece));
       }
-      if (natives.size() > Names.MAX_NATIVES || cellCount == Names.MAX_CELLS) {
-        throw new BadInputException(
-            "the graph is too large for its cuts, one of which has "
-                + natives.size()
-                + " vertices");
-      }
-      return of(Names.cell(cellCount++, level), natives.toArray(), children);
+      return new CellTree(Names.cell(cellCount++, level), natives.toArray(), children);
     }
 
     void absorb(Piece piece, int level, IntArrayList natives, List<Piece> lower) {
       natives.add(piece.vertices());
       for (Piece child : piece.children()) {
-        if (sizes.level(child) == level) {
+        if (sizes.level(child.size()) == level) {
           absorb(child, level, natives, lower);
         } else {
           lower.add(child);

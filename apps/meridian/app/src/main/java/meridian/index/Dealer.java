@@ -5,13 +5,15 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import meridian.rules.Names;
 
 /**
- * Spreads cells over partitions by their estimated bytes, each to the partition that has least so
- * far. The upper cells go first, largest first. The local subtrees follow in their order on the
- * map, so the districts of a busy city go to different partitions.
+ * Spreads cells over partitions, one region at a time and knowing nothing of the others. The cells
+ * of each level take turns in their order on the map, and a cell can tell its turn from the count
+ * of vertices before it. So the districts of a busy city go to different partitions. Within a
+ * region a cell passes its turn on to the next partition that has the fewest estimated bytes.
+ *
+ * <p>A partition's cells are scattered over all its places, so that more partitions share them too.
  *
  * <p>Where each of many partitions would get only a few subtrees, one busy town would outweigh all
  * else that its partition has. Then every cell but the leaves is raised a level, which makes the
@@ -32,84 +34,130 @@ final class Dealer {
   /** With fewer for each partition, a cluster has processors to spare and wants short runs. */
   private static final int LEAST_SUBTREES = 2;
 
-  private record Pile(int place, long bytes) {}
+  /** A cell has about this share of the vertices that its level allows. */
+  private static final double USUAL_FILL = 0.65;
 
-  private final PriorityQueue<Pile> piles =
-      new PriorityQueue<>(Comparator.comparingLong(Pile::bytes).thenComparingInt(Pile::place));
-  private final List<CellTree> upperCells = new ArrayList<>();
-  private final List<CellTree> subtrees = new ArrayList<>();
-  private final Map<Long, Integer> places = new HashMap<>();
+  /** Its multiples' fractions are evenly spread, however many of them are taken. */
+  private static final double GOLDEN = (Math.sqrt(5) - 1) / 2;
 
-  private Dealer(CellTree root) {
-    collect(root);
+  private static final int PLACES = 1 << Names.PLACE_BITS;
+
+  private final int partitions;
+  private final CellTree.Sizes sizes;
+  private final boolean raising;
+
+  Dealer(int partitions, int vertexCount, CellTree.Sizes sizes) {
+    this.partitions = Math.min(partitions, PLACES);
+    this.sizes = sizes;
+    double each = vertexCount / (USUAL_FILL * sizes.room(Names.LOCAL_LEVEL)) / partitions;
+    raising =
+        partitions >= MANY_PARTITIONS
+            && each >= LEAST_SUBTREES
+            && each < FEW_SUBTREES
+            && sizes.level(vertexCount) < Names.MAX_LEVEL;
+  }
+
+  /** The whole name of a plot's root. */
+  long rootOf(Plot plot) {
+    int level = sizes.level(plot.vertexCount());
+    long turn = turn(level, plot.offset(), plot.vertexCount());
+    return Names.placed(
+        raised(Names.cell(plot.lastCell(), level)), place(partitionFor(level, turn), turn));
   }
 
   /** The same tree, with each cell's place in its name. */
-  static CellTree deal(CellTree root, int partitions) {
-    CellTree tree = isWorthRaising(root, partitions) ? raised(root) : root;
-    var dealer = new Dealer(tree);
-    dealer.assign(Math.min(partitions, 1 << Names.PLACE_BITS));
-    return dealer.renamed(tree, 0);
+  CellTree deal(CellTree region, Plot plot) {
+    return new Round(region, plot).dealt();
   }
 
-  private static boolean isWorthRaising(CellTree root, int partitions) {
-    int subtrees = new Dealer(root).subtrees.size();
-    return partitions >= MANY_PARTITIONS
-        && subtrees / partitions >= LEAST_SUBTREES
-        && subtrees / partitions < FEW_SUBTREES
-        && Names.level(root.cell()) < Names.MAX_LEVEL
-        && new Dealer(raised(root)).subtrees.size() > subtrees;
+  private long raised(long cell) {
+    return raising && Names.level(cell) > 0 ? cell + 1 : cell;
   }
 
-  private static CellTree raised(CellTree tree) {
-    return CellTree.of(
-        Names.level(tree.cell()) == 0 ? tree.cell() : tree.cell() + 1,
-        tree.natives(),
-        tree.children().stream().map(Dealer::raised).toList());
+  private boolean isUpper(CellTree tree) {
+    return Names.level(raised(tree.cell())) > Names.LOCAL_LEVEL;
   }
 
-  private void collect(CellTree tree) {
-    if (isUpper(tree)) {
-      upperCells.add(tree);
-      tree.children().forEach(this::collect);
-    } else {
-      subtrees.add(tree);
-    }
+  private long turn(int level, int offset, int vertexCount) {
+    return (long) ((offset + vertexCount / 2.0) / (USUAL_FILL * sizes.room(level)));
   }
 
-  private void assign(int partitions) {
-    for (int partition = 0; partition < partitions; partition++) {
-      // Partition 0 also coordinates the runs, so it is the last to get a cell.
-      piles.add(
-          new Pile(
-              Math.ceilDiv(partition << Names.PLACE_BITS, partitions), partition == 0 ? 1 : 0));
-    }
-    upperCells.sort(Comparator.comparingLong(Dealer::bytes).reversed());
-    upperCells.forEach(this::give);
-    subtrees.forEach(this::give);
+  /** Each level starts elsewhere. Partition 0 also coordinates the runs, so it has no turn. */
+  private int partitionFor(int level, long turn) {
+    long start = (long) (level * GOLDEN * partitions);
+    return partitions == 1 ? 0 : 1 + (int) ((start + turn) % (partitions - 1));
   }
 
-  private void give(CellTree tree) {
-    Pile least = piles.remove();
-    places.put(tree.cell(), least.place());
-    piles.add(new Pile(least.place(), least.bytes() + bytes(tree)));
+  private int place(int partition, long count) {
+    int first = Math.ceilDiv(partition * PLACES, partitions);
+    int end = Math.ceilDiv((partition + 1) * PLACES, partitions);
+    return first + (int) (count * GOLDEN % 1 * (end - first));
   }
 
-  private static long bytes(CellTree tree) {
+  private long bytes(CellTree tree) {
     long cut = tree.children().isEmpty() ? 0 : Math.min(tree.natives().length, WIDEST_CUT);
     long own = BYTES_PER_VERTEX * (tree.natives().length + 1L) + BYTES_PER_PAIR * cut * cut;
-    return isUpper(tree) ? own : own + tree.children().stream().mapToLong(Dealer::bytes).sum();
+    return isUpper(tree) ? own : own + tree.children().stream().mapToLong(this::bytes).sum();
   }
 
-  private static boolean isUpper(CellTree tree) {
-    return Names.level(tree.cell()) > Names.LOCAL_LEVEL;
-  }
+  private record Card(CellTree tree, int level, long turn) {}
 
-  private CellTree renamed(CellTree tree, int parentsPlace) {
-    int place = places.getOrDefault(tree.cell(), parentsPlace);
-    return CellTree.of(
-        Names.placed(tree.cell(), place),
-        tree.natives(),
-        tree.children().stream().map(child -> renamed(child, place)).toList());
+  /** The dealing of one region: its root, its upper cells, largest first, and its subtrees. */
+  private final class Round {
+    final CellTree region;
+    final Plot plot;
+    final long[] piles = new long[partitions];
+    final int[] counts = new int[partitions];
+    final List<Card> upperCells = new ArrayList<>();
+    final List<Card> subtrees = new ArrayList<>();
+    final Map<Long, Integer> places = new HashMap<>();
+
+    Round(CellTree region, Plot plot) {
+      this.region = region;
+      this.plot = plot;
+    }
+
+    CellTree dealt() {
+      long root = rootOf(plot);
+      int rootsPlace = (int) (Names.key(root) >>> 40);
+      piles[0] = 1;
+      piles[rootsPlace * partitions / PLACES] += bytes(region);
+      collect(region, plot.offset());
+      upperCells.sort(Comparator.comparingLong((Card card) -> bytes(card.tree())).reversed());
+      upperCells.forEach(this::give);
+      subtrees.forEach(this::give);
+      return new CellTree(root, region.natives(), renamed(region, rootsPlace).children());
+    }
+
+    void collect(CellTree parent, int offset) {
+      for (CellTree child : isUpper(parent) ? parent.children() : List.<CellTree>of()) {
+        int count = child.vertexCount();
+        int local = Names.LOCAL_LEVEL - (raising ? 1 : 0);
+        int level = Math.max(local, Names.level(child.cell()));
+        var card = new Card(child, level, turn(level, offset, count));
+        (isUpper(child) ? upperCells : subtrees).add(card);
+        collect(child, offset);
+        offset += count;
+      }
+    }
+
+    void give(Card card) {
+      int wanted = partitionFor(card.level(), card.turn());
+      int least = wanted;
+      for (int step = 1; step < partitions; step++) {
+        int next = (wanted + step) % partitions;
+        least = piles[next] < piles[least] ? next : least;
+      }
+      piles[least] += bytes(card.tree());
+      places.put(card.tree().cell(), place(least, (long) plot.firstCell() + counts[least]++));
+    }
+
+    CellTree renamed(CellTree tree, int parentsPlace) {
+      int place = places.getOrDefault(tree.cell(), parentsPlace);
+      return new CellTree(
+          Names.placed(raised(tree.cell()), place),
+          tree.natives(),
+          tree.children().stream().map(child -> renamed(child, place)).toList());
+    }
   }
 }

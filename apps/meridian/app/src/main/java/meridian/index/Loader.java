@@ -1,42 +1,52 @@
 package meridian.index;
 
 import blackboard.client.Blackboard;
+import blackboard.client.BlackboardException;
 import blackboard.client.Deployment;
 import blackboard.client.Match;
 import blackboard.client.Space;
 import blackboard.program.ProgramJar;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
-import meridian.cut.Dissection;
+import meridian.cut.Overview;
 import meridian.graph.BadInputException;
+import meridian.graph.Columns;
 import meridian.graph.Graph;
+import meridian.graph.GraphParts;
 import meridian.graph.Origin;
+import meridian.graph.Pace;
+import meridian.graph.StoredParts;
 import meridian.rules.Catalog;
 import meridian.rules.Meridian;
 
 /**
- * Deploys Meridian's rules and loads a graph. The catalog is written only once all else is in a
- * finished run, so a first load that is cut short leaves a space that answers nothing, and the next
- * load starts that space afresh. A later one is a {@link Release}.
+ * Deploys Meridian's rules and loads a graph: as a {@link FirstLoad} or, into a space that serves
+ * one already, as a {@link Release}.
  */
 public final class Loader {
   /** A loading cluster is busy, and a load is long enough to be worth riding out a failover. */
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
-  /** Smaller graphs load too quickly to need percentages. */
-  private static final int LARGE_GRAPH = 1_000_000;
+  private static final Duration LOOK_INTERVAL = Duration.ofSeconds(1);
 
-  /** A smaller graph is someone trying things out, who would rather not wait. */
-  private static final int LEAST_EDGES_TO_TRY = 200_000;
-
-  private static final int TRIAL_RUNS = 300;
-
-  private static final String CUTTING = "cutting the graph into cells";
-  static final String BUILDING = "building and saving cells";
+  /**
+   * What to load.
+   *
+   * @param replace whether it may take the place of a graph that is loaded
+   * @param leftovers told of the traffic and origins that do not fit the new graph
+   */
+  public record Job(
+      GraphParts graph,
+      List<Origin> origins,
+      boolean replace,
+      Leftovers leftovers,
+      Share share,
+      Columns columns) {}
 
   private final Blackboard cluster;
   private final String name;
@@ -51,71 +61,105 @@ public final class Loader {
     this.progress = progress;
   }
 
-  /**
-   * Returns when lookups can be answered.
-   *
-   * @param replace whether it may take the place of a graph that is loaded
-   */
+  /** Returns when lookups can be answered. */
   public void load(Graph graph, List<Origin> origins, boolean replace) {
     load(graph, origins, replace, Leftovers.IGNORED);
   }
 
-  /** The same, telling of the traffic and origins that do not fit the new graph. */
   public void load(Graph graph, List<Origin> origins, boolean replace, Leftovers leftovers) {
-    load(graph, origins, replace, leftovers, CellTree.Sizes.USUAL);
+    GraphParts parts = StoredParts.of(graph, StoredParts.BLOCK_SIZE, Columns.TEMPORARY);
+    load(new Job(parts, origins, replace, leftovers, Share.ALL, Columns.TEMPORARY));
   }
 
-  void load(
-      Graph graph,
-      List<Origin> origins,
-      boolean replace,
-      Leftovers leftovers,
-      CellTree.Sizes sizes) {
-    var _ = loadedSpace(replace);
-    Builder.check(graph, origins);
-    progress.accept(CUTTING);
-    var dissection = new Dissection(sizes.leaf(), percentages(CUTTING, graph));
-    CellTree cells = CellTree.of(dissection.of(graph), sizes);
+  /**
+   * Returns when lookups can be answered or, for a share but the first, when that is saved.
+   *
+   * @return the count of the graph's edges
+   */
+  public long load(Job job) {
+    return load(job, CellTree.Sizes.USUAL);
+  }
 
-    Optional<Space> loaded = loadedSpace(replace);
-    Space space = loaded.orElseGet(this::freshSpace).within(PATIENCE);
-    CellTree dealt = Dealer.deal(cells, space.spec().partitions());
+  long load(Job job, CellTree.Sizes sizes) {
+    if (job.replace() && job.share().count() > 1) {
+      throw new BadInputException("one loader makes a release; leave out --part or --replace");
+    }
+    var _ = loadedSpace(job.replace());
+    Register.check(job.graph(), job.origins());
+    var overview =
+        new Overview(
+            job.graph(), new Pace(progress, "surveying the graph", job.graph().vertexCount()));
+    Optional<Space> loaded = loadedSpace(job.replace());
+    Space space =
+        loaded.orElseGet(() -> spaceFor(fingerprint(overview, job), job.share())).within(PATIENCE);
+    var plan = new Assembly.Plan(overview, sizes, space.spec().partitions(), job.share());
     if (loaded.isPresent()) {
       MeridianSpace.deployRules(cluster, space.spec());
-      var plan = new Release.Plan(graph, origins, dealt, sizes.widestBoundary());
-      Release.run(
-          space,
-          new Headroom(cluster.client(), space.spec()),
-          plan,
-          progress,
-          percentages(BUILDING, graph),
-          leftovers);
+      Release.run(space, new Headroom(cluster.client(), space.spec()), plan, job, progress);
     } else {
-      loadFirst(space, graph, new Builder(graph, origins, dealt, sizes.widestBoundary()));
+      new FirstLoad(space).run(plan, job.origins(), job.columns(), progress);
     }
+    return overview.edgeCount();
   }
 
-  private void loadFirst(Space space, Graph graph, Builder builder) {
-    progress.accept(BUILDING);
-    Upload upload = new Upload(space.async()::write);
-    Catalog catalog = builder.build(upload::add, percentages(BUILDING, graph));
-    upload.finish();
-    space.freshVersion();
-    if (graph.edgeCount() >= LEAST_EDGES_TO_TRY) {
-      progress.accept("trying out the rules");
-      new TrialRuns(graph, rows -> TrafficBatch.of(rows, builder), space).run(TRIAL_RUNS);
-    }
-    space.write(catalog);
-    space.freshVersion();
+  /** Loads agree in this only if they make the same tuples. Another version may cut otherwise. */
+  private static long[] fingerprint(Overview overview, Job job) {
+    Graph map = job.graph().map();
+    return new long[] {
+      overview.fingerprint(),
+      map == null ? 0 : Objects.requireNonNull(map.split()).fingerprint(),
+      job.origins().stream()
+          .map(one -> List.of(one.name(), Arrays.hashCode(one.vertices()), one.limit()))
+          .toList()
+          .hashCode(),
+      Objects.hashCode(Loader.class.getPackage().getImplementationVersion())
+    };
   }
 
-  private Space freshSpace() {
+  private Space spaceFor(long[] fingerprint, Share share) {
+    if (!share.isFirst()) {
+      return awaitSpace(fingerprint);
+    }
+    Optional<Space> begun = begunSpace(fingerprint);
+    if (begun.isPresent()) {
+      progress.accept("going on with an unfinished load");
+      return begun.get();
+    }
     if (cluster.find(name).isPresent()) {
       progress.accept("dropping an unfinished load");
       cluster.drop(name);
     }
     cluster.deploy(name, ProgramJar.of(Meridian.class), deployment);
-    return cluster.space(name, new Meridian());
+    Space space = cluster.space(name, new Meridian());
+    FirstLoad.label(space.within(PATIENCE), fingerprint);
+    return space;
+  }
+
+  private Space awaitSpace(long[] fingerprint) {
+    var pace = new Pace(progress, "", 0);
+    while (true) {
+      String trouble = "";
+      try {
+        var _ = loadedSpace(false);
+        Optional<Space> begun = begunSpace(fingerprint);
+        if (begun.isPresent()) {
+          return begun.get();
+        }
+      } catch (BlackboardException e) {
+        // The first loader may be dropping the space, or making it.
+        trouble = " (" + e.getMessage() + ")";
+      }
+      pace.mention("waiting for part 1 to begin, with the same graph and origins" + trouble);
+      LockSupport.parkNanos(LOOK_INTERVAL.toNanos());
+    }
+  }
+
+  private Optional<Space> begunSpace(long[] fingerprint) {
+    return cluster
+        .find(name)
+        .filter(spec -> deployment.partitions().orElse(spec.partitions()) == spec.partitions())
+        .map(spec -> MeridianSpace.open(cluster, spec))
+        .filter(space -> FirstLoad.isLabelled(space.within(PATIENCE), fingerprint));
   }
 
   /** The space, if it holds a whole graph and that may be replaced as asked. */
@@ -141,14 +185,4 @@ public final class Loader {
     return loaded;
   }
 
-  private IntConsumer percentages(String step, Graph graph) {
-    long total = graph.vertexCount();
-    AtomicLong done = new AtomicLong();
-    return count -> {
-      long after = done.addAndGet(count);
-      if (total >= LARGE_GRAPH && after * 5 / total > (after - count) * 5 / total) {
-        progress.accept(step + ": " + after * 5 / total * 20 + "%");
-      }
-    };
-  }
 }

@@ -66,7 +66,7 @@ final class OriginCarrier {
   }
 
   /** Writes what has changed, and returns whether the next map's origins were right already. */
-  boolean catchUp(Builder next) {
+  boolean catchUp(Register next) {
     List<Standing> all = space.readAll(Match.of(Standing.class));
     served = of(oldMap, all);
     Map<String, Standing> built = new HashMap<>(of(next.map(), all));

@@ -1,5 +1,6 @@
 package meridian.index;
 
+import meridian.graph.Pace;
 import blackboard.client.BlackboardException;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
@@ -47,6 +48,7 @@ import meridian.rules.Switch;
  * the rules take that one whole, so this may die at any point.
  */
 final class Release {
+  private static final String MATCHING = "matching the served map's vertices";
   private static final long CACHE_BYTES = 64 << 20;
   private static final Duration WAIT = Duration.ofMinutes(2);
   private static final int BEAT_SECONDS = 20;
@@ -65,70 +67,58 @@ final class Release {
 
   private static final long LONGEST_WARMING_SECONDS = 60;
 
-  /**
-   * A graph that has been cut, and whose cells have their partitions.
-   *
-   * @param origins those to add, or to replace the ones of the same names
-   */
-  record Plan(Graph graph, List<Origin> origins, CellTree cells, int widestBoundary) {}
-
   private record State(long run, Catalog served, Releases releases) {}
 
   private final Space space;
   private final Mirror mirror;
   private final Headroom headroom;
-  private final Plan plan;
+  private final Assembly.Plan plan;
+  private final Loader.Job job;
   private final Consumer<String> progress;
   private final long loader = UUID.randomUUID().getLeastSignificantBits();
   private final Catalog old;
   private final Succession succession;
   private final OriginCarrier origins;
 
+  /** The parts of the next map's roster that have been written. */
+  private final List<Record> roster = new ArrayList<>();
+
   private Release(
-      Space space, Mirror mirror, Headroom headroom, Plan plan, Consumer<String> progress) {
+      Space space, Mirror mirror, Headroom headroom, Assembly.Plan plan, Loader.Job job, Consumer<String> progress) {
     this.space = space;
     this.mirror = mirror;
     this.headroom = headroom;
     this.plan = plan;
+    this.job = job;
     this.progress = progress;
-    progress.accept("matching the served map's vertices");
+    progress.accept(MATCHING);
     old = state().served();
     succession =
         new Succession(
-            plan.graph(),
-            space.scan(Match.of(Places.class)).filter(places -> old.has(places.cell())));
-    origins = new OriginCarrier(space, old.map(), succession, plan.origins());
+            job.graph(),
+            space.scan(Match.of(Places.class)).filter(places -> old.has(places.cell())),
+            job.columns(),
+            new Pace(progress, MATCHING, old.vertexCount()));
+    origins = new OriginCarrier(space, old.map(), succession, job.origins());
   }
 
-  /**
-   * Returns once the new map is served.
-   *
-   * @param built told of each count of vertices whose cell is finished
-   */
+  /** Returns once the new map is served. */
   static void run(
-      Space space,
-      Headroom headroom,
-      Plan plan,
-      Consumer<String> progress,
-      IntConsumer built,
-      Leftovers leftovers) {
+      Space space, Headroom headroom, Assembly.Plan plan, Loader.Job job, Consumer<String> progress) {
     try (Mirror mirror = space.mirror(CACHE_BYTES, RoadIndex.TABLES)) {
-      new Release(space, mirror, headroom, plan, progress).run(built, leftovers);
+      new Release(space, mirror, headroom, plan, job, progress).run(job.leftovers());
     }
   }
 
-  private void run(IntConsumer built, Leftovers leftovers) {
+  private void run(Leftovers leftovers) {
     // What a failed task holds can be carried over only if it is applied first.
     space.retryAll();
     State before = state();
     long map = before.releases().lastMap() + 1;
-    CellTree cells = plan.cells().numberedFrom(freeCells(before));
-    var next =
-        new Builder(
-            plan.graph(), origins.wanted(Leftovers.IGNORED), cells, plan.widestBoundary(), map);
-    space.write(new Steer(new Steer.Begin(map, loader, Names.number(cells.cell()) + 1)));
+    int firstCell = freeCells(before);
+    var next = new Register(job.graph(), origins.wanted(Leftovers.IGNORED), map, job.columns());
+    space.write(new Steer(new Steer.Begin(map, loader, firstCell + plan.cellCount())));
     own(map);
-    List<Record> roster = roster(map, cells.cells(), next.keys());
     ScheduledExecutorService beats =
         Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory());
     var _ =
@@ -141,11 +131,13 @@ final class Release {
             TimeUnit.SECONDS);
     Catalog catalog;
     try {
-      SplitMap split = plan.graph().split();
-      headroom.requireRoomFor((split == null ? plan.graph() : split.graph()).edgeCount());
-      space.write(roster);
+      Graph whole = job.graph().map();
+      SplitMap split = whole == null ? null : whole.split();
+      headroom.requireRoomFor(
+          split == null ? plan.overview().edgeCount() : split.graph().edgeCount());
+      list(map, new long[0], next.keys());
       listOldMap();
-      catalog = upload(next, built);
+      catalog = upload(next, firstCell);
       long warmNanos = System.nanoTime() + warmingNanos();
       handOver(next);
       while (warmNanos - System.nanoTime() > 0) {
@@ -153,7 +145,7 @@ final class Release {
       }
       switchTo(catalog, next);
     } catch (RuntimeException e) {
-      abandon(map, roster, e);
+      abandon(map, e);
       throw e;
     } finally {
       beats.shutdownNow();
@@ -166,7 +158,7 @@ final class Release {
 
   /** Numbers go round, so a late write for a deleted map finds no cell of a newer one. */
   private int freeCells(State state) {
-    int count = Names.number(plan.cells().cell()) + 1;
+    int count = plan.cellCount();
     int after = Math.max(state.releases().nextCell(), Names.number(old.root()) + 1);
     int first = after + count > Names.MAX_CELLS ? 0 : after;
     List<Catalog> kept = new ArrayList<>(List.of(old));
@@ -182,9 +174,18 @@ final class Release {
     return first;
   }
 
-  private static List<Record> roster(long map, long[] cells, long[] keys) {
+  /** Adds to the next map's roster, which must know of a tuple before that is written. */
+  private synchronized void list(long map, long[] cells, long[] keys) {
+    List<Record> parts = roster(map, roster.size(), cells, keys);
+    if (!parts.isEmpty()) {
+      roster.addAll(parts);
+      space.write(parts);
+    }
+  }
+
+  private static List<Record> roster(long map, long firstPart, long[] cells, long[] keys) {
     return IntStream.range(0, Math.ceilDiv(Math.max(cells.length, keys.length), ROSTER_PART))
-        .<Record>mapToObj(part -> new Roster(map, part, part(cells, part), part(keys, part)))
+        .<Record>mapToObj(i -> new Roster(map, firstPart + i, part(cells, i), part(keys, i)))
         .toList();
   }
 
@@ -195,14 +196,13 @@ final class Release {
   /** A first load writes neither a roster nor a spare catalog. */
   private void listOldMap() {
     if (old.map() == 0) {
-      long[] keys = Builder.keys(0, old.firstIds().length, List.<Standing>of());
-      space.write(roster(0, succession.oldCells(), keys));
+      long[] keys = Register.keys(0, old.firstIds().length);
+      space.write(roster(0, 0, succession.oldCells(), keys));
       space.write(old.at(Catalog.spareKey(0)));
     }
   }
 
-  private Catalog upload(Builder next, IntConsumer built) {
-    progress.accept(Loader.BUILDING);
+  private Catalog upload(Register next, int firstCell) {
     Upload upload =
         new Upload(
             tuples -> {
@@ -210,19 +210,26 @@ final class Release {
               return space.async().write(tuples);
             },
             BATCHES_IN_FLIGHT);
-    Catalog catalog = next.build(upload::add, built);
-    upload.finish();
+    Depot depot =
+        new Depot() {
+          @Override
+          public <T> T save(long[] cells, Function<Consumer<Record>, T> maker) {
+            list(next.map(), cells, new long[0]);
+            return upload.all(maker);
+          }
+        };
+    Catalog catalog = new Assembly(plan, next, depot, progress).build(firstCell).orElseThrow();
     own(next.map());
     space.write(catalog.at(Catalog.spareKey(next.map())));
     return catalog;
   }
 
   private long warmingNanos() {
-    long millis = plan.graph().edgeCount() * 1000L / EDGES_WARMED_PER_SECOND;
+    long millis = plan.overview().edgeCount() * 1000L / EDGES_WARMED_PER_SECOND;
     return Duration.ofMillis(Math.min(millis, LONGEST_WARMING_SECONDS * 1000)).toNanos();
   }
 
-  private void handOver(Builder next) {
+  private void handOver(Register next) {
     progress.accept("carrying traffic over");
     long[] cells = succession.oldCells();
     for (int first = 0; first < cells.length; first += CELLS_PER_RUN) {
@@ -236,7 +243,7 @@ final class Release {
     }
   }
 
-  private void switchTo(Catalog catalog, Builder next) {
+  private void switchTo(Catalog catalog, Register next) {
     long map = next.map();
     origins.catchUp(next);
     space.write(new Steer(new Steer.Notice(map)));
@@ -340,7 +347,7 @@ final class Release {
   }
 
   /** The roster goes again because the rules may have deleted it while tuples were still coming. */
-  private void abandon(long map, List<Record> roster, RuntimeException cause) {
+  private void abandon(long map, RuntimeException cause) {
     try {
       Space brief = space.within(Duration.ofSeconds(10));
       brief.write(roster);

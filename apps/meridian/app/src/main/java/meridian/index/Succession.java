@@ -1,5 +1,11 @@
 package meridian.index;
 
+import meridian.graph.Block;
+import meridian.graph.Column;
+import meridian.graph.Columns;
+import meridian.graph.GraphParts;
+import meridian.graph.Pace;
+import org.jspecify.annotations.Nullable;
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.Arrays;
@@ -25,33 +31,64 @@ final class Succession {
   /** Surveys move a node by metres; an id that turns up much further off names something else. */
   private static final double FARTHEST_MOVE_METRES = 500;
 
-  private static final long NONE = -1;
+  private final GraphParts graph;
 
-  private final Graph graph;
+  /** For each vertex of the new graph, its name in the old map, and how many vertices it had. */
+  private final Column oldNames;
 
-  /** For each vertex of the new graph, its name in the old map, and how many copies follow it. */
-  private final long[] oldNames;
+  private final Column oldCounts;
 
-  private final int[] oldCopies;
+  /** For each vertex of the new graph, its id and its place. */
+  private final Column ids;
+
+  private final Column longitudes;
+  private final Column latitudes;
 
   /** For each old cell, the vertices of the new graph at the ends of the edges that it may hold. */
   private final Map<Long, IntArrayList> endsByCell = new LinkedHashMap<>();
 
-  Succession(Graph graph, Stream<Places> oldCells) {
+  /** Rows come cell by cell, so the next is likely to be in the same block. */
+  private @Nullable Block lastBlock;
+
+  Succession(GraphParts graph, Stream<Places> oldCells, Columns columns, Pace pace) {
     this.graph = graph;
-    oldNames = new long[graph.vertexCount()];
-    oldCopies = new int[graph.vertexCount()];
-    Arrays.fill(oldNames, NONE);
-    oldCells.forEach(this::match);
-    for (int tail = 0; tail < oldNames.length; tail++) {
-      for (int edge = graph.firstEdge()[tail]; edge < graph.firstEdge()[tail + 1]; edge++) {
-        noteFarEnd(tail, graph.heads()[edge]);
+    int count = graph.vertexCount();
+    oldNames = columns.longs(count);
+    oldCounts = columns.ints(count);
+    ids = columns.longs(count);
+    longitudes = columns.ints(count);
+    latitudes = columns.ints(count);
+    blocks().forEach(this::notePlaces);
+    oldCells.forEach(places -> {
+      match(places);
+      pace.advance(places.ids().length);
+    });
+    blocks().forEach(this::noteFarEnds);
+  }
+
+  private Stream<Block> blocks() {
+    return IntStream.range(0, graph.blockCount()).parallel().mapToObj(graph::block);
+  }
+
+  private void notePlaces(Block block) {
+    for (int i = 0; i < block.size(); i++) {
+      int vertex = block.first() + i;
+      ids.setLong(vertex, block.ids()[i]);
+      longitudes.setInt(vertex, block.x()[i]);
+      latitudes.setInt(vertex, block.y()[i]);
+    }
+  }
+
+  private void noteFarEnds(Block block) {
+    for (int i = 0; i < block.size(); i++) {
+      for (int edge = block.firstEdge()[i]; edge < block.firstEdge()[i + 1]; edge++) {
+        noteFarEnd(block.first() + i, block.heads()[edge]);
       }
     }
   }
 
   private void match(Places places) {
-    var natives = new IntArrayList();
+    var natives = new IntArrayList(places.ids().length);
     int vertex = -1;
     for (int i = 0; i < places.ids().length; i++) {
       if (!Copy.isCopy(places.ids()[i])) {
@@ -59,35 +96,42 @@ final class Succession {
         if (vertex >= 0 && hasMoved(vertex, places, i)) {
           vertex = -1;
         } else if (vertex >= 0) {
-          oldNames[vertex] = Names.vertex(places.cell(), i);
+          oldNames.setLong(vertex, Names.vertex(places.cell(), i));
+          oldCounts.setInt(vertex, 1);
           natives.add(vertex);
         }
       } else if (vertex >= 0) {
-        oldCopies[vertex]++;
+        oldCounts.setInt(vertex, oldCounts.intAt(vertex) + 1);
       }
     }
     endsByCell.put(places.cell(), natives);
   }
 
   private boolean hasMoved(int vertex, Places places, int index) {
-    Graph.Coordinates at = graph.coordinates();
-    return at != null
+    return graph.hasCoordinates()
         && places.longitudes().length > 0
         && Earth.metres(
-                at.longitudes()[vertex],
-                at.latitudes()[vertex],
+                longitudes.intAt(vertex),
+                latitudes.intAt(vertex),
                 places.longitudes()[index],
                 places.latitudes()[index])
             > FARTHEST_MOVE_METRES;
   }
 
   private void noteFarEnd(int tail, int head) {
-    long from = oldNames[tail];
-    long to = oldNames[head];
-    if (from != NONE && to != NONE && Names.home(from) != Names.home(to)) {
+    long from = oldNames.longAt(tail);
+    long to = oldNames.longAt(head);
+    if (isKept(tail) && isKept(head) && Names.home(from) != Names.home(to)) {
       long cell = Names.entry(from, to);
-      ends(cell).add(cell == Names.home(from) ? head : tail);
+      IntArrayList ends = ends(cell);
+      synchronized (ends) {
+        ends.add(cell == Names.home(from) ? head : tail);
+      }
     }
+  }
+
+  private boolean isKept(int vertex) {
+    return vertex >= 0 && oldCounts.intAt(vertex) > 0;
   }
 
   private IntArrayList ends(long cell) {
@@ -100,31 +144,34 @@ final class Succession {
   }
 
   boolean keepsVertex(long id) {
-    int vertex = graph.vertexOf(id);
-    return vertex >= 0 && oldNames[vertex] != NONE;
+    return isKept(graph.vertexOf(id));
   }
 
   boolean keepsEdge(long from, long to) {
-    return keepsVertex(from)
-        && keepsVertex(to)
-        && graph.edge(graph.vertexOf(from), graph.vertexOf(to)) >= 0;
+    if (!keepsVertex(from) || !keepsVertex(to)) {
+      return false;
+    }
+    int tail = graph.vertexOf(from);
+    if (lastBlock == null || !lastBlock.has(tail)) {
+      lastBlock = graph.block(graph.blockOf(tail));
+    }
+    return lastBlock.edge(tail, graph.vertexOf(to)) >= 0;
   }
 
-  /** What an old cell needs to pass its traffic on to the map that a builder makes. */
-  Successors of(long cell, Builder next) {
+  /** What an old cell needs to pass its traffic on to the next map. */
+  Successors of(long cell, Register next) {
     var vertices = new LongArrayList();
     var firsts = new LongArrayList();
     var counts = new IntArrayList();
-    SplitMap split = graph.split();
     IntStream.of(ends(cell).toArray())
         .distinct()
         .boxed()
-        .sorted((one, other) -> Long.compare(oldNames[one], oldNames[other]))
+        .sorted((one, other) -> Long.compare(oldNames.longAt(one), oldNames.longAt(other)))
         .forEach(node -> {
-          for (int copy = 0; copy <= oldCopies[node]; copy++) {
-            vertices.add(oldNames[node] + copy);
-            firsts.add(next.nameOfId(graph.ids()[node]));
-            counts.add(split == null ? 1 : split.firstVertex()[node + 1] - split.end(node));
+          for (int copy = 0; copy < oldCounts.intAt(node); copy++) {
+            vertices.add(oldNames.longAt(node) + copy);
+            firsts.add(next.nameOf(node));
+            counts.add(next.countOfId(ids.longAt(node)));
           }
         });
     return new Successors(next.map(), vertices.toArray(), firsts.toArray(), counts.toArray());

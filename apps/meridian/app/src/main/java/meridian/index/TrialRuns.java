@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
-import meridian.graph.Graph;
+import meridian.cut.Overview;
 import meridian.graph.TrafficRow;
 
 /**
@@ -26,12 +26,12 @@ final class TrialRuns {
   /** Smaller partitions suggest nodes with little heap to spare, and no optimizing compiler. */
   private static final int LEAST_EDGES_PER_PARTITION = 100_000;
 
-  private final Graph graph;
+  private final Overview graph;
   private final Function<List<TrafficRow>, TrafficBatch> batches;
   private final Space space;
   private final SplittableRandom random = new SplittableRandom(0);
 
-  TrialRuns(Graph graph, Function<List<TrafficRow>, TrafficBatch> batches, Space space) {
+  TrialRuns(Overview graph, Function<List<TrafficRow>, TrafficBatch> batches, Space space) {
     this.graph = graph;
     this.batches = batches;
     this.space = space;
@@ -39,13 +39,19 @@ final class TrialRuns {
 
   /** Returns when every weight is the loaded one again, in a finished run. */
   void run(int mostRuns) {
+    // A loader that died here has left some of these edges changed.
+    reset(graph.sample());
     int seconds = Math.clamp(graph.edgeCount() / EDGES_PER_SECOND, LEAST_SECONDS, MOST_SECONDS);
     long endNanos = System.nanoTime() + Duration.ofSeconds(seconds).toNanos();
     for (int run = 0; run < mostRuns && System.nanoTime() - endNanos < 0; run += 2) {
       List<TrafficRow> rows = fasterRoads();
       apply(rows);
-      apply(rows.stream().map(r -> new TrafficRow(r.from(), r.to(), TrafficRow.RESET)).toList());
+      reset(rows);
     }
+  }
+
+  private void reset(List<TrafficRow> rows) {
+    apply(rows.stream().map(r -> new TrafficRow(r.from(), r.to(), TrafficRow.RESET)).toList());
   }
 
   private List<TrafficRow> fasterRoads() {
@@ -53,21 +59,15 @@ final class TrialRuns {
     int partitions = space.spec().partitions();
     boolean large = graph.edgeCount() / partitions >= LEAST_EDGES_PER_PARTITION;
     int count = Math.max(LEAST_ROWS_PER_RUN, large ? ROWS_PER_PARTITION * partitions : 0);
-    for (int i = 0; i < count; i++) {
-      int tail = random.nextInt(graph.vertexCount());
-      int edge = graph.firstEdge()[tail];
-      if (edge < graph.firstEdge()[tail + 1]) {
-        long head = graph.ids()[graph.heads()[edge]];
-        rows.add(new TrafficRow(graph.ids()[tail], head, graph.weights()[edge] / 2));
-      }
+    for (int i = 0; i < count && !graph.sample().isEmpty(); i++) {
+      TrafficRow row = graph.sample().get(random.nextInt(graph.sample().size()));
+      rows.add(new TrafficRow(row.from(), row.to(), row.weight() / 2));
     }
     return rows;
   }
 
   private void apply(List<TrafficRow> rows) {
-    Upload upload = new Upload(space.async()::write);
-    batches.apply(rows).tuples().forEach(upload::add);
-    upload.finish();
+    new Upload(space.async()::write).all(batches.apply(rows).tuples());
     space.freshVersion();
   }
 }

@@ -1,5 +1,9 @@
 package meridian.index;
 
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import meridian.rules.IdPage;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Saved;
@@ -17,6 +21,9 @@ final class Upload {
   private static final int BATCH_TUPLES = 256;
   private static final int BATCHES_IN_FLIGHT = 96;
 
+  /** A page of ids is as large as this many of a cell's tuples. */
+  private static final int PAGE_WEIGHT = 8;
+
   private static final long PATIENCE_NANOS = TimeUnit.MINUTES.toNanos(5);
 
   /** Not the common pool, whose threads may all be building cells and waiting for room. */
@@ -25,12 +32,9 @@ final class Upload {
 
   private final Function<List<Record>, CompletableFuture<Saved>> writer;
   private final Semaphore room;
-  private final int batchesInFlight;
 
   /** Completes only with the first write that fails. */
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
-
-  private List<Record> batch = new ArrayList<>();
 
   Upload(Function<List<Record>, CompletableFuture<Saved>> writer) {
     this(writer, BATCHES_IN_FLIGHT);
@@ -38,36 +42,60 @@ final class Upload {
 
   Upload(Function<List<Record>, CompletableFuture<Saved>> writer, int batchesInFlight) {
     this.writer = writer;
-    this.batchesInFlight = batchesInFlight;
     room = new Semaphore(batchesInFlight);
   }
 
-  void add(Record tuple) {
-    List<Record> full;
-    synchronized (this) {
-      batch.add(tuple);
-      full = batch.size() < BATCH_TUPLES ? List.of() : takeBatch();
+  /** Returns once all that a maker has handed out is saved. Makers share the room in flight. */
+  <T> T all(Function<Consumer<Record>, T> maker) {
+    var lot = new Lot();
+    T made = maker.apply(lot::add);
+    lot.finish();
+    return made;
+  }
+
+  void all(List<? extends Record> tuples) {
+    var lot = new Lot();
+    tuples.forEach(lot::add);
+    lot.finish();
+  }
+
+  private final class Lot {
+    private final Queue<CompletableFuture<?>> sent = new ConcurrentLinkedQueue<>();
+    private List<Record> batch = new ArrayList<>();
+    private int weight;
+
+    void add(Record tuple) {
+      List<Record> full;
+      synchronized (this) {
+        batch.add(tuple);
+        weight += tuple instanceof IdPage ? PAGE_WEIGHT : 1;
+        full = weight < BATCH_TUPLES ? List.of() : takeBatch();
+      }
+      sent(full);
     }
-    send(full);
-  }
 
-  /** Returns once every tuple is saved. */
-  void finish() {
-    send(takeBatch());
-    room.acquireUninterruptibly(batchesInFlight);
-    throwIfFailed();
-  }
-
-  private synchronized List<Record> takeBatch() {
-    List<Record> taken = batch;
-    batch = new ArrayList<>();
-    return taken;
-  }
-
-  private void send(List<Record> tuples) {
-    if (tuples.isEmpty()) {
-      return;
+    void finish() {
+      sent(takeBatch());
+      sent.forEach(CompletableFuture::join);
+      throwIfFailed();
     }
+
+    private void sent(List<Record> tuples) {
+      if (!tuples.isEmpty()) {
+        sent.add(send(tuples));
+      }
+    }
+
+    private synchronized List<Record> takeBatch() {
+      List<Record> taken = batch;
+      batch = new ArrayList<>();
+      weight = 0;
+      return taken;
+    }
+  }
+
+  /** The result never fails, and holds on to no tuple. */
+  private CompletableFuture<?> send(List<Record> tuples) {
     throwIfFailed();
     CompletableFuture<?> saved;
     room.acquireUninterruptibly();
@@ -76,12 +104,12 @@ final class Upload {
     } catch (RuntimeException e) {
       saved = CompletableFuture.failedFuture(e);
     }
-    var _ =
-        saved.whenComplete((_, error) -> {
+    return saved.handle((_, error) -> {
           if (error != null) {
             failure.completeExceptionally(error);
           }
           room.release();
+          return true;
         });
   }
 

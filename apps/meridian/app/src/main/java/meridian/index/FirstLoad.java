@@ -1,0 +1,104 @@
+package meridian.index;
+
+import blackboard.client.Match;
+import blackboard.client.Space;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import meridian.graph.Columns;
+import meridian.graph.Origin;
+import meridian.rules.Catalog;
+import meridian.rules.Clique;
+import meridian.rules.Edit;
+import meridian.rules.IdPage;
+import meridian.rules.Names;
+import meridian.rules.Places;
+import meridian.rules.Shape;
+
+/**
+ * Loads a graph into a space that serves none, or goes on with such a load. The catalog is written
+ * only once all else is in a finished run, so until then the space answers nothing.
+ */
+final class FirstLoad implements Depot {
+  /** A page of no map, which says what is being loaded for as long as that takes. */
+  private static final long LABEL_KEY = -1;
+
+  /** A smaller graph is someone trying things out, who would rather not wait. */
+  private static final int LEAST_EDGES_TO_TRY = 200_000;
+
+  private static final int TRIAL_RUNS = 300;
+
+  private final Space space;
+  private final Upload uploads;
+
+  FirstLoad(Space space) {
+    this.space = space;
+    uploads = new Upload(space.async()::write);
+  }
+
+  /** Marks a new space as being for loads with this fingerprint. */
+  static void label(Space space, long[] fingerprint) {
+    space.write(new IdPage(LABEL_KEY, fingerprint, new long[0]));
+    space.freshVersion();
+  }
+
+  static boolean isLabelled(Space space, long[] fingerprint) {
+    return space
+        .read(Match.of(IdPage.class).at(LABEL_KEY))
+        .filter(label -> Arrays.equals(label.ids(), fingerprint))
+        .isPresent();
+  }
+
+  void run(Assembly.Plan plan, List<Origin> origins, Columns columns, Consumer<String> progress) {
+    var register = new Register(plan.overview().parts(), origins, 0, columns);
+    Optional<Catalog> catalog = new Assembly(plan, register, this, progress).build(0);
+    space.freshVersion();
+    if (catalog.isEmpty()) {
+      return;
+    }
+    if (plan.overview().edgeCount() >= LEAST_EDGES_TO_TRY) {
+      progress.accept("trying out the rules");
+      new TrialRuns(plan.overview(), rows -> TrafficBatch.of(rows, register), space)
+          .run(TRIAL_RUNS);
+    }
+    space.write(catalog.get());
+    space.remove(Match.of(IdPage.class).at(LABEL_KEY));
+    space.freshVersion();
+  }
+
+  @Override
+  public <T> T save(long[] cells, Function<Consumer<Record>, T> maker) {
+    return uploads.all(maker);
+  }
+
+  @Override
+  public Optional<Builder.Finished> find(long cell) {
+    long key = Names.key(cell);
+    return space
+        .read(Match.of(Places.class).at(key))
+        .map(places -> {
+          space.freshVersion();
+          Shape shape = space.read(Match.of(Shape.class).at(key)).orElseThrow();
+          Clique clique =
+              space.readAll(Match.of(Clique.class).at(key)).stream()
+                  .filter(one -> one.of() == cell)
+                  .findAny()
+                  .orElseThrow();
+          long[] names = shape.vertices();
+          long[] boundary = Arrays.copyOfRange(names, shape.own(), names.length);
+          return new Builder.Finished(
+              new Edit.Reshaped(cell, boundary, shape.open(), clique.times()),
+              shape.site().firstCell(),
+              places);
+        });
+  }
+
+  @Override
+  public Stream<Places> places() {
+    space.freshVersion();
+    return space.scan(Match.of(Places.class));
+  }
+}
