@@ -1,5 +1,12 @@
 package meridian.command;
 
+import java.util.Optional;
+import java.util.ServiceLoader;
+import meridian.graph.Columns;
+import meridian.graph.GraphParts;
+import meridian.graph.GraphSource;
+import meridian.graph.StoredGraph;
+import meridian.graph.StoredParts;
 import java.nio.file.Path;
 import meridian.graph.BadInputException;
 import meridian.graph.Dimacs;
@@ -17,14 +24,48 @@ public final class GraphOptions {
   private @Nullable Path coordinates;
 
   public Graph read(Path file, Progress progress) {
+    progress.accept("Reading " + file);
+    Graph graph = isMap(file) ? OpenStreetMap.read(file, progress) : Dimacs.read(file, coordinates);
+    progress.accept(counts(graph.vertexCount(), graph.edgeCount()));
+    return graph;
+  }
+
+  /** A graph that is made and not read, if this names one. */
+  public Optional<GraphParts> made(Path name) {
+    Optional<GraphParts> made =
+        ServiceLoader.load(GraphSource.class).stream()
+            .flatMap(source -> source.get().open(name.toString()).stream())
+            .findFirst();
+    if (made.isPresent() && coordinates != null) {
+      throw new BadInputException("leave out --coords: this graph has its own coordinates");
+    }
+    return made;
+  }
+
+  /** Only a map is read into the heap. */
+  GraphParts parts(Path file, Columns columns, Progress progress) {
+    return made(file).orElseGet(() -> stored(file, columns, progress));
+  }
+
+  private GraphParts stored(Path file, Columns columns, Progress progress) {
+    if (isMap(file)) {
+      return StoredParts.of(read(file, progress), StoredParts.BLOCK_SIZE, columns);
+    }
+    progress.accept("Reading " + file);
+    StoredGraph graph = Dimacs.store(file, coordinates, columns, progress);
+    progress.accept(counts(graph.vertexCount(), graph.edgeCount()));
+    return StoredParts.of(graph, columns);
+  }
+
+  private boolean isMap(Path file) {
     boolean map = OpenStreetMap.isMap(file);
     if (map && coordinates != null) {
       throw new BadInputException("leave out --coords: a map has its own coordinates");
     }
-    progress.accept("Reading " + file);
-    Graph graph = map ? OpenStreetMap.read(file, progress) : Dimacs.read(file, coordinates);
-    progress.accept(
-        "Read %,d vertices and %,d edges".formatted(graph.vertexCount(), graph.edgeCount()));
-    return graph;
+    return map;
+  }
+
+  private static String counts(long vertices, long edges) {
+    return "Read %,d vertices and %,d edges".formatted(vertices, edges);
   }
 }

@@ -1,5 +1,11 @@
 package meridian.command;
 
+import java.nio.file.Files;
+import meridian.index.Share;
+import meridian.graph.Columns;
+import meridian.graph.GraphParts;
+import meridian.graph.BadInputException;
+import meridian.graph.Numbers;
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
 import blackboard.client.Match;
@@ -21,6 +27,8 @@ import picocli.CommandLine.Parameters;
 /** Reads every file whole before it changes anything in the cluster. */
 @Command(name = "load", description = "Deploy the rules and load a graph.")
 public final class LoadCommand implements Runnable {
+  private static final int MOST_PARTS = 1024;
+
   @Parameters(paramLabel = "GRAPH", description = GraphOptions.DESCRIPTION)
   private Path file = Path.of("");
 
@@ -48,6 +56,18 @@ public final class LoadCommand implements Runnable {
       description = "Where to list all the traffic that does not fit the new graph.")
   private @Nullable Path leftoversFile;
 
+  @Option(
+      names = "--part",
+      paramLabel = "I/N",
+      description = "Be the I-th of N loaders of one graph. The first ends last.")
+  private String part = "1/1";
+
+  @Option(
+      names = "--scratch",
+      paramLabel = "DIR",
+      description = "For temporary files, 50 bytes an edge. Default: ${DEFAULT-VALUE}.")
+  private Path scratch = Columns.TEMPORARY.folder();
+
   @Override
   public void run() {
     Deployment deployment =
@@ -55,19 +75,42 @@ public final class LoadCommand implements Runnable {
             ? Deployment.DEFAULT
             : Deployment.withPartitions(
                 Flags.within("--partitions", partitions, 1, ControlRequest.MAX_PARTITIONS));
+    Share share = share();
+    if (!Files.isDirectory(scratch)) {
+      throw new BadInputException("--scratch must name a folder, and " + scratch + " is none");
+    }
+    var columns = new Columns(scratch);
     var progress = new Progress();
     try (Blackboard connected = cluster.connect()) {
-      Graph graph = graphs.read(file, progress);
-      List<Origin> origins = originsFile == null ? List.of() : OriginsCsv.read(originsFile, graph);
+      GraphParts graph = graphs.parts(file, columns, progress);
+      List<Origin> origins =
+          originsFile == null
+              ? List.of()
+              : OriginsCsv.read(originsFile, id -> graph.vertexOf(id) >= 0);
       OriginsCsv.warnings(origins).forEach(progress);
+      long edges;
       try (var leftovers = new LeftoverReport(leftoversFile)) {
-        new Loader(connected, cluster.space, deployment, progress)
-            .load(graph, origins, replace, leftovers);
+        edges =
+            new Loader(connected, cluster.space, deployment, progress)
+                .load(new Loader.Job(graph, origins, replace, leftovers, share, columns));
+      }
+      if (share.number() > 1) {
+        System.out.printf("Loaded part %s in %.1f s%n", part, progress.seconds());
+        return;
       }
       long held = connected.space(cluster.space, new Meridian()).count(Match.of(Standing.class));
       System.out.printf(
           "Loaded %,d vertices, %,d edges and %,d origins in %.1f s%n",
-          graph.vertexCount(), graph.edgeCount(), held, progress.seconds());
+          graph.vertexCount(), edges, held, progress.seconds());
     }
+  }
+
+  private Share share() {
+    String[] halves = part.split("/", -1);
+    if (halves.length != 2) {
+      throw new BadInputException("--part must be like 2/8, and not " + part);
+    }
+    long count = Numbers.whole(halves[1], "count of parts", 1, MOST_PARTS);
+    return new Share((int) Numbers.whole(halves[0], "part", 1, count), (int) count);
   }
 }

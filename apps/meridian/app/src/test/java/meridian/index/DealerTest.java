@@ -24,7 +24,7 @@ class DealerTest {
   private CellTree tree(int level) {
     boolean local = level == Names.LOCAL_LEVEL;
     List<CellTree> children = Stream.generate(() -> tree(level - 1)).limit(local ? 0 : 8).toList();
-    return CellTree.of(
+    return new CellTree(
         Names.cell(cellCount++, level), new int[local ? 10_000 : 12 << level], children);
   }
 
@@ -32,7 +32,31 @@ class DealerTest {
   private CellTree wholeTree(int level) {
     List<CellTree> children =
         Stream.generate(() -> wholeTree(level - 1)).limit(level == 0 ? 0 : 8).toList();
-    return CellTree.of(Names.cell(cellCount++, level), new int[200], children);
+    return new CellTree(Names.cell(cellCount++, level), new int[200], children);
+  }
+
+  private CellTree deal(CellTree tree, int partitions) {
+    int vertices = tree.vertexCount();
+    // A tree without leaves stands for part of a graph that is too large to be raised.
+    boolean whole = cells(tree).anyMatch(cell -> Names.level(cell.cell()) == 0);
+    return new Dealer(partitions, whole ? vertices : Integer.MAX_VALUE, CellTree.Sizes.USUAL)
+        .deal(tree, new Plot(0, vertices, 0, cellCount));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 6", "2, 8", "12, 16", "12, 64"})
+  void morePartitionsThanAGraphWasLoadedOnShareItEvenly(int loadedOn, int restoredOn) {
+    Map<Integer, Long> subtrees =
+        cells(deal(tree(6), loadedOn))
+            .filter(tree -> Names.level(tree.cell()) == Names.LOCAL_LEVEL)
+            .collect(
+                Collectors.groupingBy(
+                    tree -> SHAPES.partitionOf(Names.key(tree.cell()), restoredOn),
+                    Collectors.counting()));
+    long share = 4096 / restoredOn;
+    assertThat(subtrees.values())
+        .hasSize(restoredOn)
+        .allSatisfy(count -> assertThat(count).isBetween(share * 9 / 10, share * 11 / 10));
   }
 
   private static Stream<CellTree> cells(CellTree tree) {
@@ -40,7 +64,7 @@ class DealerTest {
   }
 
   private Map<Integer, List<Integer>> levelsByPartition(int partitions) {
-    return cells(Dealer.deal(tree(6), partitions))
+    return cells(deal(tree(6), partitions))
         .collect(
             Collectors.groupingBy(
                 tree -> SHAPES.partitionOf(Names.key(tree.cell()), partitions),
@@ -60,7 +84,7 @@ class DealerTest {
   @ParameterizedTest
   @CsvSource({"3, 1", "12, 1", "16, 8", "32, 8", "64, 1"})
   void aTownIsSplitOnlyWhereItWouldOutweighAPartitionsShare(int partitions, int pieces) {
-    CellTree town = Dealer.deal(wholeTree(4), partitions).children().get(3).children().get(5);
+    CellTree town = deal(wholeTree(4), partitions).children().get(3).children().get(5);
     assertThat(
             town.children().stream()
                 .flatMap(DealerTest::cells)

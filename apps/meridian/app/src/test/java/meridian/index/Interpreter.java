@@ -1,5 +1,12 @@
 package meridian.index;
 
+import meridian.cut.Overview;
+import java.util.function.Function;
+import java.util.function.Consumer;
+import meridian.graph.Columns;
+import meridian.graph.GraphParts;
+import meridian.graph.StoredParts;
+import meridian.graph.Pace;
 import blackboard.api.Bag;
 import blackboard.api.Out;
 import blackboard.api.Rows;
@@ -57,9 +64,18 @@ class Interpreter implements Tables {
 
   /** Loads a graph as the loader would. */
   void load(Graph graph, List<Origin> origins, CellTree.Sizes sizes) {
-    CellTree tree = CellTree.of(new Dissection(sizes.leaf(), _ -> {}).of(graph), sizes);
-    tree = Dealer.deal(tree, PARTITIONS);
-    write(new Builder(graph, origins, tree, sizes.widestBoundary()).build(this::write, _ -> {}));
+    GraphParts parts = StoredParts.of(graph, sizes.blockSize(), Columns.TEMPORARY);
+    var overview = new Overview(parts, new Pace(_ -> {}, "", 0));
+    Depot depot =
+        new Depot() {
+          @Override
+          public <T> T save(long[] cells, Function<Consumer<Record>, T> maker) {
+            return maker.apply(Interpreter.this::write);
+          }
+        };
+    var plan = new Assembly.Plan(overview, sizes, PARTITIONS, Share.ALL);
+    var register = new Register(parts, origins, 0, Columns.TEMPORARY);
+    write(new Assembly(plan, register, depot, _ -> {}).build(0).orElseThrow());
   }
 
   void write(Record tuple) {

@@ -3,6 +3,25 @@ package meridian.index;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import meridian.cut.Overview;
+import meridian.generate.Country;
+import blackboard.program.Schema;
+import java.util.HexFormat;
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import java.util.function.Consumer;
+import java.util.concurrent.CompletableFuture;
+import meridian.graph.Columns;
+import meridian.graph.GraphParts;
+import meridian.graph.StoredParts;
+import meridian.graph.Pace;
+import meridian.rules.Shape;
+import meridian.rules.Weights;
+import meridian.rules.Clique;
+import meridian.rules.Places;
+import meridian.rules.IdPage;
+import meridian.rules.Standing;
+import meridian.rules.Names;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.BlackboardException;
@@ -106,6 +125,82 @@ class LoaderTest {
     assertThat(RoadIndex.origins(space("half"))).isEmpty();
   }
 
+  private static GraphParts parts(Graph graph) {
+    return StoredParts.of(graph, 16, Columns.TEMPORARY);
+  }
+
+  /** With regions of at most 64 vertices. */
+  private static void load(Loader loader, Graph graph, Share share, boolean replace) {
+    var origins = List.of(new Origin("set", new long[] {1, 400, 700}, OptionalLong.empty()));
+    loader.load(
+        new Loader.Job(parts(graph), origins, replace, Leftovers.IGNORED, share, Columns.TEMPORARY),
+        new CellTree.Sizes(4, 2, 800));
+  }
+
+  private static List<String> contents(String name) {
+    Schema schema = Schema.of(new Meridian(), null);
+    return Stream.of(Catalog.class, Shape.class, Weights.class, Clique.class, Places.class, IdPage.class, Standing.class)
+        .flatMap(table -> space(name).scan(Match.of(table)))
+        .map(row -> HexFormat.of().formatHex(schema.type(row.getClass()).codec().encode(row)))
+        .sorted()
+        .toList();
+  }
+
+  @Test
+  void severalLoadersSaveWhatOneWould() {
+    Graph graph = Country.generate(4000, 2);
+    load(loader("alone"), graph, Share.ALL, false);
+    Stream.of(3, 2, 1)
+        .map(number ->
+            CompletableFuture.runAsync(
+                () -> load(loader("shared"), graph, new Share(number, 3), false),
+                Thread::startVirtualThread))
+        .toList()
+        .forEach(CompletableFuture::join);
+    assertThat(contents("shared")).isNotEmpty().isEqualTo(contents("alone"));
+  }
+
+  @Test
+  void aLoadThatWasCutShortGoesOnWithoutBuildingItsFinishedRegionsAgain() {
+    load(loader("whole"), road(5), Share.ALL, false);
+    Consumer<String> dying =
+        step -> {
+          if (step.startsWith("building")) {
+            throw new IllegalStateException("killed");
+          }
+        };
+    var first = new Loader(node.client(), "resumed", Deployment.withPartitions(3), dying);
+    assertThatThrownBy(() -> load(first, road(5), new Share(1, 2), false)).hasMessage("killed");
+    load(loader("resumed"), road(5), new Share(2, 2), false);
+    assertThatThrownBy(() -> endToEnd("resumed")).isInstanceOf(NotLoadedException.class);
+    Space space = space("resumed");
+    long saved = space.count(Match.of(Shape.class));
+    // If a finished region were built again, this would come back.
+    Weights leaf =
+        space.scan(Match.of(Weights.class)).filter(one -> Names.level(one.cell()) == 0).findAny().orElseThrow();
+    space.remove(Match.of(Weights.class).at(Names.key(leaf.cell())));
+
+    load(loader("resumed"), road(5), Share.ALL, false);
+    assertThat(space.count(Match.of(Shape.class)))
+        .isGreaterThan(saved)
+        .isEqualTo(space.count(Match.of(Weights.class)) + 1);
+    space.write(leaf);
+    assertThat(endToEnd("resumed")).isEqualTo(5 * 999);
+    assertThat(contents("resumed")).isEqualTo(contents("whole"));
+  }
+
+  @Test
+  void aReleaseOfManyRegionsKeepsTheTraffic() {
+    load(loader("regions"), road(1), Share.ALL, false);
+    Space space = space("regions");
+    try (Mirror mirror = space.mirror(1 << 20, RoadIndex.TABLES)) {
+      var rows = IntStream.range(1, 500).mapToObj(v -> new TrafficRow(v, v + 1, 7)).toList();
+      space.write(RoadIndex.of(mirror.fresh(WAIT).join()).traffic(rows).tuples());
+    }
+    load(loader("regions"), road(2), Share.ALL, true);
+    assertThat(endToEnd("regions")).isEqualTo(499 * 7 + 500 * 2);
+  }
+
   /** A lookup that misses the cache is finished on another thread. */
   private static long timeWithoutAMiss(MirrorView view, String origin) {
     Thread caller = Thread.currentThread();
@@ -148,7 +243,7 @@ class LoaderTest {
     try (Mirror mirror = space.mirror(1 << 30, RoadIndex.TABLES)) {
       MirrorView loaded = mirror.fresh(WAIT).join();
       new TrialRuns(
-              road(8),
+              new Overview(parts(road(8)), new Pace(_ -> {}, "", 0)),
               rows -> mirror.latest().compute(view -> RoadIndex.of(view).traffic(rows)).join(),
               space)
           .run(2);

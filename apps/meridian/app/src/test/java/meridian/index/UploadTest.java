@@ -33,8 +33,7 @@ class UploadTest {
           return completedFuture(new Saved(new long[tuples.size()]));
         });
     List<Item> items = IntStream.range(0, 1000).mapToObj(Item::new).toList();
-    items.forEach(upload::add);
-    upload.finish();
+    upload.all(items);
     assertThat(saved).containsExactlyInAnyOrderElementsOf(items);
   }
 
@@ -48,8 +47,7 @@ class UploadTest {
             writes.incrementAndGet();
             return failedFuture(failure);
           });
-      upload.add(new Item(1));
-      assertThatThrownBy(upload::finish).isSameAs(failure);
+      assertThatThrownBy(() -> upload.all(List.of(new Item(1)))).isSameAs(failure);
       assertThat(writes).hasValue(1);
     }
   }
