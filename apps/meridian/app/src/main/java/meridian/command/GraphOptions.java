@@ -1,16 +1,16 @@
 package meridian.command;
 
+import java.nio.file.Path;
 import java.util.Optional;
 import java.util.ServiceLoader;
+import meridian.graph.BadInputException;
 import meridian.graph.Columns;
+import meridian.graph.Dimacs;
+import meridian.graph.Graph;
 import meridian.graph.GraphParts;
 import meridian.graph.GraphSource;
 import meridian.graph.StoredGraph;
 import meridian.graph.StoredParts;
-import java.nio.file.Path;
-import meridian.graph.BadInputException;
-import meridian.graph.Dimacs;
-import meridian.graph.Graph;
 import meridian.osm.OpenStreetMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;

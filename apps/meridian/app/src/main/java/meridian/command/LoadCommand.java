@@ -1,21 +1,20 @@
 package meridian.command;
 
-import java.nio.file.Files;
-import meridian.index.Share;
-import meridian.graph.Columns;
-import meridian.graph.GraphParts;
-import meridian.graph.BadInputException;
-import meridian.graph.Numbers;
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
 import blackboard.client.Match;
 import blackboard.wire.control.ControlRequest;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import meridian.graph.Graph;
+import meridian.graph.BadInputException;
+import meridian.graph.Columns;
+import meridian.graph.GraphParts;
+import meridian.graph.Numbers;
 import meridian.graph.Origin;
 import meridian.graph.OriginsCsv;
 import meridian.index.Loader;
+import meridian.index.Share;
 import meridian.rules.Meridian;
 import meridian.rules.Standing;
 import org.jspecify.annotations.Nullable;

@@ -129,9 +129,7 @@ public record Excerpt(Graph graph, int members, int[] vertices) {
 
     int number(int vertex) {
       int slot = territory.slotOf(vertex);
-      return slot < 0
-          ? rimNumber(vertex)
-          : offsets[slot] + territory.rank(slot, vertex);
+      return slot < 0 ? rimNumber(vertex) : offsets[slot] + territory.rank(slot, vertex);
     }
 
     int rimNumber(int vertex) {

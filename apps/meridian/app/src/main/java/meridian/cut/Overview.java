@@ -104,7 +104,8 @@ public final class Overview {
 
   private List<TrafficRow> sampleOf(Block block) {
     int step = Math.ceilDiv(parts.vertexCount(), SAMPLED_EDGES);
-    return IntStream.iterate(Math.floorMod(-block.first(), step), i -> i < block.size(), i -> i + step)
+    return IntStream.iterate(
+            Math.floorMod(-block.first(), step), i -> i < block.size(), i -> i + step)
         .filter(i -> block.firstEdge()[i] < block.firstEdge()[i + 1])
         .filter(i -> block.has(block.heads()[block.firstEdge()[i]]))
         .mapToObj(i -> {

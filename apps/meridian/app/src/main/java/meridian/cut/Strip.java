@@ -13,9 +13,10 @@ import java.util.stream.IntStream;
 import meridian.graph.Block;
 
 /**
- * Cuts a territory that is too large to hold, along one direction. Only the blocks in a strip across
- * its middle are read. Those before and after it are the two ends of a {@link Flow}, and take part
- * through the vertices at which their edges leave them, so a railway that jumps the strip is cut too.
+ * Cuts a territory that is too large to hold, along one direction. Only the blocks in a strip
+ * across its middle are read. Those before and after it are the two ends of a {@link Flow}, and
+ * take part through the vertices at which their edges leave them, so a railway that jumps the strip
+ * is cut too.
  */
 public final class Strip {
   public static final List<IntBinaryOperator> DIRECTIONS =
@@ -97,7 +98,8 @@ public final class Strip {
     int before = 0;
     for (int slot : order) {
       int centre = before + count(slot) / 2;
-      ends[slot] = centre < endSize ? Flow.NEAR : centre > territory.size() - endSize ? Flow.FAR : 0;
+      ends[slot] =
+          centre < endSize ? Flow.NEAR : centre > territory.size() - endSize ? Flow.FAR : 0;
       before += count(slot);
     }
     ends[order.getFirst()] = Flow.NEAR;
@@ -118,7 +120,9 @@ public final class Strip {
         continue;
       }
       BitSet[] halves = {new BitSet(), new BitSet()};
-      for (int i = members.nextSetBit(0), v = offsets[slot]; i >= 0; i = members.nextSetBit(i + 1)) {
+      for (int i = members.nextSetBit(0), v = offsets[slot];
+          i >= 0;
+          i = members.nextSetBit(i + 1)) {
         halves[isLeft.get(v++) ? 0 : 1].set(i);
       }
       left.put(block, halves[0]);

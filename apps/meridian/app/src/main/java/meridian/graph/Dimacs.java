@@ -1,6 +1,5 @@
 package meridian.graph;
 
-import java.util.function.Consumer;
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongIntHashMap;
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -192,7 +192,8 @@ public final class Dimacs {
       }
     }
     return stored(
-        LongStream.concat(small.stream().asLongStream(), Arrays.stream(largeIds.toArray()).sorted()),
+        LongStream.concat(
+            small.stream().asLongStream(), Arrays.stream(largeIds.toArray()).sorted()),
         count);
   }
 

@@ -81,10 +81,12 @@ final class Assembly {
   private Catalog finish(Finished root) {
     if (lacksNames) {
       var reading = new Pace(progress, "reading the saved cells' ids", plan.vertexCount());
-      depot.places().forEach(places -> {
-        register.enter(places);
-        reading.advance(places.ids().length);
-      });
+      depot
+          .places()
+          .forEach(places -> {
+            register.enter(places);
+            reading.advance(places.ids().length);
+          });
     }
     depot.save(out -> register.publish(out, new Pace(progress, "saving ids", plan.vertexCount())));
     return new Catalog(

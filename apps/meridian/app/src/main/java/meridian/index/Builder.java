@@ -160,7 +160,6 @@ final class Builder {
         .toArray();
   }
 
-
   private Places places(CellTree tree, float ownSpeed, List<Finished> children) {
     int[] natives = tree.natives();
     long[] ids = Arrays.stream(natives).mapToLong(v -> graph.ids()[v]).toArray();

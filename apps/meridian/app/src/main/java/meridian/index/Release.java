@@ -1,6 +1,5 @@
 package meridian.index;
 
-import meridian.graph.Pace;
 import blackboard.client.BlackboardException;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
@@ -20,13 +19,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import meridian.graph.BadInputException;
 import meridian.graph.Graph;
-import meridian.graph.Origin;
+import meridian.graph.Pace;
 import meridian.graph.SplitMap;
 import meridian.graph.TrafficRow;
 import meridian.rules.Catalog;
@@ -38,7 +36,6 @@ import meridian.rules.Names;
 import meridian.rules.Places;
 import meridian.rules.Releases;
 import meridian.rules.Roster;
-import meridian.rules.Standing;
 import meridian.rules.Steer;
 import meridian.rules.Switch;
 
@@ -84,7 +81,12 @@ final class Release {
   private final List<Record> roster = new ArrayList<>();
 
   private Release(
-      Space space, Mirror mirror, Headroom headroom, Assembly.Plan plan, Loader.Job job, Consumer<String> progress) {
+      Space space,
+      Mirror mirror,
+      Headroom headroom,
+      Assembly.Plan plan,
+      Loader.Job job,
+      Consumer<String> progress) {
     this.space = space;
     this.mirror = mirror;
     this.headroom = headroom;
@@ -104,7 +106,11 @@ final class Release {
 
   /** Returns once the new map is served. */
   static void run(
-      Space space, Headroom headroom, Assembly.Plan plan, Loader.Job job, Consumer<String> progress) {
+      Space space,
+      Headroom headroom,
+      Assembly.Plan plan,
+      Loader.Job job,
+      Consumer<String> progress) {
     try (Mirror mirror = space.mirror(CACHE_BYTES, RoadIndex.TABLES)) {
       new Release(space, mirror, headroom, plan, job, progress).run(job.leftovers());
     }
@@ -135,7 +141,6 @@ final class Release {
       SplitMap split = whole == null ? null : whole.split();
       headroom.requireRoomFor(
           split == null ? plan.overview().edgeCount() : split.graph().edgeCount());
-      list(map, new long[0], next.keys());
       listOldMap();
       catalog = upload(next, firstCell);
       long warmNanos = System.nanoTime() + warmingNanos();
@@ -175,8 +180,9 @@ final class Release {
   }
 
   /** Adds to the next map's roster, which must know of a tuple before that is written. */
-  private synchronized void list(long map, long[] cells, long[] keys) {
-    List<Record> parts = roster(map, roster.size(), cells, keys);
+  private synchronized void list(Register next, long[] cells) {
+    long[] keys = roster.isEmpty() ? next.keys() : new long[0];
+    List<Record> parts = roster(next.map(), roster.size(), cells, keys);
     if (!parts.isEmpty()) {
       roster.addAll(parts);
       space.write(parts);
@@ -214,7 +220,7 @@ final class Release {
         new Depot() {
           @Override
           public <T> T save(long[] cells, Function<Consumer<Record>, T> maker) {
-            list(next.map(), cells, new long[0]);
+            list(next, cells);
             return upload.all(maker);
           }
         };

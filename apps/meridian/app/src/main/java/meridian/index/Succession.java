@@ -1,26 +1,23 @@
 package meridian.index;
 
-import meridian.graph.Block;
-import meridian.graph.Column;
-import meridian.graph.Columns;
-import meridian.graph.GraphParts;
-import meridian.graph.Pace;
-import org.jspecify.annotations.Nullable;
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import meridian.graph.Block;
+import meridian.graph.Column;
+import meridian.graph.Columns;
 import meridian.graph.Copy;
 import meridian.graph.Earth;
-import meridian.graph.Graph;
-import meridian.graph.SplitMap;
+import meridian.graph.GraphParts;
+import meridian.graph.Pace;
 import meridian.rules.Names;
 import meridian.rules.Places;
 import meridian.rules.Successors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which vertices of a new graph are those of the served map: the ones that keep their id and, if

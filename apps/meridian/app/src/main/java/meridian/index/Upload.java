@@ -1,20 +1,20 @@
 package meridian.index;
 
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Consumer;
-import meridian.rules.IdPage;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Saved;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import meridian.rules.IdPage;
 
 /** Writes tuples from many threads, in batches, and holds the threads back if the cluster lags. */
 final class Upload {
@@ -105,12 +105,12 @@ final class Upload {
       saved = CompletableFuture.failedFuture(e);
     }
     return saved.handle((_, error) -> {
-          if (error != null) {
-            failure.completeExceptionally(error);
-          }
-          room.release();
-          return true;
-        });
+      if (error != null) {
+        failure.completeExceptionally(error);
+      }
+      room.release();
+      return true;
+    });
   }
 
   /**

@@ -3,25 +3,6 @@ package meridian.index;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import meridian.cut.Overview;
-import meridian.generate.Country;
-import blackboard.program.Schema;
-import java.util.HexFormat;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import java.util.function.Consumer;
-import java.util.concurrent.CompletableFuture;
-import meridian.graph.Columns;
-import meridian.graph.GraphParts;
-import meridian.graph.StoredParts;
-import meridian.graph.Pace;
-import meridian.rules.Shape;
-import meridian.rules.Weights;
-import meridian.rules.Clique;
-import meridian.rules.Places;
-import meridian.rules.IdPage;
-import meridian.rules.Standing;
-import meridian.rules.Names;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.BlackboardException;
@@ -31,19 +12,38 @@ import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
 import blackboard.client.Space;
 import blackboard.node.Embedded;
+import blackboard.program.Schema;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import meridian.cut.Overview;
+import meridian.generate.Country;
 import meridian.graph.BadInputException;
+import meridian.graph.Columns;
 import meridian.graph.EdgeList;
 import meridian.graph.Graph;
+import meridian.graph.GraphParts;
 import meridian.graph.Origin;
+import meridian.graph.Pace;
+import meridian.graph.StoredParts;
 import meridian.graph.TrafficRow;
 import meridian.rules.Catalog;
 import meridian.rules.Change;
+import meridian.rules.Clique;
 import meridian.rules.Edit;
+import meridian.rules.IdPage;
 import meridian.rules.Meridian;
+import meridian.rules.Names;
+import meridian.rules.Places;
+import meridian.rules.Shape;
+import meridian.rules.Standing;
+import meridian.rules.Weights;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -139,7 +139,14 @@ class LoaderTest {
 
   private static List<String> contents(String name) {
     Schema schema = Schema.of(new Meridian(), null);
-    return Stream.of(Catalog.class, Shape.class, Weights.class, Clique.class, Places.class, IdPage.class, Standing.class)
+    return Stream.of(
+            Catalog.class,
+            Shape.class,
+            Weights.class,
+            Clique.class,
+            Places.class,
+            IdPage.class,
+            Standing.class)
         .flatMap(table -> space(name).scan(Match.of(table)))
         .map(row -> HexFormat.of().formatHex(schema.type(row.getClass()).codec().encode(row)))
         .sorted()
@@ -177,7 +184,11 @@ class LoaderTest {
     long saved = space.count(Match.of(Shape.class));
     // If a finished region were built again, this would come back.
     Weights leaf =
-        space.scan(Match.of(Weights.class)).filter(one -> Names.level(one.cell()) == 0).findAny().orElseThrow();
+        space
+            .scan(Match.of(Weights.class))
+            .filter(one -> Names.level(one.cell()) == 0)
+            .findAny()
+            .orElseThrow();
     space.remove(Match.of(Weights.class).at(Names.key(leaf.cell())));
 
     load(loader("resumed"), road(5), Share.ALL, false);
