@@ -11,9 +11,12 @@ import blackboard.wire.space.Reply;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,19 +45,25 @@ public final class MirrorView {
   private final boolean mayWait;
   private final MirrorView hasty;
   private final ViewPin pin;
+  private final Map<Class<?>, Object> shared;
 
   MirrorView(Mirror mirror, Reply.Version version, MirrorTable.Epoch[] epochs) {
-    this(mirror, version, epochs, true);
+    this(mirror, version, epochs, true, new ConcurrentHashMap<>());
   }
 
   private MirrorView(
-      Mirror mirror, Reply.Version version, MirrorTable.Epoch[] epochs, boolean mayWait) {
+      Mirror mirror,
+      Reply.Version version,
+      MirrorTable.Epoch[] epochs,
+      boolean mayWait,
+      Map<Class<?>, Object> shared) {
     this.mirror = mirror;
     this.version = version;
     this.epochs = epochs;
     this.mayWait = mayWait;
+    this.shared = shared;
     this.pin = new ViewPin(mirror.space, version.version());
-    this.hasty = mayWait ? new MirrorView(mirror, version, epochs, false) : this;
+    this.hasty = mayWait ? new MirrorView(mirror, version, epochs, false, shared) : this;
   }
 
   /** In a space that works in runs, the run that it ends. */
@@ -65,6 +74,15 @@ public final class MirrorView {
   /** The count of parked tasks at this version. */
   public long parked() {
     return version.parked();
+  }
+
+  /**
+   * This view's one object of a class, in which its readers can keep what they have worked out from
+   * this version. It goes when the view does. {@code make} must not read the view.
+   */
+  public <T> T shared(Class<T> type, Supplier<T> make) {
+    Object known = shared.get(type);
+    return type.cast(known != null ? known : shared.computeIfAbsent(type, _ -> make.get()));
   }
 
   /** The row at an integer key of a table with one row at each. */
@@ -124,7 +142,7 @@ public final class MirrorView {
     try {
       return completedFuture(body.apply(hasty));
     } catch (Miss _) {
-      var patient = mayWait ? this : new MirrorView(mirror, version, epochs);
+      var patient = mayWait ? this : new MirrorView(mirror, version, epochs, true, shared);
       return CompletableFuture.supplyAsync(
           () -> patient.computeWaiting(body), Thread::startVirtualThread);
     } catch (RuntimeException e) {

@@ -3,6 +3,7 @@ package meridian.index;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import meridian.rules.Names;
 import meridian.rules.Shape;
 import meridian.rules.Times;
@@ -17,10 +18,12 @@ final class Climb {
   /**
    * The times between the climb's vertex and the vertices of one cell, over lower vertices only.
    *
+   * @param times those of the cell's arcs, in the climb's direction
    * @param labels may go on past the cell's vertices
+   * @param entry the lowest vertex at which the climb came in
    * @param child which of the cell's children {@code below} is
    */
-  record Step(Shape shape, long[] labels, @Nullable Step below, int child) {
+  record Step(Shape shape, Times times, long[] labels, int entry, @Nullable Step below, int child) {
     int size() {
       return shape.vertices().length;
     }
@@ -29,12 +32,12 @@ final class Climb {
   private final Tables tables;
   private final boolean forward;
   private final Scratch scratch;
-  private final int start;
+
+  /** The steps that an origin's earlier lookups have settled, by level; else null. */
+  private final @Nullable AtomicReferenceArray<Step> kept;
+
+  private final long keptBound;
   private Step top;
-
-  /** Read together with the top cell's shape, so that the processor waits for both at once. */
-  private Weights topWeights;
-
   private long least;
 
   /** Starts at a vertex; {@code forward} finds times from it, and otherwise times to it. */
@@ -42,11 +45,60 @@ final class Climb {
     this.tables = tables;
     this.forward = forward;
     this.scratch = scratch;
+    this.kept = null;
+    this.keptBound = 0;
+    top = first(vertex);
+  }
+
+  /** Starts at a single origin, and adds to its kept steps, which are settled below a bound. */
+  Climb(Tables tables, KeptClimbs.Kept origin, long bound, Scratch scratch) {
+    this.tables = tables;
+    this.forward = true;
+    this.scratch = scratch;
+    this.kept = origin.steps();
+    this.keptBound = bound;
+    long vertex = origin.origin().members()[0];
+    Step known = origin.steps().get(Names.level(Names.home(vertex)));
+    top = known != null ? known : keep(first(vertex), origin.steps());
+  }
+
+  private Step first(long vertex) {
     Shape home = tables.shape(Names.home(vertex));
-    topWeights = tables.weights(Names.home(vertex));
-    top = new Step(home, scratch.unreached(home), null, -1);
-    start = home.local(vertex);
-    top.labels[start] = 0;
+    Times times = times(tables.weights(Names.home(vertex)));
+    int entry = home.local(vertex);
+    scratch.touched = Touch.forSweep(home, times, entry);
+    long[] labels = labelsFor(home);
+    labels[entry] = 0;
+    return new Step(home, times, labels, entry, null, -1);
+  }
+
+  private Step above(Step below) {
+    Shape shape = below.shape;
+    Shape parent = tables.shape(shape.site().parent());
+    Times times = times(tables.weights(shape.site().parent()));
+    Shape.Children children = parent.children();
+    int child = children.indexOf(shape.cell());
+    long[] labels = labelsFor(parent);
+    int entry = Integer.MAX_VALUE;
+    for (int i = 0, first = children.start()[child], size = children.size(child); i < size; i++) {
+      int vertex = children.vertices()[first + i];
+      labels[vertex] = below.labels[shape.own() + i];
+      entry = Math.min(entry, vertex);
+    }
+    scratch.touched = Touch.forSweep(parent, times, entry);
+    return new Step(parent, times, labels, entry, below, child);
+  }
+
+  private long[] labelsFor(Shape shape) {
+    return kept == null ? scratch.unreached(shape) : unreached(shape);
+  }
+
+  private Step keep(Step step, AtomicReferenceArray<Step> steps) {
+    if (!step.shape.open()) {
+      Sweep.run(step.shape, step.times, step.labels, step.entry, keptBound, scratch);
+    }
+    steps.set(Names.level(step.shape.cell()), step);
+    return step;
   }
 
   static long[] unreached(Shape shape) {
@@ -82,64 +134,8 @@ final class Climb {
 
   /** Settles the top cell, as far as labels below a bound go. */
   void sweep(long bound) {
-    long[] labels = top.labels;
-    int own = top.shape.own();
-    int vertex = 0;
-    while (vertex < own && labels[vertex] >= bound) {
-      vertex++;
-    }
-    if (vertex == own) {
-      return;
-    }
-    Times times = times(topWeights);
-    Shape.Arcs arcs = top.shape.arcs();
-    while (vertex < own) {
-      int end = vertex + 1;
-      if (labels[vertex] < bound) {
-        int count = arcs.count(vertex);
-        if (count > Times.LONG_ROW && arcs.joined()[end]) {
-          int limit = Math.min(own, vertex + count - Times.LONG_ROW + 1);
-          end = vertex + (arcs.groupEnd(vertex, limit) - vertex) / 2 * 2;
-          sweepBlock(vertex, end, times, bound);
-        } else {
-          times.relax(
-              arcs.start()[vertex],
-              count,
-              labels[vertex],
-              arcs.heads(),
-              arcs.headAt()[vertex],
-              labels);
-        }
-      }
-      vertex = end;
-    }
-  }
-
-  /**
-   * Follows the arcs of an even number of vertices in one group. Their heads' labels are first
-   * lined up as the rows are, which lets the rows be added in as vectors.
-   */
-  private void sweepBlock(int first, int end, Times times, long bound) {
-    Shape.Arcs arcs = top.shape.arcs();
-    long[] labels = top.labels;
-    int[] heads = arcs.heads();
-    int firstHead = arcs.headAt()[first];
-    int count = arcs.count(first);
-    long[] lined = scratch.row(count);
-    for (int j = 0; j < count; j++) {
-      lined[j] = labels[heads[firstHead + j]];
-    }
-    for (int j = 0; j < end - first; j += 2) {
-      int offset = arcs.start()[first + j + 1] - count;
-      long label = j == 0 ? labels[first] : lined[j - 1];
-      lined[j] = Math.min(lined[j], label + times.get(offset + j));
-      if (Math.min(label, lined[j]) < bound) {
-        times.fold(
-            offset, label, arcs.start()[first + j + 2] - count, lined[j], lined, j + 1, count);
-      }
-    }
-    for (int j = 0; j < count; j++) {
-      labels[heads[firstHead + j]] = lined[j];
+    if (kept == null) {
+      Sweep.run(top.shape, top.times, top.labels, top.entry, bound, scratch);
     }
   }
 
@@ -154,15 +150,12 @@ final class Climb {
       return false;
     }
     least = lowest;
-    Shape parent = tables.shape(shape.site().parent());
-    topWeights = tables.weights(shape.site().parent());
-    Shape.Children children = parent.children();
-    int child = children.indexOf(shape.cell());
-    long[] labels = scratch.unreached(parent);
-    for (int i = 0, first = children.start()[child], size = children.size(child); i < size; i++) {
-      labels[children.vertices()[first + i]] = top.labels[shape.own() + i];
+    if (kept == null) {
+      top = above(top);
+    } else {
+      Step known = kept.get(Names.level(shape.site().parent()));
+      top = known != null ? known : keep(above(top), kept);
     }
-    top = new Step(parent, labels, top, child);
     return true;
   }
 
@@ -182,7 +175,7 @@ final class Climb {
     List<Hop> hops = new ArrayList<>();
     Step step = from;
     int vertex = local;
-    while (step.below != null || vertex != start) {
+    while (step.below != null || vertex != step.entry) {
       Step below = step.below;
       int position = below == null ? -1 : step.shape.positionIn(step.child, vertex);
       if (below != null
@@ -206,7 +199,7 @@ final class Climb {
   /** Finding this afterwards spares the nine lookups in ten that want no path from noting it. */
   private int labelledBy(Step step, int vertex) {
     Shape.Arcs arcs = step.shape.arcs();
-    Times times = times(tables.weights(step.shape.cell()));
+    Times times = step.times;
     long label = step.labels[vertex];
     for (int i = arcs.belowStart()[vertex]; i < arcs.belowStart()[vertex + 1]; i++) {
       int group = arcs.below()[i];

@@ -199,21 +199,22 @@ public final class RoadIndex {
 
   public Route route(String origin, long to, boolean path) {
     refuseIfDamaged();
-    return route(standing(origin), nodes.end(to), path);
+    return route(tables.climbs().of(origin, this::standing), nodes.end(to), path);
   }
 
   public Route route(String origin, Snap to, boolean path) {
     refuseIfDamaged();
-    Standing standing = standing(origin);
-    Route route = new Trips(tables, nodes).to(to, vertex -> route(standing, vertex, path));
-    return route.time() < bound(standing) ? route : Route.NONE;
+    KeptClimbs.Kept kept = tables.climbs().of(origin, this::standing);
+    Route route = new Trips(tables, nodes).to(to, vertex -> route(kept, vertex, path));
+    return route.time() < bound(kept.origin()) ? route : Route.NONE;
   }
 
-  private Route route(Standing origin, long vertex, boolean path) {
+  private Route route(KeptClimbs.Kept kept, long vertex, boolean path) {
+    Standing origin = kept.origin();
     Search search = new Search(tables, bound(origin), mostWork);
     return origin.isSet()
         ? search.fromSet(origin.source(), catalog.root(), vertex, path)
-        : search.between(origin.members()[0], vertex, path);
+        : search.from(kept, vertex, path);
   }
 
   /** The time from each vertex to each, or {@link Route#UNREACHABLE}. */

@@ -21,6 +21,9 @@ final class Scratch {
   private final long[][] labelsByLevel = new long[LEVELS][];
   private long[] row = EMPTY;
 
+  /** Where the sums of {@link Touch} go. */
+  int touched;
+
   Scratch() {
     Arrays.fill(labelsByLevel, EMPTY);
   }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import meridian.rules.Names;
 import meridian.rules.Shape;
+import meridian.rules.Times;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * search with a queue takes over.
  */
 final class Search {
+  private static final Times NO_ARCS = new Times(new int[0], new long[0]);
+
   private final Tables tables;
   private final long mostWork;
 
@@ -30,7 +33,16 @@ final class Search {
   }
 
   Route between(long from, long to, boolean path) {
-    Climb out = new Climb(tables, from, true, Scratch.FORWARD.get());
+    return between(new Climb(tables, from, true, Scratch.FORWARD.get()), from, to, path);
+  }
+
+  /** The route from an origin of one vertex, whose limit is this search's bound. */
+  Route from(KeptClimbs.Kept origin, long to, boolean path) {
+    Climb out = new Climb(tables, origin, best, Scratch.FORWARD.get());
+    return between(out, origin.origin().members()[0], to, path);
+  }
+
+  private Route between(Climb out, long from, long to, boolean path) {
     Climb back = new Climb(tables, to, false, Scratch.BACKWARD.get());
     boolean promising = true;
     while (promising && !(out.isAtOpenCell() && back.isAtOpenCell())) {
@@ -77,7 +89,7 @@ final class Search {
   static Climb.Step atSource(Shape root, long source) {
     long[] labels = Climb.unreached(root);
     labels[root.local(source)] = 0;
-    return new Climb.Step(root, labels, null, -1);
+    return new Climb.Step(root, NO_ARCS, labels, root.local(source), null, -1);
   }
 
   /**

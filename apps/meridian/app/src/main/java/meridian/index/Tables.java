@@ -21,6 +21,11 @@ interface Tables {
   /** How many tasks have failed and wait for an operator. */
   long parkedCount();
 
+  /** May be shared for as long as the rows stay the same. */
+  default KeptClimbs climbs() {
+    return new KeptClimbs();
+  }
+
   /** Hints that these keys will be read soon. */
   void prefetch(Class<? extends Record> table, long[] keys);
 
@@ -83,6 +88,11 @@ interface Tables {
     @Override
     public void prefetch(Class<? extends Record> table, long[] keys) {
       view.prefetch(table, keys);
+    }
+
+    @Override
+    public KeptClimbs climbs() {
+      return view.shared(KeptClimbs.class, KeptClimbs::new);
     }
 
     @Override

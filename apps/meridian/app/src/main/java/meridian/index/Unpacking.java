@@ -18,6 +18,7 @@ import meridian.rules.Weights;
 final class Unpacking {
   private final Tables tables;
   private final LongArrayList vertices = new LongArrayList(256);
+  private final Scratch scratch = Scratch.FORWARD.get();
   private boolean hasFreeEdge;
 
   Unpacking(Tables tables) {
@@ -120,6 +121,7 @@ final class Unpacking {
       if (second >= 0) {
         Shape below = tables.shape(children[child]);
         Weights weights = tables.weights(children[child]);
+        scratch.touched = Touch.forPath(below, weights);
         if (tryExpand(below, weights, below.own() + first, below.own() + second, time)) {
           return true;
         }
