@@ -174,7 +174,8 @@ public final class Engine {
     intake.addOpen();
     runner.storeDecodedRows();
     switch (letter) {
-      case Letter.Reserve reserve -> reservations.reserve(from, reserve);
+      case Letter.Reserve reserve -> reservations.reserve(from, reserve.round(), reserve.keys());
+      case Letter.Try attempt -> reservations.reserveFree(from, attempt.round(), attempt.keys());
       case Letter.Grant grant -> rounds.granted(from, grant);
       case Letter.Release release -> {
         List<Spot> touched = release.wakeFor().stream().filter(locks::wasTouched).toList();
@@ -304,6 +305,9 @@ public final class Engine {
       }
       if (!mayRun || !agenda.isEnabled(task)) {
         agenda.add(task);
+      } else if (round.lacksRowsOf(task) && round.triesFrom != Integer.MAX_VALUE) {
+        task.isPatient = true;
+        agenda.add(task);
       } else if (round.lacksRowsOf(task) && round.tasks.size() > 1) {
         task.needsOwnRound = true;
         agenda.add(task);
@@ -324,7 +328,8 @@ public final class Engine {
         && older.place == Lanes.Place.AGENDA
         && agenda.isEnabled(older)) {
       runner.nameKeys(older);
-      if (!older.keys.stream().allMatch(need -> isAtHand(need, round))) {
+      if (round.lacksRowsOf(older)
+          || !older.keys.stream().allMatch(need -> isAtHand(need, round))) {
         return;
       }
       agenda.remove(older);

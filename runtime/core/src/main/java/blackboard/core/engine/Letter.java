@@ -15,7 +15,7 @@ public sealed interface Letter {
   /**
    * The rows at the reserved keys, as a delta from nothing.
    *
-   * @param withheld the keys whose rows did not fit
+   * @param withheld the keys whose rows did not fit, or that a {@link Try} found held
    */
   record Grant(long round, byte[] rows, List<Spot> withheld) implements Letter {
     static final int MAX_BYTES = 40 << 20;
@@ -36,4 +36,7 @@ public sealed interface Letter {
 
   /** The sender starts afresh: all its reservations and wishes to be woken are void. */
   record Forget() implements Letter {}
+
+  /** As {@link Reserve}, but the grant comes at once, and withholds the keys that others hold. */
+  record Try(long round, List<Wanted> keys) implements Letter {}
 }

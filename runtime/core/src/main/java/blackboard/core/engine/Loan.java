@@ -30,6 +30,7 @@ final class Loan {
   final int partition;
   final Map<Spot, Integer> most = new LinkedHashMap<>();
   final Store rows = new Store();
+  boolean isGranted;
   private final List<Change> changes = new ArrayList<>();
   private long nextRow = FIRST_NEW_ROW;
 

@@ -62,10 +62,25 @@ final class Reservations {
     }
   }
 
-  void reserve(int from, Letter.Reserve reserve) {
-    byte[] stored = STORED.encode(new Stored(context.newNumber(), reserve.keys()));
-    store.put(Trees.RESERVATIONS, from, KEYS, reserve.round(), stored);
-    queue(new Name(from, reserve.round()), reserve.keys());
+  void reserve(int from, long round, List<Wanted> keys) {
+    byte[] stored = STORED.encode(new Stored(context.newNumber(), keys));
+    store.put(Trees.RESERVATIONS, from, KEYS, round, stored);
+    queue(new Name(from, round), keys);
+  }
+
+  /** Grants at once those of the keys that are free. */
+  void reserveFree(int from, long round, List<Wanted> keys) {
+    var free = new ArrayList<Wanted>(keys.size());
+    var held = new ArrayList<Spot>();
+    for (Wanted wanted : keys) {
+      if (locks.isHeld(wanted.spot())) {
+        held.add(wanted.spot());
+      } else {
+        free.add(wanted);
+      }
+    }
+    reserve(from, round, free);
+    grant(new Name(from, round), free, held);
   }
 
   /** Notes what a round wants to hear of, and frees its keys. Its changes are already made. */
@@ -113,7 +128,7 @@ final class Reservations {
 
   private void queue(Name name, List<Wanted> keys) {
     List<Spot> spots = keys.stream().map(Wanted::spot).toList();
-    claims.put(name, locks.claim(spots, () -> grant(name, keys)));
+    claims.put(name, locks.claim(spots, () -> grant(name, keys, List.of())));
   }
 
   private void free(Name name) {
@@ -122,14 +137,14 @@ final class Reservations {
     store.remove(Trees.RESERVATIONS, name.partition(), GRANTED, name.round());
   }
 
-  private void grant(Name name, List<Wanted> keys) {
+  private void grant(Name name, List<Wanted> keys, List<Spot> held) {
     if (store.contains(Trees.RESERVATIONS, name.partition(), GRANTED, name.round())) {
       return;
     }
     store.put(Trees.RESERVATIONS, name.partition(), GRANTED, name.round(), NOTHING);
     var out = new Output();
     var rows = new Delta(out);
-    var withheld = new ArrayList<Spot>();
+    var withheld = new ArrayList<>(held);
     for (Wanted wanted : keys) {
       if (!lend(wanted, rows, Letter.Grant.MAX_BYTES - out.size())) {
         withheld.add(wanted.spot());

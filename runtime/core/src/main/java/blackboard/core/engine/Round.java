@@ -21,21 +21,25 @@ final class Round {
   /** In ascending order, which is the order of reserving. */
   final List<Loan> loans = new ArrayList<>();
 
-  final List<Integer> partitions;
+  final Rounds.Kind kind;
   final long version;
 
-  /** The keys that were granted without their rows, which were too many. */
+  /** The keys that were granted without their rows, which were too many, or tried in vain. */
   final Set<Spot> withheld = new HashSet<>();
 
   private final Map<Integer, Loan> byPartition = new HashMap<>();
 
+  /** From this partition on it does not queue, but takes the keys that are free. */
+  int triesFrom = Integer.MAX_VALUE;
+
+  int loansAsked;
   int loansGranted;
   Locks.@Nullable Claim localClaim;
 
-  Round(long number, long version, List<Integer> partitions, List<Task> tasks) {
+  Round(long number, long version, Rounds.Kind kind, List<Task> tasks) {
     this.number = number;
     this.version = version;
-    this.partitions = partitions;
+    this.kind = kind;
     this.tasks = tasks;
     for (Task task : tasks) {
       for (Need need : task.keys) {
@@ -45,7 +49,7 @@ final class Round {
             .merge(need.spot(), need.most(), (a, b) -> (int) Math.min(Wanted.ALL, (long) a + b));
       }
     }
-    partitions.stream().map(byPartition::get).filter(Objects::nonNull).forEach(loans::add);
+    kind.partitions().stream().map(byPartition::get).filter(Objects::nonNull).forEach(loans::add);
   }
 
   Loan loan(int partition) {
@@ -60,8 +64,14 @@ final class Round {
   boolean hasPlentyOf(Need need, int home) {
     Loan loan = byPartition.get(need.partition());
     Integer most = loan == null ? null : loan.most.get(need.spot());
-    return most != null
-        && (need.partition() == home || (most == Wanted.ALL && !withheld.contains(need.spot())));
+    return most != null && (need.partition() == home || most == Wanted.ALL);
+  }
+
+  /** Whether its tasks have few keys in common, so that a key that is held costs only few. */
+  boolean isSpread() {
+    long named = tasks.stream().mapToLong(task -> task.keys.size()).sum();
+    long distinct = loans.stream().mapToLong(loan -> loan.most.size()).sum();
+    return tasks.size() > 1 && 4 * distinct >= 3 * named;
   }
 
   boolean lacksRowsOf(Task task) {

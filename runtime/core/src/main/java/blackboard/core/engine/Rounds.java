@@ -8,14 +8,17 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
  * The trigger's side of tasks whose keys are on other partitions or reserved. A round takes its
- * partitions' keys in ascending order of partition, its own included, so rounds never deadlock. The
- * log entry in which its tasks run also holds its releases, and is the decision.
+ * partitions' keys in ascending order of partition, its own included, so rounds never deadlock. It
+ * may instead just try for keys, which never waits and so needs no order; a task that meets a held
+ * key then goes to a round that queues. The log entry in which its tasks run also holds its
+ * releases, and is the decision.
  *
  * <p>Rounds are not stored. One that has not been decided has changed nothing, so a new leader
  * tells every partition that it had dealings with to forget them, and starts again from the tuples.
@@ -27,18 +30,31 @@ final class Rounds {
   /** Lanes as long as this tend to need the same partitions, and so share their rounds. */
   private static final int BUSY_TASKS_PER_PARTITION = 8;
 
+  /** How a round gets its keys. */
+  enum Manner {
+    /** It tries for them if its tasks are spread over many, and else queues. */
+    ANY,
+    /**
+     * It has a busy lane, which would end at the first key that it missed. So it queues as far as
+     * its own partition, after which the lane's rivals are likely to be waiting behind it.
+     */
+    LANE,
+    PATIENT
+  }
+
+  /** Tasks of one kind share their rounds. */
+  record Kind(List<Integer> partitions, Manner manner) {}
+
   private final Context context;
   private final Locks locks;
   private final Lanes lanes;
   private final Post post;
   private final Consumer<Round> decide;
 
-  /**
-   * Each set of partitions has one round under way; the tasks that come meanwhile form the next.
-   */
-  private final Map<List<Integer>, ArrayDeque<Task>> gathering = new LinkedHashMap<>();
+  /** Each kind has one round under way; the tasks that come meanwhile form the next. */
+  private final Map<Kind, ArrayDeque<Task>> gathering = new LinkedHashMap<>();
 
-  private final Map<List<Integer>, Round> underWay = new LinkedHashMap<>();
+  private final Map<Kind, Round> underWay = new LinkedHashMap<>();
   private final Map<Long, Round> byNumber = new LinkedHashMap<>();
 
   /** The tasks that were added in this batch. Their followers are known only as it ends. */
@@ -72,16 +88,21 @@ final class Rounds {
     List<Task> followers = lanes.followers(head, MAX_LANE_TASKS);
     var partitions = new TreeSet<Integer>();
     head.keys.forEach(need -> partitions.add(need.partition()));
+    Manner manner = Manner.ANY;
     if (!followers.isEmpty()) {
       var all = new TreeSet<>(partitions);
       followers.forEach(task -> task.keys.forEach(need -> all.add(need.partition())));
       if (followers.size() >= BUSY_TASKS_PER_PARTITION * all.size()
           || followers.size() > Math.max(1, lanes.count() / 2)) {
-        partitions.addAll(all);
+        manner = partitions.addAll(all) ? Manner.LANE : manner;
       }
     }
+    if (head.isPatient || partitions.equals(Set.of(context.partition))) {
+      manner = Manner.PATIENT;
+    }
     ArrayDeque<Task> queue =
-        gathering.computeIfAbsent(List.copyOf(partitions), _ -> new ArrayDeque<>());
+        gathering.computeIfAbsent(
+            new Kind(List.copyOf(partitions), manner), _ -> new ArrayDeque<>());
     queue.add(head);
     for (Task task : followers) {
       if (!task.keys.stream().allMatch(need -> partitions.contains(need.partition()))) {
@@ -93,7 +114,7 @@ final class Rounds {
     }
   }
 
-  /** Starts a round for each set of partitions that has tasks and none under way. */
+  /** Starts a round for each kind that has tasks and none under way. */
   void start(long version) {
     heads.forEach(this::gather);
     heads.clear();
@@ -108,14 +129,21 @@ final class Rounds {
         tasks.add(waiting.remove());
       } while (!waiting.isEmpty()
           && tasks.size()
-              < Math.min(MAX_LANE_TASKS, TASKS_PER_PARTITION * Math.max(2, entry.getKey().size()))
+              < Math.min(
+                  MAX_LANE_TASKS,
+                  TASKS_PER_PARTITION * Math.max(2, entry.getKey().partitions.size()))
           && !tasks.getFirst().needsOwnRound
           && !waiting.element().needsOwnRound);
       var round = new Round(context.newNumber(), version, entry.getKey(), tasks);
       if (waiting.isEmpty()) {
         entries.remove();
       }
-      underWay.put(round.partitions, round);
+      if (round.kind.manner == Manner.LANE) {
+        round.triesFrom = context.partition + 1;
+      } else if (round.kind.manner == Manner.ANY && round.isSpread()) {
+        round.triesFrom = 0;
+      }
+      underWay.put(round.kind, round);
       byNumber.put(round.number, round);
       reserveNext(round);
     }
@@ -130,8 +158,7 @@ final class Rounds {
     Loan loan = round.loan(from);
     Delta.apply(new Input(grant.rows()), loan.rows);
     round.withheld.addAll(grant.withheld());
-    round.loansGranted++;
-    reserveNext(round);
+    granted(round, loan);
   }
 
   /** Returns a round's keys with its changes, asking to be woken for those that tasks wait on. */
@@ -145,7 +172,7 @@ final class Rounds {
     if (round.localClaim != null) {
       locks.release(round.localClaim);
     }
-    underWay.remove(round.partitions);
+    underWay.remove(round.kind);
     byNumber.remove(round.number);
     taskCount -= round.tasks.size();
   }
@@ -157,7 +184,11 @@ final class Rounds {
   /** The partition that the oldest round under way waits for. */
   int awaitedPartition() {
     Round oldest = byNumber.values().iterator().next();
-    return oldest.loans.get(Math.min(oldest.loansGranted, oldest.loans.size() - 1)).partition;
+    return oldest.loans.stream()
+        .filter(loan -> !loan.isGranted)
+        .findFirst()
+        .orElse(oldest.loans.getLast())
+        .partition;
   }
 
   long taskCount() {
@@ -172,23 +203,41 @@ final class Rounds {
     return oldest;
   }
 
-  private void reserveNext(Round round) {
-    if (round.loansGranted == round.loans.size()) {
+  private void granted(Round round, Loan loan) {
+    loan.isGranted = true;
+    if (++round.loansGranted == round.loans.size()) {
       decide.accept(round);
-      return;
-    }
-    Loan loan = round.loans.get(round.loansGranted);
-    if (loan.partition == context.partition) {
-      round.localClaim =
-          locks.claim(
-              loan.most.keySet(),
-              () -> {
-                round.loansGranted++;
-                reserveNext(round);
-              });
     } else {
-      context.store.put(Trees.ENGAGED, loan.partition, 0, 0, new byte[0]);
-      post.send(loan.partition, new Letter.Reserve(round.number, loan.wanted()));
+      reserveNext(round);
     }
+  }
+
+  /** Queues at the next partition, or tries at all that are left. */
+  private void reserveNext(Round round) {
+    while (round.loansAsked < round.loans.size()) {
+      Loan loan = round.loans.get(round.loansAsked++);
+      boolean tries = loan.partition >= round.triesFrom;
+      if (loan.partition == context.partition) {
+        claimHere(round, loan, tries);
+      } else {
+        context.store.put(Trees.ENGAGED, loan.partition, 0, 0, new byte[0]);
+        post.send(
+            loan.partition,
+            tries
+                ? new Letter.Try(round.number, loan.wanted())
+                : new Letter.Reserve(round.number, loan.wanted()));
+      }
+      if (!tries) {
+        return;
+      }
+    }
+  }
+
+  private void claimHere(Round round, Loan loan, boolean tries) {
+    var claimed = new ArrayList<Spot>(loan.most.size());
+    for (Spot spot : loan.most.keySet()) {
+      (tries && locks.isHeld(spot) ? round.withheld : claimed).add(spot);
+    }
+    round.localClaim = locks.claim(claimed, () -> granted(round, loan));
   }
 }

@@ -40,6 +40,9 @@ final class Task {
   long priority;
   long dueMillis;
 
+  /** Whether it once tried for a key in vain, so that it now queues for all. */
+  boolean isPatient;
+
   /** Whether it once shared a round whose rows were too many to lend. */
   boolean needsOwnRound;
 
