@@ -20,6 +20,14 @@ public interface Rules {
    */
   void inRuns();
 
+  /**
+   * Makes the space work in runs, with its partitions divided into tiers in these proportions. Each
+   * tier works through a run after the one before, which meanwhile starts on the next. A task names
+   * keys only in its trigger's tier, and emits only to that tier or a later one. Call this before
+   * making any keys.
+   */
+  Tiers inTiers(int... shares);
+
   /** A multiset of tuples. */
   <K, T extends Record> Bag<K, T> bag(Class<T> type, Keys<K> keys, Field<T, K> key);
 

@@ -8,9 +8,12 @@ import blackboard.api.Rule;
 import blackboard.api.Rules;
 import blackboard.api.Snapshot;
 import blackboard.api.Table;
+import blackboard.api.Tiers;
 import blackboard.wire.codec.Codec;
+import blackboard.wire.space.PartitionTable;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -30,6 +33,9 @@ final class Declarations implements Rules {
   private final List<QueryDef> queries = new ArrayList<>();
   private int nextId;
   private boolean inRuns;
+  private List<Integer> shares = PartitionTable.ONE_TIER;
+  private boolean madeKeys;
+  private final List<TupleType> joiners = new ArrayList<>();
   private boolean closed;
 
   Declarations(@Nullable Layout previous) {
@@ -49,7 +55,7 @@ final class Declarations implements Rules {
     closed = true;
     var types = new ArrayList<>(typeLines.keySet());
     types.sort(Comparator.comparingInt(TupleType::id));
-    return new Schema(program, layout(types), types, rules(), queries);
+    return new Schema(program, layout(types), types, rules(), queries, joiners);
   }
 
   private List<RuleDef> rules() {
@@ -68,6 +74,10 @@ final class Declarations implements Rules {
     var all = new ArrayList<Layout.Type>();
     if (previous != null) {
       all.addAll(previous.types());
+      if (!previous.shares().equals(shares)) {
+        throw new ProgramException(
+            "a space's tiers cannot change; keep inTiers() as it was, or use a new space");
+      }
       if (previous.inRuns() != inRuns) {
         throw new ProgramException(
             "a space cannot start or stop working in runs; keep inRuns() as it was, or use a new space");
@@ -131,19 +141,59 @@ final class Declarations implements Rules {
   @Override
   public <K> Keys<K> hashed(Class<K> type) {
     requireStorable(type);
-    return new Keying<>(Shapes.boxed(type), 0);
+    madeKeys = true;
+    return new Keying<>(Shapes.boxed(type), 0, shares, 0);
   }
 
   @Override
   public Keys<Long> ranged(long end) {
     require(end > 0, "a range of keys must end above 0, not at " + end);
-    return new Keying<>(Long.class, end);
+    madeKeys = true;
+    return new Keying<>(Long.class, end, shares, 0);
   }
 
   @Override
   public void inRuns() {
     require(true, "");
     inRuns = true;
+  }
+
+  @Override
+  public Tiers inTiers(int... wanted) {
+    require(!madeKeys && shares.size() == 1, "inTiers must come once, and before any keys");
+    require(
+        wanted.length >= 2 && wanted.length <= Schema.MAX_TIERS,
+        "a space can have 2 to " + Schema.MAX_TIERS + " tiers, not " + wanted.length);
+    shares = Arrays.stream(wanted).boxed().toList();
+    require(
+        shares.stream().allMatch(share -> share >= 1 && share <= Schema.MAX_SHARE),
+        "a tier's share is from 1 to " + Schema.MAX_SHARE + ", unlike those in " + shares);
+    inRuns = true;
+    return new DeclaredTiers();
+  }
+
+  private final class DeclaredTiers implements Tiers {
+    @Override
+    public <K> Keys<K> in(int tier, Keys<K> keys) {
+      require(keys instanceof Keying, "a tier's keys must come from hashed or ranged");
+      require(tier >= 0 && tier < shares.size(), "there is no tier " + tier);
+      return ((Keying<K>) keys).inTier(tier);
+    }
+
+    @Override
+    public Keys<Long> across(long end) {
+      return ((Keying<Long>) ranged(end)).inTier(PartitionTable.ACROSS_TIERS);
+    }
+
+    @Override
+    public void joinWhile(Table<?, ?> table) {
+      require(
+          table instanceof TupleType type
+              && type.belongsTo(Declarations.this)
+              && type.keying().tier() <= 0,
+          "only a table that this program has declared, with keys in tier 0, can join the tiers");
+      joiners.add((TupleType) table);
+    }
   }
 
   @Override

@@ -5,14 +5,25 @@ import blackboard.wire.Digests;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Input;
 import blackboard.wire.space.Key;
+import blackboard.wire.space.PartitionTable;
 import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * How keys are identified and spread over partitions. Stored data depends on every detail of it.
  *
  * @param end the end of a range of keys, or 0 if they are hashed
+ * @param shares those of the space's tiers
+ * @param tier the tier that has these keys, or {@link PartitionTable#ACROSS_TIERS}
  */
-record Keying<K>(Class<K> type, long end) implements Keys<K> {
+record Keying<K>(Class<K> type, long end, List<Integer> shares, int tier) implements Keys<K> {
+  private static final Pattern DESCRIBED =
+      Pattern.compile(
+          "(?:ranged\\((?<end>\\d+)\\)|hashed\\(.*\\))(?: in (?:tier (?<tier>\\d+)|(?<all>all)) of \\[(?<shares>.*)])?");
+
   private static final ThreadLocal<MessageDigest> SHA_256 =
       ThreadLocal.withInitial(Digests::sha256);
 
@@ -32,28 +43,45 @@ record Keying<K>(Class<K> type, long end) implements Keys<K> {
   }
 
   int partitionOf(long high, int partitions) {
-    if (end == 0) {
-      // A full mix, so that keys in any arithmetic pattern spread evenly and independently.
-      long hash = (high ^ (high >>> 32)) * 0x9e3779b97f4a7c15L;
-      hash = (hash ^ (hash >>> 29)) * 0xbf58476d1ce4e5b9L;
-      return (int) Math.unsignedMultiplyHigh(hash, partitions);
-    }
-    if (high < 0 || high >= end) {
+    if (end != 0 && (high < 0 || high >= end)) {
       throw new IllegalArgumentException("the key " + high + " is outside 0 to " + (end - 1));
     }
-    boolean mayOverflow = end > 1L << 32;
-    return (int) (mayOverflow ? high / Math.ceilDiv(end, partitions) : high * partitions / end);
+    if (shares.size() == 1) {
+      // A tiny task places a key or two, and should not pay for tiers that it does not have.
+      return end == 0
+          ? PartitionTable.spread(high, partitions)
+          : PartitionTable.cut(high, end, partitions);
+    }
+    var table = new PartitionTable(shares, partitions);
+    return end == 0 ? table.ofHashed(high, tier) : table.ofRanged(high, end, tier);
+  }
+
+  Keying<K> inTier(int other) {
+    return new Keying<>(type, end, shares, other);
   }
 
   /** Enough of the keying with this description to find a key's partition. */
   static Keying<Long> placing(String described) {
-    boolean ranged = described.startsWith("ranged(");
+    Matcher parts = DESCRIBED.matcher(described);
+    if (!parts.matches()) {
+      throw new IllegalArgumentException("no keys are placed as " + described);
+    }
+    long end = parts.group("end") == null ? 0 : Long.parseLong(parts.group("end"));
+    if (parts.group("shares") == null) {
+      return new Keying<>(Long.class, end, PartitionTable.ONE_TIER, 0);
+    }
     return new Keying<>(
         Long.class,
-        ranged ? Long.parseLong(described, "ranged(".length(), described.length() - 1, 10) : 0);
+        end,
+        Arrays.stream(parts.group("shares").split(", ")).map(Integer::valueOf).toList(),
+        parts.group("all") != null
+            ? PartitionTable.ACROSS_TIERS
+            : Integer.parseInt(parts.group("tier")));
   }
 
   String describe() {
-    return end == 0 ? "hashed(" + Shapes.describe(type) + ")" : "ranged(" + end + ")";
+    String way = end == 0 ? "hashed(" + Shapes.describe(type) + ")" : "ranged(" + end + ")";
+    String where = tier == PartitionTable.ACROSS_TIERS ? "all" : "tier " + tier;
+    return shares.size() == 1 ? way : way + " in " + where + " of " + shares;
   }
 }

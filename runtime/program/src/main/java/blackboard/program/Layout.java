@@ -2,6 +2,7 @@ package blackboard.program;
 
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Key;
+import blackboard.wire.space.PartitionTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -159,6 +160,17 @@ public record Layout(boolean inRuns, List<Type> types) {
     return Arrays.stream(record.getRecordComponents())
         .map(field -> new Field(field.getName(), Shapes.describe(field.getGenericType())))
         .toList();
+  }
+
+  /** The shares of the space's tiers, which the description of any keys has. */
+  List<Integer> shares() {
+    return types.isEmpty()
+        ? PartitionTable.ONE_TIER
+        : Keying.placing(types.getFirst().keys).shares();
+  }
+
+  public PartitionTable table(int partitions) {
+    return new PartitionTable(shares(), partitions);
   }
 
   public Optional<Type> type(String name) {

@@ -13,12 +13,15 @@ import org.jspecify.annotations.Nullable;
 public final class Schema {
   public static final int MAX_TYPES = 256;
   public static final int MAX_RULES = 1024;
+  static final int MAX_TIERS = 8;
+  static final int MAX_SHARE = 1000;
 
   private final Program program;
   private final Layout layout;
   private final List<TupleType> types;
   private final List<RuleDef> rules;
   private final List<QueryDef> queries;
+  private final List<TupleType> joiners;
   private final @Nullable TupleType[] byId;
   private final @Nullable AddedFields[] addedFields;
   private final Map<String, TupleType> byName = new HashMap<>();
@@ -29,7 +32,9 @@ public final class Schema {
       Layout layout,
       List<TupleType> types,
       List<RuleDef> rules,
-      List<QueryDef> queries) {
+      List<QueryDef> queries,
+      List<TupleType> joiners) {
+    this.joiners = List.copyOf(joiners);
     this.program = program;
     this.layout = layout;
     this.types = List.copyOf(types);
@@ -68,6 +73,11 @@ public final class Schema {
 
   public boolean inRuns() {
     return layout.inRuns();
+  }
+
+  /** The tables whose rows make all tiers work through a run together. */
+  public List<TupleType> joiners() {
+    return joiners;
   }
 
   /** A quick test of a type's encoded tuples that passes at least those that match a filter. */

@@ -10,6 +10,7 @@ import blackboard.api.Rules;
 import blackboard.api.Slot;
 import blackboard.api.Table;
 import blackboard.api.Template;
+import blackboard.api.Tiers;
 import blackboard.api.View;
 import blackboard.program.InputDef.Kind;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +28,10 @@ import org.jspecify.annotations.Nullable;
  * trigger, so every run ends.
  *
  * @param revision programs that differ only in this have the same types and other rules
+ * @param tiers more than one only in runs; they share the keys equally
  */
-record RandomProgram(long seed, int revision, int keyCount, boolean inRuns, boolean timed)
+record RandomProgram(
+    long seed, int revision, int keyCount, boolean inRuns, int tiers, boolean timed)
     implements Program {
   static final int LONGEST_TIMER_MILLIS = 200;
   static final int ROWS_PER_KEY = 3;
@@ -117,11 +121,44 @@ record RandomProgram(long seed, int revision, int keyCount, boolean inRuns, bool
     }
   }
 
+  /** A key for a task's template: one of its trigger's tier. */
+  private long beside(long triggersKey, long choice) {
+    long first = firstKey(tierOf(triggersKey));
+    return first + choice % (firstKey(tierOf(triggersKey) + 1) - first);
+  }
+
+  /** A key for an output: one of its cause's tier or a later one. */
+  long notBefore(long causesKey, long choice) {
+    long first = firstKey(tierOf(causesKey));
+    return first + choice % (keyCount - first);
+  }
+
+  private int tierOf(long key) {
+    int tier = 0;
+    while (key >= firstKey(tier + 1)) {
+      tier++;
+    }
+    return tier;
+  }
+
+  private long firstKey(int tier) {
+    return (long) keyCount * tier / tiers;
+  }
+
   /** One input of a rule, whose key is the trigger's own if {@code salt} is 0. */
   private record Input(Kind kind, int type, long salt, boolean picky) {}
 
   @Override
   public void define(Rules rules) {
+    if (tiers > 1) {
+      Tiers declared = rules.inTiers(IntStream.range(0, tiers).map(_ -> 1).toArray());
+      var draft = new Draft(rules, declared.across(keyCount));
+      draft.declareRules();
+      if (seed % 2 == 0) {
+        declared.joinWhile(draft.table(FLAT));
+      }
+      return;
+    }
     Keys<Long> keys = seed % 2 == 0 ? rules.hashed(Long.class) : rules.ranged(keyCount);
     if (inRuns) {
       rules.inRuns();
@@ -234,7 +271,9 @@ record RandomProgram(long seed, int revision, int keyCount, boolean inRuns, bool
     }
 
     private long keyOf(Input input, Cell trigger) {
-      return input.salt == 0 ? trigger.key() : mix(input.salt, trigger.value()) % keyCount;
+      return input.salt == 0
+          ? trigger.key()
+          : beside(trigger.key(), mix(input.salt, trigger.value()));
     }
 
     private Template<Cell, Object> template(Input input) {
@@ -247,7 +286,8 @@ record RandomProgram(long seed, int revision, int keyCount, boolean inRuns, bool
                     ? bag(input.type).take(key, (t, it) -> mix(t.value(), it.value()) % 2 == 0)
                     : bag(input.type).take(key);
             case TAKE_ANY ->
-                bag(input.type).takeAny(t -> List.of(key.apply(t), t.value() % keyCount, t.key()));
+                bag(input.type)
+                    .takeAny(t -> List.of(key.apply(t), beside(t.key(), t.value()), t.key()));
             case READ -> bag(input.type).read(key);
             case GATHER -> bag(input.type).gather();
             case ALL -> bag(input.type).all(key);
@@ -341,7 +381,7 @@ record RandomProgram(long seed, int revision, int keyCount, boolean inRuns, bool
           digest = mix(digest, i);
           int type = (int) (digest % (BAGS + 1));
           if (type != guarded && type != BAGS) {
-            long key = digest % 5 == 0 ? trigger.key() : mix(digest, 1) % keyCount;
+            long key = digest % 5 == 0 ? trigger.key() : notBefore(trigger.key(), mix(digest, 1));
             out.emit(bag(type), (Cell) make(type, key, trigger.fuel() - 1, mix(digest, 2)));
           }
         }

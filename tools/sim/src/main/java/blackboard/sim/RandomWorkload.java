@@ -47,9 +47,10 @@ final class RandomWorkload implements Workload {
     keyCount = dice.nextInt(2, 12 + 4 * mostTuplesPerWrite);
     timed = dice.chance(0.25);
     boolean inRuns = dice.chance(0.45);
+    int tiers = inRuns ? dice.pick(List.of(1, 1, 2, 3)) : 1;
     int revisions = dice.pick(List.of(1, 2, 2, 4));
     for (int revision = 1; revision <= revisions; revision++) {
-      programs.add(new RandomProgram(seed, revision, keyCount, inRuns, timed));
+      programs.add(new RandomProgram(seed, revision, keyCount, inRuns, tiers, timed));
     }
   }
 
@@ -202,8 +203,9 @@ final class RandomWorkload implements Workload {
     var random = session.random;
     Match<? extends Record> match =
         Match.of(RandomProgram.TYPES.get(random.nextInt(RandomProgram.PLAIN_BAGS)));
-    Record output =
-        new RandomProgram.Summed(random.nextInt(keyCount), 1, random.nextLong(1L << 32));
+    // Any tuple may be leased, and the output must not go to an earlier tier.
+    long key = programs.getFirst().notBefore(keyCount - 1, random.nextInt(keyCount));
+    Record output = new RandomProgram.Summed(key, 1, random.nextLong(1L << 32));
     return session
         .lease(match, Duration.ofMillis(random.nextLong(10, 200)), Duration.ZERO)
         .thenCompose(leased ->

@@ -10,6 +10,7 @@ import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Reply;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that a batch says to others. It is kept until the batch's entry is proposed, and the host
@@ -19,7 +20,8 @@ public final class Outgoing implements Peers {
   public static final Codec<Message.Mail> MAIL = Codec.of(Message.Mail.class);
   public static final Codec<Reply> REPLIES = Codec.of(Reply.class);
 
-  private record Addressed(int partition, Message message) {}
+  /** Without a phase of its own, it carries the one in which its batch ends. */
+  private record Addressed(int partition, Message message, @Nullable Phase phase) {}
 
   private record Answer(Caller caller, byte[] body, boolean confirmed) {}
 
@@ -34,7 +36,7 @@ public final class Outgoing implements Peers {
   }
 
   void send(int partition, Message message) {
-    messages.add(new Addressed(partition, message));
+    messages.add(new Addressed(partition, message, null));
   }
 
   /** For what stays true whoever leads, such as the outcome of a logged change. */
@@ -52,8 +54,8 @@ public final class Outgoing implements Peers {
   }
 
   @Override
-  public void signal(int partition, Signal signal) {
-    send(partition, new Message.Progress(signal));
+  public void signal(int partition, Phase phase, Signal signal) {
+    messages.add(new Addressed(partition, new Message.Progress(signal), phase));
   }
 
   @Override
@@ -71,7 +73,9 @@ public final class Outgoing implements Peers {
           };
       leadership.sendAfterCommit(
           new Group(space, addressed.partition),
-          MAIL.encode(new Message.Mail(phase, addressed.message)),
+          MAIL.encode(
+              new Message.Mail(
+                  addressed.phase == null ? phase : addressed.phase, addressed.message)),
           prompt ? Leadership.DIRECT : lingerMillis);
     }
     messages.clear();

@@ -29,12 +29,19 @@ public final class Receivers {
   /** Behind a backlog chunks are cheapest left as they are, but some are taken this often. */
   private static final long INTAKE_MILLIS = 100;
 
+  /** Where chunks wait that come before their run. */
+  public interface Doorstep {
+    /** Stores a chunk's tuples for later, unless their time has come. */
+    boolean keeps(int from, long sequence, Chunk chunk);
+  }
+
   private record Arrival(Receiver receiver, long sequence, byte[] bytes, Chunk chunk) {}
 
   private final Context context;
   private final Ledger ledger;
   private final Outgoing outgoing;
   private final Pace pace;
+  private final Doorstep doorstep;
   private final long ackBytes;
   private final long enoughBytes;
   private final @Nullable Receiver[] receivers;
@@ -70,11 +77,17 @@ public final class Receivers {
   }
 
   public Receivers(
-      Context context, Ledger ledger, Outgoing outgoing, Pace pace, long channelBytes) {
+      Context context,
+      Ledger ledger,
+      Outgoing outgoing,
+      Pace pace,
+      Doorstep doorstep,
+      long channelBytes) {
     this.context = context;
     this.ledger = ledger;
     this.outgoing = outgoing;
     this.pace = pace;
+    this.doorstep = doorstep;
     ackBytes = channelBytes / 16;
     enoughBytes = channelBytes / 2;
     receivers = new Receiver[context.partitions];
@@ -163,8 +176,10 @@ public final class Receivers {
       // The snapshot of the version that was left needs it, whatever happens to its tuples now.
       context.store.put(Trees.LATE, 0, 0, context.newNumber(), arrival.bytes);
     }
-    context.logicalTime = Math.max(context.logicalTime, chunk.header.logicalTime());
-    engine.addAll(chunk.parcels);
+    if (!doorstep.keeps(receiver.from, arrival.sequence, chunk)) {
+      context.logicalTime = Math.max(context.logicalTime, chunk.header.logicalTime());
+      engine.addAll(chunk.parcels);
+    }
     for (Letter letter : chunk.header.letters()) {
       engine.receive(receiver.from, letter);
     }

@@ -153,7 +153,13 @@ final class Attempt implements Out {
           "%s is read with all(), so a rule that emits one must name its key, %s, with all() too"
               .formatted(type.name(), type.rawKeyOf(tuple)));
     }
-    outputs.emit(type.partitionOf(parcel.high, context.partitions));
+    int partition = type.partitionOf(parcel.high, context.partitions);
+    if (context.isInEarlierTier(partition) && !context.joint) {
+      throw new IllegalStateException(
+          "a task of tier %d emitted %s at key %s, in an earlier tier, and this run is not joint"
+              .formatted(context.tier, type.name(), type.rawKeyOf(tuple)));
+    }
+    outputs.emit(partition);
     if (outputs.emittedCount() == Throttle.WIDE_TUPLES
         && round == null
         && !throttle.mayFanOut(this)) {

@@ -2,6 +2,7 @@ package blackboard.core.engine;
 
 import blackboard.core.store.Store;
 import blackboard.wire.codec.Codec;
+import blackboard.wire.space.PartitionTable;
 import blackboard.wire.space.TraceEvent;
 import java.util.function.LongFunction;
 
@@ -13,6 +14,13 @@ public final class Context {
   public final int partition;
   public final int partitions;
   public final boolean traced;
+  public final PartitionTable table;
+  public final int tier;
+  private final int firstOfTier;
+  private final int endOfTier;
+
+  /** Whether all tiers work through the present run together. */
+  public boolean joint;
 
   /** The next of the numbers that name bag rows, rounds, leases and waiting writes. */
   public long nextNumber;
@@ -29,11 +37,23 @@ public final class Context {
   /** Whether the engine's revision is one that a deploy holds, so that no tuple may enter. */
   public boolean held;
 
-  public Context(Store store, int partition, int partitions, boolean traced) {
+  public Context(Store store, int partition, PartitionTable table, boolean traced) {
     this.store = store;
     this.partition = partition;
-    this.partitions = partitions;
+    this.table = table;
+    partitions = table.partitions();
+    tier = table.tierOf(partition);
+    firstOfTier = table.first(tier);
+    endOfTier = table.first(tier + 1);
     this.traced = traced;
+  }
+
+  public boolean isInTier(int other) {
+    return other >= firstOfTier && other < endOfTier;
+  }
+
+  public boolean isInEarlierTier(int other) {
+    return other < firstOfTier;
   }
 
   public long newNumber() {

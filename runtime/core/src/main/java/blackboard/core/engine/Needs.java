@@ -65,7 +65,13 @@ final class Needs {
 
   private void add(TupleType type, Object rawKey, int input, int most) {
     Key key = type.key(rawKey);
-    add(type.id(), key.high(), key.low(), type.partitionOf(key, context.partitions), input, most);
+    int partition = type.partitionOf(key, context.partitions);
+    if (!context.isInTier(partition)) {
+      throw new IllegalArgumentException(
+          "a task of tier %d named %s at key %s, which is in another tier"
+              .formatted(context.tier, type.name(), rawKey));
+    }
+    add(type.id(), key.high(), key.low(), partition, input, most);
   }
 
   private void add(int type, long high, long low, int partition, int input, int most) {

@@ -4,9 +4,12 @@ import blackboard.core.engine.Context;
 import blackboard.core.engine.Trees;
 import blackboard.core.engine.Tuples;
 import blackboard.core.progress.Balance;
+import blackboard.core.progress.Crossing;
 import blackboard.core.progress.Ending;
 import blackboard.core.progress.Phase;
+import blackboard.core.progress.Standing;
 import blackboard.wire.codec.Codec;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
 
@@ -19,24 +22,43 @@ public final class Ledger {
   /** The low bits of a trace's time count steps, and the rest revisions. */
   private static final int TIME_BITS = 36;
 
+  /** With tiers the high bits count their turns, and revisions share the low ones with steps. */
+  private static final int TURN_STEP_BITS = 26;
+
   private final Context context;
   private Phase phase;
   private long admittedMillis;
   private long admitBelow;
   private Balance unsettled;
   private Balance late;
-  private Past past;
+  private long parkedBefore;
+  private Balance crossing;
+  private List<Balance> sent;
+  private List<Ending> endings;
+
+  /** This partition's phase and, at the coordinator, those of the later tiers. */
+  private List<Phase> phases;
+
   private Past savedPast;
 
   public Ledger(Context context, Meta meta) {
     this.context = context;
-    phase = meta.phase();
+    savedPast = Past.of(context.store);
+    phase = meta.place().phase(savedPast.joint());
+    phases = new ArrayList<>(List.of(phase));
+    phases.addAll(savedPast.laterTiers());
+    while (context.partition == 0 && phases.size() < context.table.tiers()) {
+      phases.add(phase);
+    }
+    parkedBefore = savedPast.parkedBefore();
+    crossing = savedPast.crossing();
+    sent = savedPast.sent();
+    endings = savedPast.endings();
+    context.joint = phase.joint();
     admittedMillis = meta.admittedMillis();
     admitBelow = meta.admitBelow();
     unsettled = meta.unsettled();
     late = meta.late();
-    past = Past.of(context.store);
-    savedPast = past;
     context.clockMillis = meta.clockMillis();
     context.nextNumber = meta.nextNumber();
     context.logicalTime = meta.logicalTime();
@@ -44,7 +66,7 @@ public final class Ledger {
 
   public void save() {
     new Meta(
-            phase,
+            new Meta.Place(phase),
             context.clockMillis,
             admittedMillis,
             admitBelow,
@@ -53,24 +75,30 @@ public final class Ledger {
             unsettled,
             late)
         .save(context.store);
+    var past =
+        new Past(
+            parkedBefore, phase.joint(), crossing, sent, phases.subList(1, phases.size()), endings);
     if (!past.equals(savedPast)) {
       past.save(context.store);
       savedPast = past;
     }
   }
 
-  /** Enters a later phase, at the start of a batch; returns whether that admits a run. */
-  public boolean enter(Phase next) {
+  /** Enters later phases, at the start of a batch; returns whether that admits a run. */
+  public boolean enter(Standing standing) {
+    Phase next = standing.first();
+    phases = standing.phases();
+    endings = standing.endings();
+    context.joint = next.joint();
     if (next.closed() > phase.closed()) {
       context.store.clear(Trees.LATE);
     }
     if (next.version() > phase.version()) {
       late = unsettled;
-      past = new Past(Tuples.parkedCount(context.store), past.endings());
+      parkedBefore = Tuples.parkedCount(context.store);
+      sent = List.of();
     }
-    // A new revision may test for absence where the last did not, or the other way round, so no
-    // message orders their tasks. The trace must still put all of the last one's first.
-    context.logicalTime = Math.max(context.logicalTime, (long) next.revision() << TIME_BITS);
+    context.logicalTime = Math.max(context.logicalTime, earliestTime(next));
     boolean admits = next.nextRun() > phase.nextRun();
     if (admits) {
       admittedMillis = context.clockMillis;
@@ -78,6 +106,21 @@ public final class Ledger {
     }
     phase = next;
     return admits;
+  }
+
+  /**
+   * A new revision may test for absence where the last did not, or the other way round, so no
+   * message orders their tasks. The trace must still put all of the last one's first; and with
+   * tiers, before that, order by run and then by tier.
+   */
+  private long earliestTime(Phase next) {
+    int tiers = context.table.tiers();
+    if (tiers == 1) {
+      return (long) next.revision() << TIME_BITS;
+    }
+    long turn = next.version() * tiers + (next.joint() || !next.isAdmitted() ? 0 : context.tier);
+    long revision = next.revision() % (1 << (TIME_BITS - TURN_STEP_BITS));
+    return (turn << TIME_BITS) + (revision << TURN_STEP_BITS);
   }
 
   public Phase phase() {
@@ -105,18 +148,16 @@ public final class Ledger {
   }
 
   public long parkedBefore() {
-    return past.parkedBefore();
+    return parkedBefore;
   }
 
-  public List<Ending> endings() {
-    return past.endings();
+  public Standing standing() {
+    return new Standing(phases, endings);
   }
 
-  /** They are stored with the next entry. */
-  public void keep(List<Ending> endings) {
-    if (endings != past.endings()) {
-      past = new Past(past.parkedBefore(), endings);
-    }
+  /** What to report of the chunks between tiers, given what only others know. */
+  public Crossing crossing(Balance received, boolean wantsJoint) {
+    return new Crossing(crossing, received, sent, wantsJoint);
   }
 
   public long sent(int to) {
@@ -129,13 +170,21 @@ public final class Ledger {
 
   public void noteSent(int to, long sequence) {
     context.store.put(Trees.POSITIONS, to, 0, SENT, COUNTS.encode(sequence + 1));
-    unsettled = unsettled.plus(Balance.ofChunk(context.partition, to, sequence));
+    Balance chunk = Balance.ofChunk(context.partition, to, sequence);
+    unsettled = unsettled.plus(chunk);
+    if (!context.isInTier(to)) {
+      crossing = crossing.plus(chunk);
+      sent = Crossing.add(sent, context.table.tierOf(to), chunk);
+    }
   }
 
   public void noteAccepted(int from, long sequence, boolean isLate) {
     context.store.put(Trees.POSITIONS, from, 0, ACCEPTED, COUNTS.encode(sequence + 1));
     Balance chunk = Balance.ofChunk(from, context.partition, sequence);
     unsettled = unsettled.minus(chunk);
+    if (!context.isInTier(from)) {
+      crossing = crossing.minus(chunk);
+    }
     if (isLate) {
       late = late.minus(chunk);
     }

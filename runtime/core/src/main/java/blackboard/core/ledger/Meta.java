@@ -15,7 +15,7 @@ import blackboard.wire.codec.Codec;
  * @param late the balance of the chunks of earlier versions
  */
 public record Meta(
-    Phase phase,
+    Place place,
     long clockMillis,
     long admittedMillis,
     long admitBelow,
@@ -23,13 +23,29 @@ public record Meta(
     long logicalTime,
     Balance unsettled,
     Balance late) {
+  /** A {@link Phase} as it is stored. */
+  record Place(long version, int stage, long closed, int revision, boolean paused) {
+    Place(Phase phase) {
+      this(phase.version(), phase.stage(), phase.closed(), phase.revision(), phase.paused());
+    }
+
+    Phase phase(boolean joint) {
+      return new Phase(version, stage, closed, revision, paused, joint);
+    }
+  }
+
   private static final Codec<Meta> CODEC = Codec.of(Meta.class);
 
   public static Meta of(Store store, long firstVersion) {
     byte[] bytes = store.get(Trees.META, 0, 0, 0);
     return bytes == null
-        ? new Meta(Phase.first(firstVersion), 0, 0, 0, 0, 0, Balance.ZERO, Balance.ZERO)
+        ? new Meta(new Place(Phase.first(firstVersion)), 0, 0, 0, 0, 0, Balance.ZERO, Balance.ZERO)
         : CODEC.decode(bytes);
+  }
+
+  /** Its phase, but for whether the run is joint, which only a leader needs. */
+  public Phase phase() {
+    return place.phase(false);
   }
 
   void save(Store store) {

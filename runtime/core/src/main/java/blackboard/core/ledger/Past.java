@@ -1,24 +1,38 @@
 package blackboard.core.ledger;
 
 import blackboard.core.engine.Trees;
+import blackboard.core.progress.Balance;
 import blackboard.core.progress.Ending;
+import blackboard.core.progress.Phase;
 import blackboard.core.store.Store;
 import blackboard.wire.codec.Codec;
 import java.util.List;
 
 /**
- * The row in which a partition keeps what it must still say about versions that it has left.
+ * A partition's second row about itself, with what changes too seldom for {@link Meta}.
  *
- * @param parkedBefore its failed tasks when it left the last one
- * @param endings the coordinator's; empty on other partitions
+ * @param parkedBefore its failed tasks when it left the last version
+ * @param joint whether the present run is a joint one
+ * @param crossing the balance of its chunks to and from other tiers
+ * @param sent for each tier, the sum of the chunks that it has sent there in this run
+ * @param laterTiers the phases of the tiers after the first; empty but at the coordinator
+ * @param endings likewise
  */
-record Past(long parkedBefore, List<Ending> endings) {
+record Past(
+    long parkedBefore,
+    boolean joint,
+    Balance crossing,
+    List<Balance> sent,
+    List<Phase> laterTiers,
+    List<Ending> endings) {
   private static final Codec<Past> CODEC = Codec.of(Past.class);
   private static final long ROW = 1;
 
   static Past of(Store store) {
     byte[] bytes = store.get(Trees.META, 0, 0, ROW);
-    return bytes == null ? new Past(0, List.of()) : CODEC.decode(bytes);
+    return bytes == null
+        ? new Past(0, false, Balance.ZERO, List.of(), List.of(), List.of())
+        : CODEC.decode(bytes);
   }
 
   void save(Store store) {

@@ -16,20 +16,20 @@ import blackboard.core.limits.PartitionLimits;
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Leadership;
 import blackboard.core.progress.Balance;
+import blackboard.core.progress.Crossing;
 import blackboard.core.progress.Phase;
 import blackboard.core.progress.Report;
-import blackboard.core.progress.Signal;
+import blackboard.core.progress.Standing;
 import blackboard.core.room.LeadersRoom;
 import blackboard.core.room.LeadersSurroundings;
 import blackboard.core.room.Surroundings;
 import blackboard.core.room.Surroundings.Loaded;
-import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.core.verbs.Calls;
-import blackboard.core.verbs.Edit;
 import blackboard.core.verbs.Inspection;
 import blackboard.core.verbs.Refusal;
 import blackboard.core.verbs.Regrouping;
+import blackboard.program.Layout;
 import blackboard.wire.Group;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.SpaceSpec;
@@ -66,6 +66,7 @@ final class Leader {
   private final Outgoing outgoing;
   private final Pace pace;
   private final Senders senders;
+  private final Admission admission;
   private final Receivers receivers;
   private final Calls calls;
   private final Tracker tracker;
@@ -86,14 +87,20 @@ final class Leader {
     this.term = leadership.term();
     this.log = log;
     Store store = log.newest().fork();
-    context = new Context(store, group.partition(), spec.partitions(), spec.traced());
+    context =
+        new Context(
+            store,
+            group.partition(),
+            Layout.decode(spec.layout()).table(spec.partitions()),
+            spec.traced());
     ledger = new Ledger(context, Meta.of(store, spec.firstVersion()));
     zeroNanos = surroundings.nanos() - context.clockMillis * 1_000_000;
     loggedMillis = context.clockMillis;
     outgoing = new Outgoing(leadership, group.space());
     long channelBytes = surroundings.limits().channelBytes();
     pace = new Pace(surroundings.limits().unpacedChannels());
-    receivers = new Receivers(context, ledger, outgoing, pace, channelBytes);
+    admission = new Admission(context, ledger);
+    receivers = new Receivers(context, ledger, outgoing, pace, admission, channelBytes);
     senders = new Senders(context, ledger, outgoing, receivers, channelBytes);
     calls =
         new Calls(
@@ -102,7 +109,7 @@ final class Leader {
   }
 
   void receive(int from, Message.Mail mail) {
-    tracker.hear(mail.phase());
+    tracker.receive(from, mail);
     switch (mail.message()) {
       case Message.Data data -> {
         receivers.arrived(from, data);
@@ -110,7 +117,7 @@ final class Leader {
       }
       case Message.Poke poke -> receivers.poked(from, poke);
       case Message.Ack ack -> senders.acknowledged(from, ack);
-      case Message.Progress(Signal signal) -> tracker.receive(from, mail.phase(), signal);
+      case Message.Progress _ -> {}
     }
   }
 
@@ -148,7 +155,7 @@ final class Leader {
       return Long.MAX_VALUE;
     }
     long startNanos = readClock();
-    Phase before = ledger.phase();
+    Standing before = ledger.standing();
     boolean admits = !tracker.heard().equals(before) && ledger.enter(tracker.heard());
     Phase phase = ledger.phase();
     Optional<Loaded> loaded = surroundings.program();
@@ -167,10 +174,10 @@ final class Leader {
     dueMillis = Math.min(dueMillis, Math.min(senders.poke(), receivers.acknowledge()));
     dueMillis = Math.min(dueMillis, tracker.report(ownReport(phase, loaded), loaded));
     boolean hasWork = current != null && hasWork(current);
-    dueMillis = Math.min(dueMillis, write(before.mustLog(phase), hasWork));
+    dueMillis = Math.min(dueMillis, write(before.mustLog(ledger.standing()), hasWork));
     outgoing.flush(phase, pace.lingerMillis());
     busyNanos += surroundings.nanos() - startNanos;
-    if (hasWork || !tracker.heard().equals(phase)) {
+    if (hasWork || !tracker.heard().equals(ledger.standing())) {
       return 0;
     }
     dueMillis = Math.min(dueMillis, nextTimeToAct());
@@ -249,26 +256,12 @@ final class Leader {
       calls.admitRun(engine);
     }
     calls.serve(engine, inRuns ? batch.mostBytes : Math.min(batch.mostBytes, CALL_BYTES_PER_BATCH));
-    Row write;
-    while ((write = nextToAdmit()) != null) {
-      context.store.remove(Trees.INBOX, 0, 0, write.row());
-      Edit.CODEC.decode(write.bytes()).make(context, engine);
-      batch.step();
-      if (!batch.hasRoom()) {
-        break;
-      }
-    }
+    admission.admit(engine, batch);
     // No task, here or elsewhere, may see this partition with only some of its run's writes.
-    if (nextToAdmit() == null) {
+    if (admission.isDone()) {
       batch.run(engine, receivers);
     }
     engine.endBatch();
-  }
-
-  private @Nullable Row nextToAdmit() {
-    Row first =
-        context.store.isEmpty(Trees.INBOX) ? null : context.store.firstAt(Trees.INBOX, 0, 0, 0);
-    return first != null && first.row() < ledger.admitBelow() ? first : null;
   }
 
   private boolean mayStartTasks() {
@@ -279,7 +272,7 @@ final class Leader {
     return engine.hasWork()
         || receivers.hasDueArrivals()
         || calls.hasArrivals()
-        || nextToAdmit() != null;
+        || !admission.isDone();
   }
 
   private boolean isBacklogged() {
@@ -311,7 +304,16 @@ final class Leader {
         wantsRun,
         Tuples.parkedCount(context.store),
         ledger.parkedBefore(),
+        context.table.tiers() == 1 ? Crossing.NONE : crossing(current),
         waitsFor);
+  }
+
+  private Crossing crossing(@Nullable Engine current) {
+    boolean wantsJoint =
+        current != null
+            && current.schema().joiners().stream()
+                .anyMatch(type -> !context.store.isEmpty(Trees.tuples(type.id())));
+    return ledger.crossing(admission.received(), wantsJoint);
   }
 
   /** What keeps this partition from being quiet, or nothing. */
@@ -320,7 +322,7 @@ final class Leader {
     String what;
     if (current == null || !(mayStartTasks() || ledger.phase().paused())) {
       what = "waits for revision " + Math.max(1, ledger.phase().revision()) + " of the program";
-    } else if (nextToAdmit() != null) {
+    } else if (!admission.isDone()) {
       what = "is admitting the run's writes";
     } else {
       what =

@@ -24,6 +24,7 @@ import blackboard.core.store.Delta;
 import blackboard.core.store.Pieces;
 import blackboard.core.store.Store;
 import blackboard.core.verbs.Refusal;
+import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.wire.Envelope;
 import blackboard.wire.Group;
@@ -31,6 +32,7 @@ import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.memory.Account;
+import blackboard.wire.space.PartitionTable;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.SpaceSpec;
@@ -85,7 +87,13 @@ public final class Partition implements Machine {
     this.group = group;
     this.spec = spec;
     this.surroundings = surroundings;
-    snapshots = new Snapshots(surroundings::nanos, surroundings.turnover(), surroundings.memory());
+    PartitionTable table = Layout.decode(spec.layout()).table(spec.partitions());
+    snapshots =
+        new Snapshots(
+            surroundings::nanos,
+            surroundings.turnover(),
+            surroundings.memory(),
+            table.runsAhead(group.partition()));
     subscriptions = new Subscriptions(group.partition(), snapshots, surroundings);
     committed = new Committed(surroundings.limits().unappliedBytes());
     footprint = new Footprint(surroundings.quota());

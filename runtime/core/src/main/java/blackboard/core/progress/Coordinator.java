@@ -1,141 +1,162 @@
 package blackboard.core.progress;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
- * Moves a space from phase to phase. It is the extra duty of partition 0's leader, and keeps only
- * its {@link #endings} in the store, so a new leader just asks for reports again.
+ * Moves a space from phase to phase. It is the extra duty of partition 0's leader, and stores only
+ * a {@link Standing}, so a new leader just asks for reports again. A list of reports has one for
+ * each tier, about that tier's phase.
  *
- * <p>The phase only advances, and only on a report in which every partition has the present one. At
- * most one version is left and not closed.
+ * <p>A tier's phase only advances, and only once all its partitions have reported the present one.
+ * It has at most one version that is left and not closed, and is never ahead of the tier before.
  */
 public final class Coordinator {
   private final Protocol protocol;
   private final long repeatMillis;
-  private List<Ending> endings;
+
+  /** When to ask each tier again. */
+  private final long[] probeMillis;
+
   private long question = Signal.NO_QUESTION;
   private long readable = -1;
-  private Phase lastPhase;
-  private long probeMillis;
+  private Standing last;
 
   /**
    * What to do now.
    *
-   * @param phase the phase to enter
-   * @param probe what to ask of the partitions
+   * @param standing what to enter, all in one entry
+   * @param probes what to ask of each tier
    * @param dueMillis when to decide again even if nothing is heard
    */
-  public record Decision(Phase phase, Signal.Probe probe, long dueMillis) {}
+  public record Decision(Standing standing, List<Signal.Probe> probes, long dueMillis) {}
 
-  private Coordinator(
-      Protocol protocol, int partitions, Phase phase, List<Ending> endings, long nowMillis) {
+  /**
+   * The newest revision of the program that this node has loaded, or 0 while the space may not
+   * begin.
+   *
+   * @param held whether a deploy holds the space, which then enters that revision still paused
+   */
+  public record Revision(int number, boolean held) {}
+
+  private Coordinator(Protocol protocol, int partitions, Standing standing, long nowMillis) {
     this.protocol = protocol;
-    this.endings = endings;
     // Asking again costs every partition a message, and a large space is slower to answer.
     repeatMillis = Reporter.REPEAT_MILLIS + partitions / 4;
-    lastPhase = phase;
-    probeMillis = nowMillis + repeatMillis;
+    last = standing;
+    probeMillis = new long[standing.tiers()];
+    Arrays.fill(probeMillis, nowMillis + repeatMillis);
   }
 
   public static Coordinator freeRunning(
-      long term, int partitions, Phase phase, List<Ending> endings, long nowMillis) {
-    return new Coordinator(new FreeRunning(term), partitions, phase, endings, nowMillis);
+      long term, int partitions, Standing standing, long nowMillis) {
+    return new Coordinator(new FreeRunning(term), partitions, standing, nowMillis);
   }
 
   public static Coordinator inRuns(
-      long firstVersion, int partitions, Phase phase, List<Ending> endings, long nowMillis) {
-    return new Coordinator(new InRuns(firstVersion), partitions, phase, endings, nowMillis);
+      long firstVersion, int partitions, Standing standing, long nowMillis) {
+    return new Coordinator(new InRuns(firstVersion), partitions, standing, nowMillis);
   }
 
   /** Asks for a version with every write acknowledged so far. */
-  public Goal fresh(Phase phase) {
-    return protocol.fresh(phase);
+  public Goal fresh(Standing standing) {
+    return protocol.fresh(standing);
   }
 
   /** Asks for the end of the work that was acknowledged so far. */
-  public Goal end(Phase phase) {
-    return protocol.end(phase);
+  public Goal end(Standing standing) {
+    return protocol.end(standing);
   }
 
-  /** To be stored no later than the phase that was decided with them. Oldest first. */
-  public List<Ending> endings() {
-    return endings;
-  }
-
-  /**
-   * What the whole space's report proves.
-   *
-   * @param newestRevision the newest revision of the program that this node has loaded
-   */
-  public Frontier observe(Phase phase, Report report, int newestRevision) {
-    // A version is closed only after all have reported the closing of the one before.
-    readable = Math.max(readable, report.current() ? phase.closed() : phase.closed() - 1);
-    Ending newest = Ending.NONE;
-    for (Ending ending : endings) {
-      newest = ending.version() <= readable ? ending : newest;
-    }
+  /** What the reports prove. */
+  public Frontier observe(Standing standing, List<Report> reports, Revision newest) {
+    readable = Math.max(readable, protocol.readable(standing, reports));
+    Phase phase = standing.first();
+    Report report = reports.getFirst();
     boolean finished =
-        !phase.paused()
-            && phase.revision() >= Math.max(1, newestRevision)
+        question != Signal.NO_QUESTION
+            && !phase.paused()
+            && phase.revision() >= Math.max(1, newest.number)
             && report.isSettled()
             && !report.rulePaused();
-    return finished && question != Signal.NO_QUESTION
-        ? new Frontier(newest, question, report.parked())
-        : new Frontier(newest, Signal.NO_QUESTION, 0);
+    return finished
+        ? new Frontier(standing.newestUpTo(readable), question, report.parked())
+        : new Frontier(standing.newestUpTo(readable), Signal.NO_QUESTION, 0);
   }
 
-  /** Acts on the report that was just observed. */
+  /** Acts on the reports that were just observed. */
   public Decision decide(
-      Phase phase, Report report, int newestRevision, boolean endAwaited, long nowMillis) {
+      Standing standing,
+      List<Report> reports,
+      Revision newest,
+      boolean endAwaited,
+      long nowMillis) {
     long asked = question;
-    question = protocol.ask(endAwaited, report.current());
+    question = protocol.ask(endAwaited, reports.getFirst().current());
     boolean anew = question != asked && question != Signal.NO_QUESTION;
-    boolean unfinished =
-        !report.current() || endAwaited || phase.paused() || protocol.isUnderWay(phase);
-    boolean waiting = unfinished && !anew && phase.equals(lastPhase);
-    boolean again = waiting && probeMillis <= nowMillis;
-    if (again || !waiting) {
-      probeMillis = nowMillis + repeatMillis;
+    Standing next = next(standing, reports, newest, nowMillis);
+    check(standing, next);
+    long dueMillis = protocol.dueMillis() > nowMillis ? protocol.dueMillis() : Long.MAX_VALUE;
+    var probes = new ArrayList<Signal.Probe>(standing.tiers());
+    for (int tier = 0; tier < standing.tiers(); tier++) {
+      Phase phase = standing.phases().get(tier);
+      boolean unfinished =
+          !reports.get(tier).current()
+              || endAwaited
+              || phase.paused()
+              || protocol.isUnderWay(standing, tier);
+      boolean waiting = unfinished && !anew && phase.equals(last.phases().get(tier));
+      boolean again = waiting && probeMillis[tier] <= nowMillis;
+      if (again || !waiting) {
+        probeMillis[tier] = nowMillis + repeatMillis;
+      }
+      probes.add(new Signal.Probe(question, again));
+      dueMillis = unfinished ? Math.min(dueMillis, probeMillis[tier]) : dueMillis;
     }
-    lastPhase = phase;
-    Phase next = next(phase, report, newestRevision);
-    if (next.isBehind(phase)
-        || next.closed() < next.version() - 2
-        || next.closed() > phase.closed() + 1) {
-      throw new IllegalStateException("a space cannot go from " + phase + " to " + next);
-    }
-    if (next.closed() > phase.closed()) {
-      remember(protocol.ending(phase, report));
-    }
-    return new Decision(
-        next, new Signal.Probe(question, again), unfinished ? probeMillis : Long.MAX_VALUE);
+    last = standing;
+    return new Decision(next, probes, dueMillis);
   }
 
-  private Phase next(Phase phase, Report report, int newestRevision) {
-    if (phase.revision() == 0) {
-      return newestRevision == 0 ? phase : phase.withProgram(newestRevision, false);
+  /** All tiers drain and change their revision together, wherever each is in its run. */
+  private Standing next(Standing standing, List<Report> reports, Revision newest, long nowMillis) {
+    Phase phase = standing.first();
+    if (newest.number <= phase.revision()) {
+      return phase.revision() == 0 ? standing : protocol.next(standing, reports, nowMillis);
     }
-    if (!report.current()) {
-      return phase;
+    Report whole = Report.sum(reports);
+    if (phase.revision() == 0 || (phase.paused() && whole.isSettled())) {
+      return standing.withEach(each -> each.withProgram(newest.number, newest.held));
     }
-    if (newestRevision > phase.revision() && (report.isSettled() || !phase.paused())) {
-      return phase.paused()
-          ? phase.withProgram(newestRevision, false)
-          : phase.withProgram(phase.revision(), true);
+    if (!phase.paused()) {
+      return whole.current()
+          ? standing.withEach(each -> each.withProgram(phase.revision(), true))
+          : standing;
     }
-    return protocol.next(phase, report);
+    return protocol.next(standing, reports, nowMillis);
   }
 
-  private void remember(Ending ending) {
-    var kept = new ArrayList<>(endings);
-    kept.removeIf(old -> old.version() < readable || old.version() >= ending.version());
-    kept.add(ending);
-    endings = List.copyOf(kept);
+  private static void check(Standing from, Standing to) {
+    for (int tier = 0; from != to && tier < to.tiers(); tier++) {
+      Phase before = from.phases().get(tier);
+      Phase after = to.phases().get(tier);
+      if (after.isBehind(before)
+          || after.closed() < after.version() - 2
+          || after.closed() > before.closed() + 1
+          || (tier > 0 && after.nextRun() > to.phases().get(tier - 1).nextRun())) {
+        throw new IllegalStateException("a space cannot go from " + from + " to " + to);
+      }
+    }
   }
 
-  /** Why the space has not come further, in words for a user. */
-  public String waitsFor(Phase phase, Report report) {
+  /** Why the oldest open version has not come further, in words for a user. */
+  public String waitsFor(Standing standing, List<Report> reports) {
+    int tier = standing.tiers() - 1;
+    while (tier > 0 && reports.get(tier).current() && !protocol.isUnderWay(standing, tier)) {
+      tier--;
+    }
+    Phase phase = standing.phases().get(tier);
+    Report report = phase.paused() || phase.joint() ? Report.sum(reports) : reports.get(tier);
     String reason =
         report.waitsFor().isEmpty()
             ? "tuples are on their way between partitions, or a partition has stopped answering"

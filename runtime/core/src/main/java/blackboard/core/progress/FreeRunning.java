@@ -1,5 +1,7 @@
 package blackboard.core.progress;
 
+import java.util.List;
+
 /**
  * A space whose rules fire at once. It leaves a version only when a reader wants it, and closes it
  * when the chunks that were sent in it have all arrived. The end is found by a numbered question,
@@ -19,14 +21,14 @@ final class FreeRunning implements Protocol {
   }
 
   @Override
-  public Goal fresh(Phase phase) {
-    wantedVersion = Math.max(wantedVersion, phase.version());
-    return new Goal.Version(phase.version());
+  public Goal fresh(Standing standing) {
+    wantedVersion = Math.max(wantedVersion, standing.first().version());
+    return new Goal.Version(standing.first().version());
   }
 
   /** A deposed leader gets no answer to a question that is yet to be asked. */
   @Override
-  public Goal end(Phase phase) {
+  public Goal end(Standing standing) {
     wantedQuestion = lastQuestion + 1;
     return new Goal.Quiet(wantedQuestion);
   }
@@ -42,20 +44,35 @@ final class FreeRunning implements Protocol {
   }
 
   @Override
-  public Phase next(Phase phase, Report report) {
-    Phase next = report.late().isZero() ? phase.closing(phase.version() - 1) : phase;
-    boolean opens = !isUnderWay(next) && wantedVersion >= phase.version();
-    return opens ? next.nextVersion(0) : next;
+  public Standing next(Standing standing, List<Report> reports, long nowMillis) {
+    Phase phase = standing.first();
+    Report report = reports.getFirst();
+    if (!report.current()) {
+      return standing;
+    }
+    Standing next = standing;
+    if (isUnderWay(standing, 0) && report.late().isZero()) {
+      long left = phase.version() - 1;
+      next = standing.with(0, phase.closing(left)).with(new Ending(left, report.parkedBefore()));
+    }
+    boolean opens = !isUnderWay(next, 0) && wantedVersion >= phase.version();
+    return opens ? next.with(0, next.first().nextVersion(0)) : next;
   }
 
   @Override
-  public Ending ending(Phase phase, Report report) {
-    return new Ending(phase.version() - 1, report.parkedBefore());
+  public long dueMillis() {
+    return Long.MAX_VALUE;
+  }
+
+  /** A version is closed only after all have reported the closing of the one before. */
+  @Override
+  public long readable(Standing standing, List<Report> reports) {
+    return standing.first().closed() - (reports.getFirst().current() ? 0 : 1);
   }
 
   @Override
-  public boolean isUnderWay(Phase phase) {
-    return phase.closed() < phase.version() - 1;
+  public boolean isUnderWay(Standing standing, int tier) {
+    return standing.first().closed() < standing.first().version() - 1;
   }
 
   @Override

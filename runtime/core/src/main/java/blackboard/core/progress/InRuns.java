@@ -1,27 +1,42 @@
 package blackboard.core.progress;
 
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
 /**
- * A space that works in runs. A run is admitted when something waits for it, each stage opens when
- * the space has settled, and the run ends when no stage is left. Nothing is then in flight, so the
- * run's version is closed as it is left.
+ * A space that works in runs. A tier admits a run, opens each stage when it has settled, and ends
+ * the run when no stage is left. Nothing is then in flight within it, so it closes the run's
+ * version as it leaves it. The run can be read once the last tier has ended it.
+ *
+ * <p>Tier 0 <i>cuts</i> a run when something waits for one, while later tiers may still be working
+ * on earlier runs. A later tier admits a run once the tier before has ended it, and it holds every
+ * chunk that was sent to it in that run. So the serial order is by run, and then by tier. A
+ * <i>joint</i> run is admitted, staged and ended by all tiers at once, with no other run open.
  */
 final class InRuns implements Protocol {
+  /** When each run that has not been published was cut. */
+  private final TreeMap<Long, Long> cutMillis = new TreeMap<>();
+
   private long wantedRun;
+  private long lastRunMillis;
+  private long dueMillis = Long.MAX_VALUE;
 
   /** The first run needs no asking, so that a new space has a version to read. */
   InRuns(long firstVersion) {
     wantedRun = firstVersion;
   }
 
+  /** No tier is ahead of the first, so no write has a later stamp than that tier gives. */
   @Override
-  public Goal fresh(Phase phase) {
-    wantedRun = Math.max(wantedRun, phase.nextRun());
-    return new Goal.Version(phase.nextRun());
+  public Goal fresh(Standing standing) {
+    wantedRun = Math.max(wantedRun, standing.first().nextRun());
+    return new Goal.Version(standing.first().nextRun());
   }
 
   @Override
-  public Goal end(Phase phase) {
-    return fresh(phase);
+  public Goal end(Standing standing) {
+    return fresh(standing);
   }
 
   @Override
@@ -30,36 +45,122 @@ final class InRuns implements Protocol {
   }
 
   @Override
-  public Phase next(Phase phase, Report report) {
-    if (phase.paused()) {
-      return phase;
+  public Standing next(Standing standing, List<Report> reports, long nowMillis) {
+    dueMillis = Long.MAX_VALUE;
+    if (standing.first().paused()) {
+      return standing;
     }
+    if (standing.first().joint()) {
+      return nextTogether(standing, Report.sum(reports));
+    }
+    Standing next = standing;
+    for (int tier = 0; tier < standing.tiers(); tier++) {
+      if (reports.get(tier).current()) {
+        next = advance(next, tier, reports.get(tier));
+      }
+    }
+    boolean mayCut =
+        reports.getFirst().current() && !next.first().isAdmitted() && isWanted(standing, reports);
+    noteRunsPublished(next, nowMillis);
+    if (!mayCut) {
+      return next;
+    }
+    if (next.tiers() > 1 && reports.getFirst().crossing().wantsJoint()) {
+      return next.equals(standing) ? join(standing, reports) : next;
+    }
+    return cut(next, nowMillis);
+  }
+
+  private Standing advance(Standing standing, int tier, Report report) {
+    Phase phase = standing.phases().get(tier);
     if (!phase.isAdmitted()) {
-      return isWanted(phase, report) ? phase.atStage(0) : phase;
+      boolean hasAllChunks =
+          tier > 0
+              && isUnderWay(standing, tier)
+              && Crossing.of(tier, standing.ending(phase.version()).sent())
+                  .equals(report.crossing().received());
+      return hasAllChunks ? standing.with(tier, phase.atStage(tier)) : standing;
     }
-    if (!report.isSettled() || report.rulePaused()) {
-      return phase;
+    if (!report.isSettledWithinTier() || report.rulePaused()) {
+      return standing;
     }
-    if (report.nextStage() != Report.NO_STAGE) {
-      return phase.atStage(report.nextStage());
-    }
-    return phase
-        .closing(phase.version())
-        .nextVersion(isWanted(phase, report) ? 0 : Phase.BETWEEN_RUNS);
+    return report.nextStage() != Report.NO_STAGE
+        ? standing.with(tier, phase.atStage(report.nextStage()))
+        : standing.with(tier, phase.ended()).with(standing.ending(phase.version()).plus(report));
   }
 
-  private boolean isWanted(Phase phase, Report report) {
-    return report.wantsRun() || wantedRun >= phase.nextRun();
+  private static Standing nextTogether(Standing standing, Report whole) {
+    if (!whole.isSettled() || whole.rulePaused()) {
+      return standing;
+    }
+    return whole.nextStage() != Report.NO_STAGE
+        ? standing.withEach(phase -> phase.atStage(whole.nextStage()))
+        : standing
+            .withEach(Phase::ended)
+            .with(new Ending(standing.first().version(), whole.parked()));
+  }
+
+  /** While a tier admits a run, its inbox is not yet a sign that it wants another. */
+  private boolean isWanted(Standing standing, List<Report> reports) {
+    long run = standing.first().nextRun();
+    for (int tier = 0; tier < standing.tiers(); tier++) {
+      Phase phase = standing.phases().get(tier);
+      Report report = reports.get(tier);
+      if (report.current()
+          && report.wantsRun()
+          && (report.quiet() || !phase.isAdmitted())
+          && phase.nextRun() == run) {
+        return true;
+      }
+    }
+    return wantedRun >= run;
+  }
+
+  private static Standing join(Standing standing, List<Report> reports) {
+    return standing.last().equals(standing.first()) && Report.sum(reports).current()
+        ? standing.withEach(Phase::joined)
+        : standing;
+  }
+
+  /**
+   * Cuts are spread evenly over the length of a run. In a bunch they would only queue at the
+   * slowest tier, and fold less work together.
+   */
+  private Standing cut(Standing standing, long nowMillis) {
+    long open = standing.first().closed() - standing.last().closed();
+    if (open >= standing.tiers()) {
+      return standing;
+    }
+    Map.Entry<Long, Long> last = cutMillis.lastEntry();
+    if (last != null && nowMillis < last.getValue() + lastRunMillis / standing.tiers()) {
+      dueMillis = last.getValue() + lastRunMillis / standing.tiers();
+      return standing;
+    }
+    cutMillis.put(standing.first().version(), nowMillis);
+    return standing.with(0, standing.first().atStage(0));
+  }
+
+  private void noteRunsPublished(Standing standing, long nowMillis) {
+    while (!cutMillis.isEmpty() && cutMillis.firstKey() <= standing.last().closed()) {
+      lastRunMillis = nowMillis - cutMillis.pollFirstEntry().getValue();
+    }
   }
 
   @Override
-  public Ending ending(Phase phase, Report report) {
-    return new Ending(phase.version(), report.parked());
+  public long dueMillis() {
+    return dueMillis;
   }
 
   @Override
-  public boolean isUnderWay(Phase phase) {
-    return phase.isAdmitted();
+  public long readable(Standing standing, List<Report> reports) {
+    return standing.last().closed() - (reports.getLast().current() ? 0 : 1);
+  }
+
+  @Override
+  public boolean isUnderWay(Standing standing, int tier) {
+    Phase phase = standing.phases().get(tier);
+    return phase.isAdmitted()
+        || (tier > 0 && standing.phases().get(tier - 1).closed() >= phase.version());
   }
 
   @Override

@@ -2,8 +2,8 @@ package blackboard.core.progress;
 
 /** How one partition's leader reaches the others. */
 public interface Peers {
-  /** Sends a signal with this leader's phase, once all that it has done so far has committed. */
-  void signal(int partition, Signal signal);
+  /** Sends a signal about a phase, once all that it has done so far has committed. */
+  void signal(int partition, Phase phase, Signal signal);
 
   /** Runs a job before some later batch, once a quorum has said that this replica still leads. */
   void whenConfirmed(Runnable job);

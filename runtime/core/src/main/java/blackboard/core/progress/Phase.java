@@ -1,22 +1,24 @@
 package blackboard.core.progress;
 
 /**
- * How far a space has come. Partition 0 moves it on, and only once every partition has reported the
- * present phase. Every message carries its sender's, and a receiver enters a later one before it
- * acts on the message.
+ * How far a space, or one of its tiers, has come. Partition 0 moves it on, and only once every
+ * partition has reported the present phase. Every message carries its sender's, and a receiver
+ * enters a later one before it acts on the message.
  *
  * @param version the version, or run, that commits belong to
  * @param stage the highest open stage, or {@link #BETWEEN_RUNS}
  * @param closed the newest version of which nothing is in flight, so that it can be read
  * @param revision the revision of the program whose tasks may run, or 0 at first
  * @param paused whether no task may start, so that the space can drain and change its revision
+ * @param joint whether all tiers work through this run together
  */
-public record Phase(long version, int stage, long closed, int revision, boolean paused) {
+public record Phase(
+    long version, int stage, long closed, int revision, boolean paused, boolean joint) {
   /** The run has not been admitted: writes still join it, and no task runs. */
   public static final int BETWEEN_RUNS = -1;
 
   public static Phase first(long version) {
-    return new Phase(version, BETWEEN_RUNS, version - 1, 0, false);
+    return new Phase(version, BETWEEN_RUNS, version - 1, 0, false, false);
   }
 
   public Phase orLater(Phase other) {
@@ -28,7 +30,12 @@ public record Phase(long version, int stage, long closed, int revision, boolean 
     Phase program =
         other.revision > revision || (other.revision == revision && other.paused) ? other : this;
     return new Phase(
-        run.version, run.stage, Math.max(closed, other.closed), program.revision, program.paused);
+        run.version,
+        run.stage,
+        Math.max(closed, other.closed),
+        program.revision,
+        program.paused,
+        run.joint);
   }
 
   boolean isBehind(Phase other) {
@@ -45,19 +52,29 @@ public record Phase(long version, int stage, long closed, int revision, boolean 
   }
 
   Phase atStage(int newStage) {
-    return new Phase(version, newStage, closed, revision, paused);
+    return new Phase(version, newStage, closed, revision, paused, joint);
   }
 
   public Phase nextVersion(int newStage) {
-    return new Phase(version + 1, newStage, closed, revision, paused);
+    return new Phase(version + 1, newStage, closed, revision, paused, false);
   }
 
   public Phase closing(long newClosed) {
-    return new Phase(version, stage, newClosed, revision, paused);
+    return new Phase(version, stage, newClosed, revision, paused, joint);
   }
 
   public Phase withProgram(int newRevision, boolean newPaused) {
-    return new Phase(version, stage, closed, newRevision, newPaused);
+    return new Phase(version, stage, closed, newRevision, newPaused, joint);
+  }
+
+  /** The phase after this run, which is closed. */
+  Phase ended() {
+    return closing(version).nextVersion(BETWEEN_RUNS);
+  }
+
+  /** The first stage of this run, as a joint one. */
+  Phase joined() {
+    return new Phase(version, 0, closed, revision, paused, true);
   }
 
   /**

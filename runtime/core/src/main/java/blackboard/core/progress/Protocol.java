@@ -1,28 +1,36 @@
 package blackboard.core.progress;
 
-/** The part of a {@link Coordinator} that depends on the kind of space. */
+import java.util.List;
+
+/**
+ * The part of a {@link Coordinator} that depends on the kind of space. A list of reports has one
+ * for each tier, about that tier's phase.
+ */
 sealed interface Protocol permits FreeRunning, InRuns {
   /**
    * Asks for a version with every write acknowledged so far. That version ends in an entry which is
    * yet to be proposed, so a deposed leader cannot answer.
    */
-  Goal fresh(Phase phase);
+  Goal fresh(Standing standing);
 
   /** Asks for the end of the work that was acknowledged so far. */
-  Goal end(Phase phase);
+  Goal end(Standing standing);
 
   /** The question to put to the partitions now, or {@link Signal#NO_QUESTION}. */
   long ask(boolean endAwaited, boolean answered);
 
-  /** The phase after one that all have reported, under a program that stays. */
-  Phase next(Phase phase, Report report);
+  /** The next step, under a program that stays. A tier moves only on a current report. */
+  Standing next(Standing standing, List<Report> reports, long nowMillis);
 
-  /** What to store of the version that the step from this phase closes. */
-  Ending ending(Phase phase, Report report);
+  /** When {@link #next} may give another answer though nothing has been heard. */
+  long dueMillis();
 
-  /** Whether a version is on its way to being closed. */
-  boolean isUnderWay(Phase phase);
+  /** The newest version that can be read. */
+  long readable(Standing standing, List<Report> reports);
 
-  /** Says where the space stands, before a reason why it waits. */
+  /** Whether a tier owes its part of a version that is on its way to being closed. */
+  boolean isUnderWay(Standing standing, int tier);
+
+  /** Says where a tier stands, before a reason why it waits. */
   String describe(Phase phase);
 }

@@ -1,5 +1,7 @@
 package blackboard.core.progress;
 
+import java.util.List;
+
 /**
  * Committed facts about a partition and all below it in the tree.
  *
@@ -13,6 +15,7 @@ package blackboard.core.progress;
  * @param wantsRun whether something waits for the next run
  * @param parked their failed tasks
  * @param parkedBefore their failed tasks when they left the version before
+ * @param crossing their chunks to and from other tiers
  * @param waitsFor why they are not current or not quiet, in words for a user
  */
 public record Report(
@@ -25,12 +28,38 @@ public record Report(
     boolean wantsRun,
     long parked,
     long parkedBefore,
+    Crossing crossing,
     String waitsFor) {
   public static final int NO_STAGE = Integer.MAX_VALUE;
 
   static Report behind(boolean wantsRun, String waitsFor) {
     return new Report(
-        false, Balance.ZERO, false, Balance.ZERO, NO_STAGE, false, wantsRun, 0, 0, waitsFor);
+        false,
+        Balance.ZERO,
+        false,
+        Balance.ZERO,
+        NO_STAGE,
+        false,
+        wantsRun,
+        0,
+        0,
+        Crossing.NONE,
+        waitsFor);
+  }
+
+  /** The report of no partition at all. */
+  public static Report empty() {
+    return new Report(
+        true, Balance.ZERO, true, Balance.ZERO, NO_STAGE, false, false, 0, 0, Crossing.NONE, "");
+  }
+
+  public static Report sum(List<Report> reports) {
+    return reports.stream().reduce(Report::plus).orElseThrow();
+  }
+
+  /** Whether a tier has no task, and no chunk on its way between two of its own partitions. */
+  boolean isSettledWithinTier() {
+    return quiet && unsettled.equals(crossing.unsettled());
   }
 
   /** Whether nothing can happen until the phase moves on: no task, and no chunk on its way. */
@@ -53,6 +82,7 @@ public record Report(
         wanted,
         parked + other.parked,
         parkedBefore + other.parkedBefore,
+        crossing.plus(other.crossing),
         quiet ? other.waitsFor : waitsFor);
   }
 }

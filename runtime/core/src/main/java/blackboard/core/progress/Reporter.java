@@ -3,6 +3,7 @@ package blackboard.core.progress;
 import static blackboard.core.progress.Signal.NO_QUESTION;
 
 import blackboard.core.progress.Signal.Probe;
+import blackboard.wire.space.PartitionTable;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,7 @@ public final class Reporter {
 
   private final int partition;
   private final Peers peers;
+  private final int parent;
   private final int firstChild;
   private final @Nullable Heard[] children;
   private final @Nullable Phase[] probedPhases;
@@ -57,11 +59,20 @@ public final class Reporter {
   private @Nullable Heard reported;
   private long reportedMillis;
 
-  public Reporter(int partition, int partitions, Peers peers) {
+  /**
+   * A tier's tree has partition 0 at its root, and then the tier's other partitions in their order.
+   *
+   * @param partition 0, or one of the tier's
+   */
+  public Reporter(int partition, PartitionTable table, int tier, Peers peers) {
     this.partition = partition;
     this.peers = peers;
-    firstChild = partition * FAN_OUT + 1;
-    children = new Heard[Math.clamp(partitions - firstChild, 0, FAN_OUT)];
+    int beforeFirst = Math.max(0, table.first(tier) - 1);
+    int place = partition == 0 ? 0 : partition - beforeFirst;
+    int parentsPlace = (place - 1) / FAN_OUT;
+    parent = parentsPlace == 0 ? 0 : beforeFirst + parentsPlace;
+    firstChild = beforeFirst + place * FAN_OUT + 1;
+    children = new Heard[Math.clamp(table.first(tier + 1) - firstChild, 0, FAN_OUT)];
     probedPhases = new Phase[children.length];
   }
 
@@ -81,16 +92,20 @@ public final class Reporter {
     return question != NO_QUESTION;
   }
 
-  public void heard(int from, Phase theirs, long answered, Report report, Phase ours) {
+  public void heard(int from, Phase theirs, Signal.Answer answer, Phase ours) {
     if (from < firstChild || from >= firstChild + children.length) {
       return;
     }
+    if (answer.first()) {
+      // What its predecessor was told may be lost with it.
+      probedPhases[from - firstChild] = null;
+    }
     Heard last = children[from - firstChild];
     if (last == null || !theirs.isBehind(last.phase)) {
-      children[from - firstChild] = new Heard(theirs, answered, report);
+      children[from - firstChild] = new Heard(theirs, answer.question(), answer.report());
     } else {
       // Perhaps a new leader, which does not know the stages that its partition passed unwritten.
-      peers.signal(from, new Probe(question, ours.equals(last.phase)));
+      peers.signal(from, ours, new Probe(question, ours.equals(last.phase)));
     }
   }
 
@@ -126,7 +141,7 @@ public final class Reporter {
       if (probeAgain
           || probedPhases[i] == null
           || (!unconcerned && !phase.equals(probedPhases[i]))) {
-        peers.signal(firstChild + i, new Probe(question, probeAgain));
+        peers.signal(firstChild + i, phase, new Probe(question, probeAgain));
         probedPhases[i] = phase;
       }
     }
@@ -155,7 +170,7 @@ public final class Reporter {
     if (dueMillis > nowMillis) {
       return dueMillis;
     }
-    peers.signal((partition - 1) / FAN_OUT, new Signal.Answer(question, report));
+    peers.signal(parent, phase, new Signal.Answer(question, reported == null, report));
     reported = new Heard(phase, question, report);
     reportedMillis = nowMillis;
     reportAgain = false;

@@ -13,6 +13,10 @@ public sealed interface Signal {
    */
   record Probe(long question, boolean again) implements Signal {}
 
-  /** Goes up. If the report is current, it is only of states from after the question was asked. */
-  record Answer(long question, Report report) implements Signal {}
+  /**
+   * Goes up. If the report is current, it is only of states from after the question was asked.
+   *
+   * @param first whether it is its leader's first
+   */
+  record Answer(long question, boolean first, Report report) implements Signal {}
 }

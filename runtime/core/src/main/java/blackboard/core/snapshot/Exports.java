@@ -42,6 +42,7 @@ public final class Exports {
       new Position(new Key(Long.MIN_VALUE, Long.MIN_VALUE), Long.MIN_VALUE);
 
   private final Store state;
+  private final boolean live;
   private final @Nullable Store older;
   private final List<Integer> types;
   private final long clockMillis;
@@ -50,7 +51,8 @@ public final class Exports {
   private Optional<Content.Cursor> next = Optional.empty();
 
   /** With an {@code older} state, the rows that it has too are left out. */
-  private Exports(Store state, @Nullable Store older, List<Integer> types) {
+  private Exports(Store state, boolean live, @Nullable Store older, List<Integer> types) {
+    this.live = live;
     this.state = state;
     this.older = older;
     this.types = types;
@@ -58,7 +60,7 @@ public final class Exports {
   }
 
   public static Reply page(Store snapshot, Request.Export request) {
-    return new Exports(snapshot, null, request.types()).page(request.after());
+    return new Exports(snapshot, false, null, request.types()).page(request.after());
   }
 
   /** No tuple enters a held space, so pages of its live state miss none, whoever serves them. */
@@ -76,7 +78,7 @@ public final class Exports {
     }
     Snapshot since = snapshots.find(request.since());
     Store older = since == null ? null : since.state(program);
-    return new Exports(committed, older, request.types()).page(request.after());
+    return new Exports(committed, true, older, request.types()).page(request.after());
   }
 
   private Reply page(Optional<Content.Cursor> after) {
@@ -157,6 +159,9 @@ public final class Exports {
     Stream<Content> waiting =
         switch (edit) {
           case Edit.Add add -> add.parcels().stream().map(Exports::written);
+          // A snapshot has the triggers of the tasks that sent them, or is older than those.
+          case Edit.Arrive sent ->
+              live ? sent.parcels().stream().map(Exports::written) : Stream.empty();
           case Edit.Complete done -> done.outputs().stream().map(it -> written(it.parcel()));
           case Edit.GiveBack back ->
               back.parcels().stream()

@@ -26,13 +26,18 @@ public final class Snapshots {
   private final Turnover turnover;
   private final TreeMap<Long, Recent> recent = new TreeMap<>();
   private final Pins pins;
+
+  /** How many runs it may have left that later tiers have not, and that nobody has read yet. */
+  private final int ahead;
+
   private final EarlyReads early;
   private long newestClosed = -1;
 
   /** The state on leaving the version that is not closed yet, if this replica saw that happen. */
   private @Nullable Store left;
 
-  public Snapshots(LongSupplier nanos, Turnover turnover, Account memory) {
+  public Snapshots(LongSupplier nanos, Turnover turnover, Account memory, int ahead) {
+    this.ahead = ahead;
     this.pins = new Pins(memory);
     this.early = new EarlyReads(memory);
     this.nanos = nanos;
@@ -122,7 +127,7 @@ public final class Snapshots {
   public synchronized void trim(int kept) {
     long now = nanos.getAsLong();
     while (recent.size() > MAX_KEPT
-        || (recent.size() > kept && hasExpired(recent.firstEntry().getValue(), now))) {
+        || (recent.size() > kept + ahead && hasExpired(recent.firstEntry().getValue(), now))) {
       recent.pollFirstEntry();
     }
     pins.trim(now);
@@ -132,7 +137,7 @@ public final class Snapshots {
    * Lets go of all but the usual few and the pinned, however lately this replica saw them close.
    */
   public synchronized void keepOnlyNewest() {
-    while (recent.size() > USUALLY_KEPT) {
+    while (recent.size() > USUALLY_KEPT + ahead) {
       recent.pollFirstEntry();
     }
   }
@@ -147,7 +152,7 @@ public final class Snapshots {
   }
 
   public synchronized boolean holdsMoreThan(int versions) {
-    return recent.size() > versions || !pins.isEmpty();
+    return recent.size() > versions + ahead || !pins.isEmpty();
   }
 
   private void add(long version, Store state, @Nullable Store late) {

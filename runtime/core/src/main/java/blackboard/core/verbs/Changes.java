@@ -247,7 +247,13 @@ record Changes(
               .formatted(type.name()));
     }
     Parcel parcel = parcel(engine, tuple);
-    return new Edit.Output(parcel, partitionOf(engine, parcel));
+    int partition = partitionOf(engine, parcel);
+    if (context.isInEarlierTier(partition)) {
+      throw Refusal.invalid(
+          "a lease's outputs must go to its tuple's tier or a later one, unlike this %s"
+              .formatted(type.name()));
+    }
+    return new Edit.Output(parcel, partition);
   }
 
   private Reply renew(Request.Renew renew, Engine engine) {

@@ -85,4 +85,12 @@ public sealed interface Edit {
       engine.addAgain(parcel);
     }
   }
+
+  /** A chunk's tuples, which tasks of an earlier tier emitted. */
+  record Arrive(List<Parcel> parcels) implements Edit {
+    @Override
+    public void make(Context context, Engine engine) {
+      parcels.forEach(engine::add);
+    }
+  }
 }

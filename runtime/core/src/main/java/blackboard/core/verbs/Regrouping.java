@@ -65,7 +65,7 @@ public record Regrouping(Context context, Schema schema, TupleType type) {
     before.scan(Trees.INBOX, waiting::add);
     for (Row row : waiting) {
       Edit edit = atHome(Edit.CODEC.decode(row.bytes()));
-      context.store.put(Trees.INBOX, 0, 0, row.row(), Edit.CODEC.encode(edit));
+      context.store.put(Trees.INBOX, row.high(), row.low(), row.row(), Edit.CODEC.encode(edit));
     }
   }
 
@@ -96,6 +96,7 @@ public record Regrouping(Context context, Schema schema, TupleType type) {
   private Edit atHome(Edit edit) {
     return switch (edit) {
       case Edit.Add add -> new Edit.Add(add.parcels().stream().map(this::atHome).toList());
+      case Edit.Arrive sent -> new Edit.Arrive(sent.parcels().stream().map(this::atHome).toList());
       case Edit.GiveBack back ->
           new Edit.GiveBack(back.parcels().stream().map(this::atHome).toList());
       case Edit.Complete done ->

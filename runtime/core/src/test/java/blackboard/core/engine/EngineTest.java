@@ -9,6 +9,7 @@ import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.Output;
+import blackboard.wire.space.PartitionTable;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -48,7 +49,12 @@ class EngineTest implements Post, Audience {
   private final Store store = new Store();
   private final Engine engine =
       new Engine(
-          new Context(store, 0, 2, false), this, new PlentyOfRoom(), schema, List.of(), this);
+          new Context(store, 0, new PartitionTable(PartitionTable.ONE_TIER, 2), false),
+          this,
+          new PlentyOfRoom(),
+          schema,
+          List.of(),
+          this);
   private final List<Letter> letters = new ArrayList<>();
 
   private static final class PlentyOfRoom implements Room {

@@ -6,6 +6,7 @@ import blackboard.core.machine.Leadership;
 import blackboard.core.room.Quota;
 import blackboard.core.room.Surroundings;
 import blackboard.core.room.Turnover;
+import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.wire.Group;
 import blackboard.wire.memory.Account;
@@ -17,7 +18,8 @@ import java.util.Optional;
 /** A node and a group that do all that they are asked at once. */
 final class Alone implements Surroundings, Leadership {
   static final SpaceSpec SPEC =
-      new SpaceSpec(1, "boxes", 1, false, 0, 1, "", new byte[0], List.of());
+      new SpaceSpec(
+          1, "boxes", 1, false, 0, 1, "", new Layout(false, List.of()).encode(), List.of());
 
   final Schema schema;
   final Quota quota = new Quota(Account.forHeap(8L << 30));

@@ -25,7 +25,7 @@ class OldVersionsTest {
   private long nanos;
 
   private final class Replica {
-    final Snapshots snapshots = new Snapshots(() -> nanos, turnover, memory);
+    final Snapshots snapshots = new Snapshots(() -> nanos, turnover, memory, 0);
     final Store store = new Store();
     long version;
 

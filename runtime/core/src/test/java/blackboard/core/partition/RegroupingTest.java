@@ -12,6 +12,7 @@ import blackboard.core.store.Store;
 import blackboard.core.verbs.Regrouping;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
+import blackboard.wire.space.PartitionTable;
 import org.junit.jupiter.api.Test;
 
 class RegroupingTest {
@@ -31,7 +32,8 @@ class RegroupingTest {
     }
   }
 
-  private final Context context = new Context(new Store(), 0, 1, false);
+  private final Context context =
+      new Context(new Store(), 0, new PartitionTable(PartitionTable.ONE_TIER, 1), false);
   private final Schema merged = Schema.of(new Hits(true, true), null);
   private final Schema plain = Schema.of(new Hits(true, false), merged.layout());
 

@@ -1,6 +1,9 @@
 package blackboard.core.progress;
 
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** A coordinator, to which a test speaks for all the partitions of its space. */
 final class Conversation {
@@ -8,7 +11,7 @@ final class Conversation {
 
   private final boolean inRuns;
   Coordinator coordinator;
-  Phase phase = Phase.first(0);
+  Standing standing;
   Frontier frontier;
   Signal.Probe probe;
   int newestRevision = 1;
@@ -16,38 +19,40 @@ final class Conversation {
   long nowMillis;
   private long term = 1;
 
-  Conversation(boolean inRuns) {
+  Conversation(boolean inRuns, int tiers) {
     this.inRuns = inRuns;
-    lead(List.of());
-    hears(silent());
+    standing = new Standing(Collections.nCopies(tiers, Phase.first(0)), List.of());
+    failOver();
+    hears(Collections.nCopies(tiers, silent()).toArray(Said[]::new));
   }
 
   /** A new leader takes over, with only what was stored. */
   void failOver() {
-    lead(coordinator.endings());
-  }
-
-  private void lead(List<Ending> endings) {
     coordinator =
         inRuns
-            ? Coordinator.inRuns(0, 4, phase, endings, nowMillis)
-            : Coordinator.freeRunning(term++, 4, phase, endings, nowMillis);
+            ? Coordinator.inRuns(0, 4, standing, nowMillis)
+            : Coordinator.freeRunning(term++, 4, standing, nowMillis);
   }
 
-  /** Hands over a report, enters the phase that follows, and says it in words. */
-  String hears(Said said) {
-    Report report = said.report();
-    frontier = coordinator.observe(phase, report, newestRevision);
-    var decision = coordinator.decide(phase, report, newestRevision, endAwaited, nowMillis);
-    phase = decision.phase();
-    probe = decision.probe();
+  /** Hands over each tier's report, enters the phases that follow, and says them in words. */
+  String hears(Said... said) {
+    List<Report> reports = Arrays.stream(said).map(Said::report).toList();
+    var revision = new Coordinator.Revision(newestRevision, false);
+    frontier = coordinator.observe(standing, reports, revision);
+    var decision = coordinator.decide(standing, reports, revision, endAwaited, nowMillis);
+    standing = decision.standing();
+    probe = decision.probes().getFirst();
+    return standing.phases().stream().map(this::inWords).collect(Collectors.joining(" | "));
+  }
+
+  private String inWords(Phase phase) {
     String where =
         !inRuns
             ? "version %d, closed %d".formatted(phase.version(), phase.closed())
             : phase.isAdmitted()
                 ? "run %d, stage %d".formatted(phase.version(), phase.stage())
                 : "before run " + phase.version();
-    return phase.paused() ? where + ", draining" : where;
+    return where + (phase.joint() ? ", joint" : "") + (phase.paused() ? ", draining" : "");
   }
 
   static Said silent() {
@@ -73,6 +78,7 @@ final class Conversation {
     private boolean wantsRun;
     private long parked;
     private long parkedBefore;
+    private Crossing crossing = Crossing.NONE;
 
     private Said(boolean current, boolean quiet) {
       this.current = current;
@@ -110,6 +116,25 @@ final class Conversation {
       return this;
     }
 
+    /** It has sent one chunk to tier 1 in this run. */
+    Said havingSent() {
+      unsettled = IN_FLIGHT;
+      crossing = new Crossing(IN_FLIGHT, Balance.ZERO, List.of(Balance.ZERO, IN_FLIGHT), false);
+      return this;
+    }
+
+    /** That chunk waits in its inbox. */
+    Said havingReceived() {
+      unsettled = Balance.ZERO.minus(IN_FLIGHT);
+      crossing = new Crossing(unsettled, IN_FLIGHT, List.of(), false);
+      return this;
+    }
+
+    Said wantingToJoin() {
+      crossing = new Crossing(Balance.ZERO, Balance.ZERO, List.of(), true);
+      return this;
+    }
+
     Report report() {
       return new Report(
           current,
@@ -121,6 +146,7 @@ final class Conversation {
           wantsRun,
           parked,
           parkedBefore,
+          crossing,
           "");
     }
   }

@@ -8,12 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class FreeRunningTest {
-  private final Conversation talk = new Conversation(false);
+  private final Conversation talk = new Conversation(false, 1);
 
   @Test
   void aVersionIsLeftWhenWantedAndClosedWhenItsChunksHaveArrived() {
     assertThat(talk.hears(busy())).isEqualTo("version 0, closed -1");
-    Goal goal = talk.coordinator.fresh(talk.phase);
+    Goal goal = talk.coordinator.fresh(talk.standing);
 
     assertThat(talk.hears(busy())).isEqualTo("version 1, closed -1");
     assertThat(talk.hears(busy().withLateChunk())).isEqualTo("version 1, closed -1");
@@ -26,12 +26,12 @@ class FreeRunningTest {
 
   @Test
   void onlyAnswersToALaterQuestionEndAnAwait() {
-    Goal first = talk.coordinator.end(talk.phase);
+    Goal first = talk.coordinator.end(talk.standing);
     talk.endAwaited = true;
     talk.hears(quiet());
     assertThat(talk.frontier.hasReached(first)).isFalse();
 
-    Goal second = talk.coordinator.end(talk.phase);
+    Goal second = talk.coordinator.end(talk.standing);
     talk.hears(silent());
     talk.hears(quiet());
     assertThat(talk.frontier.hasReached(first)).isTrue();
@@ -48,12 +48,12 @@ class FreeRunningTest {
   @Test
   void aNewLeaderNeverRepeatsAQuestion() {
     talk.endAwaited = true;
-    talk.coordinator.end(talk.phase);
+    talk.coordinator.end(talk.standing);
     talk.hears(silent());
     long asked = talk.probe.question();
 
     talk.failOver();
-    talk.coordinator.end(talk.phase);
+    talk.coordinator.end(talk.standing);
     talk.hears(silent());
     assertThat(talk.probe.question()).isGreaterThan(asked);
   }

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class InRunsTest {
-  private final Conversation talk = new Conversation(true);
+  private final Conversation talk = new Conversation(true, 1);
 
   @BeforeEach
   void theFirstRunNeedsNoAsking() {
@@ -30,7 +30,7 @@ class InRunsTest {
 
   @Test
   void aFreshReadWaitsForARunThatBeginsAfterIt() {
-    Goal goal = talk.coordinator.fresh(talk.phase);
+    Goal goal = talk.coordinator.fresh(talk.standing);
 
     assertThat(talk.hears(quiet())).isEqualTo("run 1, stage 0");
     assertThat(talk.hears(quiet())).isEqualTo("before run 2");
@@ -57,7 +57,7 @@ class InRunsTest {
     assertThat(talk.hears(quiet().withPausedRule())).isEqualTo("run 0, stage 0, draining");
     assertThat(talk.hears(quiet().withChunkInFlight())).isEqualTo("run 0, stage 0, draining");
     assertThat(talk.hears(quiet().withPausedRule())).isEqualTo("run 0, stage 0");
-    assertThat(talk.phase.revision()).isEqualTo(2);
+    assertThat(talk.standing.first().revision()).isEqualTo(2);
   }
 
   @Test

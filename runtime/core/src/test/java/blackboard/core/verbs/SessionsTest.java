@@ -6,6 +6,7 @@ import blackboard.core.engine.Context;
 import blackboard.core.engine.Trees;
 import blackboard.core.store.Store;
 import blackboard.wire.space.Key;
+import blackboard.wire.space.PartitionTable;
 import blackboard.wire.space.RequestId;
 import blackboard.wire.space.Timings;
 import java.util.ArrayList;
@@ -16,7 +17,8 @@ import org.junit.jupiter.api.Test;
 class SessionsTest {
   private record Given(RequestId id, byte[] reply, long millis) {}
 
-  private final Context context = new Context(new Store(), 0, 1, false);
+  private final Context context =
+      new Context(new Store(), 0, new PartitionTable(PartitionTable.ONE_TIER, 1), false);
   private Sessions sessions = new Sessions(context);
 
   @Test

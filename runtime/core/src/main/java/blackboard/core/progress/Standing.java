@@ -1,0 +1,82 @@
+package blackboard.core.progress;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/**
+ * All that a coordinator stores.
+ *
+ * @param phases one for each tier, which all name the same revision
+ * @param endings of the newest version that can be read, and any later ones; oldest first
+ */
+public record Standing(List<Phase> phases, List<Ending> endings) {
+  public Phase first() {
+    return phases.getFirst();
+  }
+
+  Phase last() {
+    return phases.getLast();
+  }
+
+  int tiers() {
+    return phases.size();
+  }
+
+  /** Notes a phase that a partition of some tier is in. That of a joint run is every tier's. */
+  public Standing hear(int tier, Phase theirs) {
+    if (!phases.get(tier).isBehind(theirs)) {
+      return this;
+    }
+    return theirs.joint()
+        ? withEach(phase -> phase.orLater(theirs))
+        : with(tier, phases.get(tier).orLater(theirs));
+  }
+
+  Standing with(int tier, Phase phase) {
+    var changed = new ArrayList<>(phases);
+    changed.set(tier, phase);
+    return new Standing(List.copyOf(changed), endings);
+  }
+
+  Standing withEach(UnaryOperator<Phase> step) {
+    return new Standing(phases.stream().map(step).toList(), endings);
+  }
+
+  /** What is known so far of how a version ended. */
+  Ending ending(long version) {
+    for (Ending ending : endings) {
+      if (ending.version() == version) {
+        return ending;
+      }
+    }
+    return new Ending(version, 0);
+  }
+
+  /** The ending of the newest version up to one; a space of an earlier release may have none. */
+  Ending newestUpTo(long version) {
+    Ending newest = Ending.NONE;
+    for (Ending ending : endings) {
+      newest = ending.version() <= version ? ending : newest;
+    }
+    return newest;
+  }
+
+  Standing with(Ending ending) {
+    var kept = new ArrayList<>(endings);
+    kept.removeIf(old -> old.version() < last().closed() - 1 || old.version() == ending.version());
+    kept.add(ending);
+    kept.sort((one, other) -> Long.compare(one.version(), other.version()));
+    return new Standing(phases, List.copyOf(kept));
+  }
+
+  /** Whether the step to another standing must be logged before anybody hears of it. */
+  public boolean mustLog(Standing next) {
+    for (int tier = 0; tier < tiers(); tier++) {
+      if (phases.get(tier).mustLog(next.phases.get(tier))) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

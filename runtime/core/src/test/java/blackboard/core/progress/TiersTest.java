@@ -1,0 +1,83 @@
+package blackboard.core.progress;
+
+import static blackboard.core.progress.Conversation.busy;
+import static blackboard.core.progress.Conversation.quiet;
+import static blackboard.core.progress.Conversation.silent;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Each line has the report of tier 0, then that of tier 1. */
+class TiersTest {
+  private final Conversation talk = new Conversation(true, 2);
+
+  @BeforeEach
+  void tierZeroBeginsAlone() {
+    assertThat(talk.hears(quiet(), quiet())).isEqualTo("run 0, stage 0 | before run 0");
+  }
+
+  @Test
+  void aLaterTierBeginsOnlyWhenItHoldsAllThatWasSentToIt() {
+    assertThat(talk.hears(busy(), quiet())).isEqualTo("run 0, stage 0 | before run 0");
+    assertThat(talk.hears(quiet().havingSent(), quiet())).isEqualTo("before run 1 | before run 0");
+    talk.failOver();
+    assertThat(talk.hears(silent(), quiet())).isEqualTo("before run 1 | before run 0");
+    assertThat(talk.hears(silent(), quiet().havingReceived()))
+        .isEqualTo("before run 1 | run 0, stage 1");
+  }
+
+  @Test
+  void runsOverlapUntilEachTierHasOneAndAreReadOnlyOnceTheLastHasEndedThem() {
+    assertThat(talk.hears(quiet().withParked(0, 1).withWaitingWrites(), quiet()))
+        .isEqualTo("run 1, stage 0 | run 0, stage 1");
+    assertThat(talk.hears(quiet().withWaitingWrites(), busy()))
+        .isEqualTo("before run 2 | run 0, stage 1");
+    assertThat(talk.hears(quiet().withWaitingWrites(), busy()))
+        .isEqualTo("before run 2 | run 0, stage 1");
+    assertThat(talk.frontier.readable()).isEqualTo(Ending.NONE);
+
+    assertThat(talk.hears(quiet().withWaitingWrites(), quiet().withParked(0, 2)))
+        .isEqualTo("run 2, stage 0 | before run 1");
+    talk.hears(busy(), quiet());
+    assertThat(talk.frontier.readable()).isEqualTo(new Ending(0, 3));
+  }
+
+  @Test
+  void aWriteToALaterTierMakesTheFirstCutARun() {
+    talk.hears(quiet(), quiet());
+    assertThat(talk.hears(quiet(), quiet())).isEqualTo("before run 1 | before run 1");
+    assertThat(talk.hears(quiet(), quiet().withWaitingWrites()))
+        .isEqualTo("run 1, stage 0 | before run 1");
+    assertThat(talk.hears(quiet(), quiet().withWaitingWrites()))
+        .isEqualTo("before run 2 | run 1, stage 1");
+  }
+
+  @Test
+  void aJointRunWaitsForTheOpenOnesAndStagesAllTiersTogether() {
+    assertThat(talk.hears(quiet().wantingToJoin().withWaitingWrites(), quiet()))
+        .isEqualTo("before run 1 | run 0, stage 1");
+    assertThat(talk.hears(quiet().wantingToJoin().withWaitingWrites(), quiet()))
+        .isEqualTo("before run 1 | before run 1");
+    assertThat(talk.hears(quiet().wantingToJoin().withWaitingWrites(), quiet()))
+        .isEqualTo("run 1, stage 0, joint | run 1, stage 0, joint");
+    assertThat(talk.hears(quiet().havingSent(), quiet()))
+        .isEqualTo("run 1, stage 0, joint | run 1, stage 0, joint");
+    assertThat(talk.hears(quiet(), quiet().withTasksOfStage(4)))
+        .isEqualTo("run 1, stage 4, joint | run 1, stage 4, joint");
+    assertThat(talk.hears(quiet(), quiet())).isEqualTo("before run 2 | before run 2");
+  }
+
+  @Test
+  void aRulePausedInALaterTierIsResumedWithoutFinishingTheOpenRuns() {
+    talk.hears(quiet().withWaitingWrites(), quiet());
+    talk.newestRevision = 2;
+
+    assertThat(talk.hears(busy(), quiet().withPausedRule()))
+        .isEqualTo("run 1, stage 0, draining | run 0, stage 1, draining");
+    assertThat(talk.hears(quiet().havingSent(), quiet().withPausedRule()))
+        .isEqualTo("run 1, stage 0, draining | run 0, stage 1, draining");
+    assertThat(talk.hears(quiet().havingSent(), quiet().havingReceived().withPausedRule()))
+        .isEqualTo("run 1, stage 0 | run 0, stage 1");
+  }
+}
