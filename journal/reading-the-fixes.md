@@ -17,6 +17,7 @@ features two at a time, and asked what each assumes that the other can break.
 | `inOrder`, takes | A client's take or lease, and a rule's `take` input, overtook a parked tuple. | `InOrderTest` |
 | Upgrade, a node with an old map | A client, or a node's HTTP service, refused the new fields as invalid for good. | `UnknownFieldsTest`, `OpenSpacesTest` |
 | Idempotency keys, added fields | A repeat with a narrower record got part of the tuple that the first call took. | `TakesAcrossUpgradesTest` |
+| Order at a key, a lost partition | Writes that waited behind a stalled task filled the queue, until their healthy partition refused every call. They now have half a queue of their own. | `LostMajorityTest` |
 | Partial cuts, large clusters and drains | Three stalls; see [detours](round-a-cut-link.md#large-clusters). | `PartialCutTest`, `--focus cuts` |
 
 Reading the changes to tests found three that had become weaker, though every one still passed:
@@ -48,4 +49,4 @@ to five partitions, and released again. None of 960 routes was wrong, no traffic
 - That restoring a partition's state could empty a live one. It runs only from a local checkpoint, before anything is served.
 - That a follower with a full heap no longer pushed back. Its test failed because of the crowded heap above.
 
-The second reading found one fault, so no whole reading has yet come up empty.
+The second and the third reading found one fault each, so no whole reading has yet come up empty.

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.Match;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -109,6 +111,37 @@ class LostMajorityTest {
     down.forEach(id -> script.cluster.node(id).start());
     script.finish();
     assertThat(List.of(count(here), count(lost))).containsOnly(1L);
+  }
+
+  @Test
+  void writesThatWaitBehindSuchATaskLeaveRoomForOtherCalls() {
+    down.forEach(id -> script.cluster.node(id).kill());
+    script.await(script.space.write(new Pair(here, here + 1, lost)));
+    List<Count> rows = Collections.nCopies(20_000, new Count(here, Long.MAX_VALUE));
+    for (int i = 0; i < 40; i++) {
+      var _ = script.space.within(Duration.ofSeconds(1)).write(rows);
+      script.runFor(2 * SECONDS);
+    }
+
+    script.await(script.space.write(new Hop(here + 2, here + 2, new long[0])));
+    script.runFor(SECONDS);
+    assertThat(count(here + 2)).isEqualTo(1);
+  }
+
+  @Test
+  void aClientsTriggerDoesNotPassItsWriteThatWaitsBehindSuchATask() {
+    down.forEach(id -> script.cluster.node(id).kill());
+    script.await(script.space.write(new Pair(here, here + 1, lost)));
+    var row = script.space.write(new Count(here, 10));
+    script.runFor(SECONDS);
+    var trigger = script.space.write(new Hop(here, here, new long[0]));
+    script.runFor(SECONDS);
+
+    down.forEach(id -> script.cluster.node(id).start());
+    script.await(row);
+    script.await(trigger);
+    script.finish();
+    assertThat(count(here)).isEqualTo(11);
   }
 
   private long count(long key) {

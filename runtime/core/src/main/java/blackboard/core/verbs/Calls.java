@@ -105,6 +105,10 @@ public final class Calls implements Audience {
   private boolean admitting;
 
   private long heldBytes;
+
+  /** Of {@link #queuingForKeys}. Those may wait for a lost partition, and must not bar the rest. */
+  private long queuingBytes;
+
   private long servedMuchMillis;
 
   /** Of all replies stored so far. A small take can put megabytes of them into the entry. */
@@ -174,7 +178,8 @@ public final class Calls implements Audience {
   }
 
   public void add(Caller caller, Request request, int sizeBytes, long waitMillis) {
-    if (heldBytes > queueBytes || (waitMillis > 0 && peeks.sizeBytes() > queueBytes)) {
+    if (heldBytes - queuingBytes > queueBytes
+        || (waitMillis > 0 && peeks.sizeBytes() > queueBytes)) {
       throw new Refusal(
           Reply.Why.BUSY, "partition %d has too many calls waiting".formatted(context.partition));
     }
@@ -210,6 +215,7 @@ public final class Calls implements Audience {
     watches.use(engine.schema());
     List.copyOf(queuingForKeys).reversed().forEach(arrived::addFirst);
     queuingForKeys.clear();
+    queuingBytes = 0;
   }
 
   @Override
@@ -341,7 +347,7 @@ public final class Calls implements Audience {
       holds.remove();
       if (queues) {
         waitingForRun.remove(call);
-        queuingForKeys.remove(call);
+        stopQueuing(call);
         call.heldTooLong = true;
         attempt(call, firstLook(engine));
       }
@@ -478,26 +484,48 @@ public final class Calls implements Audience {
 
   private void queue(Call call, Engine engine, Set<Spot> spots) {
     call.overtaken |= call.searched.isPresent();
-    queuingForKeys.add(call);
+    if (!startQueuing(call)) {
+      return;
+    }
     hold(call);
     engine.whenHolding(
         spots,
         () -> {
-          if (queuingForKeys.remove(call)) {
+          if (stopQueuing(call)) {
             goOn(call, engine, spots);
           }
         });
   }
 
   private void follow(Call call, Engine engine, List<Spot> spots) {
-    queuingForKeys.add(call);
+    if (!startQueuing(call)) {
+      return;
+    }
     engine.afterTriggers(
         spots,
         () -> {
-          if (queuingForKeys.remove(call)) {
+          if (stopQueuing(call)) {
             goOn(call, engine, Set.of());
           }
         });
+  }
+
+  /** Refuses the call instead if too many wait already. */
+  private boolean startQueuing(Call call) {
+    if (queuingBytes > queueBytes / 2) {
+      String why = "partition %d has too many calls waiting for keys".formatted(context.partition);
+      outgoing.answerIfLeading(call.caller, new Reply.Refused(Reply.Why.BUSY, why));
+      heldBytes -= call.sizeBytes;
+      return false;
+    }
+    queuingBytes += call.sizeBytes;
+    return queuingForKeys.add(call);
+  }
+
+  private boolean stopQueuing(Call call) {
+    boolean queued = queuingForKeys.remove(call);
+    queuingBytes -= queued ? call.sizeBytes : 0;
+    return queued;
   }
 
   private void answerOnce(Call call, RequestId id, Reply reply) {
