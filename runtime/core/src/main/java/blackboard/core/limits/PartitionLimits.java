@@ -63,6 +63,13 @@ public record PartitionLimits(long queueBytes) {
     return queueBytes / 4;
   }
 
+  /**
+   * Calls that wait for keys. They may wait for a lost partition, so others keep their own room.
+   */
+  public long queuingCallBytes() {
+    return queueBytes / 2;
+  }
+
   /** The writes that wait for the next run. It is large, so that a run can fold work. */
   public long inboxBytes() {
     return 4 * queueBytes;

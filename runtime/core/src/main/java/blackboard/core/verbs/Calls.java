@@ -7,6 +7,7 @@ import blackboard.core.engine.Engine;
 import blackboard.core.engine.Parcel;
 import blackboard.core.engine.Spot;
 import blackboard.core.ledger.Ledger;
+import blackboard.core.limits.PartitionLimits;
 import blackboard.core.machine.Caller;
 import blackboard.core.room.Surroundings;
 import blackboard.core.store.Row;
@@ -14,6 +15,7 @@ import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
+import blackboard.wire.space.Timings;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -30,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Clients' calls that read or change a leader's tuples, from their arrival to their answer. */
 public final class Calls implements Audience {
-  public static final long MAX_WAIT_MILLIS = 10 * 60_000;
 
   /** What a call costs in memory besides its bytes. */
   private static final int CALL_BYTES = 100;
@@ -44,25 +45,11 @@ public final class Calls implements Audience {
 
   private static final long BACKLOG_MILLIS = 50;
 
-  private static final int WATCH_QUEUES = 8;
-
-  /** All of it could come in one entry, beside the largest task. */
-  private static final int MAX_WATCH_BYTES = 48 << 20;
-
-  /** What a search goes through at a time: a few hundred microseconds' worth. */
-  private static final int MAX_STRETCH_BYTES = 2 << 20;
-
   /** Many calls may arrive in one batch, so a first look is this many times shorter. */
   private static final int FIRST_LOOKS = 16;
 
   /** With more, the last in the queue could outlast its client's patience. */
   private static final int MAX_SEARCHES = 32;
-
-  /**
-   * A call that waits for a run, or a take that waits for a key, goes back to its caller after this
-   * long, since a caller may die without a word, and its calls would fill the queue.
-   */
-  private static final long MAX_HOLD_MILLIS = 5000;
 
   private static final long MAX_SHARE_NANOS = 100_000_000;
 
@@ -72,7 +59,7 @@ public final class Calls implements Audience {
   private final Context context;
   private final Outgoing outgoing;
   private final long term;
-  private final long queueBytes;
+  private final PartitionLimits limits;
   private final Sessions sessions;
   private final Leases leases;
   private final Watches watches;
@@ -146,7 +133,7 @@ public final class Calls implements Audience {
       this.request = request;
       this.sizeBytes = sizeBytes;
       this.arrivedMillis = arrivedMillis;
-      this.deadlineMillis = arrivedMillis + Math.clamp(waitMillis, 0, MAX_WAIT_MILLIS);
+      this.deadlineMillis = arrivedMillis + Math.clamp(waitMillis, 0, Timings.MAX_WAIT_MILLIS);
     }
   }
 
@@ -162,24 +149,19 @@ public final class Calls implements Audience {
     this.context = context;
     this.term = term;
     this.outgoing = outgoing;
-    queueBytes = surroundings.queueBytes();
+    limits = surroundings.limits();
     clock = surroundings::nanos;
-    stretchBytes = Math.min(queueBytes, MAX_STRETCH_BYTES);
+    stretchBytes = limits.stretchBytes();
     sessions = new Sessions(context);
     leases = new Leases(context);
-    watches =
-        new Watches(
-            context,
-            outgoing,
-            Math.clamp(WATCH_QUEUES * queueBytes, 1 << 20, MAX_WATCH_BYTES),
-            surroundings.memory());
+    watches = new Watches(context, outgoing, limits.watchBytes(), surroundings.memory());
     changes =
         new Changes(context, ledger, surroundings, leases, watches, this::returned, isBacklogged);
   }
 
   public void add(Caller caller, Request request, int sizeBytes, long waitMillis) {
-    if (heldBytes - queuingBytes > queueBytes
-        || (waitMillis > 0 && peeks.sizeBytes() > queueBytes)) {
+    if (heldBytes - queuingBytes > limits.queueBytes()
+        || (waitMillis > 0 && peeks.sizeBytes() > limits.queueBytes())) {
       throw new Refusal(
           Reply.Why.BUSY, "partition %d has too many calls waiting".formatted(context.partition));
     }
@@ -201,7 +183,8 @@ public final class Calls implements Audience {
     return id.sentAfter()
         .filter(sent ->
             sent.term() != term
-                || context.clockMillis - sent.millis() > RequestId.MAX_AGE_MILLIS - id.ageMillis())
+                || context.clockMillis - sent.millis()
+                    > Timings.IDEMPOTENCY_MILLIS - id.ageMillis())
         .isPresent();
   }
 
@@ -244,7 +227,7 @@ public final class Calls implements Audience {
     gathering.runAdmitted(context.clockMillis);
     judgeLeases();
     changes.expireLeases(engine);
-    long mostReplyBytes = replyBytes + Math.max(queueBytes, Search.MAX_BYTES);
+    long mostReplyBytes = replyBytes + Math.max(limits.queueBytes(), Search.MAX_BYTES);
     admitting = true;
     while (!waitingForRun.isEmpty() && replyBytes < mostReplyBytes) {
       goOn(waitingForRun.removeFirst(), engine, Set.of());
@@ -328,7 +311,7 @@ public final class Calls implements Audience {
   }
 
   private void hold(Call call) {
-    long endMillis = context.clockMillis + MAX_HOLD_MILLIS;
+    long endMillis = context.clockMillis + Timings.HOLD_MILLIS;
     if (call.request instanceof Request.Take) {
       holds.add(new Hold(call, Math.min(call.deadlineMillis, endMillis)));
     } else if (waitingForRun.contains(call)) {
@@ -357,7 +340,8 @@ public final class Calls implements Audience {
 
   private boolean hasDueCall() {
     return !arrived.isEmpty()
-        && (context.clockMillis >= gathering.restEndMillis() || heldBytes > queueBytes / 4);
+        && (context.clockMillis >= gathering.restEndMillis()
+            || heldBytes > limits.gatheredCallBytes());
   }
 
   public boolean hasArrivals() {
@@ -512,7 +496,7 @@ public final class Calls implements Audience {
 
   /** Refuses the call instead if too many wait already. */
   private boolean startQueuing(Call call) {
-    if (queuingBytes > queueBytes / 2) {
+    if (queuingBytes > limits.queuingCallBytes()) {
       String why = "partition %d has too many calls waiting for keys".formatted(context.partition);
       outgoing.answerIfLeading(call.caller, new Reply.Refused(Reply.Why.BUSY, why));
       heldBytes -= call.sizeBytes;

@@ -38,8 +38,6 @@ record Changes(
     Watches watches,
     Consumer<Parcel> onReturn,
     BooleanSupplier isBacklogged) {
-  /** The inbox may hold this many times what any other queue may, so that a run can fold work. */
-  private static final int INBOX_QUEUES = 4;
 
   /** Whether a change depends on the tuples, so that in runs it must wait for a finished state. */
   static boolean needsFinishedRun(Request.Change change) {
@@ -104,7 +102,7 @@ record Changes(
   }
 
   private boolean isInboxFull() {
-    return context.store.sizeBytes(Trees.INBOX) > INBOX_QUEUES * surroundings.queueBytes();
+    return context.store.sizeBytes(Trees.INBOX) > surroundings.limits().inboxBytes();
   }
 
   private Refusal busy() {

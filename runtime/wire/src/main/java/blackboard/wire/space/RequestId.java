@@ -14,8 +14,6 @@ import java.util.Optional;
  */
 public record RequestId(
     Key session, long sequence, long doneBelow, long ageMillis, Optional<Moment> sentAfter) {
-  /** A request older than this is refused unless its reply is still known. */
-  public static final long MAX_AGE_MILLIS = 10 * 60_000;
 
   /**
    * A reading of a partition's clock. A new leader may set the clock back, so it names the term.
