@@ -37,18 +37,40 @@ final class Links {
 
   record Lost(boolean sent, String reason) implements Outcome {}
 
-  /** How many ticks make up the silence after which a node gets no more calls. */
-  private static final int SILENT_TICKS = 10;
+  /** Hears of a node's silence while a call to it stays open. */
+  interface Impatience {
+    /** A ping is overdue, so it is time to ask who else might answer. */
+    void doubted();
 
+    /** It is time to try elsewhere. */
+    void stalled();
+  }
+
+  /**
+   * How many ticks make up the silence after which a node gets no more calls. Usually each has 50
+   * ms.
+   */
+  private static final int SILENT_TICKS = 20;
+
+  /**
+   * A link is pinged after one whole tick of silence, and a tick later for so many others that are
+   * quiet too.
+   */
   private static final int PING_TICKS = 2;
 
-  /** After these, a call that any replica could answer goes to another. */
+  private static final int QUIET_LINKS_PER_TICK = 64;
+  private static final int MOST_PING_TICKS = 6;
+
+  /** Counted from the ping: after these, the other replicas are asked for a successor. */
+  private static final int DOUBT_TICKS = 2;
+
+  /** Counted from the ping: after these, a call that any replica could answer goes to another. */
   private static final int HASTY_TICKS = 4;
 
   /** After these the connection is closed, since a new one may get through where it cannot. */
-  private static final int DEAD_TICKS = 60;
+  private static final int DEAD_TICKS = 120;
 
-  private static final int IDLE_TICKS = 3000;
+  private static final int IDLE_TICKS = 6000;
   private static final long REOPEN_NANOS = 100_000_000;
   private static final long PING = 0;
   private static final Codec<Envelope> ENVELOPES = Codec.of(Envelope.class);
@@ -59,15 +81,19 @@ final class Links {
     final Envelope envelope;
     final long deadlineNanos;
     final Consumer<Outcome> then;
-    final @Nullable Runnable stalled;
+    final @Nullable Impatience impatience;
+    boolean doubted;
     boolean told;
 
     Open(
-        Envelope envelope, long deadlineNanos, Consumer<Outcome> then, @Nullable Runnable stalled) {
+        Envelope envelope,
+        long deadlineNanos,
+        Consumer<Outcome> then,
+        @Nullable Impatience impatience) {
       this.envelope = envelope;
       this.deadlineNanos = deadlineNanos;
       this.then = then;
-      this.stalled = stalled;
+      this.impatience = impatience;
     }
   }
 
@@ -77,6 +103,7 @@ final class Links {
   private final Map<String, Link> links = new LinkedHashMap<>();
   private final Map<Long, Consumer<byte[]>> listeners = new HashMap<>();
   private long lastCall = PING;
+  private int pingTicks = PING_TICKS;
   private boolean ticking;
   private boolean closed;
 
@@ -95,14 +122,15 @@ final class Links {
   }
 
   /**
-   * If the node falls silent, {@code stalled} runs and the call stays open, instead of being lost.
+   * If the node falls silent, {@code impatience} hears of it and the call stays open, instead of
+   * being lost.
    */
   void call(
       String address,
       LongFunction<Envelope> envelope,
       long deadlineNanos,
       Consumer<Outcome> then,
-      @Nullable Runnable stalled) {
+      @Nullable Impatience impatience) {
     Link link = links.computeIfAbsent(address, Link::new);
     link.reopenIfDue();
     if (closed || link.failure != null) {
@@ -111,7 +139,7 @@ final class Links {
       return;
     }
     long number = ++lastCall;
-    link.add(number, new Open(envelope.apply(number), deadlineNanos, then, stalled));
+    link.add(number, new Open(envelope.apply(number), deadlineNanos, then, impatience));
   }
 
   /** Hands over what any node pushes to a listener, until it is set to null. */
@@ -123,7 +151,7 @@ final class Links {
   boolean isLively(String address) {
     Link link = links.get(address);
     if (link == null) return true;
-    if (link.failure == null) return link.silentTicks < HASTY_TICKS;
+    if (link.failure == null) return link.silentTicks < pingTicks + HASTY_TICKS;
     link.reopenIfDue();
     return false;
   }
@@ -141,6 +169,8 @@ final class Links {
 
   private void tick() {
     ticking = false;
+    long quiet = links.values().stream().filter(link -> link.silentTicks > 0).count();
+    pingTicks = (int) Math.min(MOST_PING_TICKS, PING_TICKS + quiet / QUIET_LINKS_PER_TICK);
     for (Link link : List.copyOf(links.values())) link.tick();
   }
 
@@ -204,7 +234,7 @@ final class Links {
             end(call, new Unread(forGood, reason));
         case Envelope.Pushed(long listener, byte[] body) ->
             listeners.getOrDefault(listener, _ -> {}).accept(body);
-        case Envelope.ToLeader _, Envelope.ToReplica _, Envelope.ToNode _ ->
+        case Envelope.ToLeader _, Envelope.ToReplica _, Envelope.ToNode _, Envelope.WhoSucceeds _ ->
             fail("it sent a call instead of an answer");
       }
     }
@@ -236,8 +266,8 @@ final class Links {
           connection.queuedBytes() < queuedBytes || connection.receivedBytes() > receivedBytes;
       queuedBytes = connection.queuedBytes();
       receivedBytes = connection.receivedBytes();
-      silentTicks = moving ? Math.min(silentTicks + 1, PING_TICKS) : silentTicks + 1;
-      if (silentTicks >= PING_TICKS && !pinging) {
+      silentTicks = moving ? Math.min(silentTicks + 1, pingTicks) : silentTicks + 1;
+      if (silentTicks >= pingTicks && !pinging) {
         pinging = true;
         connection.send(ping);
       }
@@ -248,14 +278,18 @@ final class Links {
       boolean silent = silentTicks >= SILENT_TICKS;
       if (silent) failure = SILENT;
       long now = network.nanos();
-      lose(call -> now - call.deadlineNanos >= 0 || (silent && (!proven || call.stalled == null)));
-      if (silentTicks < HASTY_TICKS) return;
+      lose(call ->
+          now - call.deadlineNanos >= 0 || (silent && (!proven || call.impatience == null)));
+      if (silentTicks < pingTicks + DOUBT_TICKS) return;
+      boolean hasty = silentTicks >= pingTicks + HASTY_TICKS;
       for (Open call : List.copyOf(open.values())) {
-        if (call.stalled != null
-            && !call.told
-            && (silent || call.envelope instanceof Envelope.ToReplica)) {
+        if (call.impatience == null || call.told) continue;
+        if (silent || (hasty && call.envelope instanceof Envelope.ToReplica)) {
           call.told = true;
-          call.stalled.run();
+          call.impatience.stalled();
+        } else if (!call.doubted) {
+          call.doubted = true;
+          call.impatience.doubted();
         }
       }
     }

@@ -77,6 +77,7 @@ final class Router {
   private final Network network;
   private final Links links;
   private final Directory directory;
+  private final Successors successors;
   private final Confirmations confirmations;
   private final RandomGenerator random;
   private final Map<Group, Integer> leaders = new HashMap<>();
@@ -91,6 +92,7 @@ final class Router {
     this.network = network;
     this.links = links;
     this.directory = directory;
+    successors = new Successors(network, links);
     this.confirmations = confirmations;
     this.random = random;
   }
@@ -134,6 +136,10 @@ final class Router {
     /** The nodes that fell silent with a copy of this call, which they may yet answer. */
     private final Set<Integer> stalled = new HashSet<>();
 
+    /** The node whose answer it waits for, or 0 between attempts. */
+    private int asked;
+
+    private boolean awaitsSuccessor;
     private int tries;
     private boolean mayHaveApplied;
     private Reason reason = Reason.UNAVAILABLE;
@@ -186,6 +192,7 @@ final class Router {
       byte[] body = errand.body().apply((now - startNanos) / 1_000_000);
       boolean toLeader = errand.target() instanceof Leader;
       long answerNanos = (errand.waitMillis() + Timings.ANSWER_MILLIS) * 1_000_000;
+      asked = node;
       links.call(
           address,
           call ->
@@ -200,9 +207,46 @@ final class Router {
               acceptIfGood(late);
             }
           },
+          new Links.Impatience() {
+            @Override
+            public void doubted() {
+              if (toLeader) awaitSuccessor(node);
+            }
+
+            @Override
+            public void stalled() {
+              if (stalled.add(node)) heard(node, new Links.Lost(true, Links.SILENT));
+            }
+          });
+    }
+
+    private void awaitSuccessor(int silentNode) {
+      if (awaitsSuccessor || result.isDone()) return;
+      awaitsSuccessor = true;
+      successors.await(
+          directory.known().orElseThrow(),
+          errand.group(),
+          silentNode,
+          leader -> {
+            awaitsSuccessor = false;
+            if (leader == 0) return;
+            leaders.put(errand.group(), leader);
+            if (asked == silentNode) {
+              stalled.add(silentNode);
+              mayHaveApplied = true;
+              asked = 0;
+            }
+            if (asked == 0) attemptAfter(0);
+          });
+    }
+
+    /** Of several such wishes, the first that is due counts. */
+    private void attemptAfter(long millis) {
+      int triesSoFar = tries;
+      network.schedule(
+          millis,
           () -> {
-            stalled.add(node);
-            heard(node, new Links.Lost(true, Links.SILENT));
+            if (tries == triesSoFar) attempt();
           });
     }
 
@@ -242,6 +286,7 @@ final class Router {
     }
 
     private void heard(int node, Links.Outcome outcome) {
+      asked = 0;
       switch (outcome) {
         case Links.Answered(byte[] body) -> answered(node, body);
         case Links.Redirected(int leader, String why) -> {
@@ -249,7 +294,10 @@ final class Router {
           lastLoss = "node " + node + " knows of no leader that this client can reach";
           if (!why.isEmpty()) note(Reason.UNAVAILABLE, why);
           leaders.remove(errand.group(), node);
-          if (leader != 0 && leader != node) leaders.put(errand.group(), leader);
+          if (leader != 0 && leader != node) {
+            leaders.put(errand.group(), leader);
+            if (!isLively(directory.known().orElseThrow(), leader)) awaitSuccessor(leader);
+          }
           moveOn(node);
         }
         case Links.Unread(boolean forGood, String why) -> {
@@ -257,7 +305,7 @@ final class Router {
           if (forGood) {
             fail(reason, advice);
           } else {
-            network.schedule(pauseMillis(), this::attempt);
+            attemptAfter(pauseMillis());
           }
         }
         case Links.Lost(boolean sent, String why) -> {
@@ -291,7 +339,7 @@ final class Router {
         case AGAIN -> attempt();
         case WAIT -> {
           tried.add(node);
-          network.schedule(pauseMillis(), this::attempt);
+          attemptAfter(pauseMillis());
         }
         case ELSEWHERE -> {
           lacking = setback;
@@ -313,7 +361,7 @@ final class Router {
     private void moveOn(int node) {
       tried.add(node);
       if (tries > 1) directory.doubt();
-      network.schedule(tries < EAGER_TRIES ? 0 : pauseMillis(), this::attempt);
+      attemptAfter(tries < EAGER_TRIES ? 0 : pauseMillis());
     }
 
     private long pauseMillis() {

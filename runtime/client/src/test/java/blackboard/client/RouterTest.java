@@ -109,6 +109,9 @@ class RouterTest {
                     .encode(control.apply(Codec.of(ControlRequest.class).decode(ask.body()))))
             : new Envelope.Redirect(ask.call(), leader, "");
       }
+      if (call instanceof Envelope.WhoSucceeds ask) {
+        return new Envelope.Redirect(ask.call(), leader == ask.node() ? 0 : leader, "");
+      }
       if (garbled) return new Envelope.Answer(((Envelope.ToNode) call).call(), new byte[] {99});
       return new Envelope.Answer(
           ((Envelope.ToNode) call).call(),
@@ -160,12 +163,12 @@ class RouterTest {
   }
 
   @Test
-  void aPausedLeaderIsLeftAfterAboutASecond() {
+  void aPausedLeaderIsLeftWithinAQuarterOfASecond() {
     change().join();
     nodes.wakesMillis[1] = NEVER;
     nodes.leader = 3;
     assertThat(change()).isCompletedWithValue(DONE);
-    assertThat(nodes.millis).isLessThan(1200);
+    assertThat(nodes.millis).isLessThan(250);
   }
 
   @Test

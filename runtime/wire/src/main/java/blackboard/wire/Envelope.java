@@ -48,4 +48,10 @@ public sealed interface Envelope {
     in.unsigned();
     return in.fixedLong();
   }
+
+  /**
+   * Asks a replica who leads in place of a node. Its {@link Redirect} comes as soon as it knows, or
+   * else names nobody after a while.
+   */
+  record WhoSucceeds(long call, Group group, int node) implements Envelope {}
 }

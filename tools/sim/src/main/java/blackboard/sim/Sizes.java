@@ -23,7 +23,7 @@ record Sizes(
   /** Mostly so tiny that checkpoints, images for followers and pushing back are everyday events. */
   static Sizes draw(Dice dice) {
     int segmentBytes = (int) dice.spread(2 << 10, 64 << 10);
-    int beatMillis = dice.pick(List.of(100, 200));
+    int beatMillis = dice.pick(List.of(50, 50, 100, 200));
     return new Sizes(
         new Storage.Options(
             segmentBytes,

@@ -7,10 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import blackboard.core.limits.Limits;
 import blackboard.sim.TreeSum.Note;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** A node fails without closing its connections, and no write waits two simulated seconds. */
+/** A node fails without closing its connections, and writes soon go on. */
 class FailoverTest {
   enum Silence {
     PAUSE,
@@ -43,6 +44,41 @@ class FailoverTest {
       script.rest();
       script.runFor(15 * SECONDS);
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "HUNG_DISK")
+  void writesResumeWithinHalfASecond(Silence silence) {
+    Script script = new Script(6, 12, new TreeSum(true));
+    for (int round = 0; round < 6; round++) {
+      script.runFor(5 * SECONDS + round * 9L * MILLIS);
+      Runnable mend = strike(script, script.leader(script.partition(round)), silence);
+      assertThat(slowestWriteNanos(script)).isLessThan(500 * MILLIS);
+      mend.run();
+      script.rest();
+    }
+    assertThat(elections(script)).isPositive();
+  }
+
+  @Test
+  void pausesOfACollectorThatGrowLongerCauseNoElection() {
+    Script script = new Script(3, 6, new TreeSum(true));
+    long before = elections(script);
+    SimProcess collecting = script.leader(script.partition(0)).process();
+    for (long millis = 180; millis <= 420; millis += 40) {
+      collecting.pause();
+      script.runFor(millis * MILLIS);
+      collecting.resume();
+      slowestWriteNanos(script);
+    }
+    assertThat(elections(script)).isEqualTo(before);
+  }
+
+  private static long elections(Script script) {
+    return script.cluster.nodes().stream()
+        .flatMap(node -> node.status().stream())
+        .mapToLong(status -> status.fitness().elections())
+        .sum();
   }
 
   /** Writes to every partition, time after time, for four seconds. */

@@ -25,7 +25,7 @@ class LostMachineTest {
       slowestRunNanos(script, 4 * SECONDS);
       List<SimNode> lost = sharingNoGroup(script, round);
       lost.forEach(SimNode::cutPower);
-      assertThat(slowestRunNanos(script, 6 * SECONDS)).isBetween(SECONDS, 3 * SECONDS);
+      assertThat(slowestRunNanos(script, 6 * SECONDS)).isLessThan(SECONDS);
       lost.forEach(SimNode::start);
       script.rest();
     }

@@ -307,7 +307,8 @@ public final class Agent implements Owner {
         meter.latest(),
         problems,
         replicas.statuses(),
-        meter.overload.memory());
+        meter.overload.memory(),
+        new NodeStatus.Fitness(host.successions().elections(), host.successions().handovers()));
   }
 
   @Override

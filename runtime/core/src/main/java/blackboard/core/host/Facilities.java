@@ -28,5 +28,6 @@ record Facilities(
     AtomicLong waitingBytes,
     Retention.Budget retained,
     ImageQueue images,
+    Successions successions,
     Consumer<Replica> flushAtEndOfTurn,
     LongSupplier roomSlackBytes) {}

@@ -1,12 +1,15 @@
 package blackboard.core.host;
 
+import blackboard.core.limits.HostTimings;
 import blackboard.core.limits.Limits;
 import blackboard.core.machine.Machine;
 import blackboard.core.mesh.Loop;
 import blackboard.core.mesh.PeerMessage.Post;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -15,7 +18,6 @@ import java.util.concurrent.atomic.AtomicLong;
  * here for a moment, and are sent on as soon as the winner is known: nobody has to poll for it.
  */
 final class Gate {
-  private static final int HOLD_MILLIS = 1500;
   private static final int OVERHEAD_BYTES = 256;
 
   /**
@@ -38,6 +40,9 @@ final class Gate {
   private final Set<Call> reads = new LinkedHashSet<>();
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
   private long holds;
+
+  /** The calls that ask who leads in place of a node. */
+  private final Map<Call, Integer> inquiries = new LinkedHashMap<>();
 
   Gate(Facilities shared, Replica replica, Machine machine, Actor actor) {
     self = shared.node();
@@ -91,6 +96,21 @@ final class Gate {
     threads.readers().execute(loop.stopOnFailure(read));
   }
 
+  /** Redirects a call as soon as some other node than this one is known to lead. */
+  void nameSuccessor(Call call, int silentNode) {
+    inquiries.put(call, silentNode);
+    waitingBytes.addAndGet(OVERHEAD_BYTES);
+    loop.schedule(HostTimings.HOLD_MILLIS, () -> endInquiry(call, 0));
+    replica.flushSoon();
+  }
+
+  private void endInquiry(Call call, int leader) {
+    if (inquiries.remove(call) != null) {
+      waitingBytes.addAndGet(-OVERHEAD_BYTES);
+      call.redirect(leader, "");
+    }
+  }
+
   /** The machine will never answer the calls that it has. They may still take effect. */
   void deposed() {
     for (Call call : leaderCalls) {
@@ -101,6 +121,13 @@ final class Gate {
 
   /** Sends on whatever has waited, if the wait is over. */
   void review() {
+    int leader = replica.raft.leader();
+    if (leader != 0 && !inquiries.isEmpty()) {
+      inquiries.keySet().stream()
+          .filter(call -> !inquiries.get(call).equals(leader))
+          .toList()
+          .forEach(call -> endInquiry(call, leader));
+    }
     if (!waiting.isEmpty() && (replica.isServing() || !replica.expectsToKnowLeader())) {
       release(true);
     }
@@ -115,7 +142,7 @@ final class Gate {
     if (waiting.isEmpty()) {
       long expected = ++holds;
       loop.schedule(
-          HOLD_MILLIS,
+          HostTimings.HOLD_MILLIS,
           () -> {
             if (holds == expected) {
               release(false);

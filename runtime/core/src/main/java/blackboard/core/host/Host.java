@@ -1,5 +1,6 @@
 package blackboard.core.host;
 
+import blackboard.core.limits.HostTimings;
 import blackboard.core.limits.Limits;
 import blackboard.core.log.GroupLog;
 import blackboard.core.log.Storage;
@@ -55,6 +56,7 @@ public final class Host implements Network.Receiver {
   private static final int ROOM_PARTS = 64;
 
   private static final long LEAST_ROOM_CHANGE_BYTES = 16 << 10;
+  private static final int CHORES_PER_AUDIT = 5;
 
   private final Loop loop;
   private final Storage storage;
@@ -75,7 +77,8 @@ public final class Host implements Network.Receiver {
   private final ArrayDeque<Replica> unflushed = new ArrayDeque<>();
   private final Runnable endTurn = this::endTurn;
   private boolean turnEndScheduled;
-  private long tickCount;
+  private int sinceChoresMillis;
+  private long choreCount;
 
   public Host(
       long cluster,
@@ -112,6 +115,7 @@ public final class Host implements Network.Receiver {
             new AtomicLong(),
             new Retention.Budget(limits.retainBytes()),
             new ImageQueue(),
+            new Successions(),
             this::flushAtEndOfTurn,
             this::roomSlackBytes);
     clients = new Clients(node, loop, threads, limits, owner, shared.waitingBytes(), this::serve);
@@ -212,6 +216,10 @@ public final class Host implements Network.Receiver {
 
   public List<GroupStatus> statuses() {
     return replicas.stream().map(Replica::status).toList();
+  }
+
+  public Successions successions() {
+    return shared.successions();
   }
 
   /** Hangs up on the peers that the owner no longer takes for members. */
@@ -316,6 +324,12 @@ public final class Host implements Network.Receiver {
           serve(group, new Call(loop::execute, origin, id), Gate::call, body);
       case ToReplica(long id, Group group, byte[] body) ->
           serve(group, new Call(loop::execute, origin, id), Gate::read, body);
+      case Envelope.WhoSucceeds(long id, Group group, int silent) ->
+          serve(
+              group,
+              new Call(loop::execute, origin, id),
+              (gate, call, _) -> gate.nameSuccessor(call, silent),
+              new byte[0]);
       case ToNode(long id, byte[] body) -> {
         Call call = new Call(loop::execute, origin, id);
         call.handle(() -> owner.call(call, body));
@@ -383,6 +397,14 @@ public final class Host implements Network.Receiver {
   private void tick() {
     loop.schedule(links.beatMillis(), this::tick);
     links.tick();
+    sinceChoresMillis += links.beatMillis();
+    if (sinceChoresMillis >= HostTimings.CHORE_MILLIS) {
+      sinceChoresMillis = 0;
+      doChores();
+    }
+  }
+
+  private void doChores() {
     detours.tick();
     account();
     replicas.forEach(Replica::keepLogForFollowers);
@@ -391,8 +413,8 @@ public final class Host implements Network.Receiver {
       withReplica(due.group(), Replica::checkpoint);
     }
     // One group at a time, so that the cost of this safety net is the same on every node.
-    if (++tickCount % limits.silentBeats() == 0 && !replicas.isEmpty()) {
-      replicas.get((int) (tickCount / limits.silentBeats() % replicas.size())).raft.audit();
+    if (++choreCount % CHORES_PER_AUDIT == 0 && !replicas.isEmpty()) {
+      replicas.get((int) (choreCount / CHORES_PER_AUDIT % replicas.size())).raft.audit();
     }
   }
 

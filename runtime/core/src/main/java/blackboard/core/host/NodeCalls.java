@@ -76,7 +76,8 @@ final class NodeCalls {
         }
       }
       case Envelope.Unread _, Envelope.Pushed _ -> {} // Only clients are told this.
-      case ToLeader _, ToReplica _, ToNode _ -> server.serve(new From(this, from), envelope);
+      case ToLeader _, ToReplica _, ToNode _, Envelope.WhoSucceeds _ ->
+          server.serve(new From(this, from), envelope);
     }
   }
 

@@ -116,10 +116,9 @@ final class Replica implements Environment {
         && 2 * missingVoters().size() < voters.size();
   }
 
-  /** Whether this replica must find out if the node dies or comes back. */
+  /** Whether this replica must find out if the node dies, or may need its vote without delay. */
   boolean watches(int node) {
-    int leader = raft.leader();
-    return leader == node || ((leader == 0 || leader == self) && raft.members().contains(node));
+    return raft.leader() == node || raft.members().contains(node);
   }
 
   void receive(int from, Message message) {
@@ -311,6 +310,11 @@ final class Replica implements Environment {
       flushDue = true;
       shared.flushAtEndOfTurn().accept(this);
     }
+  }
+
+  @Override
+  public void elected(boolean handedOver) {
+    shared.successions().count(handedOver);
   }
 
   @Override

@@ -3,7 +3,7 @@ package blackboard.core.limits;
 /**
  * The bounds on a host's memory and patience.
  *
- * @param beatMillis how often a node tells each connected peer that it is alive
+ * @param beatMillis how often a node tells those that share its groups that it is alive
  * @param crowdedBeatMillis the same in a large cluster
  * @param silentBeats how many beats a peer may miss before it counts as unreachable
  * @param windowBytes what a leader sends to one follower of one group ahead of its acknowledgements
@@ -18,12 +18,23 @@ public record Limits(
     long queueBytes,
     long retainBytes) {
 
+  public Limits {
+    HostTimings.require(
+        0 < beatMillis && beatMillis <= crowdedBeatMillis,
+        "a large cluster beats no faster than a small one");
+    HostTimings.require(
+        silentBeats > HostTimings.OVERDUE_BEATS, "a beat is overdue before its node is given up");
+    HostTimings.require(
+        silentBeats * beatMillis <= HostTimings.MOST_PATIENCE_MILLIS,
+        "patience starts below its limit");
+  }
+
   /** Limits in proportion to a heap. */
   public static Limits forHeap(long heapBytes) {
-    // Many nodes this small share a machine by the hundred, and each gets its turn less often.
+
     return new Limits(
-        200,
-        heapBytes < 128 << 20 ? 500 : 200,
+        HostTimings.PROMPT_BEAT_MILLIS,
+        heapBytes < 128 << 20 ? HostTimings.CROWDED_BEAT_MILLIS : HostTimings.PROMPT_BEAT_MILLIS,
         5,
         Math.clamp(heapBytes / 128, 256 << 10, 16 << 20),
         Math.clamp(heapBytes / 32, 1L << 20, 128L << 20),

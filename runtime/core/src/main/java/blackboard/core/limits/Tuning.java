@@ -21,6 +21,12 @@ public record Tuning(
     int mostMeshedNodes) {
   public static final Tuning DEFAULT = new Tuning(1_000, 30_000, 3_600_000, 5_000, 3, 80);
 
+  public Tuning {
+    HostTimings.require(
+        beatMillis <= loadWindowMillis, "a load is measured over at least one beat");
+    HostTimings.require(movesPerNode > 0, "every node can take part in a move");
+  }
+
   public Tuning withRebuildAfter(long millis) {
     return new Tuning(
         beatMillis, millis, forgetAfterMillis, loadWindowMillis, movesPerNode, mostMeshedNodes);

@@ -26,11 +26,12 @@ public sealed interface Handshake {
   /**
    * The answer to a hello, repeated at every beat. Nothing else travels in that direction.
    *
-   * @param starved in an answer to a hello, whether the sender has just been kept from running
-   * @param rare whether the next will be long in coming, since the two nodes share no group
+   * @param nextMillis when the next will follow
+   * @param deaf whether the sender has given up waiting for the receiver's beats. A leader that
+   *     hears its followers and is not heard would otherwise keep its callers waiting.
    * @param full why the sender has no room for more tuples, or empty
    */
-  record Beat(long session, boolean starved, boolean rare, String full) implements Handshake {}
+  record Beat(long session, int nextMillis, boolean deaf, String full) implements Handshake {}
 
   record Refusal(String reason) implements Handshake {}
 

@@ -1,5 +1,6 @@
 package blackboard.core.mesh;
 
+import blackboard.core.limits.HostTimings;
 import blackboard.core.limits.Limits;
 import blackboard.core.mesh.Handshake.Beat;
 import blackboard.core.mesh.Handshake.Dismissal;
@@ -37,20 +38,11 @@ final class Link implements Network.Receiver {
   private static final int MAX_RETRY_MILLIS = 1000;
   private static final int OPENING_TURN_MILLIS = 10;
 
-  /** A connection has this many times the usual patience to open, since TLS starts slowly. */
-  private static final int OPENING_FACTOR = 4;
-
-  private static final int MAX_PATIENCE_FACTOR = 4;
-  private static final int FORGIVING_TICKS = 25;
-
-  /** The patience that can be added with a failover still done in two seconds. */
-  private static final int SPARE_TICKS = 2;
-
-  private static final int LATE_TICKS = 2;
-
   final int node;
   private final Links links;
   private final Limits limits;
+  private final Rhythm rhythm;
+  private final Hiccups hiccups = new Hiccups();
   private final Batch batch = new Batch();
   private @Nullable Connection outbound;
   private @Nullable Connection inbound;
@@ -73,25 +65,28 @@ final class Link implements Network.Receiver {
   /** Whether the peer has been given up. Only its beat ends that: a hello shows one direction. */
   private boolean givenUp;
 
+  /** Whether it was given up for its silence, which its beats then tell it. */
+  private boolean deaf;
+
   private boolean retired;
   private boolean noted;
   private String lastRefusal = "";
   private int retryMillis;
-  private int silentTicks;
-  private int patienceTicks;
-  private int ticksSinceSilence = Integer.MAX_VALUE / 2;
-  private int idleTicks;
-  private int ticksSinceBeat;
-  private boolean sentRare;
-  private boolean heardRare;
+  private int silentMillis;
+  private int idleMillis;
+  private int sinceBeatMillis;
   private long largestFrameBytes;
   private String full = "";
 
-  Link(int node, Links links, Limits limits) {
+  // The time to the next beat, as each side last promised it.
+  private int sentPromiseMillis;
+  private int heardPromiseMillis;
+
+  Link(int node, Links links, Limits limits, Rhythm rhythm) {
     this.node = node;
     this.links = links;
     this.limits = limits;
-    patienceTicks = limits.silentBeats();
+    this.rhythm = rhythm;
   }
 
   boolean isGivenUp() {
@@ -100,19 +95,21 @@ final class Link implements Network.Receiver {
 
   /** Whether its beat is late, though perhaps not yet late enough to give it up. */
   boolean isOverdue() {
-    return silentTicks > (heardRare ? limits.silentBeats() : 0) + LATE_TICKS;
+    return silentMillis
+        > heardPromiseMillis
+            + Math.max(HostTimings.OVERDUE_BEATS * rhythm.beatMillis(), hiccups.longestMillis());
   }
 
   boolean isOpening() {
     return outbound != null && !welcomed && !down;
   }
 
-  int idleTicks() {
-    return idleTicks;
+  int idleMillis() {
+    return idleMillis;
   }
 
   void markUsed() {
-    idleTicks = 0;
+    idleMillis = 0;
   }
 
   boolean hasRoom() {
@@ -120,7 +117,7 @@ final class Link implements Network.Receiver {
   }
 
   void send(PeerMessage message) {
-    idleTicks = 0;
+    idleMillis = 0;
     boolean repeated =
         message instanceof Post || message instanceof Relayed || message instanceof Detoured;
     if (down || (repeated && queuedBytes() > 2 * limits.queueBytes())) {
@@ -192,11 +189,12 @@ final class Link implements Network.Receiver {
     boolean lost = restarted || inbound != null;
     closeInbound();
     inbound = connection;
-    sentRare = false;
+    deaf = false;
+    sendBeat(rhythm.beatMillis());
     peer = hello.from();
     session = hello.session();
-    idleTicks = 0;
-    if (restarted || (down && silentTicks > patience())) {
+    idleMillis = 0;
+    if (restarted || (down && silentMillis > patienceMillis())) {
       closeOutbound();
     }
     if (outbound == null) {
@@ -215,48 +213,52 @@ final class Link implements Network.Receiver {
     }
   }
 
-  void tick() {
-    idleTicks++;
-    if (++ticksSinceSilence % FORGIVING_TICKS == 0 && patienceTicks > limits.silentBeats()) {
-      patienceTicks--;
-    }
-    boolean rare = links.beatsRarely(node);
-    if (!rare || !sentRare || ++ticksSinceBeat >= limits.silentBeats()) {
-      sendBeat(rare);
+  void tick(int millis) {
+    idleMillis += millis;
+    hiccups.pass(millis);
+    sinceBeatMillis += millis;
+    if (sinceBeatMillis >= Math.min(sentPromiseMillis, HostTimings.LOOSE_BEAT_MILLIS)) {
+      int nextMillis = links.beatMillis(node);
+      if (sinceBeatMillis >= Math.min(sentPromiseMillis, nextMillis)) {
+        sendBeat(nextMillis);
+      }
     }
     if (outbound == null) {
       return;
     }
-    silentTicks++;
-    // Among many nodes, the handshakes that follow false alarms would cause more of them.
-    int closingTicks =
-        links.isLargeCluster()
-            ? OPENING_FACTOR * patience()
-            : welcomed ? patience() : OPENING_FACTOR * patienceTicks;
-    if (silentTicks > closingTicks) {
-      ticksSinceSilence = welcomed ? 0 : ticksSinceSilence;
+    silentMillis += millis;
+    if (silentMillis > rhythm.closingMillis(patienceMillis())) {
       closeInbound();
       fail("it has stopped answering");
-    } else if (silentTicks > patience()) {
+    } else if (silentMillis > patienceMillis()) {
+      setDeaf(true);
       goDown("it does not answer");
     } else if (queuedBytes() > 2 * limits.queueBytes() + UNREAD_BYTES + largestFrameBytes) {
       fail("it has stopped reading");
     }
   }
 
-  private int patience() {
-    int ticks =
-        links.isShortOfTime()
-            ? patienceTicks
-            : Math.min(patienceTicks, limits.silentBeats() + SPARE_TICKS);
-    return heardRare ? ticks + 2 * limits.silentBeats() : ticks;
+  private int patienceMillis() {
+    return rhythm.patienceMillis(heardPromiseMillis, hiccups);
   }
 
-  void sendBeat(boolean rare) {
-    sentRare = rare;
-    ticksSinceBeat = 0;
+  private void setDeaf(boolean nowDeaf) {
+    if (deaf != nowDeaf) {
+      deaf = nowDeaf;
+      sendBeat();
+    }
+  }
+
+  /** Beats out of turn, to bring news. */
+  void sendBeat() {
+    sendBeat(sentPromiseMillis);
+  }
+
+  private void sendBeat(int nextMillis) {
+    sentPromiseMillis = nextMillis;
+    sinceBeatMillis = 0;
     if (inbound != null) {
-      inbound.send(links.beat(false, rare));
+      inbound.send(links.beat(nextMillis, deaf));
     }
   }
 
@@ -309,22 +311,20 @@ final class Link implements Network.Receiver {
   }
 
   private void heard(Beat beat) {
-    silentTicks = 0;
-    heardRare = beat.rare();
+    // No patience would have bridged a longer gap.
+    if (welcomed && silentMillis <= rhythm.mostPatienceMillis()) {
+      hiccups.note(silentMillis - heardPromiseMillis);
+    }
+    silentMillis = 0;
+    heardPromiseMillis = Math.clamp(beat.nextMillis(), 1, HostTimings.IDLE_LINK_MILLIS);
+    setDeaf(false);
     if (!beat.full().equals(full)) {
       full = beat.full();
       links.roomChanged();
     }
-    if (!welcomed || down) {
-      if (welcomed || (beat.starved() && ticksSinceSilence <= limits.silentBeats())) {
-        // It was only starved of time, and may be again. Elections would add to its load.
-        int most = MAX_PATIENCE_FACTOR * limits.silentBeats();
-        int more =
-            patienceTicks == limits.silentBeats() && !links.isCrowded()
-                ? SPARE_TICKS
-                : limits.silentBeats();
-        patienceTicks = Math.min(most, patienceTicks + more);
-      }
+    if (beat.deaf()) {
+      goDown("it does not hear this node");
+    } else if (!welcomed || down || givenUp) {
       if (noted) {
         links.note(this + " is reachable");
       }
@@ -350,8 +350,9 @@ final class Link implements Network.Receiver {
       return;
     }
     welcomed = false;
-    heardRare = false;
-    silentTicks = 0;
+    // TLS starts slowly.
+    heardPromiseMillis = Math.max(rhythm.beatMillis(), HostTimings.LOOSE_BEAT_MILLIS);
+    silentMillis = 0;
     dialled = known.get();
     outbound = links.connect(dialled, this);
   }

@@ -1,5 +1,6 @@
 package blackboard.core.mesh;
 
+import blackboard.core.limits.HostTimings;
 import blackboard.core.limits.Limits;
 import blackboard.core.mesh.Handshake.Beat;
 import blackboard.core.mesh.Handshake.Dismissal;
@@ -26,13 +27,11 @@ import java.util.random.RandomGenerator;
  * it, so a node at rest talks only to the few that share its groups.
  */
 public final class Links implements Detours.Direct {
-  private static final int IDLE_TICKS = 100;
-
   /** Each of many links is used more seldom, and costs less while it waits. */
-  private static final int LARGE_CLUSTER_IDLE_TICKS = 500;
+  private static final int LARGE_CLUSTER_IDLE_MILLIS = 5 * HostTimings.IDLE_LINK_MILLIS;
 
   private static final int MOST_OPENING = 2;
-  private static final int STARVED_TICKS = 50;
+
   private static final int REFUSAL_LINGER_MILLIS = 1000;
 
   /** Hears what happens on the links. */
@@ -63,6 +62,7 @@ public final class Links implements Detours.Direct {
   private final Limits limits;
   private final Peers peers;
   private final Listener listener;
+  private final Rhythm rhythm;
   private final long cluster;
   private final String address;
   private final long session;
@@ -73,12 +73,9 @@ public final class Links implements Detours.Direct {
   private final List<Link> unflushed = new ArrayList<>();
   private final Set<Link> lingering = new LinkedHashSet<>();
   private long lingerEndNanos;
-  private long lastTickNanos;
 
   /** Why this node has no room, as its peers last heard it, or empty. */
   private String full = "";
-
-  private long ticksSinceStarved = STARVED_TICKS;
 
   public Links(
       long cluster,
@@ -97,7 +94,7 @@ public final class Links implements Detours.Direct {
     this.cluster = cluster;
     this.address = address;
     session = random.nextLong(1, Long.MAX_VALUE);
-    lastTickNanos = loop.nanos();
+    rhythm = new Rhythm(limits, peers, loop.nanos());
   }
 
   @Override
@@ -107,29 +104,16 @@ public final class Links implements Detours.Direct {
   }
 
   /**
-   * Whether a node is worth a post that could go another way. In a large cluster, giving a node up
-   * takes seconds, and a run would wait that long for each dead one that it meets in turn.
+   * Whether a node is worth a post that could go another way. Giving up a link that only carries
+   * posts takes a second, and a run would wait that long for each dead one that it meets in turn.
    */
   public boolean isLively(int node) {
     Link link = byNode.get(node);
-    return link == null
-        || !(link.isGivenUp() || (link.isOverdue() && isLargeCluster() && !isShortOfTime()));
-  }
-
-  /**
-   * Whether time is short for this node too. Elections would then only add to the load, whereas a
-   * node that is well does better to take over from one that is not.
-   */
-  boolean isShortOfTime() {
-    return ticksSinceStarved < STARVED_TICKS || isCrowded();
+    return link == null || !(link.isGivenUp() || (link.isOverdue() && !rhythm.isShortOfTime()));
   }
 
   public int beatMillis() {
-    return isLargeCluster() ? limits.crowdedBeatMillis() : limits.beatMillis();
-  }
-
-  boolean isCrowded() {
-    return beatMillis() > limits.beatMillis();
+    return rhythm.beatMillis();
   }
 
   /** Why a node that answers has no room for more tuples, if so. */
@@ -160,12 +144,11 @@ public final class Links implements Detours.Direct {
   }
 
   public void tick() {
-    ticksSinceStarved = isTickOverdue() ? 0 : ticksSinceStarved + 1;
-    lastTickNanos = loop.nanos();
+    rhythm.tick(loop.nanos());
     announceRoom();
     for (Link link : List.copyOf(byNode.values())) {
-      link.tick();
-      if (link.idleTicks() >= mostIdleTicks() && !retireIfUnneeded(link)) {
+      link.tick(beatMillis());
+      if (link.idleMillis() >= mostIdleMillis() && !retireIfUnneeded(link)) {
         link.markUsed();
       }
     }
@@ -213,7 +196,7 @@ public final class Links implements Detours.Direct {
 
   /** Both ends count the same idle time, so a close that comes after half of it is no failure. */
   boolean retireIfUnneeded(Link link) {
-    if (link.idleTicks() < IDLE_TICKS / 2 || listener.needs(link.node)) {
+    if (link.idleMillis() < HostTimings.IDLE_LINK_MILLIS / 2 || listener.needs(link.node)) {
       return false;
     }
     link.retire();
@@ -225,17 +208,16 @@ public final class Links implements Detours.Direct {
     return peers.isLargeCluster();
   }
 
-  /** No election hangs on a link that only carries posts, and in a large cluster most are such. */
-  boolean beatsRarely(int node) {
-    return isLargeCluster() && !listener.needs(node);
+  int beatMillis(int node) {
+    return listener.needs(node) ? beatMillis() : rhythm.looseBeatMillis();
   }
 
-  byte[] beat(boolean starved, boolean rare) {
-    return new Beat(session, starved, rare, full).frame();
+  byte[] beat(int nextMillis, boolean deaf) {
+    return new Beat(session, nextMillis, deaf, full).frame();
   }
 
-  private int mostIdleTicks() {
-    return isLargeCluster() ? LARGE_CLUSTER_IDLE_TICKS : IDLE_TICKS;
+  private int mostIdleMillis() {
+    return isLargeCluster() ? LARGE_CLUSTER_IDLE_MILLIS : HostTimings.IDLE_LINK_MILLIS;
   }
 
   /** A node that shook hands with all its peers at once would be too busy to send its beats. */
@@ -306,18 +288,14 @@ public final class Links implements Detours.Direct {
     Optional<String> why = peers.full();
     if (why.isEmpty() != full.isEmpty()) {
       full = why.orElse("");
-      byNode.values().forEach(link -> link.sendBeat(false));
+      byNode.values().forEach(Link::sendBeat);
     }
-  }
-
-  private boolean isTickOverdue() {
-    return loop.nanos() - lastTickNanos > 2_000_000L * beatMillis();
   }
 
   private Link link(int node) {
     Link link = byNode.get(node);
     if (link == null) {
-      link = new Link(node, this, limits);
+      link = new Link(node, this, limits, rhythm);
       byNode.put(node, link);
     }
     return link;
@@ -362,8 +340,7 @@ public final class Links implements Detours.Direct {
         Link link = link(hello.from().node());
         byInbound.put(from, link);
         from.allowLargeFrames();
-        boolean starved = ticksSinceStarved < 2L * limits.silentBeats() || isTickOverdue();
-        from.send(beat(starved, false));
+
         link.accept(from, hello);
       }
     } catch (MalformedException e) {

@@ -1,5 +1,6 @@
 package blackboard.core.raft;
 
+import blackboard.core.limits.HostTimings;
 import blackboard.core.raft.Message.AskVote;
 import blackboard.core.raft.Message.Seek;
 import blackboard.core.raft.Message.Vote;
@@ -15,10 +16,7 @@ import org.jspecify.annotations.Nullable;
  * usually wins at once.
  */
 final class Elections {
-  private static final int TURN_MILLIS = 40;
-  private static final int RETRY_MILLIS = 100;
   private static final int MAX_DOUBLINGS = 3;
-  private static final int GRACE_MILLIS = 300;
 
   private final Raft raft;
   private final Environment environment;
@@ -27,6 +25,15 @@ final class Elections {
   private @Nullable Poll poll;
 
   private @Nullable Poll trial;
+
+  /**
+   * The last trial that was refused for the leader's sake. Its candidate may only have noticed
+   * first.
+   */
+  private @Nullable AskVote refused;
+
+  private int refusedNode;
+  private long handedTerm;
   private List<Integer> silent = List.of();
   private int attempts;
   private long timer;
@@ -56,7 +63,11 @@ final class Elections {
   void start(boolean founding) {
     int rank = rank(raft.self, 0);
     boolean first = rank == 0 && (founding || raft.members().voters().size() == 1);
-    standAfter(first ? 0 : GRACE_MILLIS * (founding ? 3 : 1) + rank * RETRY_MILLIS);
+    standAfter(
+        first
+            ? 0
+            : HostTimings.ELECTION_GRACE_MILLIS * (founding ? 3 : 1)
+                + rank * HostTimings.ELECTION_RETRY_MILLIS);
   }
 
   void allowLeadingAlone(boolean allowed) {
@@ -88,10 +99,17 @@ final class Elections {
   }
 
   void leaderLost(int leader) {
-    standAfter((long) rank(raft.self, leader) * TURN_MILLIS + environment.random(5));
+    standAfter(
+        (long) rank(raft.self, leader) * HostTimings.ELECTION_TURN_MILLIS + environment.random(5));
+    AskVote early = refused;
+    refused = null;
+    if (early != null && refusedNode != leader && !raft.gone().contains(refusedNode)) {
+      receive(refusedNode, early);
+    }
   }
 
   void leaderFound() {
+    refused = null;
     timer++;
     attempts = 0;
     poll = null;
@@ -103,7 +121,8 @@ final class Elections {
   void countAfresh() {
     poll = null;
     trial = null;
-    standAfter(GRACE_MILLIS + environment.random(GRACE_MILLIS));
+    standAfter(
+        HostTimings.ELECTION_GRACE_MILLIS + environment.random(HostTimings.ELECTION_GRACE_MILLIS));
   }
 
   /** A voter has appeared, so an attempt that is waiting for it may now succeed. */
@@ -139,9 +158,11 @@ final class Elections {
             raft.log.sure(),
             unpromoted));
     if (ask.trial() && !granted && raft.leader() != 0) {
+      refused = ask;
+      refusedNode = from;
       raft.checkLeader(from);
     } else if (order < 0 && raft.leader() == 0 && trial == null && poll == null) {
-      standAfter(environment.random(TURN_MILLIS / 4));
+      standAfter(environment.random(HostTimings.ELECTION_TURN_MILLIS / 4));
     }
   }
 
@@ -156,8 +177,14 @@ final class Elections {
     }
   }
 
+  /** Stands at the leader's request. */
+  void takeOver() {
+    handedTerm = raft.term() + 1;
+    stand();
+  }
+
   /** Starts a real election, if this replica may lead. */
-  void stand() {
+  private void stand() {
     if (!mayStand()) {
       return;
     }
@@ -196,7 +223,9 @@ final class Elections {
     if (raft.memory.isSaving()) {
       // This counts, so that a replica whose disk hangs stops holding calls for its election.
       attempts++;
-      standAfter(RETRY_MILLIS + environment.random(RETRY_MILLIS));
+      standAfter(
+          HostTimings.ELECTION_RETRY_MILLIS
+              + environment.random(HostTimings.ELECTION_RETRY_MILLIS));
     } else if (mayStand()) {
       retryLater();
       Poll opened = open(raft.term() + 1, true);
@@ -209,12 +238,15 @@ final class Elections {
   }
 
   private void retryLater() {
-    int delayMillis = RETRY_MILLIS << Math.min(attempts++, MAX_DOUBLINGS);
+    int delayMillis = HostTimings.ELECTION_RETRY_MILLIS << Math.min(attempts++, MAX_DOUBLINGS);
     standAfter(delayMillis + environment.random(delayMillis));
   }
 
   private void conclude() {
     if (poll != null && poll.answered(raft.self) && poll.won()) {
+      if (poll.term > 1) {
+        environment.elected(poll.term == handedTerm);
+      }
       raft.lead(poll.ballots);
     } else if (trial != null && trial.won()) {
       stand();

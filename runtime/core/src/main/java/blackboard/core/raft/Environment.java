@@ -23,6 +23,9 @@ public interface Environment {
   /** Asks for {@link Raft#flush} once the events that are ready now have been handled. */
   void flushSoon();
 
+  /** This replica succeeds another leader, at its request or because it was lost. */
+  default void elected(boolean handedOver) {}
+
   /** This replica has stopped leading. Its log and commit index are still as it left them. */
   void deposed();
 

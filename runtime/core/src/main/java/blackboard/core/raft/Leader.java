@@ -1,5 +1,6 @@
 package blackboard.core.raft;
 
+import blackboard.core.limits.HostTimings;
 import blackboard.core.log.Entry;
 import blackboard.core.raft.Members.Member;
 import blackboard.core.raft.Message.Accepted;
@@ -19,18 +20,14 @@ import org.jspecify.annotations.Nullable;
  * member owes it an answer, so a group at rest costs nothing.
  */
 final class Leader {
-  private static final int TICK_MILLIS = 200;
   private static final int COMMIT_NOTICE_MILLIS = 1;
-  private static final int PATIENCE_TICKS = 20;
+  private static final int PATIENCE_TICKS =
+      HostTimings.SILENT_FOLLOWER_MILLIS / HostTimings.LEADER_TICK_MILLIS;
   private static final int NO_QUORUM_TICKS = 2;
-  private static final int HANDOVER_TICKS = 5;
-  private static final int STALLED_DISK_TICKS = 5;
-
-  /** Long enough for a connection that was only reset to open again. */
-  private static final int RECONNECT_MILLIS = 100;
-
-  /** A restarted node's log catches up at once, but its state takes seconds to load. */
-  private static final int LOADING_MILLIS = 5000;
+  private static final int HANDOVER_TICKS =
+      HostTimings.HANDOVER_MILLIS / HostTimings.LEADER_TICK_MILLIS;
+  private static final int STALLED_DISK_TICKS =
+      HostTimings.HUNG_DISK_MILLIS / HostTimings.LEADER_TICK_MILLIS;
 
   private static final int MAX_BATCH_BYTES = 512 << 10;
   private static final int ENTRY_OVERHEAD_BYTES = 32;
@@ -219,7 +216,7 @@ final class Leader {
     Progress member = find(node);
     if (member != null) {
       member.recentReturns++;
-      environment.schedule(LOADING_MILLIS, () -> member.recentReturns--);
+      environment.schedule(HostTimings.LOADING_MILLIS, () -> member.recentReturns--);
     }
   }
 
@@ -228,7 +225,7 @@ final class Leader {
     probe(node);
     if (!hasQuorum()) {
       environment.schedule(
-          RECONNECT_MILLIS,
+          HostTimings.RECONNECT_MILLIS,
           () -> {
             if (!ended && !hasQuorum()) {
               raft.resign();
@@ -276,7 +273,7 @@ final class Leader {
     tellSuccessor();
     if (!ticking && (restless || !hasQuorum())) {
       ticking = true;
-      environment.schedule(TICK_MILLIS, this::tick);
+      environment.schedule(HostTimings.LEADER_TICK_MILLIS, this::tick);
     }
   }
 

@@ -1,5 +1,6 @@
 package blackboard.core.raft;
 
+import blackboard.core.limits.HostTimings;
 import blackboard.core.log.Entry;
 import blackboard.core.raft.Message.Accepted;
 import blackboard.core.raft.Message.Append;
@@ -34,9 +35,6 @@ public final class Raft {
   public static final int DATA = 0;
 
   private static final int MEMBERS = 1;
-
-  /** How long a leader that was heard from while it counted as unreachable has to be reached. */
-  private static final int LATE_WORD_MILLIS = 500;
 
   private static final Codec<Members> MEMBERS_CODEC = Codec.of(Members.class);
 
@@ -256,7 +254,7 @@ public final class Raft {
       case Vote vote -> elections.receive(from, vote);
       case TakeOver takeOver -> {
         if (takeOver.term() == term() && leader() == from) {
-          elections.stand();
+          elections.takeOver();
         }
       }
       case Seek _ -> {
@@ -460,7 +458,7 @@ public final class Raft {
       follower = new Follower(this, node);
       elections.leaderFound();
       if (!environment.reachable(node)) {
-        environment.schedule(LATE_WORD_MILLIS, this::audit);
+        environment.schedule(HostTimings.LATE_WORD_MILLIS, this::audit);
       }
     }
     return true;

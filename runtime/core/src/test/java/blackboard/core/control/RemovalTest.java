@@ -102,7 +102,15 @@ class RemovalTest {
   private NodeStatus status(int node, NodeStatus.Replica... replicas) {
     var self = new Incarnation(node, 0, "", List.of(), map.version());
     return new NodeStatus(
-        map.cluster(), self, 1, 0, null, List.of(), List.of(replicas), NodeStatus.Memory.UNKNOWN);
+        map.cluster(),
+        self,
+        1,
+        0,
+        null,
+        List.of(),
+        List.of(replicas),
+        NodeStatus.Memory.UNKNOWN,
+        NodeStatus.Fitness.UNKNOWN);
   }
 
   private static NodeStatus.Replica replica(boolean sure, long lastIndex, List<Integer> voters) {

@@ -37,6 +37,7 @@ record StatusReport(
    * @param busyCores what its process has lately used
    * @param sizeBytes the tuples that it holds
    * @param capacityBytes the most that its heap and its disk could take
+   * @param elections how often it has replaced a lost leader since it started
    */
   record NodeLine(
       int id,
@@ -53,7 +54,8 @@ record StatusReport(
       @Nullable Double busyCores,
       @Nullable Long backlog,
       @Nullable Long sizeBytes,
-      @Nullable Long capacityBytes) {}
+      @Nullable Long capacityBytes,
+      @Nullable Long elections) {}
 
   /**
    * One space.
@@ -156,7 +158,8 @@ record StatusReport(
         partitions
             .map(all -> all.stream().mapToLong(NodeStatus.Replica::sizeBytes).sum())
             .orElse(null),
-        status.map(each -> each.load().holdings().capacityBytes()).orElse(null));
+        status.map(each -> each.load().holdings().capacityBytes()).orElse(null),
+        status.map(each -> each.fitness().elections()).orElse(null));
   }
 
   private static boolean isFull(NodeStatus node) {

@@ -48,7 +48,8 @@ final class Monitoring {
           List.of(
               "it is reading its data folder, asking whether it is still a member, or waiting to join"),
           List.of(),
-          NodeStatus.Memory.UNKNOWN);
+          NodeStatus.Memory.UNKNOWN,
+          NodeStatus.Fitness.UNKNOWN);
 
   private final Client client;
   private final Supplier<CompletableFuture<Optional<NodeStatus>>> own;

@@ -40,6 +40,16 @@ final class NodeMetrics {
         "Things that are wrong at this node; 'cluster status' names them.",
         none,
         status.problems().size());
+    counter(
+        "elections",
+        "Times that a replica here has replaced a lost leader.",
+        none,
+        status.fitness().elections());
+    counter(
+        "handovers",
+        "Times that a replica here has been handed the lead.",
+        none,
+        status.fitness().handovers());
     gauge("replicas", "Replicas on this node.", none, replicas.size());
     gauge(
         "replicas_leading",

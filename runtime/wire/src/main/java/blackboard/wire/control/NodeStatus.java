@@ -17,7 +17,8 @@ public record NodeStatus(
     NodeLoad load,
     List<String> problems,
     List<Replica> replicas,
-    Memory memory) {
+    Memory memory,
+    Fitness fitness) {
   public int node() {
     return self.node();
   }
@@ -30,6 +31,16 @@ public record NodeStatus(
    */
   public record Memory(long limitBytes, List<Held> held, long refusals, List<String> ofSpaces) {
     public static final Memory UNKNOWN = new Memory(0, List.of(), 0, List.of());
+  }
+
+  /**
+   * How well the node keeps its part in consensus.
+   *
+   * @param elections how often one of its replicas has replaced a leader that was lost
+   * @param handovers how often one has been handed the lead
+   */
+  public record Fitness(long elections, long handovers) {
+    public static final Fitness UNKNOWN = new Fitness(0, 0);
   }
 
   /** What is charged for one use. */

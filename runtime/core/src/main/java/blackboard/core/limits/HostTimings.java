@@ -1,0 +1,125 @@
+package blackboard.core.limits;
+
+/**
+ * The fixed timings of failure detection and replication. {@link Limits} has those that depend on a
+ * node's heap, and {@link Tuning} those of membership; each checks itself against these.
+ */
+public final class HostTimings {
+  /** The beat between nodes that share a group. Five missed beats are a quarter of a second. */
+  public static final int PROMPT_BEAT_MILLIS = 50;
+
+  /** The beat on a link that only carries posts. No election hangs on one, and a node has many. */
+  public static final int LOOSE_BEAT_MILLIS = 200;
+
+  /**
+   * The beat of small heaps in a large cluster, which share a machine by the hundred and get few
+   * turns.
+   */
+  public static final int CROWDED_BEAT_MILLIS = 500;
+
+  /** Posts that could go another way do so once a beat is this many beats late. */
+  public static final int OVERDUE_BEATS = 2;
+
+  /** How long a late beat is remembered, at most. Meanwhile the next may be twice as late. */
+  public static final int HICCUP_MEMORY_MILLIS = 60_000;
+
+  /** A beat later than this is taken for an outage, and earns patience only when it is repeated. */
+  public static final int LONGEST_HICCUP_MILLIS = 400;
+
+  /** The patience that can be earned with a failover still done in two seconds. */
+  public static final int MOST_PATIENCE_MILLIS = 1600;
+
+  /** The same while this node is short of time too, when elections would only add to the load. */
+  public static final int OVERLOADED_PATIENCE_MILLIS = 4000;
+
+  /** A node whose own beat was this late counts as short of time, */
+  public static final int STARVED_MILLIS = 200;
+
+  /** and it does so for this long. */
+  public static final int STARVED_MEMORY_MILLIS = 10_000;
+
+  /**
+   * A link that was given up stays open this long, since a handshake would add to a busy peer's
+   * load.
+   */
+  public static final int CLOSING_MILLIS = 3000;
+
+  /**
+   * A link that nothing needs closes after this long, and five times as long in a large cluster.
+   */
+  public static final int IDLE_LINK_MILLIS = 20_000;
+
+  /** How often a node looks at its replicas' room, logs and checkpoints, and at its detours. */
+  public static final int CHORE_MILLIS = 200;
+
+  /** Voters stand this far apart, which is longer than an election takes in one data centre. */
+  public static final int ELECTION_TURN_MILLIS = 40;
+
+  /** The wait before a second attempt at an election. It doubles with each of the next three. */
+  public static final int ELECTION_RETRY_MILLIS = 100;
+
+  /**
+   * How long a replica that has started, or seen a later term, listens for a leader before it
+   * stands.
+   */
+  public static final int ELECTION_GRACE_MILLIS = 300;
+
+  /**
+   * How long a leader without a quorum stays: enough for a connection that was only reset to open
+   * again.
+   */
+  public static final int RECONNECT_MILLIS = 100;
+
+  /** How long a leader that was heard from while it counted as unreachable has to be reached. */
+  public static final int LATE_WORD_MILLIS = 500;
+
+  /** How often a leader asks the followers that owe it an answer. */
+  public static final int LEADER_TICK_MILLIS = 200;
+
+  /** A follower whose node beats, but which owes an answer for this long, counts as absent. */
+  public static final int SILENT_FOLLOWER_MILLIS = 4000;
+
+  /**
+   * Nothing is proposed during a handover, so one that is not done after this long is abandoned.
+   */
+  public static final int HANDOVER_MILLIS = 1000;
+
+  /** A leader whose disk has written nothing for this long hands over. */
+  public static final int HUNG_DISK_MILLIS = 1000;
+
+  /** A restarted node's log catches up at once, but its state takes seconds to load. */
+  public static final int LOADING_MILLIS = 5000;
+
+  /** How long calls and posts wait at a replica for the end of an election. */
+  public static final int HOLD_MILLIS = 1500;
+
+  static {
+    require(
+        ELECTION_TURN_MILLIS < ELECTION_RETRY_MILLIS,
+        "the next voter stands before the first tries again");
+    require(
+        ELECTION_GRACE_MILLIS + 6 * ELECTION_RETRY_MILLIS < HOLD_MILLIS,
+        "calls are held through two failed elections");
+    require(
+        MOST_PATIENCE_MILLIS + ELECTION_GRACE_MILLIS < 2000, "a failover takes under two seconds");
+    require(
+        LONGEST_HICCUP_MILLIS * 2 < MOST_PATIENCE_MILLIS, "one hiccup does not earn all patience");
+    require(
+        OVERLOADED_PATIENCE_MILLIS <= SILENT_FOLLOWER_MILLIS,
+        "a node is given up before its replicas are");
+    require(
+        OVERLOADED_PATIENCE_MILLIS + CLOSING_MILLIS < IDLE_LINK_MILLIS / 2,
+        "a dead link fails before it is taken for idle");
+    require(
+        LEADER_TICK_MILLIS < Math.min(HANDOVER_MILLIS, HUNG_DISK_MILLIS),
+        "a leader's waits last several ticks");
+  }
+
+  private HostTimings() {}
+
+  static void require(boolean holds, String rule) {
+    if (!holds) {
+      throw new IllegalArgumentException("the limits break the rule that " + rule);
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package blackboard.core.mesh;
+
+import blackboard.core.limits.HostTimings;
+import blackboard.core.limits.Limits;
+
+/** How often this node beats, how well it keeps that time, and so how patient it is with others. */
+final class Rhythm {
+  private final Limits limits;
+  private final Peers peers;
+  private final Hiccups own = new Hiccups();
+  private long lastTickNanos;
+  private long sinceStarvedMillis = HostTimings.STARVED_MEMORY_MILLIS;
+
+  Rhythm(Limits limits, Peers peers, long nanos) {
+    this.limits = limits;
+    this.peers = peers;
+    lastTickNanos = nanos;
+  }
+
+  int beatMillis() {
+    return peers.isLargeCluster() ? limits.crowdedBeatMillis() : limits.beatMillis();
+  }
+
+  /** The beat for a node with which this one shares no group. */
+  int looseBeatMillis() {
+    return isCrowded()
+        ? limits.silentBeats() * beatMillis()
+        : Math.max(beatMillis(), HostTimings.LOOSE_BEAT_MILLIS);
+  }
+
+  void tick(long nanos) {
+    int lateMillis =
+        Math.clamp((nanos - lastTickNanos) / 1_000_000 - beatMillis(), 0, Integer.MAX_VALUE);
+    lastTickNanos = nanos;
+    own.pass(beatMillis());
+    // Whatever holds this node up may be holding up those on the same machine.
+    if (lateMillis <= HostTimings.MOST_PATIENCE_MILLIS) {
+      own.note(lateMillis);
+    }
+    sinceStarvedMillis =
+        lateMillis > HostTimings.STARVED_MILLIS ? 0 : sinceStarvedMillis + beatMillis();
+  }
+
+  /**
+   * Whether time is short for this node too. Elections would then only add to the load, whereas a
+   * node that is well does better to take over from one that is not.
+   */
+  boolean isShortOfTime() {
+    return sinceStarvedMillis < HostTimings.STARVED_MEMORY_MILLIS || isCrowded();
+  }
+
+  /** The silence after which a peer is given up, if it promised its next beat within so long. */
+  int patienceMillis(int promisedMillis, Hiccups theirs) {
+    int earned = promisedMillis + 2 * Math.max(own.longestMillis(), theirs.longestMillis());
+    return Math.max(limits.silentBeats() * promisedMillis, Math.min(earned, mostPatienceMillis()));
+  }
+
+  int mostPatienceMillis() {
+    if (isCrowded()) {
+      return Math.max(
+          HostTimings.OVERLOADED_PATIENCE_MILLIS, 4 * limits.silentBeats() * beatMillis());
+    }
+    return isShortOfTime()
+        ? HostTimings.OVERLOADED_PATIENCE_MILLIS
+        : HostTimings.MOST_PATIENCE_MILLIS;
+  }
+
+  /**
+   * Among many nodes on one machine, the handshakes that follow false alarms would cause more of
+   * them.
+   */
+  int closingMillis(int patienceMillis) {
+    return patienceMillis
+        + Math.max(HostTimings.CLOSING_MILLIS, isCrowded() ? 3 * patienceMillis : 0);
+  }
+
+  private boolean isCrowded() {
+    return beatMillis() > limits.beatMillis();
+  }
+}
