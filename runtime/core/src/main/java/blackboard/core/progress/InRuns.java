@@ -151,9 +151,10 @@ final class InRuns implements Protocol {
     return dueMillis;
   }
 
+  /** A replica that has yet to hear of the end holds a read until it does. */
   @Override
   public long readable(Standing standing, List<Report> reports) {
-    return standing.last().closed() - (reports.getLast().current() ? 0 : 1);
+    return standing.last().closed();
   }
 
   @Override

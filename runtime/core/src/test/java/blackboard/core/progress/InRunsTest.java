@@ -29,13 +29,13 @@ class InRunsTest {
   }
 
   @Test
-  void aFreshReadWaitsForARunThatBeginsAfterIt() {
+  void aFreshReadWaitsForARunThatBeginsAfterItAndForNoReportAfterItsEnd() {
     Goal goal = talk.coordinator.fresh(talk.standing);
 
     assertThat(talk.hears(quiet())).isEqualTo("run 1, stage 0");
     assertThat(talk.hears(quiet())).isEqualTo("before run 2");
     assertThat(talk.frontier.hasReached(goal)).isFalse();
-    talk.hears(quiet());
+    talk.hears(silent());
     assertThat(talk.frontier.hasReached(goal)).isTrue();
   }
 
