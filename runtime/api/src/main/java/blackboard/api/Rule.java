@@ -3,6 +3,7 @@ package blackboard.api;
 import java.time.Duration;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
@@ -23,6 +24,12 @@ public interface Rule<T> {
 
   /** Fires only once the trigger has waited at least this long. */
   Rule<T> after(Duration waited);
+
+  /**
+   * The same, with a wait of each trigger's own, counted from its arrival. A negative wait is none;
+   * one of over 3,650 days parks the trigger.
+   */
+  Rule<T> after(Function<T, Duration> wait);
 
   <A> With1<T, A> with(Template<T, A> input);
 

@@ -28,9 +28,17 @@ public record Stats(
   /** How many tuples of a type it holds. */
   public record TypeStats(String type, long tuples) {}
 
-  /** A rule's committed tasks, its waiting ones, and the types that it has emitted. */
+  /**
+   * A rule's committed tasks, its waiting ones, how often one was woken and still could not fire,
+   * and the types that it has emitted.
+   */
   public record RuleStats(
-      String rule, long fired, long backlog, long blocked, List<String> emits) {}
+      String rule,
+      long fired,
+      long backlog,
+      long blocked,
+      long retriedInVain,
+      List<String> emits) {}
 
   /** A key, as text, and its share of a recent sample of tasks. */
   public record HotKey(String type, String key, double share) {}
@@ -49,7 +57,14 @@ public record Stats(
         reply.waitsFor(),
         reply.types().stream().map(it -> new TypeStats(it.type(), it.tuples())).toList(),
         reply.rules().stream()
-            .map(it -> new RuleStats(it.rule(), it.fired(), it.backlog(), it.blocked(), it.emits()))
+            .map(it ->
+                new RuleStats(
+                    it.rule(),
+                    it.fired(),
+                    it.backlog(),
+                    it.blocked(),
+                    it.retriedInVain(),
+                    it.emits()))
             .toList(),
         reply.hotKeys().stream().map(it -> new HotKey(it.type(), it.key(), it.share())).toList());
   }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param index its place in {@link Schema#rules}, which may differ in another revision
  * @param guard a test of the trigger alone
- * @param afterMillis how long the trigger must have waited, or 0
+ * @param waitMillis how long a trigger must have waited
  * @param inputGuard a test of the trigger and the inputs
  */
 public record RuleDef(
@@ -22,14 +22,15 @@ public record RuleDef(
     @Nullable Predicate<Object> guard,
     @Nullable ToLongFunction<Object> priority,
     @Nullable ToIntFunction<Object> stage,
-    long afterMillis,
+    @Nullable ToLongFunction<Object> waitMillis,
     List<InputDef> inputs,
     @Nullable Guard inputGuard,
+    Gates gates,
     Body body) {
 
   /** Whether and when its task runs depends on what the trigger holds. */
   public boolean looksAtTrigger() {
-    return guard != null || priority != null || stage != null;
+    return guard != null || priority != null || stage != null || waitMillis != null;
   }
 
   /** Whether its tasks at a key go oldest first. A merged tuple has no one age. */
@@ -38,7 +39,7 @@ public record RuleDef(
   }
 
   public boolean isTimed() {
-    return afterMillis > 0;
+    return waitMillis != null;
   }
 
   /** A test of a trigger and one argument for each input. */

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
@@ -27,7 +28,8 @@ final class RuleDraft implements Rule<Object> {
   private @Nullable Predicate<Object> guard;
   private @Nullable ToLongFunction<Object> priority;
   private @Nullable ToIntFunction<Object> stage;
-  private long afterMillis;
+  private @Nullable ToLongFunction<Object> waitMillis;
+  private final List<Gates.Guard> guards = new ArrayList<>();
   private RuleDef.@Nullable Guard inputGuard;
   private RuleDef.@Nullable Body body;
 
@@ -66,9 +68,10 @@ final class RuleDraft implements Rule<Object> {
         guard,
         priority,
         stage,
-        afterMillis,
+        waitMillis,
         List.copyOf(inputs),
         inputGuard,
+        new Gates(inputs, guards),
         body);
   }
 
@@ -100,6 +103,7 @@ final class RuleDraft implements Rule<Object> {
 
   private void addGuard(int arity, RuleDef.Guard next) {
     requireOpen(arity);
+    guards.add(new Gates.Guard(TestSite.here(), arity));
     RuleDef.Guard first = inputGuard;
     inputGuard = first == null ? next : (t, args) -> first.test(t, args) && next.test(t, args);
   }
@@ -138,8 +142,23 @@ final class RuleDraft implements Rule<Object> {
     require(
         !waited.isNegative() && waited.compareTo(LONGEST_WAIT) <= 0,
         "a wait lasts from 0 to 3650 days, not " + waited);
-    afterMillis = Math.ceilDiv(waited.toNanos(), 1_000_000);
+    long millis = millis(waited);
+    waitMillis = millis == 0 ? null : _ -> millis;
     return this;
+  }
+
+  @Override
+  public Rule<Object> after(Function<Object, Duration> wait) {
+    requireOpen(0);
+    waitMillis = tuple -> millis(wait.apply(tuple));
+    return this;
+  }
+
+  private static long millis(Duration wait) {
+    if (wait.compareTo(LONGEST_WAIT) > 0) {
+      throw new IllegalArgumentException("a wait lasts 3650 days at most, not " + wait);
+    }
+    return wait.isNegative() ? 0 : Math.ceilDiv(wait.toNanos(), 1_000_000);
   }
 
   @Override

@@ -392,8 +392,8 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
   @SuppressWarnings("unchecked") // The compiler checked these types against the public API.
   private <T, A> Template<T, A> template(
       Kind kind, @Nullable Function<T, ?> key, @Nullable BiPredicate<T, Object> suits) {
-    return (Template<T, A>)
-        new InputDef(
-            kind, this, (Function<Object, Object>) key, (BiPredicate<Object, Object>) suits);
+    Suits test =
+        suits == null ? null : new Suits((BiPredicate<Object, Object>) suits, TestSite.here());
+    return (Template<T, A>) new InputDef(kind, this, (Function<Object, Object>) key, test);
   }
 }

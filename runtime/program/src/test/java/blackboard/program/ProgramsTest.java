@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -49,7 +50,8 @@ class ProgramsTest {
     assertThat(loaded.rules())
         .singleElement()
         .returns("expire Word", RuleDef::name)
-        .returns(2000L, RuleDef::afterMillis);
+        .returns(
+            2000L, rule -> Objects.requireNonNull(rule.waitMillis()).applyAsLong("any trigger"));
     assertThat(ProgramJar.of(Nested.class)).isEqualTo(jar);
   }
 

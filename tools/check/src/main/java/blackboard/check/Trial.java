@@ -7,6 +7,7 @@ import blackboard.client.AsyncSpace;
 import blackboard.client.Match;
 import blackboard.client.Parked;
 import blackboard.client.Stats;
+import blackboard.program.RuleDef;
 import blackboard.program.Schema;
 import blackboard.wire.space.TraceEvent;
 import java.time.Duration;
@@ -152,7 +153,7 @@ public final class Trial {
   }
 
   private long disturbances(Optional<List<List<TraceEvent>>> trace) {
-    boolean timed = revisions.getLast().rules().stream().anyMatch(rule -> rule.afterMillis() > 0);
+    boolean timed = revisions.getLast().rules().stream().anyMatch(RuleDef::isTimed);
     return trace.orElse(List.of()).stream()
         .flatMap(List::stream)
         .filter(event -> timed || event instanceof TraceEvent.Wrote)

@@ -67,7 +67,7 @@ final class Succession {
 
   /** Before the storm. A copy is compared only where no timer could change it. */
   CompletableFuture<?> prepare() {
-    boolean timed = schema.rules().stream().anyMatch(rule -> rule.afterMillis() > 0);
+    boolean timed = schema.rules().stream().anyMatch(RuleDef::isTimed);
     return session
         .insist(space -> space.watch(Match.of(dice.pick(schema.types()).name())))
         .thenAccept(it -> cursor = it)

@@ -40,6 +40,8 @@ final class Attempt implements Out {
   final Needs needs;
   final Outputs outputs;
   final Binding binding;
+  final Crowds crowds;
+  final Misses misses = new Misses();
   final DecodedRows decodedRows;
   final List<Placed> taken = new ArrayList<>(0);
   final Input input = new Input(new byte[0]);
@@ -58,7 +60,8 @@ final class Attempt implements Out {
   private boolean keepsRowsDecoded;
 
   @SuppressWarnings("NullAway.Init") // The task is set by start(), before any other call.
-  Attempt(Context context, Plan plan, Throttle throttle, Output buffer) {
+  Attempt(Context context, Plan plan, Throttle throttle, Crowds crowds, Output buffer) {
+    this.crowds = crowds;
     this.throttle = throttle;
     this.plan = plan;
     decodedRows = new DecodedRows(context.store);
@@ -122,7 +125,19 @@ final class Attempt implements Out {
     }
     TableAccess table = tables.get(tableCount++);
     table.moveTo(store, type, high, low, keepsRowsDecoded && plan.role(type).staysDecoded());
+    table.check = round == null || !round.isPartial ? null : checkOf(need);
     return table;
+  }
+
+  private Misses.@Nullable Check checkOf(int need) {
+    Spot spot = needs.spot(need);
+    Extent lent =
+        isHere(needs.partition(need)) ? null : round().loan(needs.partition(need)).partOf(spot);
+    return lent == null ? null : misses.checkOf(spot, lent);
+  }
+
+  boolean isHere(int partition) {
+    return partition == context.partition;
   }
 
   int tableCount() {

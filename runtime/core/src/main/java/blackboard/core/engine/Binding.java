@@ -16,6 +16,11 @@ import java.util.List;
 final class Binding {
   private static final int GUARD = -1;
 
+  /**
+   * So many tuples are simply tried. If none will do, the rest are looked up by what they offer.
+   */
+  private static final int FEW_TUPLES = 16;
+
   /** One for each input, and then any left from other tasks. */
   Object[] arguments = {};
 
@@ -51,6 +56,10 @@ final class Binding {
     missingInput = GUARD;
     wentBack = false;
     return bindFrom(0, 0);
+  }
+
+  Object trigger() {
+    return trigger;
   }
 
   long chosenBytes() {
@@ -106,8 +115,7 @@ final class Binding {
     }
     var choice = new Choice(index, to);
     for (int i = from; i < to && !choice.settled; i++) {
-      Need need = attempt.needs.get(i);
-      scan(need, row -> choice.consider(need, row));
+      choice.search(attempt.needs.get(i));
     }
     if (!choice.any) {
       missingInput = index;
@@ -126,6 +134,20 @@ final class Binding {
     Choice(int index, int nextNeed) {
       this.index = index;
       this.nextNeed = nextNeed;
+    }
+
+    void search(Need need) {
+      int[] tried = {0};
+      scan(
+          need,
+          row -> (tried[0]++ != FEW_TUPLES || !lookUp(need, row.row())) && consider(need, row));
+    }
+
+    /** Tries those from a row on that pass the input's gate; false if all must be tried. */
+    private boolean lookUp(Need need, long fromRow) {
+      Crowd crowd =
+          attempt.isHere(need.partition()) ? attempt.crowds.at(need.spot(), rule, index) : null;
+      return crowd != null && crowd.visitSuitable(trigger, fromRow, row -> consider(need, row));
     }
 
     /** Tries a tuple with the rest of the inputs; returns whether to try the next. */

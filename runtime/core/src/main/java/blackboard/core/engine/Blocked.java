@@ -20,11 +20,13 @@ final class Blocked {
   private final Map<Trigger, List<Task>> byTrigger = new HashMap<>();
   private final long[] countByRule;
   private final Consumer<Need> abandoned;
+  private final Consumer<Crowd> emptied;
 
   /**
    * {@code abandoned} hears of each key whose last task left for another reason than its change.
    */
-  Blocked(int ruleCount, Consumer<Need> abandoned) {
+  Blocked(int ruleCount, Consumer<Need> abandoned, Consumer<Crowd> emptied) {
+    this.emptied = emptied;
     this.countByRule = new long[ruleCount];
     this.abandoned = abandoned;
   }
@@ -80,7 +82,14 @@ final class Blocked {
     return !tasks.isEmpty();
   }
 
-  private void remove(Task task) {
+  void remove(Task task) {
+    Crowd crowd = task.crowd;
+    if (crowd != null) {
+      crowd.remove(task);
+      if (crowd.isIdle()) {
+        emptied.accept(crowd);
+      }
+    }
     byTrigger.computeIfPresent(
         Trigger.of(task), (_, tasks) -> tasks.remove(task) && tasks.isEmpty() ? null : tasks);
     countByRule[task.rule.index()]--;

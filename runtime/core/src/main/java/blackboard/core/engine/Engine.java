@@ -32,6 +32,7 @@ public final class Engine {
   private final Agenda agenda;
   private final Lanes lanes;
   private final Fences fences;
+  private final Crowds crowds;
   private final Blocked blocked;
   private final Reservations reservations;
   private final Rounds rounds;
@@ -66,15 +67,16 @@ public final class Engine {
     agenda = new Agenda(schema.rules().size());
     lanes = agenda.lanes;
     fences = new Fences(context, plan, agenda);
-    blocked = new Blocked(schema.rules().size(), this::noLongerWaitedOn);
+    crowds = new Crowds(context, agenda, schema.rules().size(), this::noLongerWaitedOn);
+    blocked = crowds.blocked;
     reservations = new Reservations(context, schema, locks, post);
     rounds = new Rounds(context, locks, lanes, post, this::decide);
     tally = new Tally(schema, new Emissions(schema));
-    matcher = new Matcher(context, plan, agenda, blocked, locks, reservations, audience);
+    matcher = new Matcher(context, plan, agenda, blocked, crowds, locks, reservations, audience);
     intake = new Intake(plan, matcher);
     throttle = new Throttle(context, plan, post, room, agenda, intake);
     runner =
-        new Runner(context, plan, agenda, blocked, locks, matcher, intake, post, tally, throttle);
+        new Runner(context, plan, agenda, crowds, locks, matcher, intake, post, tally, throttle);
   }
 
   public Schema schema() {
@@ -154,6 +156,7 @@ public final class Engine {
 
   /** Those of a write's keys at which it might overtake a trigger that could fire. */
   public List<Spot> contested(Stream<Spot> written) {
+    wakeCrowds();
     if (plan.schema.inRuns()
         || (agenda.readyCount() == 0 && lanes.isEmpty() && !matcher.isRebuilding())) {
       return List.of();
@@ -185,6 +188,7 @@ public final class Engine {
       }
       case Letter.Wake(Spot spot) -> matcher.wake(spot);
       case Letter.NoWake(Spot spot) -> reservations.noWake(from, spot);
+      case Letter.Spans spans -> reservations.widen(from, spans);
       case Letter.Forget() -> reservations.forget(from);
     }
   }
@@ -214,6 +218,7 @@ public final class Engine {
       matcher.rebuildSome();
       return true;
     }
+    wakeCrowds();
     Task task = agenda.poll();
     if (task != null) {
       intake.passOver();
@@ -255,7 +260,11 @@ public final class Engine {
   /** Tries a task whose turn it is; false if it needs a round, or another one. */
   private boolean attempt(Task task, @Nullable Round round) {
     Runner.Outcome outcome = runner.run(task, round);
-    if (outcome == Runner.Outcome.SETTLED || outcome == Runner.Outcome.SET_ASIDE) {
+    if (task.wokenBy != null && outcome.givesUpPlace()) {
+      crowds.settled(task, task.wokenBy, round != null);
+    }
+    wakeCrowds();
+    if (outcome.givesUpPlace()) {
       lanes.leave(task);
     } else if (outcome == Runner.Outcome.HELD) {
       lanes.hold(task);
@@ -263,10 +272,20 @@ public final class Engine {
     return outcome != Runner.Outcome.NEEDS_ROUND;
   }
 
+  private void wakeCrowds() {
+    if (crowds.anyStirred()) {
+      runner.storeDecodedRows();
+      crowds.wake();
+    }
+  }
+
   public boolean hasWork() {
     return locks.hasGranted()
         || (mayStartTasks
-            && (matcher.isRebuilding() || agenda.readyCount() > 0 || throttle.hasWork()));
+            && (matcher.isRebuilding()
+                || agenda.readyCount() > 0
+                || crowds.anyStirred()
+                || throttle.hasWork()));
   }
 
   public void endBatch() {
@@ -278,9 +297,11 @@ public final class Engine {
     }
     startRounds();
     intake.addAll();
+    wakeCrowds();
     if (!matcher.isRebuilding()) {
       fences.release();
     }
+    wakeCrowds();
     matcher.storeFresh();
     runner.endBatch();
   }
@@ -295,12 +316,16 @@ public final class Engine {
     // Keys lent in an earlier run may lack writes that were admitted since.
     boolean current = !plan.schema.inRuns() || round.version == version;
     long mostBytes = runner.outputBytes() + ROUND_OUTPUT_BYTES;
+    wakeCrowds();
     for (Task task : round.tasks) {
       boolean mayRun = current && runner.outputBytes() <= mostBytes;
       if (mayRun) {
         runThoseAhead(task, round);
       }
       if (!lanes.admits(task)) {
+        if (mayRun && round.isPartial) {
+          runner.rehearse(task, round);
+        }
         continue;
       }
       if (!mayRun || !agenda.isEnabled(task)) {

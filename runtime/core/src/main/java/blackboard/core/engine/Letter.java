@@ -10,6 +10,16 @@ public sealed interface Letter {
   /** A key, and how many of its tuples the round can use. */
   record Wanted(Spot spot, int most) {
     static final int ALL = Integer.MAX_VALUE;
+
+    /**
+     * A table's first rows, and those of its {@link Spans}. If there are more, the grant has a mark
+     * in the type's tree of arrivals, at the last of the first rows.
+     */
+    static final int SOME = -1;
+
+    static int sum(int one, int other) {
+      return one == SOME ? SOME : (int) Math.min(ALL, (long) one + other);
+    }
   }
 
   /**
@@ -39,4 +49,10 @@ public sealed interface Letter {
 
   /** As {@link Reserve}, but the grant comes at once, and withholds the keys that others hold. */
   record Try(long round, List<Wanted> keys) implements Letter {}
+
+  /** Comes just before a {@link Reserve} or {@link Try} whose tasks need particular rows. */
+  record Spans(long round, List<Span> spans) implements Letter {}
+
+  /** Rows of a key. Both ends belong to it. */
+  record Span(Spot spot, long first, long last) {}
 }

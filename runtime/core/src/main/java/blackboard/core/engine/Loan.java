@@ -32,6 +32,7 @@ final class Loan {
   final Store rows = new Store();
   boolean isGranted;
   private final List<Change> changes = new ArrayList<>();
+  private final Map<Spot, Extent> asked = new LinkedHashMap<>(0);
   private long nextRow = FIRST_NEW_ROW;
 
   Loan(int partition) {
@@ -42,6 +43,33 @@ final class Loan {
     var wanted = new ArrayList<Wanted>(most.size());
     most.forEach((spot, count) -> wanted.add(new Wanted(spot, count)));
     return wanted;
+  }
+
+  void ask(Letter.Span span) {
+    asked.computeIfAbsent(span.spot(), _ -> new Extent()).add(span.first(), span.last());
+  }
+
+  List<Letter.Span> spans() {
+    var spans = new ArrayList<Letter.Span>();
+    asked.forEach((spot, extent) ->
+        extent.forEach((first, last) -> spans.add(new Letter.Span(spot, first, last))));
+    return spans;
+  }
+
+  /** Whether the grant left out rows of any key. */
+  boolean isPartial() {
+    return most.keySet().stream().anyMatch(spot -> !rows.isEmpty(Trees.arrived(spot.type())));
+  }
+
+  /** The rows of a key that the grant tells of, unless that is all. */
+  @Nullable Extent partOf(Spot spot) {
+    Row mark = rows.firstAt(Trees.arrived(spot.type()), spot.high(), spot.low(), Long.MIN_VALUE);
+    if (mark == null) {
+      return null;
+    }
+    Extent lent = asked.computeIfAbsent(spot, _ -> new Extent());
+    lent.add(Long.MIN_VALUE, mark.row());
+    return lent;
   }
 
   /** Stores a table's row. */

@@ -28,6 +28,7 @@ final class Matcher {
   private final Plan plan;
   private final Agenda agenda;
   private final Blocked blocked;
+  private final Crowds crowds;
   private final Locks locks;
   private final Reservations reservations;
   private final Audience audience;
@@ -54,6 +55,7 @@ final class Matcher {
       Plan plan,
       Agenda agenda,
       Blocked blocked,
+      Crowds crowds,
       Locks locks,
       Reservations reservations,
       Audience audience) {
@@ -62,6 +64,7 @@ final class Matcher {
     this.plan = plan;
     this.agenda = agenda;
     this.blocked = blocked;
+    this.crowds = crowds;
     this.locks = locks;
     this.reservations = reservations;
     this.audience = audience;
@@ -253,9 +256,9 @@ final class Matcher {
   /** Whether a task still describes its trigger, which a merge may have changed. Runs user code. */
   boolean isCurrent(Task task, Object trigger) {
     RuleDef rule = task.rule;
-    if (rule.afterMillis() > 0) {
+    if (rule.isTimed()) {
       byte[] arrived = store.get(Trees.arrived(task.type()), task.high, task.low, task.row);
-      if (arrived == null || due(rule, MILLIS.decode(arrived)) != task.dueMillis) {
+      if (arrived == null || due(rule, trigger, MILLIS.decode(arrived)) != task.dueMillis) {
         return false;
       }
     }
@@ -263,11 +266,11 @@ final class Matcher {
         && (rule.stage() == null || rule.stage().applyAsInt(trigger) == task.stage);
   }
 
-  /** When a rule that waits may fire for a stored tuple. */
-  long dueMillis(RuleDef rule, Parcel stored) {
+  /** When a rule that waits may fire for a stored tuple. Runs user code. */
+  long dueMillis(RuleDef rule, Parcel stored, Object trigger) {
     byte[] arrived =
         store.get(Trees.arrived(stored.type()), stored.high(), stored.low(), stored.row());
-    return due(rule, arrived == null ? context.clockMillis : MILLIS.decode(arrived));
+    return due(rule, trigger, arrived == null ? context.clockMillis : MILLIS.decode(arrived));
   }
 
   void wake(Spot spot) {
@@ -291,9 +294,12 @@ final class Matcher {
 
   /** Wakes whoever waits on a key. */
   void changed(int type, long high, long low) {
-    if (!blocked.isEmpty() || !locks.isEmpty() || reservations.hasWakes()) {
+    if (!blocked.isEmpty() || !crowds.isEmpty() || !locks.isEmpty() || reservations.hasWakes()) {
       var spot = new Spot(type, high, low);
       wake(spot);
+      if (!crowds.isEmpty()) {
+        crowds.changed(spot, cause());
+      }
       locks.touch(spot);
       if (reservations.hasWakes()) {
         reservations.changed(spot);
@@ -324,17 +330,18 @@ final class Matcher {
 
   private @Nullable Task schedule(RuleDef rule, Parcel parcel, long row, long arrivedMillis) {
     var task = new Task(rule, parcel.high(), parcel.low(), row, context.clockMillis);
-    if (rule.looksAtTrigger() && !rank(task, parcel.bytes())) {
+    if (rule.looksAtTrigger() && !rank(task, parcel.bytes(), arrivedMillis)) {
       return null;
     }
     task.age = rule.trigger().merge() == null ? row : context.nextNumber;
-    task.dueMillis = due(rule, arrivedMillis);
     agenda.add(task);
     return task;
   }
 
-  /** Sets a task's stage and priority; false if the rule does not want this tuple, or failed. */
-  private boolean rank(Task task, byte[] bytes) {
+  /**
+   * Sets a task's stage, priority and time; false if the rule does not want this tuple, or failed.
+   */
+  private boolean rank(Task task, byte[] bytes, long arrivedMillis) {
     RuleDef rule = task.rule;
     if (Tuples.isAside(store, task.type(), task.high, task.low, task.row)) {
       return false;
@@ -347,6 +354,7 @@ final class Matcher {
       if (rule.guard() != null && !rule.guard().test(trigger)) {
         return false;
       }
+      task.dueMillis = due(rule, trigger, arrivedMillis);
       task.priority = rule.priority() == null ? 0 : rule.priority().applyAsLong(trigger);
       task.stage = rule.stage() == null ? 0 : rule.stage().applyAsInt(trigger);
       if (task.stage >= 0 && task.stage != Agenda.NO_STAGE) {
@@ -376,10 +384,9 @@ final class Matcher {
     return context.clockMillis;
   }
 
-  private static long due(RuleDef rule, long arrivedMillis) {
+  private static long due(RuleDef rule, Object trigger, long arrivedMillis) {
+    long waitMillis = rule.waitMillis() == null ? 0 : rule.waitMillis().applyAsLong(trigger);
     // The clock is rounded down, so one more millisecond keeps the wait from being short.
-    return rule.afterMillis() == 0
-        ? 0
-        : arrivedMillis + 1 + Math.min(rule.afterMillis(), Long.MAX_VALUE / 2);
+    return waitMillis == 0 ? 0 : arrivedMillis + 1 + waitMillis;
   }
 }

@@ -41,7 +41,8 @@ final class Needs {
           switch (input.kind()) {
             case TAKE, TAKE_ANY, READ ->
                 input.suits() == null && task.rule.inputGuard() == null ? 1 : Wanted.ALL;
-            case GATHER, ALL, ROWS, EXISTING, SLOT -> Wanted.ALL;
+            case ROWS -> input.type().hasRows() ? Wanted.SOME : Wanted.ALL;
+            case GATHER, ALL, EXISTING, SLOT -> Wanted.ALL;
           };
       if (input.key() == null) {
         add(input.type().id(), task.high, task.low, context.partition, i, most);

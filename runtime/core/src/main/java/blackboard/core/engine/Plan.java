@@ -58,7 +58,7 @@ final class Plan {
       RuleDef[] rules =
           triggered.stream().filter(r -> !pausedRules.contains(r.name())).toArray(RuleDef[]::new);
       boolean shared = inputs.stream().anyMatch(input -> input.type() == type);
-      boolean timed = triggered.stream().anyMatch(rule -> rule.afterMillis() > 0);
+      boolean timed = triggered.stream().anyMatch(RuleDef::isTimed);
       boolean fleeting = rules.length == 1 && !shared && !timed && type.merge() == null;
       boolean staysDecoded =
           !type.isBag()

@@ -1,5 +1,7 @@
 package blackboard.core.engine;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import blackboard.core.engine.Letter.Wanted;
 import blackboard.core.store.Delta;
 import blackboard.core.store.Row;
@@ -26,13 +28,20 @@ final class Reservations {
   private record Name(long partition, long round) {}
 
   private static final Codec<Stored> STORED = Codec.of(Stored.class);
+  private static final Codec<Letter.Spans> STORED_SPANS = Codec.of(Letter.Spans.class);
   private static final byte[] NOTHING = {};
   private static final int ROW_OVERHEAD_BYTES = 16;
 
-  /** The second part of the key of a reservation's row, and of the mark that it was granted. */
+  /** The second part of the key of a reservation's row, its mark of a grant, and its spans. */
   private static final long KEYS = 0;
 
   private static final long GRANTED = 1;
+  private static final long SPANS = 2;
+
+  /** A table's key with no more rows than this, in no more bytes, is lent whole. */
+  private static final int FEW_ROWS = 256;
+
+  private static final int FEW_BYTES = 64 << 10;
 
   private final Context context;
   private final Schema schema;
@@ -81,6 +90,10 @@ final class Reservations {
     }
     reserve(from, round, free);
     grant(new Name(from, round), free, held);
+  }
+
+  void widen(int from, Letter.Spans spans) {
+    store.put(Trees.RESERVATIONS, from, SPANS, spans.round(), STORED_SPANS.encode(spans));
   }
 
   /** Notes what a round wants to hear of, and frees its keys. Its changes are already made. */
@@ -135,6 +148,7 @@ final class Reservations {
     locks.release(Objects.requireNonNull(claims.remove(name), "a release of nothing"));
     store.remove(Trees.RESERVATIONS, name.partition(), KEYS, name.round());
     store.remove(Trees.RESERVATIONS, name.partition(), GRANTED, name.round());
+    store.remove(Trees.RESERVATIONS, name.partition(), SPANS, name.round());
   }
 
   private void grant(Name name, List<Wanted> keys, List<Spot> held) {
@@ -145,8 +159,19 @@ final class Reservations {
     var out = new Output();
     var rows = new Delta(out);
     var withheld = new ArrayList<>(held);
+    byte[] asked = store.get(Trees.RESERVATIONS, name.partition(), SPANS, name.round());
+    Map<Spot, List<Letter.Span>> spans =
+        asked == null
+            ? Map.of()
+            : STORED_SPANS.decode(asked).spans().stream().collect(groupingBy(Letter.Span::spot));
     for (Wanted wanted : keys) {
-      if (!lend(wanted, rows, Letter.Grant.MAX_BYTES - out.size())) {
+      long roomBytes = Letter.Grant.MAX_BYTES - out.size();
+      boolean fits =
+          wanted.most() == Wanted.SOME
+              ? lendSome(
+                  wanted.spot(), spans.getOrDefault(wanted.spot(), List.of()), rows, roomBytes)
+              : lend(wanted, rows, roomBytes);
+      if (!fits) {
         withheld.add(wanted.spot());
       }
     }
@@ -179,6 +204,49 @@ final class Reservations {
         // The round need only know that it may not take this tuple, not why.
         grant.add(Trees.leased(spot.type()), new Row(row.high(), row.low(), row.row(), NOTHING));
       }
+    }
+    return true;
+  }
+
+  /** The same for a table's first rows, and those of some spans, which are in order. */
+  private boolean lendSome(Spot spot, List<Letter.Span> spans, Delta grant, long roomBytes) {
+    int tree = Trees.tuples(spot.type());
+    var rows = new ArrayList<Row>(1);
+    long[] bytes = {0};
+    Store.Visitor collect =
+        row -> {
+          rows.add(row);
+          bytes[0] += row.bytes().length + ROW_OVERHEAD_BYTES;
+          return bytes[0] <= roomBytes;
+        };
+    boolean[] hasMore = {false};
+    store.scanAt(
+        tree,
+        spot.high(),
+        spot.low(),
+        Long.MIN_VALUE,
+        row -> {
+          hasMore[0] = rows.size() == FEW_ROWS || bytes[0] > FEW_BYTES;
+          return !hasMore[0] && collect.visit(row);
+        });
+    long through = hasMore[0] ? rows.getLast().row() : Long.MAX_VALUE;
+    for (Letter.Span span : spans) {
+      if (span.last() > through) {
+        long first = Math.max(span.first(), through + 1);
+        store.scanAt(
+            tree,
+            spot.high(),
+            spot.low(),
+            first,
+            row -> row.row() <= span.last() && collect.visit(row));
+      }
+    }
+    if (bytes[0] > roomBytes) {
+      return false;
+    }
+    rows.forEach(row -> grant.add(tree, row));
+    if (hasMore[0]) {
+      grant.add(Trees.arrived(spot.type()), new Row(spot.high(), spot.low(), through, NOTHING));
     }
     return true;
   }

@@ -33,6 +33,10 @@ final class Round {
   int triesFrom = Integer.MAX_VALUE;
 
   int loansAsked;
+
+  /** Whether any key was granted with only some of its rows. */
+  boolean isPartial;
+
   int loansGranted;
   Locks.@Nullable Claim localClaim;
 
@@ -46,7 +50,12 @@ final class Round {
         byPartition
             .computeIfAbsent(need.partition(), Loan::new)
             .most
-            .merge(need.spot(), need.most(), (a, b) -> (int) Math.min(Wanted.ALL, (long) a + b));
+            .merge(need.spot(), need.most(), Wanted::sum);
+        for (Letter.Span span : task.spans) {
+          if (span.spot().equals(need.spot())) {
+            loan(need.partition()).ask(span);
+          }
+        }
       }
     }
     kind.partitions().stream().map(byPartition::get).filter(Objects::nonNull).forEach(loans::add);
@@ -64,7 +73,7 @@ final class Round {
   boolean hasPlentyOf(Need need, int home) {
     Loan loan = byPartition.get(need.partition());
     Integer most = loan == null ? null : loan.most.get(need.spot());
-    return most != null && (need.partition() == home || most == Wanted.ALL);
+    return most != null && (need.partition() == home || most == Wanted.ALL || most == Wanted.SOME);
   }
 
   /** Whether its tasks have few keys in common, so that a key that is held costs only few. */

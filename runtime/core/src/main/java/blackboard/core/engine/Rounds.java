@@ -157,6 +157,7 @@ final class Rounds {
     }
     Loan loan = round.loan(from);
     Delta.apply(new Input(grant.rows()), loan.rows);
+    round.isPartial |= loan.isPartial();
     round.withheld.addAll(grant.withheld());
     granted(round, loan);
   }
@@ -221,6 +222,10 @@ final class Rounds {
         claimHere(round, loan, tries);
       } else {
         context.store.put(Trees.ENGAGED, loan.partition, 0, 0, new byte[0]);
+        List<Letter.Span> spans = loan.spans();
+        if (!spans.isEmpty()) {
+          post.send(loan.partition, new Letter.Spans(round.number, spans));
+        }
         post.send(
             loan.partition,
             tries

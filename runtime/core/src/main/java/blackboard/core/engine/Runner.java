@@ -18,7 +18,7 @@ final class Runner {
   private final Context context;
   private final Plan plan;
   private final Agenda agenda;
-  private final Blocked blocked;
+  private final Crowds crowds;
   private final Locks locks;
   private final Matcher matcher;
   private final Intake intake;
@@ -44,7 +44,11 @@ final class Runner {
     /** The same, but it gives up its place: a recursion in strict order would be breadth first. */
     SET_ASIDE,
     /** It must reserve its {@link Task#keys} first. */
-    NEEDS_ROUND
+    NEEDS_ROUND;
+
+    boolean givesUpPlace() {
+      return this == SETTLED || this == SET_ASIDE;
+    }
   }
 
   private enum Step {
@@ -58,7 +62,7 @@ final class Runner {
       Context context,
       Plan plan,
       Agenda agenda,
-      Blocked blocked,
+      Crowds crowds,
       Locks locks,
       Matcher matcher,
       Intake intake,
@@ -69,7 +73,7 @@ final class Runner {
     this.context = context;
     this.plan = plan;
     this.agenda = agenda;
-    this.blocked = blocked;
+    this.crowds = crowds;
     this.locks = locks;
     this.matcher = matcher;
     this.intake = intake;
@@ -91,7 +95,7 @@ final class Runner {
     try {
       step = tryTask(attempt, round);
     } catch (Throwable thrown) {
-      if (!attempt.heldBack) {
+      if (!attempt.heldBack && attempt.misses.isEmpty()) {
         matcher.park(task, Failure.of(task.rule.name(), thrown));
         return Outcome.SETTLED;
       }
@@ -99,13 +103,20 @@ final class Runner {
     } finally {
       attempt.budget.end();
     }
+    if (round != null && !attempt.misses.isEmpty()) {
+      attempt.misses.moveTo(task);
+      return Outcome.NEEDS_ROUND;
+    }
     switch (step) {
       case STALE -> {}
       case RESERVE -> {
         task.keys = attempt.needs.toList();
         return Outcome.NEEDS_ROUND;
       }
-      case BLOCKED -> blocked.add(task);
+      case BLOCKED -> {
+        tally.blocked(task);
+        crowds.block(task, attempt.binding.trigger(), attempt.needs, this::storeDecodedRows);
+      }
       case FIRED -> {
         if (attempt.heldBack) {
           throttle.holdWide(attempt);
@@ -120,6 +131,20 @@ final class Runner {
       }
     }
     return Outcome.SETTLED;
+  }
+
+  /** Learns which rows a task will miss, though its turn has not come. Nothing else is kept. */
+  void rehearse(Task task, Round round) {
+    Attempt attempt = attempt();
+    List<Need> keys = task.keys;
+    if (findTrigger(task, attempt.input)) {
+      attempt.start(task, round, openRun, agenda.openStage(), false);
+      var _ = UserCode.orElse(() -> tryTask(attempt, round), _ -> Step.STALE);
+      task.keys = keys;
+      if (!attempt.misses.isEmpty()) {
+        attempt.misses.moveTo(task);
+      }
+    }
   }
 
   private Outcome held(Attempt attempt) {
@@ -157,7 +182,7 @@ final class Runner {
 
   private Attempt attempt() {
     if (batchsAttempt == null) {
-      batchsAttempt = new Attempt(context, plan, throttle, buffer);
+      batchsAttempt = new Attempt(context, plan, throttle, crowds, buffer);
     }
     return batchsAttempt;
   }
@@ -219,6 +244,16 @@ final class Runner {
     tally.sample(role.type(), trigger);
     if (!attempt.fire(trigger)) {
       return Step.BLOCKED;
+    }
+    for (int i = 0; round != null && round.isPartial && i < attempt.tableCount(); i++) {
+      // A removal needs the row that it removes, and an older program the fields that it keeps.
+      attempt
+          .table(i)
+          .forEachChange((table, row, parcel) -> {
+            if (parcel == null || table.type.lackedFields() != null) {
+              table.checkLent(row, row);
+            }
+          });
     }
     for (TupleType narrowed : plan.narrowedBags) {
       CarriedFields.carry(attempt, narrowed, triggerBytes(attempt));

@@ -17,6 +17,10 @@ class StoredView implements View<Object> {
   TupleType type;
   long high;
   long low;
+
+  /** For a key of which only some rows have been lent. */
+  Misses.@Nullable Check check;
+
   private final Input input;
 
   StoredView(Store store, TupleType type, long high, long low, Input input) {
@@ -32,7 +36,17 @@ class StoredView implements View<Object> {
   }
 
   @Nullable Object tuple(long row) {
-    return store.read(tree(), high, low, row, input) ? type.codec().readAll(input) : null;
+    if (store.read(tree(), high, low, row, input)) {
+      return type.codec().readAll(input);
+    }
+    checkLent(row, row);
+    return null;
+  }
+
+  final void checkLent(long first, long last) {
+    if (check != null) {
+      check.absent(first, last, last);
+    }
   }
 
   @Nullable Row firstFrom(long row) {
@@ -72,6 +86,9 @@ class StoredView implements View<Object> {
         Row found = firstFrom(from);
         next = found != null && found.row() <= last ? found : null;
         ended = next == null;
+        if (check != null && (next == null || next.row() != from)) {
+          check.absent(from, next == null ? last : next.row() - 1, last);
+        }
       }
       return next != null;
     }

@@ -27,6 +27,7 @@ final class Tally {
   private final Schema schema;
   final Emissions emissions;
   private final long[] fired;
+  private final long[] retriedInVain;
   private final @Nullable Sample[] samples = new Sample[SAMPLES];
   private int nextSample;
   private int untilSample;
@@ -36,6 +37,7 @@ final class Tally {
     this.emissions = emissions;
     this.schema = schema;
     fired = new long[schema.rules().size()];
+    retriedInVain = new long[fired.length];
   }
 
   void beginBatch() {
@@ -44,6 +46,10 @@ final class Tally {
 
   void fired(RuleDef rule) {
     fired[rule.index()]++;
+  }
+
+  void blocked(Task task) {
+    retriedInVain[task.rule.index()] += task.wokenAt == 0 ? 0 : 1;
   }
 
   /** Runs the key function, which is user code. */
@@ -62,7 +68,8 @@ final class Tally {
             .filter(type -> emissions.has(rule, type.id()))
             .map(TupleType::name)
             .toList();
-    return new Reply.RuleStats(rule.name(), fired[rule.index()], backlog, blocked, types);
+    return new Reply.RuleStats(
+        rule.name(), fired[rule.index()], backlog, blocked, retriedInVain[rule.index()], types);
   }
 
   List<Reply.HotKey> hotKeys() {

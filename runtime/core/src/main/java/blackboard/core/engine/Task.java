@@ -21,6 +21,19 @@ final class Task {
   /** The {@link #since} of the change that last woke it. */
   long wokenAt;
 
+  /** The crowd in which it is blocked, and the number that it wants there. */
+  @Nullable Crowd crowd;
+
+  long wanted;
+
+  /** The crowd that woke it, and that waits to hear how it fared. */
+  @Nullable Crowd wokenBy;
+
+  /** The rows of large keys on other partitions that it has looked for, and in how many rounds. */
+  List<Letter.Span> spans = List.of();
+
+  int missedRounds;
+
   Lanes.@Nullable Lane lane;
   Lanes.Place place = Lanes.Place.AWAY;
 

@@ -79,6 +79,9 @@ public final class ExplainCommand extends SpaceCommand {
             "Triggers of '%s' that wait for an input or a guard: %d"
                 .formatted(rule.name(), rule.blocked()));
       }
+      if (!rule.advice().isEmpty()) {
+        say(rule.advice());
+      }
     }
     space.spec().pausedRules().forEach(rule -> say("The rule '" + rule + "' is paused."));
     if (figures.parked() > 0)

@@ -36,14 +36,41 @@ public record SpaceFigures(
    * @param fired tasks since each partition's leader was elected
    * @param backlog tasks that can fire
    * @param blocked triggers that wait for something
+   * @param retriedInVain how often a waiting trigger was tried again and could not fire
+   * @param advice what to do if that is most of its work, or else empty
    */
   public record RuleFigures(
-      String name, long fired, long backlog, long blocked, List<String> emits) {
+      String name,
+      long fired,
+      long backlog,
+      long blocked,
+      long retriedInVain,
+      String advice,
+      List<String> emits) {
+    private static final long FEW_RETRIES = 1000;
+    private static final long FEW_RETRIES_PER_TASK = 10;
+
+    static RuleFigures of(
+        String name, long fired, long backlog, long blocked, long inVain, List<String> emits) {
+      String advice =
+          inVain <= Math.max(FEW_RETRIES, FEW_RETRIES_PER_TASK * fired)
+              ? ""
+              : ("The guard of '%s' was retried in vain %d times, for %d tasks that fired. Key its"
+                      + " trigger like the input that it waits for, and compare one field of each.")
+                  .formatted(name, inVain, fired);
+      return new RuleFigures(name, fired, backlog, blocked, inVain, advice, emits);
+    }
+
     RuleFigures plus(RuleFigures other) {
       List<String> both =
           Stream.concat(emits.stream(), other.emits.stream()).distinct().sorted().toList();
-      return new RuleFigures(
-          name, fired + other.fired, backlog + other.backlog, blocked + other.blocked, both);
+      return of(
+          name,
+          fired + other.fired,
+          backlog + other.backlog,
+          blocked + other.blocked,
+          retriedInVain + other.retriedInVain,
+          both);
     }
   }
 
@@ -112,8 +139,13 @@ public record SpaceFigures(
       for (Stats.RuleStats rule : stats.rules()) {
         rules.merge(
             rule.rule(),
-            new RuleFigures(
-                rule.rule(), rule.fired(), rule.backlog(), rule.blocked(), rule.emits()),
+            RuleFigures.of(
+                rule.rule(),
+                rule.fired(),
+                rule.backlog(),
+                rule.blocked(),
+                rule.retriedInVain(),
+                rule.emits()),
             RuleFigures::plus);
       }
       for (Stats.HotKey hot : stats.hotKeys()) {

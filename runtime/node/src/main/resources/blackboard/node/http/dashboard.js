@@ -168,7 +168,10 @@ function showFigures(stats, rules) {
   byId("silent").textContent = silent
     ? `These figures leave out ${silent} of ${stats.partitions.length} partitions, which did not answer.`
     : "";
-  byId("waiting").textContent = waitsFor(stats, rules);
+  byId("waiting").textContent = [
+    waitsFor(stats, rules),
+    ...rules.map((rule) => rule.advice).filter(Boolean),
+  ].join(" ");
 }
 
 function waitsFor(stats, rules) {

@@ -117,7 +117,13 @@ public sealed interface Reply {
   record TypeStats(String type, long tuples) {}
 
   /** A rule's committed tasks, its waiting ones, and the types that it has emitted. */
-  record RuleStats(String rule, long fired, long backlog, long blocked, List<String> emits) {}
+  record RuleStats(
+      String rule,
+      long fired,
+      long backlog,
+      long blocked,
+      long retriedInVain,
+      List<String> emits) {}
 
   /** A key, as text, and its share of a recent sample of tasks. */
   record HotKey(String type, String key, double share) {}

@@ -1,0 +1,116 @@
+package blackboard.core.engine;
+
+import blackboard.core.store.Row;
+import blackboard.core.store.Store;
+import blackboard.program.Gate;
+import blackboard.program.TupleType;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeSet;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tuples of a bag at one key, sorted by what they offer to one {@link Gate}. A bag's rows only
+ * ever rise, so it catches up by reading those after its last. It forgets removed ones lazily.
+ */
+final class Offers {
+  private record Offer(long number, long row) implements Comparable<Offer> {
+    @Override
+    public int compareTo(Offer other) {
+      return number != other.number
+          ? Long.compare(number, other.number)
+          : Long.compare(row, other.row);
+    }
+  }
+
+  private final Store store;
+  private final TupleType type;
+  private final Spot spot;
+  private final Gate gate;
+  private final TreeSet<Offer> offers = new TreeSet<>();
+
+  /** The rows for which the gate threw. While one is there, no tuple can be ruled out. */
+  private final TreeSet<Long> unsorted = new TreeSet<>();
+
+  private long nextRow = Long.MIN_VALUE;
+  private long changes;
+
+  Offers(Store store, TupleType type, Spot spot, Gate gate) {
+    this.store = store;
+    this.type = type;
+    this.spot = spot;
+    this.gate = gate;
+  }
+
+  /** What a tuple offers, unless the gate throws. Runs user code. */
+  static OptionalLong of(TupleType type, Gate gate, byte[] tuple) {
+    return UserCode.orElse(
+        () -> OptionalLong.of(gate.offered().applyAsLong(type.codec().decode(tuple))),
+        _ -> OptionalLong.empty());
+  }
+
+  /** Reads the tuples that have arrived, telling their numbers. Returns whether all have one. */
+  boolean catchUp(LongConsumer arrived) {
+    store.scanAt(
+        tree(),
+        spot.high(),
+        spot.low(),
+        nextRow,
+        row -> {
+          OptionalLong number = of(type, gate, row.bytes());
+          if (number.isPresent()) {
+            offers.add(new Offer(number.getAsLong(), row.row()));
+            arrived.accept(number.getAsLong());
+          } else {
+            unsorted.add(row.row());
+          }
+          nextRow = row.row() + 1;
+          return true;
+        });
+    while (!unsorted.isEmpty() && read(unsorted.first()) == null) {
+      unsorted.removeFirst();
+    }
+    return unsorted.isEmpty();
+  }
+
+  /** The oldest tuple from a row on that offers just this number. */
+  Optional<Row> first(long number, long fromRow) {
+    Offer offer;
+    while ((offer = offers.ceiling(new Offer(number, fromRow))) != null && offer.number == number) {
+      byte[] bytes = read(offer.row);
+      if (bytes != null) {
+        return Optional.of(new Row(spot.high(), spot.low(), offer.row, bytes));
+      }
+      offers.remove(offer);
+    }
+    return Optional.empty();
+  }
+
+  OptionalLong best() {
+    while (!offers.isEmpty() && read(offers.last().row) == null) {
+      offers.removeLast();
+    }
+    return offers.isEmpty() ? OptionalLong.empty() : OptionalLong.of(offers.last().number);
+  }
+
+  /** Notes a change at the key. So many may have been removals that it is time to look. */
+  void changed() {
+    if (++changes > offers.size() / 2) {
+      changes = 0;
+      offers.removeIf(offer -> !store.contains(tree(), spot.high(), spot.low(), offer.row));
+    }
+  }
+
+  boolean isEmpty() {
+    return offers.isEmpty();
+  }
+
+  private byte @Nullable [] read(long row) {
+    return store.get(tree(), spot.high(), spot.low(), row);
+  }
+
+  private int tree() {
+    return Trees.tuples(spot.type());
+  }
+}

@@ -1,0 +1,12 @@
+package blackboard.program;
+
+import java.util.function.BiPredicate;
+
+/** The test of a {@code take}, and where the program wrote it. */
+record Suits(BiPredicate<Object, Object> test, TestSite site)
+    implements BiPredicate<Object, Object> {
+  @Override
+  public boolean test(Object trigger, Object tuple) {
+    return test.test(trigger, tuple);
+  }
+}
