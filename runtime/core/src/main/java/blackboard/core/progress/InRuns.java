@@ -79,7 +79,7 @@ final class InRuns implements Protocol {
               && isUnderWay(standing, tier)
               && Crossing.of(tier, standing.ending(phase.version()).sent())
                   .equals(report.crossing().received());
-      return hasAllChunks ? standing.with(tier, phase.atStage(tier)) : standing;
+      return hasAllChunks ? standing.with(tier, phase.atStage(0)) : standing;
     }
     if (!report.isSettledWithinTier() || report.rulePaused()) {
       return standing;

@@ -24,17 +24,17 @@ class TiersTest {
     talk.failOver();
     assertThat(talk.hears(silent(), quiet())).isEqualTo("before run 1 | before run 0");
     assertThat(talk.hears(silent(), quiet().havingReceived()))
-        .isEqualTo("before run 1 | run 0, stage 1");
+        .isEqualTo("before run 1 | run 0, stage 0");
   }
 
   @Test
   void runsOverlapUntilEachTierHasOneAndAreReadOnlyOnceTheLastHasEndedThem() {
     assertThat(talk.hears(quiet().withParked(0, 1).withWaitingWrites(), quiet()))
-        .isEqualTo("run 1, stage 0 | run 0, stage 1");
+        .isEqualTo("run 1, stage 0 | run 0, stage 0");
     assertThat(talk.hears(quiet().withWaitingWrites(), busy()))
-        .isEqualTo("before run 2 | run 0, stage 1");
+        .isEqualTo("before run 2 | run 0, stage 0");
     assertThat(talk.hears(quiet().withWaitingWrites(), busy()))
-        .isEqualTo("before run 2 | run 0, stage 1");
+        .isEqualTo("before run 2 | run 0, stage 0");
     assertThat(talk.frontier.readable()).isEqualTo(Ending.NONE);
 
     assertThat(talk.hears(quiet().withWaitingWrites(), quiet().withParked(0, 2)))
@@ -50,13 +50,13 @@ class TiersTest {
     assertThat(talk.hears(quiet(), quiet().withWaitingWrites()))
         .isEqualTo("run 1, stage 0 | before run 1");
     assertThat(talk.hears(quiet(), quiet().withWaitingWrites()))
-        .isEqualTo("before run 2 | run 1, stage 1");
+        .isEqualTo("before run 2 | run 1, stage 0");
   }
 
   @Test
   void aJointRunWaitsForTheOpenOnesAndStagesAllTiersTogether() {
     assertThat(talk.hears(quiet().wantingToJoin().withWaitingWrites(), quiet()))
-        .isEqualTo("before run 1 | run 0, stage 1");
+        .isEqualTo("before run 1 | run 0, stage 0");
     assertThat(talk.hears(quiet().wantingToJoin().withWaitingWrites(), quiet()))
         .isEqualTo("before run 1 | before run 1");
     assertThat(talk.hears(quiet().wantingToJoin().withWaitingWrites(), quiet()))
@@ -74,10 +74,10 @@ class TiersTest {
     talk.newestRevision = 2;
 
     assertThat(talk.hears(busy(), quiet().withPausedRule()))
-        .isEqualTo("run 1, stage 0, draining | run 0, stage 1, draining");
+        .isEqualTo("run 1, stage 0, draining | run 0, stage 0, draining");
     assertThat(talk.hears(quiet().havingSent(), quiet().withPausedRule()))
-        .isEqualTo("run 1, stage 0, draining | run 0, stage 1, draining");
+        .isEqualTo("run 1, stage 0, draining | run 0, stage 0, draining");
     assertThat(talk.hears(quiet().havingSent(), quiet().havingReceived().withPausedRule()))
-        .isEqualTo("run 1, stage 0 | run 0, stage 1");
+        .isEqualTo("run 1, stage 0 | run 0, stage 0");
   }
 }
