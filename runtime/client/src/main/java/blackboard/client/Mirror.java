@@ -16,6 +16,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,8 @@ public final class Mirror implements AutoCloseable {
   private final TreeMap<Long, List<CompletableFuture<MirrorView>>> waiters = new TreeMap<>();
   private volatile @Nullable MirrorView latest;
   private volatile @Nullable Refused ended;
+  private final Object publishing = new Object();
+  private Consumer<MirrorView> viewListener = _ -> {};
   private volatile String trouble = "";
   private volatile Reply.Version announced = new Reply.Version(-1, 0);
   private volatile @Nullable Following following;
@@ -121,6 +124,17 @@ public final class Mirror implements AutoCloseable {
     Refused why = ended;
     if (why != null) throw new Refused(why.reason(), why.getMessage());
     return Objects.requireNonNull(latest);
+  }
+
+  /**
+   * Shows a listener the newest view, and from now on each later one before anybody else sees it.
+   * The listener must be quick, and replaces any earlier one.
+   */
+  public void beforeEachView(Consumer<MirrorView> listener) {
+    synchronized (publishing) {
+      listener.accept(latest());
+      viewListener = listener;
+    }
   }
 
   /** A view that covers every write acknowledged before this call. */
@@ -268,7 +282,10 @@ public final class Mirror implements AutoCloseable {
   }
 
   private void publish(MirrorView view) {
-    latest = view;
+    synchronized (publishing) {
+      viewListener.accept(view);
+      latest = view;
+    }
     trouble = "";
     release();
   }

@@ -150,6 +150,14 @@ public final class MirrorView {
     }
   }
 
+  /**
+   * For a body of {@link #compute} that is about to wait for something else. Like a miss, it ends
+   * the attempt on the caller's thread.
+   */
+  public void beforeWaiting() {
+    if (!mayWait) throw new Miss();
+  }
+
   private <T> T computeWaiting(Function<MirrorView, T> body) {
     MirrorView view = this;
     for (int restarts = 0; ; restarts++) {

@@ -4,8 +4,12 @@ import blackboard.client.Blackboard;
 import blackboard.net.Fatal;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import meridian.graph.BadInputException;
+import meridian.service.Region;
 import meridian.service.Service;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -44,6 +48,35 @@ public final class ServeCommand implements Callable<Integer> {
           "Refuse a flood of traffic once answers trail it by this. Default: ${DEFAULT-VALUE}.")
   private long maxLag = Service.Options.USUAL_MAX_LAG.toSeconds();
 
+  @Option(
+      names = "--region",
+      paramLabel = "I/N",
+      description =
+          "Hold only the I-th of N regions, and ask the other regions' services for the rest.")
+  private @Nullable String region;
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST",
+      description =
+          "With --region: this machine's name for others. Default: --host, or its own name.")
+  private @Nullable String advertise;
+
+  @Option(
+      names = "--peer-port",
+      paramLabel = "P",
+      description = "With --region: the port for other regions' services. Default: any.")
+  private int peerPort;
+
+  private Optional<Region> region() {
+    if (region == null && (advertise != null || peerPort != 0)) {
+      throw new BadInputException("--advertise and --peer-port need --region");
+    }
+    int checked = Flags.within("--peer-port", peerPort, 0, 65_535);
+    return Optional.ofNullable(region)
+        .map(text -> Region.parse(text, Optional.ofNullable(advertise), checked));
+  }
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     int heapMib = (int) (Runtime.getRuntime().maxMemory() >> 20);
@@ -56,7 +89,8 @@ public final class ServeCommand implements Callable<Integer> {
             true,
             Duration.ofSeconds(Flags.within("--warm-up", warmUp, 0, 3600)),
             Duration.ofSeconds(Flags.within("--max-lag", maxLag, 1, 60)),
-            cluster.credentials());
+            cluster.credentials(),
+            region());
     Fatal.arm("meridian");
     var memory = new Service.Memory(Heap::follow, Heap::prepare);
     try (Blackboard connected = cluster.connect();

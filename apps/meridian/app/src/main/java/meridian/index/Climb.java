@@ -21,7 +21,8 @@ final class Climb {
    * @param times those of the cell's arcs, in the climb's direction
    * @param labels may go on past the cell's vertices
    * @param entry the lowest vertex at which the climb came in
-   * @param child which of the cell's children {@code below} is
+   * @param child which of the cell's children the climb came through; if there is one but no step
+   *     {@code below}, it is in another region
    */
   record Step(Shape shape, Times times, long[] labels, int entry, @Nullable Step below, int child) {
     int size() {
@@ -42,27 +43,39 @@ final class Climb {
 
   /** Starts at a vertex; {@code forward} finds times from it, and otherwise times to it. */
   Climb(Tables tables, long vertex, boolean forward, Scratch scratch) {
+    this(tables, vertex, forward, null, scratch);
+  }
+
+  /**
+   * With {@code far}, a forward climb starts in the top, from the labels of the vertex's region.
+   */
+  Climb(Tables tables, long vertex, boolean forward, @Nullable Far far, Scratch scratch) {
     this.tables = tables;
     this.forward = forward;
     this.scratch = scratch;
     this.kept = null;
     this.keptBound = 0;
-    top = first(vertex);
+    top = first(vertex, far);
   }
 
   /** Starts at a single origin, and adds to its kept steps, which are settled below a bound. */
-  Climb(Tables tables, KeptClimbs.Kept origin, long bound, Scratch scratch) {
+  Climb(Tables tables, KeptClimbs.Kept origin, long bound, @Nullable Far far, Scratch scratch) {
     this.tables = tables;
     this.forward = true;
     this.scratch = scratch;
     this.kept = origin.steps();
     this.keptBound = bound;
     long vertex = origin.origin().members()[0];
-    Step known = origin.steps().get(Names.level(Names.home(vertex)));
-    top = known != null ? known : keep(first(vertex), origin.steps());
+    long cell = far == null ? Names.home(vertex) : far.entranceCell(vertex);
+    Step known = origin.steps().get(Names.level(cell));
+    top = known != null ? known : keep(first(vertex, far), origin.steps());
   }
 
-  private Step first(long vertex) {
+  private Step first(long vertex, @Nullable Far far) {
+    if (far != null) {
+      Far.Entrance entrance = far.enter(vertex);
+      return entered(entrance.parent(), entrance.child(), entrance.labels(), 0, null);
+    }
     Shape home = tables.shape(Names.home(vertex));
     Times times = times(tables.weights(Names.home(vertex)));
     int entry = home.local(vertex);
@@ -75,14 +88,19 @@ final class Climb {
   private Step above(Step below) {
     Shape shape = below.shape;
     Shape parent = tables.shape(shape.site().parent());
-    Times times = times(tables.weights(shape.site().parent()));
+    return entered(
+        parent, parent.children().indexOf(shape.cell()), below.labels, shape.own(), below);
+  }
+
+  /** A cell with the labels of one child's boundary, which begin at an offset. */
+  private Step entered(Shape parent, int child, long[] boundary, int offset, @Nullable Step below) {
+    Times times = times(tables.weights(parent.cell()));
     Shape.Children children = parent.children();
-    int child = children.indexOf(shape.cell());
     long[] labels = labelsFor(parent);
     int entry = Integer.MAX_VALUE;
     for (int i = 0, first = children.start()[child], size = children.size(child); i < size; i++) {
       int vertex = children.vertices()[first + i];
-      labels[vertex] = below.labels[shape.own() + i];
+      labels[vertex] = boundary[offset + i];
       entry = Math.min(entry, vertex);
     }
     scratch.touched = Touch.forSweep(parent, times, entry);
@@ -175,7 +193,7 @@ final class Climb {
     List<Hop> hops = new ArrayList<>();
     Step step = from;
     int vertex = local;
-    while (step.below != null || vertex != step.entry) {
+    while (step.child >= 0 || vertex != step.entry) {
       Step below = step.below;
       int position = below == null ? -1 : step.shape.positionIn(step.child, vertex);
       if (below != null
@@ -184,7 +202,11 @@ final class Climb {
         vertex = below.shape.own() + position;
         step = below;
       } else {
-        int lower = labelledBy(step, vertex);
+        int lower = step.shape.open() ? -1 : labelledBy(step, vertex);
+        if (lower < 0) {
+          hops.add(entranceTo(step, vertex));
+          break;
+        }
         long time = step.labels[vertex] - step.labels[lower];
         hops.add(
             forward
@@ -194,6 +216,15 @@ final class Climb {
       }
     }
     return forward ? hops.reversed() : hops;
+  }
+
+  private static Hop entranceTo(Step step, int vertex) {
+    long label = step.labels[vertex];
+    if (step.below != null || step.child < 0) {
+      throw new IllegalStateException(
+          "no arc gives vertex " + vertex + " of cell " + step.shape.cell() + " its time " + label);
+    }
+    return new Hop(step.shape, ~step.child, vertex, label);
   }
 
   /** Finding this afterwards spares the nine lookups in ten that want no path from noting it. */
@@ -211,7 +242,6 @@ final class Climb {
         }
       }
     }
-    throw new IllegalStateException(
-        "no arc gives vertex " + vertex + " of cell " + step.shape.cell() + " its time " + label);
+    return -1;
   }
 }

@@ -13,7 +13,7 @@ import meridian.graph.BadInputException;
 import meridian.rules.Catalog;
 import meridian.rules.Change;
 import meridian.rules.Meridian;
-import meridian.rules.Releases;
+import meridian.rules.Outpost;
 import meridian.rules.Shape;
 
 /** Opens a space of Meridian's, whichever version loaded it. */
@@ -32,7 +32,7 @@ public final class MeridianSpace {
       throw new BadInputException(
           "the space " + spec.name() + " runs another program; choose another with --space");
     }
-    if (layout.type(Releases.class.getSimpleName()).isEmpty()) {
+    if (layout.type(Outpost.class.getSimpleName()).isEmpty()) {
       cluster.deploy(spec.name(), Meridian.class, Deployment.DEFAULT);
     }
     return cluster.space(spec.name(), new Meridian());

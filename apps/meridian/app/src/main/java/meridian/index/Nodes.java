@@ -67,10 +67,15 @@ record Nodes(Tables tables, Catalog catalog) implements Segment.Finder {
     return LongStream.rangeClosed(vertex + Math.min(1, count), vertex + count).toArray();
   }
 
-  /** The name of the vertex with an id, or a negative number. */
-  private long find(long id) {
+  /** The number of the page that would hold an id, or -1 if it is below them all. */
+  static int pageOf(Catalog catalog, long id) {
     int found = Arrays.binarySearch(catalog.firstIds(), id);
-    int number = found >= 0 ? found : -found - 2;
+    return found >= 0 ? found : -found - 2;
+  }
+
+  /** The name of the vertex with an id, or a negative number. */
+  long find(long id) {
+    int number = pageOf(catalog, id);
     if (number < 0) {
       return UNKNOWN;
     }

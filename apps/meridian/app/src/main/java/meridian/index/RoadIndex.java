@@ -27,6 +27,7 @@ import meridian.rules.Clique;
 import meridian.rules.Define;
 import meridian.rules.IdPage;
 import meridian.rules.Names;
+import meridian.rules.Outpost;
 import meridian.rules.Places;
 import meridian.rules.Releases;
 import meridian.rules.Shape;
@@ -51,7 +52,8 @@ public final class RoadIndex {
           Shape.class,
           Weights.class,
           Clique.class,
-          Places.class);
+          Places.class,
+          Outpost.class);
 
   public static final int MAX_MEMBERS = 1_000_000;
 
@@ -108,6 +110,16 @@ public final class RoadIndex {
         .count();
   }
 
+  /** The other regions, if this is a regional service's index. */
+  public @Nullable Far far() {
+    return tables.far(catalog);
+  }
+
+  /** Does what another region's service has asked for. */
+  public Errand.Finding run(Errand errand) {
+    return Errands.run(errand, tables);
+  }
+
   public Catalog catalog() {
     return catalog;
   }
@@ -115,7 +127,7 @@ public final class RoadIndex {
   /**
    * Fetches about {@code maxBytes} of the index into a mirror, upper cells first, and waits for it.
    *
-   * @return the names of the origins
+   * @return the names of the origins, but for single ones in other regions
    * @throws NotLoadedException unless a load has finished
    */
   public static List<String> warm(Space space, Mirror mirror, long maxBytes) {
@@ -136,16 +148,19 @@ public final class RoadIndex {
 
   private List<String> originNames(long[] sources) {
     tables.prefetch(Standing.class, sources);
+    Far far = far();
     return Arrays.stream(sources)
         .mapToObj(source -> tables.get(Standing.class, source))
         .filter(Objects::nonNull)
+        .filter(one -> far == null || one.isSet() || far.isHeld(Names.home(one.members()[0])))
         .map(Standing::name)
         .toList();
   }
 
   /** Two vertices at random from one cell of about this level. The graph must have a vertex. */
   public long[] randomPair(RandomGenerator random, int level) {
-    Shape cell = descend(tables.shape(catalog.root()), level, random);
+    Optional<Long> own = Optional.ofNullable(far()).flatMap(far -> far.anyOwnSubtree(random));
+    Shape cell = descend(tables.shape(own.orElse(catalog.root())), level, random);
     return new long[] {randomVertex(cell, random), randomVertex(cell, random)};
   }
 
@@ -184,7 +199,7 @@ public final class RoadIndex {
 
   public Route route(long from, long to, boolean path) {
     refuseIfDamaged();
-    return new Search(tables, Times.NEVER, mostWork)
+    return new Search(tables, far(), Times.NEVER, mostWork)
         .between(nodes.start(from), nodes.end(to), path);
   }
 
@@ -194,7 +209,8 @@ public final class RoadIndex {
         .between(
             from,
             to,
-            (one, other) -> new Search(tables, Times.NEVER, mostWork).between(one, other, path));
+            (one, other) ->
+                new Search(tables, far(), Times.NEVER, mostWork).between(one, other, path));
   }
 
   public Route route(String origin, long to, boolean path) {
@@ -211,7 +227,7 @@ public final class RoadIndex {
 
   private Route route(KeptClimbs.Kept kept, long vertex, boolean path) {
     Standing origin = kept.origin();
-    Search search = new Search(tables, bound(origin), mostWork);
+    Search search = new Search(tables, far(), bound(origin), mostWork);
     return origin.isSet()
         ? search.fromSet(origin.source(), catalog.root(), vertex, path)
         : search.from(kept, vertex, path);

@@ -17,6 +17,7 @@ final class Search {
   private static final Times NO_ARCS = new Times(new int[0], new long[0]);
 
   private final Tables tables;
+  private final @Nullable Far far;
   private final long mostWork;
 
   /** Only routes that take less than this are still of interest. */
@@ -26,20 +27,28 @@ final class Search {
   private Supplier<List<Hop>> hops = List::of;
 
   /** Prepares to find a route whose time is less than {@code bound}. */
-  Search(Tables tables, long bound, long mostWork) {
+  Search(Tables tables, @Nullable Far far, long bound, long mostWork) {
+    this.far = far;
     this.tables = tables;
     this.mostWork = mostWork;
     this.best = bound;
   }
 
   Route between(long from, long to, boolean path) {
-    return between(new Climb(tables, from, true, Scratch.FORWARD.get()), from, to, path);
+    return between(
+        new Climb(tables, from, true, entering(from, to), Scratch.FORWARD.get()), from, to, path);
   }
 
   /** The route from an origin of one vertex, whose limit is this search's bound. */
   Route from(KeptClimbs.Kept origin, long to, boolean path) {
-    Climb out = new Climb(tables, origin, best, Scratch.FORWARD.get());
-    return between(out, origin.origin().members()[0], to, path);
+    long from = origin.origin().members()[0];
+    Climb out = new Climb(tables, origin, best, entering(from, to), Scratch.FORWARD.get());
+    return between(out, from, to, path);
+  }
+
+  /** Null unless another region's service is to begin the climb from the route's start. */
+  private @Nullable Far entering(long from, long to) {
+    return far != null && far.mayEnter(from, to) ? far : null;
   }
 
   private Route between(Climb out, long from, long to, boolean path) {
@@ -177,6 +186,6 @@ final class Search {
     if (!found) {
       return Route.NONE;
     }
-    return new Route(best, path ? new Unpacking(tables).path(from, hops.get()) : new long[0]);
+    return new Route(best, path ? new Unpacking(tables, far).path(from, hops.get()) : new long[0]);
   }
 }

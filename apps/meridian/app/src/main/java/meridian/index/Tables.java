@@ -3,6 +3,7 @@ package meridian.index;
 import blackboard.client.MirrorView;
 import java.util.Arrays;
 import meridian.graph.Copy;
+import meridian.rules.Catalog;
 import meridian.rules.Clique;
 import meridian.rules.Names;
 import meridian.rules.Places;
@@ -24,6 +25,11 @@ interface Tables {
   /** May be shared for as long as the rows stay the same. */
   default KeptClimbs climbs() {
     return new KeptClimbs();
+  }
+
+  /** The other regions of a map; null unless these tables are a regional service's. */
+  default @Nullable Far far(Catalog map) {
+    return null;
   }
 
   /** Hints that these keys will be read soon. */
@@ -93,6 +99,14 @@ interface Tables {
     @Override
     public KeptClimbs climbs() {
       return view.shared(KeptClimbs.class, KeptClimbs::new);
+    }
+
+    @Override
+    public @Nullable Far far(Catalog map) {
+      Territory territory = Territory.of(view).orElse(null);
+      return territory == null
+          ? null
+          : new Far(territory, this, map, view.version(), view::beforeWaiting);
     }
 
     @Override

@@ -4,11 +4,12 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import meridian.graph.Earth;
 import meridian.graph.TrafficCsv.Speed;
 import meridian.graph.TrafficRow;
+import meridian.index.Errand.Verdict;
 import meridian.rules.Names;
 import meridian.rules.Shape;
 import org.jspecify.annotations.Nullable;
@@ -31,18 +32,21 @@ public final class TrafficRows {
   /** Unless {@code add} is set, a map rejects the rows that name none of its segments. */
   public TrafficBatch weights(List<TrafficRow> rows, boolean add) {
     var sorter = new TrafficBatch.Sorter(rows.size(), false);
-    @Nullable Segment[] segments =
-        find(rows.size(), i -> nodes.segment(rows.get(i).from(), rows.get(i).to()));
+    @Nullable Verdict[] verdicts =
+        judge(rows.size(), i -> rows.get(i).from(), i -> rows.get(i).to(), false);
     Set<Ends> newEdges = new HashSet<>();
-    for (int i = 0; i < segments.length; i++) {
+    for (int i = 0; i < verdicts.length; i++) {
       if (!wanted.test(i)) {
         continue;
       }
       TrafficRow row = rows.get(i);
-      Segment segment = segments[i];
-      if (segment == null) {
+      Verdict verdict = verdicts[i];
+      if (verdict == null) {
         sorter.reject(i, "unknown vertex " + (nodes.knows(row.from()) ? row.to() : row.from()));
-      } else if (isLoaded(segment)) {
+        continue;
+      }
+      Segment segment = verdict.segment();
+      if (verdict.loaded()) {
         sorter.add(i, segment, row.weight());
       } else if (nodes.isMap() && !add) {
         sorter.reject(i, unknownSegment(row.from(), row.to()) + "; add=true allows such rows");
@@ -82,46 +86,70 @@ public final class TrafficRows {
   /** Unlike a weight, a speed adds no edge: feeds list both directions of one-way streets. */
   public TrafficBatch speeds(List<Speed> speeds) {
     var sorter = new TrafficBatch.Sorter(speeds.size(), true);
-    var atlas = new Atlas(tables, nodes.catalog().root());
-    @Nullable Segment[] segments =
-        find(speeds.size(), i -> nodes.segment(speeds.get(i).from(), speeds.get(i).to()));
-    for (int i = 0; i < segments.length; i++) {
+    @Nullable Verdict[] verdicts =
+        judge(speeds.size(), i -> speeds.get(i).from(), i -> speeds.get(i).to(), true);
+    for (int i = 0; i < verdicts.length; i++) {
       if (!wanted.test(i)) {
         continue;
       }
       Speed speed = speeds.get(i);
-      Segment segment = segments[i];
+      Verdict verdict = verdicts[i];
       double rate = speed.kilometresPerHour();
-      if (segment == null || !isLoaded(segment)) {
+      if (verdict == null || !verdict.loaded()) {
         sorter.reject(i, unknownSegment(speed.from(), speed.to()));
       } else if (speed.mayBeTurn() && isLoaded(nodes.segment(speed.to(), (long) rate))) {
         sorter.reject(
             i, "this reads as a turn penalty, from,via,to,seconds; as a speed, write it " + rate);
       } else if (rate == 0) {
-        sorter.add(i, segment, TrafficRow.CLOSED);
+        sorter.add(i, verdict.segment(), TrafficRow.CLOSED);
       } else {
-        Spot to = atlas.spot(segment.heads()[0]);
-        double metres = atlas.spot(segment.tails()[0]).metresTo(to.longitude(), to.latitude());
-        sorter.add(i, segment, Earth.millis(metres, rate));
+        sorter.add(i, verdict.segment(), Earth.millis(verdict.metres(), rate));
       }
     }
     return sorter.finish(0);
   }
 
-  /** Also asks for the segments' cells, so that a cold cache fetches them together. */
-  private @Nullable Segment[] find(int rows, IntFunction<@Nullable Segment> finder) {
-    @Nullable Segment[] segments = new Segment[rows];
-    long[] keys = new long[rows];
+  /** Null for a row with an unknown vertex. Other regions judge their own rows. */
+  private @Nullable Verdict[] judge(
+      int rows, IntToLongFunction from, IntToLongFunction to, boolean measured) {
+    Far far = tables.far(nodes.catalog());
+    @Nullable Verdict[] verdicts =
+        far == null ? new Verdict[rows] : far.judge(rows, from, to, measured);
+    judgeHere(verdicts, from, to, measured);
+    return verdicts;
+  }
+
+  /** Fills in the missing verdicts. A cold cache fetches their cells together. */
+  void judgeHere(
+      @Nullable Verdict[] verdicts,
+      IntToLongFunction from,
+      IntToLongFunction to,
+      boolean measured) {
+    @Nullable Segment[] segments = new Segment[verdicts.length];
+    long[] keys = new long[verdicts.length];
     int count = 0;
-    for (int i = 0; i < rows; i++) {
-      Segment segment = finder.apply(i);
+    for (int i = 0; i < verdicts.length; i++) {
+      Segment segment =
+          verdicts[i] != null ? null : nodes.segment(from.applyAsLong(i), to.applyAsLong(i));
       segments[i] = segment;
       if (segment != null && (count == 0 || keys[count - 1] != Names.key(segment.cell()))) {
         keys[count++] = Names.key(segment.cell());
       }
     }
     tables.prefetch(Shape.class, Arrays.copyOf(keys, count));
-    return segments;
+    for (int i = 0; i < verdicts.length; i++) {
+      Segment segment = segments[i];
+      if (segment != null) {
+        boolean loaded = isLoaded(segment);
+        verdicts[i] = new Verdict(segment, loaded, measured && loaded ? metres(segment) : 0);
+      }
+    }
+  }
+
+  private double metres(Segment segment) {
+    var atlas = new Atlas(tables, nodes.catalog().root());
+    Spot to = atlas.spot(segment.heads()[0]);
+    return atlas.spot(segment.tails()[0]).metresTo(to.longitude(), to.latitude());
   }
 
   private boolean isLoaded(@Nullable Segment segment) {

@@ -2,13 +2,16 @@ package meridian.index;
 
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongIntHashMap;
+import com.carrotsearch.hppc.LongLongHashMap;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import meridian.graph.Copy;
 import meridian.rules.Names;
 import meridian.rules.Shape;
 import meridian.rules.Times;
 import meridian.rules.Weights;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns hops into the graph's own edges. Nothing records how an arc got its time, since that would
@@ -19,19 +22,22 @@ final class Unpacking {
   private final Tables tables;
   private final LongArrayList vertices = new LongArrayList(256);
   private final Scratch scratch = Scratch.FORWARD.get();
+  private final @Nullable Far far;
+
+  /** The labels of the vertices that other regions have told of. */
+  private @Nullable LongLongHashMap told;
+
   private boolean hasFreeEdge;
 
-  Unpacking(Tables tables) {
+  Unpacking(Tables tables, @Nullable Far far) {
+    this.far = far;
     this.tables = tables;
   }
 
   /** The ids along some hops, with no source, and no vertex twice but for copies. */
   long[] path(long start, List<Hop> hops) {
-    vertices.add(start);
-    for (Hop hop : hops) {
-      expand(hop.shape(), tables.weights(hop.shape().cell()), hop.from(), hop.to(), hop.time());
-    }
-    if (hasFreeEdge) {
+    follow(start, hops);
+    if (hasFreeEdge || told != null) {
       dropLoops();
     }
     int skipped = Names.isSource(start) ? 1 : 0;
@@ -40,6 +46,10 @@ final class Unpacking {
     long[] homeIds = ids;
     for (int i = 0; i < ids.length; i++) {
       long vertex = vertices.get(skipped + i);
+      if (told != null && told.containsKey(vertex)) {
+        ids[i] = Copy.id(told.get(vertex));
+        continue;
+      }
       if (Names.home(vertex) != home) {
         home = Names.home(vertex);
         homeIds = tables.places(home).ids();
@@ -49,6 +59,52 @@ final class Unpacking {
     // The last edge may lead from a node's copy to the node itself.
     int last = ids.length - 1;
     return last > 0 && ids[last] == ids[last - 1] ? Arrays.copyOf(ids, last) : ids;
+  }
+
+  /** The vertices along some hops, for another region. */
+  Errand.Trail trail(long start, List<Hop> hops) {
+    follow(start, hops);
+    return trail();
+  }
+
+  /** The same for a route between two of a cell's boundary, if there is one with this time. */
+  Errand.Trail across(long cell, int from, int to, long time) {
+    var _ = tryBelow(cell, from, to, time);
+    return trail();
+  }
+
+  private Errand.Trail trail() {
+    long[] names = vertices.toArray();
+    return new Errand.Trail(names, Arrays.stream(names).map(tables::label).toArray());
+  }
+
+  private void follow(long start, List<Hop> hops) {
+    if (hops.isEmpty() || hops.getFirst().from() >= 0) {
+      vertices.add(start);
+    }
+    for (Hop hop : hops) {
+      Shape shape = hop.shape();
+      if (hop.from() >= 0) {
+        expand(shape, tables.weights(shape.cell()), hop.from(), hop.to(), hop.time());
+      } else {
+        long cell = shape.children().cells()[~hop.from()];
+        var _ =
+            ask(cell, new Errand.Approach(start, cell, shape.positionIn(~hop.from(), hop.to())));
+      }
+    }
+  }
+
+  /** Appends the trail that another region finds, if it finds one. */
+  private boolean ask(long cell, Errand errand) {
+    var trail = (Errand.Trail) Objects.requireNonNull(far).ask(cell, errand);
+    if (told == null) {
+      told = new LongLongHashMap();
+    }
+    for (int i = 0; i < trail.vertices().length; i++) {
+      told.put(trail.vertices()[i], trail.labels()[i]);
+    }
+    vertices.add(trail.vertices());
+    return trail.vertices().length > 0;
   }
 
   private void expand(Shape shape, Weights weights, int from, int to, long time) {
@@ -118,16 +174,21 @@ final class Unpacking {
     for (int child = 0; child < children.length; child++) {
       int first = shape.positionIn(child, from);
       int second = first < 0 ? -1 : shape.positionIn(child, to);
-      if (second >= 0) {
-        Shape below = tables.shape(children[child]);
-        Weights weights = tables.weights(children[child]);
-        scratch.touched = Touch.forPath(below, weights);
-        if (tryExpand(below, weights, below.own() + first, below.own() + second, time)) {
-          return true;
-        }
+      if (second >= 0 && tryBelow(children[child], first, second, time)) {
+        return true;
       }
     }
     return false;
+  }
+
+  private boolean tryBelow(long cell, int first, int second, long time) {
+    if (far != null && far.isServed(cell)) {
+      return ask(cell, new Errand.Passage(cell, first, second, time));
+    }
+    Shape below = tables.shape(cell);
+    Weights weights = tables.weights(cell);
+    scratch.touched = Touch.forPath(below, weights);
+    return tryExpand(below, weights, below.own() + first, below.own() + second, time);
   }
 
   private void dropLoops() {

@@ -4,11 +4,12 @@ import blackboard.client.Mirror;
 import com.carrotsearch.hppc.LongArrayDeque;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.IntStream;
+import meridian.graph.Copy;
 import meridian.rules.Catalog;
 import meridian.rules.IdPage;
 import meridian.rules.Shape;
@@ -25,6 +26,7 @@ final class Warming {
   private final Mirror mirror;
   private final Catalog catalog;
   private final long maxBytes;
+  private final BitSet pagesWanted = new BitSet();
 
   Warming(Mirror mirror, Catalog catalog, long maxBytes) {
     this.mirror = mirror;
@@ -33,18 +35,34 @@ final class Warming {
   }
 
   void run() {
-    int pages = catalog.firstIds().length;
+    // A region needs all the ids to pass requests on, but its own cells come first.
+    boolean regional = start(tables -> tables.far(catalog) != null).join();
+    if (!regional || catalog.vertexCount() * Long.BYTES < maxBytes / 4) {
+      pagesWanted.set(0, catalog.firstIds().length);
+      readIds(maxBytes / 2);
+      readCells(false);
+    } else {
+      readCells(true);
+      readIds(maxBytes / 4 * 3);
+    }
+  }
+
+  private void readIds(long untilBytes) {
+    int[] pages = pagesWanted.stream().toArray();
     for (int first = 0;
-        first < pages && mirror.sizeBytes() < maxBytes / 2;
+        first < pages.length && mirror.sizeBytes() < untilBytes;
         first += PAGES_AT_ONCE) {
       long[] keys =
-          IntStream.range(first, Math.min(pages, first + PAGES_AT_ONCE))
+          Arrays.stream(pages, first, Math.min(pages.length, first + PAGES_AT_ONCE))
               .mapToLong(page -> Catalog.pageKey(catalog.map(), page))
               .toArray();
       start(tables -> readIds(tables, keys)).join();
     }
+  }
+
+  private void readCells(boolean notingPages) {
     LongArrayDeque waiting = LongArrayDeque.from(catalog.root());
-    Queue<CompletableFuture<List<Shape>>> batches = new ArrayDeque<>();
+    Queue<CompletableFuture<long[]>> batches = new ArrayDeque<>();
     while (true) {
       // Past the bound the mirror would evict the upper cells, which came first.
       while (!waiting.isEmpty()
@@ -52,12 +70,12 @@ final class Warming {
           && mirror.sizeBytes() < maxBytes / 4 * 3) {
         long[] cells = new long[Math.min(CELLS_AT_ONCE, waiting.size())];
         Arrays.setAll(cells, _ -> waiting.removeFirst());
-        batches.add(start(tables -> read(tables, cells)));
+        batches.add(start(tables -> read(tables, cells, notingPages)));
       }
       if (batches.isEmpty()) {
         return;
       }
-      batches.remove().join().forEach(shape -> waiting.addLast(shape.children().cells()));
+      waiting.addLast(batches.remove().join());
     }
   }
 
@@ -70,9 +88,23 @@ final class Warming {
     return Arrays.stream(pages).mapToObj(page -> tables.require(IdPage.class, page)).toList();
   }
 
-  private static List<Shape> read(Tables tables, long[] cells) {
+  /** Reads some cells, and returns those of their children that this service holds. */
+  private long[] read(Tables tables, long[] cells, boolean notingPages) {
     tables.prefetchCells(cells);
-    return Arrays.stream(cells).mapToObj(cell -> readCell(tables, cell)).toList();
+    Far far = tables.far(catalog);
+    for (int i = 0; notingPages && i < cells.length; i++) {
+      notePages(tables.places(cells[i]).ids());
+    }
+    return Arrays.stream(cells)
+        .flatMap(cell -> Arrays.stream(readCell(tables, cell).children().cells()))
+        .filter(child -> far == null || far.isHeld(child))
+        .toArray();
+  }
+
+  private synchronized void notePages(long[] labels) {
+    for (long label : labels) {
+      pagesWanted.set(Nodes.pageOf(catalog, Copy.id(label)));
+    }
   }
 
   private static Shape readCell(Tables tables, long cell) {

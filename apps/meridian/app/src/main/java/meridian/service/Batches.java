@@ -7,10 +7,14 @@ import blackboard.wire.memory.Charge;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import meridian.graph.BadInputException;
+import meridian.index.Far;
 import meridian.index.NotFoundException;
 import meridian.index.RoadIndex;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +32,12 @@ final class Batches {
 
   /** A reply is charged in such steps while it grows, twice over for its copies. */
   private static final int CHARGE_STEP_BYTES = 256 << 10;
+
+  /** Bounds the replies that are held before they can be charged. */
+  private static final int FORWARDED_AT_ONCE = 128;
+
+  private static final CompletableFuture<Optional<Response>> HERE =
+      CompletableFuture.completedFuture(Optional.empty());
 
   private static final String FORM =
       "the body must be a JSON array of objects with to and either from or origin, and perhaps path and geometry";
@@ -104,15 +114,21 @@ final class Batches {
             .formatted(MAX_LOOKUPS, MAX_BODY_BYTES));
   }
 
-  private static Response answer(
-      List<Lookups.Trip> trips, RoadIndex index, long run, Charge charge) {
+  private Response answer(List<Lookups.Trip> trips, RoadIndex index, long run, Charge charge) {
     var json = new ByteArrayOutputStream(64 * trips.size());
     json.writeBytes(("{\"run\":" + run + ",\"routes\":[").getBytes(StandardCharsets.UTF_8));
+    List<CompletableFuture<Optional<Response>>> elsewhere = List.of();
     for (int i = 0; i < trips.size(); i++) {
+      if (i % FORWARDED_AT_ONCE == 0) {
+        int end = Math.min(trips.size(), i + FORWARDED_AT_ONCE);
+        elsewhere = forward(trips.subList(i, end), index, run);
+      }
       if (i > 0) {
         json.write(',');
       }
-      json.writeBytes(answer(trips.get(i), index, run).body());
+      Lookups.Trip trip = trips.get(i);
+      Optional<Response> forwarded = elsewhere.get(i % FORWARDED_AT_ONCE).join();
+      json.writeBytes(forwarded.orElseGet(() -> answer(trip, index, run)).body());
       if (json.size() > MAX_REPLY_BYTES) {
         throw HttpError.tooLarge(
             "the paths take more than " + MAX_REPLY_BYTES + " bytes; ask for them in parts");
@@ -125,6 +141,20 @@ final class Batches {
     json.write(']');
     json.write('}');
     return Response.encodedJson(json.toByteArray());
+  }
+
+  /** For each trip, the reply of another region's service, if one gives it. */
+  private List<CompletableFuture<Optional<Response>>> forward(
+      List<Lookups.Trip> trips, RoadIndex index, long run) {
+    Regions regions = link.regions();
+    Far far = index.far();
+    if (regions == null || far == null) {
+      return Collections.nCopies(trips.size(), HERE);
+    }
+    far.beforeWaiting();
+    return trips.stream()
+        .map(trip -> Objects.requireNonNullElse(regions.forward(trip, index, run, true), HERE))
+        .toList();
   }
 
   /** A place that the graph lacks fails only its own lookup. */

@@ -8,9 +8,11 @@ import blackboard.client.Space;
 import blackboard.client.SpaceInfo;
 import blackboard.web.Call;
 import blackboard.web.HttpError;
+import blackboard.web.Response;
 import blackboard.wire.memory.Account;
 import blackboard.wire.memory.Charge;
 import blackboard.wire.memory.Use;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -56,6 +58,9 @@ final class Link implements AutoCloseable {
   private final Admission admission;
   private final LongJobs longJobs = new LongJobs();
   private final Searchers searchers;
+  private final @Nullable Regions regions;
+  private final CacheFit cacheFit;
+  private volatile Optional<String> cacheWarning = Optional.empty();
   private volatile @Nullable Open open;
   private volatile String trouble = "the graph is being loaded";
   private volatile boolean warm;
@@ -71,7 +76,8 @@ final class Link implements AutoCloseable {
       Service.Options options,
       Account memory,
       Consumer<String> log,
-      Consumer<List<String>> rehearse) {
+      Consumer<List<String>> rehearse)
+      throws IOException {
     this.cluster = cluster;
     this.name = name;
     this.options = options;
@@ -81,6 +87,9 @@ final class Link implements AutoCloseable {
     admission = new Admission(memory);
     this.rehearse = rehearse;
     searchers = new Searchers(options.threads());
+    Region region = options.region().orElse(null);
+    regions = region == null ? null : new Regions(region, options, searchers, this::isWarm);
+    cacheFit = new CacheFit(options.cacheBytes(), region == null ? 1 : region.count());
   }
 
   /** Returns when the service is warm, or cannot be made so now, or has had its time to try. */
@@ -115,12 +124,13 @@ final class Link implements AutoCloseable {
       } else if (old == null || old.space().spec().id() != spec.get().id()) {
         forget();
         Space space = MeridianSpace.open(cluster, spec.get());
+        Mirror mirror = space.mirror(options.cacheBytes(), RoadIndex.TABLES);
+        if (regions != null) {
+          regions.join(space, mirror);
+        }
         open =
             new Open(
-                space,
-                space.mirror(options.cacheBytes(), RoadIndex.TABLES),
-                new Backlog(System::nanoTime, options.maxLag()),
-                new EdgeBudget());
+                space, mirror, new Backlog(System::nanoTime, options.maxLag()), new EdgeBudget());
       }
     } catch (BlackboardException | BadInputException e) {
       report(String.valueOf(e.getMessage()));
@@ -139,7 +149,11 @@ final class Link implements AutoCloseable {
     open = null;
     warm = false;
     warmedAhead = 0;
+    cacheWarning = Optional.empty();
     if (old != null) {
+      if (regions != null) {
+        regions.leave();
+      }
       old.mirror().close();
     }
   }
@@ -151,7 +165,12 @@ final class Link implements AutoCloseable {
     }
     try {
       long start = System.nanoTime();
+      Catalog map = RoadIndex.of(now.mirror().latest()).catalog();
+      cacheFit.expect(map).ifPresent(this::warnOfCache);
       List<String> origins = RoadIndex.warm(now.space(), now.mirror(), options.cacheBytes());
+      cacheFit
+          .judge(map, cachedBytes())
+          .ifPresentOrElse(this::warnOfCache, () -> cacheWarning = Optional.empty());
       log.accept(
           "Cached %,d MiB in %.1f s"
               .formatted(cachedBytes() >> 20, (double) (System.nanoTime() - start) / 1e9));
@@ -163,6 +182,22 @@ final class Link implements AutoCloseable {
     } catch (NotLoadedException | BlackboardException | CompletionException _) {
       // Still loading, or the cluster did not answer; the next round goes on from what is cached.
     }
+  }
+
+  private void warnOfCache(String warning) {
+    if (cacheWarning.isEmpty()) {
+      log.accept("Warning: " + warning);
+    }
+    cacheWarning = Optional.of(warning);
+  }
+
+  Optional<String> cacheWarning() {
+    return cacheWarning;
+  }
+
+  /** Null if this service holds the whole map. */
+  @Nullable Regions regions() {
+    return regions;
   }
 
   /** Fetches the next map while the old one is served, so that the switch slows no lookup. */
@@ -238,7 +273,8 @@ final class Link implements AutoCloseable {
   }
 
   MirrorView latest() {
-    return opened().mirror().latest();
+    MirrorView own = opened().mirror().latest();
+    return regions == null ? own : regions.latest();
   }
 
   /** The run that a lookup's stale, min_run and wait_ms ask for. */
@@ -250,11 +286,17 @@ final class Link implements AutoCloseable {
     }
     OptionalLong least = call.number("min_run", 0, Long.MAX_VALUE);
     if (stale != null && least.isEmpty()) {
-      return CompletableFuture.completedFuture(mirror.latest());
+      return CompletableFuture.completedFuture(latest());
     }
+    CompletableFuture<MirrorView> own = awaited(call, mirror, stale != null, least);
+    return regions == null ? own : own.thenCompose(regions::atLeast);
+  }
+
+  private static CompletableFuture<MirrorView> awaited(
+      Call call, Mirror mirror, boolean stale, OptionalLong least) {
     Duration wait =
         Duration.ofMillis(call.number("wait_ms", 0, LONGEST_WAIT_MILLIS).orElse(USUAL_WAIT_MILLIS));
-    if (stale != null) {
+    if (stale) {
       return mirror.atLeast(least.getAsLong(), wait);
     }
     CompletableFuture<MirrorView> fresh = mirror.fresh(wait);
@@ -267,6 +309,29 @@ final class Link implements AutoCloseable {
   /** Runs a lookup: at once if it is short and its run and rows are here, and else elsewhere. */
   <T> CompletableFuture<T> lookUp(Call call, Searchers.Lookup<T> lookup) {
     return atItsRun(call, view -> searchers.run(view, lookup));
+  }
+
+  /** The same, unless another region's service takes the trip. */
+  CompletableFuture<Response> route(Call call, Lookups.Trip trip) {
+    Searchers.Lookup<Response> here = (index, run) -> Lookups.answer(trip, index, run);
+    if (regions == null) {
+      return lookUp(call, here);
+    }
+    Searchers.Lookup<CompletableFuture<Optional<Response>>> anywhere =
+        (index, run) -> {
+          var sent = regions.forward(trip, index, run, false);
+          return sent != null
+              ? sent
+              : CompletableFuture.completedFuture(Optional.of(here.answer(index, run)));
+        };
+    return atItsRun(
+        call,
+        view ->
+            searchers
+                .run(view, anywhere)
+                .thenCompose(Function.identity())
+                .thenCompose(reply ->
+                    reply.map(Response::now).orElseGet(() -> searchers.runAside(view, here))));
   }
 
   /** The same for lookups that are too many for an HTTP thread. */
@@ -307,5 +372,8 @@ final class Link implements AutoCloseable {
     longJobs.close();
     searchers.close();
     forget();
+    if (regions != null) {
+      regions.close();
+    }
   }
 }

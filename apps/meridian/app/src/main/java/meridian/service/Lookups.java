@@ -62,7 +62,7 @@ final class Lookups {
             call.flag("path"),
             call.flag("geometry"));
     count.increment();
-    return link.lookUp(call, (index, run) -> answer(trip, index, run));
+    return link.route(call, trip);
   }
 
   static Response answer(Trip trip, RoadIndex index, long run) {

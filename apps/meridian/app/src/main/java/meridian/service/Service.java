@@ -28,6 +28,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import meridian.graph.BadInputException;
+import meridian.index.Box;
 import meridian.index.NotFoundException;
 import meridian.index.NotLoadedException;
 import meridian.index.RoadIndex;
@@ -48,6 +49,7 @@ public final class Service implements AutoCloseable {
    * @param warmUp how long that may keep the service from listening
    * @param maxLag how far the answers may trail a flood of traffic before more is refused
    * @param credentials for TLS and the token, which any host but a loopback address needs
+   * @param region the part of the map to hold, if not all
    */
   public record Options(
       String host,
@@ -57,7 +59,8 @@ public final class Service implements AutoCloseable {
       boolean warm,
       Duration warmUp,
       Duration maxLag,
-      Optional<Credentials> credentials) {
+      Optional<Credentials> credentials,
+      Optional<Region> region) {
     public static final Duration USUAL_MAX_LAG = Duration.ofSeconds(3);
 
     /** For a service that a command starts for its own use. */
@@ -70,6 +73,7 @@ public final class Service implements AutoCloseable {
           warm,
           Duration.ZERO,
           USUAL_MAX_LAG,
+          Optional.empty(),
           Optional.empty());
     }
 
@@ -114,6 +118,7 @@ public final class Service implements AutoCloseable {
     try {
       link.start();
       server = listen(options.host(), options.port(), routes());
+      Optional.ofNullable(link.regions()).ifPresent(regions -> regions.listensAt(url()));
     } catch (IOException | InterruptedException e) {
       link.close();
       threads.close();
@@ -173,6 +178,7 @@ public final class Service implements AutoCloseable {
                 "/v1/reach",
                 AT_A_RUN.and("origin", "page_size", "start", "run", "place"),
                 origins::reach)
+            .get("/v1/regions", Takes.parameters("at"), call -> RegionList.get(call, link))
             .get("/v1/origins", origins::list)
             .post("/v1/origins", Takes.BODY, origins::define)
             .delete("/v1/origins/{name}", origins::remove)
@@ -191,18 +197,17 @@ public final class Service implements AutoCloseable {
     status.put("map", index.isMap());
     status.put("vertices", index.vertexCount());
     status.put("edges", index.edgeCount());
-    index
-        .bounds()
-        .ifPresent(box ->
-            status.put(
-                "bounds",
-                new double[] {
-                  box.west() / 1e6, box.south() / 1e6, box.east() / 1e6, box.north() / 1e6
-                }));
+    index.bounds().ifPresent(box -> status.put("bounds", degrees(box)));
     status.put("warm", link.isWarm());
+    options.region().ifPresent(region -> status.put("region", region.toString()));
+    link.cacheWarning().ifPresent(warning -> status.put("warning", warning));
     status.put("pid", ProcessHandle.current().pid());
     status.put("cpu_seconds", cpuSeconds());
     return Response.json(status);
+  }
+
+  static List<Double> degrees(Box box) {
+    return List.of(box.west() / 1e6, box.south() / 1e6, box.east() / 1e6, box.north() / 1e6);
   }
 
   private CompletableFuture<Response> ready() {
@@ -232,6 +237,17 @@ public final class Service implements AutoCloseable {
           "Memory charged: the cache, reach sets being paged, and requests.",
           Labels.of("use", use.label()),
           capacity.memory().heldBytes(use));
+    }
+    Regions regions = link.regions();
+    if (regions != null) {
+      metrics.counter(
+          "meridian_forwarded_lookups",
+          "Lookups sent on to another region.",
+          regions.forwarded.sum());
+      metrics.gauge(
+          "meridian_peers_up",
+          "Other regional services that answer.",
+          regions.peers().stream().filter(Peer::isUp).count());
     }
     capacity.addTo(metrics, "meridian_");
     metrics.counter("process_cpu_seconds", "Processor time used.", cpuSeconds());

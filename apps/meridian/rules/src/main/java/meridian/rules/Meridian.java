@@ -75,6 +75,7 @@ public final class Meridian implements Program {
         });
 
     releasing.define(rules);
+    rules.table(Outpost.class, numbers, _ -> Outpost.KEY, Outpost::id);
   }
 
   /** Replaces an origin, and its edges in every cell that has an old member or a new one. */

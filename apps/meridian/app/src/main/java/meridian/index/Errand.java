@@ -1,0 +1,39 @@
+package meridian.index;
+
+import java.util.List;
+
+/**
+ * The part of a request that needs another region's cells. It goes to that region's service, since
+ * what it finds is far smaller than what it reads.
+ */
+public sealed interface Errand {
+  /** What an errand found. */
+  sealed interface Finding {}
+
+  /** Times to the vertices of a cell's boundary. */
+  record Labels(long[] times) implements Finding {}
+
+  /** The vertices along a route, and their labels in the input file; none if there is no route. */
+  record Trail(long[] vertices, long[] labels) implements Finding {}
+
+  record Verdicts(List<Verdict> rows) implements Finding {}
+
+  /**
+   * What a traffic row names.
+   *
+   * @param metres its length, if that was asked for and it was loaded
+   */
+  record Verdict(Segment segment, boolean loaded, double metres) {}
+
+  /** The {@link Labels} from a vertex to the boundary of a cell above it. */
+  record Ascent(long vertex, long cell) implements Errand {}
+
+  /** The {@link Trail} behind one of those labels, with both its ends. */
+  record Approach(long vertex, long cell, int position) implements Errand {}
+
+  /** A {@link Trail} with this time between two of a cell's boundary, without its first vertex. */
+  record Passage(long cell, int from, int to, long time) implements Errand {}
+
+  /** The {@link Verdicts} on rows of traffic, whose vertices are known. */
+  record Judgement(long map, long[] from, long[] to, boolean measured) implements Errand {}
+}

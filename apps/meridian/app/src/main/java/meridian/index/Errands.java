@@ -1,0 +1,61 @@
+package meridian.index;
+
+import java.util.Arrays;
+import java.util.List;
+import meridian.index.Errand.Approach;
+import meridian.index.Errand.Ascent;
+import meridian.index.Errand.Finding;
+import meridian.index.Errand.Judgement;
+import meridian.index.Errand.Labels;
+import meridian.index.Errand.Passage;
+import meridian.index.Errand.Verdict;
+import meridian.index.Errand.Verdicts;
+import meridian.rules.Catalog;
+import meridian.rules.Shape;
+import meridian.rules.Times;
+
+/** Does an {@link Errand} with the rows at hand, and asks nobody else. */
+final class Errands {
+  private Errands() {}
+
+  static Finding run(Errand errand, Tables tables) {
+    return switch (errand) {
+      case Ascent(long vertex, long cell) ->
+          new Labels(boundary(climb(tables, vertex, cell), tables.shape(cell)));
+      case Approach(long vertex, long cell, int position) -> {
+        Climb climb = climb(tables, vertex, cell);
+        List<Hop> hops = climb.hops(climb.top(), climb.top().shape().own() + position);
+        yield new Unpacking(tables, null).trail(vertex, hops);
+      }
+      case Passage(long cell, int from, int to, long time) ->
+          new Unpacking(tables, null).across(cell, from, to, time);
+      case Judgement judgement -> judge(judgement, tables);
+    };
+  }
+
+  /** With scratch of its own, since the asker may run this itself in the middle of a search. */
+  private static Climb climb(Tables tables, long vertex, long cell) {
+    var climb = new Climb(tables, vertex, true, new Scratch());
+    do {
+      climb.sweep(Times.NEVER);
+    } while (climb.cell() != cell && climb.ascend(Times.NEVER));
+    return climb;
+  }
+
+  /** A climb that ended below the cell has reached none of its boundary. */
+  private static long[] boundary(Climb climb, Shape cell) {
+    long[] labels = climb.cell() == cell.cell() ? climb.top().labels() : Climb.unreached(cell);
+    return Arrays.copyOfRange(labels, cell.own(), cell.vertices().length);
+  }
+
+  private static Verdicts judge(Judgement rows, Tables tables) {
+    Catalog catalog = tables.get(Catalog.class, Catalog.KEY);
+    if (catalog == null || catalog.map() != rows.map()) {
+      throw new NotLoadedException();
+    }
+    var verdicts = new Verdict[rows.from().length];
+    new TrafficRows(new Nodes(tables, catalog), _ -> true)
+        .judgeHere(verdicts, i -> rows.from()[i], i -> rows.to()[i], rows.measured());
+    return new Verdicts(List.of(verdicts));
+  }
+}

@@ -1,0 +1,43 @@
+package meridian.service;
+
+import java.util.Optional;
+import meridian.rules.Catalog;
+
+/** Says when a service's cache cannot hold its share of the index, and what would. */
+record CacheFit(long cacheBytes, int regions) {
+  /** Measured on generated roads. Real maps take more, so this warns early only if it is sure. */
+  private static final long BYTES_PER_EDGE = 40;
+
+  /** Before anything is fetched. */
+  Optional<String> expect(Catalog map) {
+    return share(map) > usableBytes() / 4 * 5 ? Optional.of(remedy(map)) : Optional.empty();
+  }
+
+  /** Once the cache has been filled as far as it goes. */
+  Optional<String> judge(Catalog map, long cachedBytes) {
+    return cachedBytes >= usableBytes() ? Optional.of(remedy(map)) : Optional.empty();
+  }
+
+  /** The rest is for what requests fetch besides. */
+  private long usableBytes() {
+    return cacheBytes / 4 * 3;
+  }
+
+  private long share(Catalog map) {
+    return map.edgeCount() * BYTES_PER_EDGE / regions;
+  }
+
+  private String remedy(Catalog map) {
+    long wanted = Math.max(share(map) / 2 * 3, cacheBytes / 2 * 3);
+    long wantedMib = Math.ceilDiv(wanted, 1L << 20);
+    return ("the cache of %d MiB cannot hold %s, so many lookups will wait for the cluster;"
+            + " serve with BLACKBOARD_JAVA_OPTS=-Xmx%dm and --cache-mib %d, or run %d services"
+            + " with --region I/%5$d")
+        .formatted(
+            cacheBytes >> 20,
+            regions == 1 ? "the index" : "this region of the index",
+            Math.max(256, 2 * wantedMib),
+            wantedMib,
+            Math.ceilDiv(wanted * regions, cacheBytes));
+  }
+}

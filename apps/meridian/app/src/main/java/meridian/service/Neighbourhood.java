@@ -1,0 +1,173 @@
+package meridian.service;
+
+import blackboard.client.Match;
+import blackboard.client.Mirror;
+import blackboard.client.MirrorView;
+import blackboard.client.Space;
+import blackboard.web.HttpError;
+import blackboard.wire.Network;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import meridian.index.Errand;
+import meridian.index.Territory;
+import meridian.rules.Outpost;
+import org.jspecify.annotations.Nullable;
+
+/** The regional services of one space, as one of them knows them. They list themselves in it. */
+final class Neighbourhood implements Territory.Neighbours {
+  /**
+   * One that has been out of reach for so long is struck off. If it lives, it lists itself again.
+   */
+  private static final long FORGET_NANOS = Duration.ofMinutes(10).toNanos();
+
+  private static final long RELIST_NANOS = Duration.ofSeconds(5).toNanos();
+
+  final Agreement runs = new Agreement(System::nanoTime);
+  private final Region region;
+  private final Network network;
+  private final Space space;
+  private final long token = new SecureRandom().nextLong();
+  private volatile List<Peer> peers = List.of();
+
+  /** For each region, the service that is asked. */
+  private volatile @Nullable Peer[] chosen;
+
+  private volatile boolean listed;
+  private long listedNanos = System.nanoTime() - RELIST_NANOS;
+  private boolean closed;
+
+  /** {@code announce} is told each run that is held here, on the network's thread. */
+  Neighbourhood(Region region, Network network, Space space, Mirror mirror, LongConsumer announce) {
+    this.region = region;
+    this.network = network;
+    this.space = space;
+    chosen = new Peer[region.count()];
+    var territory = new Territory(region.index(), region.count(), this);
+    mirror.beforeEachView(view -> {
+      territory.attach(view);
+      runs.add(view);
+      network.execute(() -> {
+        announce.accept(view.version());
+        review();
+      });
+    });
+  }
+
+  /**
+   * Reads the list and keeps it right. It may wait for the cluster.
+   *
+   * @param url where this service listens, once it is ready for the others' questions
+   */
+  void keepList(MirrorView view, Optional<String> url, String address) {
+    List<Outpost> all = new ArrayList<>();
+    view.at(Outpost.class, Outpost.KEY).forEach(all::add);
+    listed = all.stream().anyMatch(each -> each.token() == token);
+    all.removeIf(each -> each.regions() != region.count() || each.token() == token);
+    all.removeIf(each -> each.region() < 0 || each.region() >= region.count());
+    network.execute(() -> meet(all));
+    if (!listed && url.isPresent() && System.nanoTime() - listedNanos >= RELIST_NANOS) {
+      listedNanos = System.nanoTime();
+      long id = (long) url.get().hashCode() << Integer.SIZE | region.index();
+      space.write(new Outpost(id, region.index(), region.count(), url.get(), address, token));
+    }
+    for (Peer peer : peers) {
+      if (peer.downForNanos() > FORGET_NANOS) {
+        space.remove(Match.of(Outpost.class).at(Outpost.KEY), peer.outpost.id());
+      }
+    }
+  }
+
+  private void meet(List<Outpost> outposts) {
+    if (closed) {
+      return;
+    }
+    List<Peer> now = new ArrayList<>();
+    List<Outpost> strangers = new ArrayList<>(outposts);
+    for (Peer peer : peers) {
+      if (strangers.remove(peer.outpost)) {
+        now.add(peer);
+      } else {
+        peer.close();
+      }
+    }
+    strangers.forEach(each -> now.add(new Peer(each, network, token, this::review)));
+    peers = List.copyOf(now);
+  }
+
+  /** On the network's thread, ten times a second. */
+  void tick() {
+    if (listed) {
+      peers.forEach(Peer::tick);
+    }
+    review();
+  }
+
+  /** Of several services of one region, each asker keeps to one, and askers differ. */
+  private void review() {
+    var best = new @Nullable Peer[region.count()];
+    for (Peer peer : peers) {
+      Peer other = best[peer.outpost.region()];
+      if (peer.isUp() && (other == null || liking(peer) > liking(other))) {
+        best[peer.outpost.region()] = peer;
+      }
+    }
+    best[region.index()] = null;
+    chosen = best;
+    runs.review(run -> {
+      for (Peer peer : best) {
+        if (peer != null && !peer.hasShown(run)) {
+          return false;
+        }
+      }
+      return true;
+    });
+  }
+
+  private long liking(Peer peer) {
+    return (peer.outpost.token() ^ token) * 0x9e3779b97f4a7c15L;
+  }
+
+  boolean welcomes(Talk.Hello hello) {
+    return hello.version() == Talk.VERSION
+        && hello.to() == token
+        && peers.stream().anyMatch(peer -> peer.outpost.token() == hello.from());
+  }
+
+  List<Peer> peers() {
+    return peers;
+  }
+
+  /** Null for this service's own region, and for one whose services are all down. */
+  @Nullable Peer serviceOf(int owner) {
+    Peer peer = owner < 0 ? null : chosen[owner];
+    return peer != null && peer.isUp() ? peer : null;
+  }
+
+  @Override
+  public boolean isServed(int owner) {
+    return serviceOf(owner) != null;
+  }
+
+  @Override
+  public CompletableFuture<Optional<Errand.Finding>> ask(int owner, long run, Errand errand) {
+    Peer peer = serviceOf(owner);
+    if (peer == null) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    return peer.ask(number -> new Talk.Ask(number, run, errand), true)
+        .thenApply(reply ->
+            reply instanceof Talk.Found found ? Optional.of(found.finding()) : Optional.empty());
+  }
+
+  /** On the network's thread. */
+  void close() {
+    closed = true;
+    peers.forEach(Peer::close);
+    runs.fail(HttpError.unavailable("the graph is being loaded again"));
+  }
+}

@@ -1,0 +1,192 @@
+package meridian.service;
+
+import blackboard.wire.Network;
+import blackboard.wire.codec.MalformedException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
+import meridian.rules.Outpost;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connection on which this service asks one other. Every question gets a reply, if only that it
+ * is declined. Any thread may ask; the rest is on the network's thread.
+ */
+final class Peer implements Network.Receiver {
+  private static final long SILENCE_NANOS = 500_000_000;
+  private static final long GREETING_NANOS = 5_000_000_000L;
+  private static final long ANSWER_NANOS = 3_000_000_000L;
+
+  /** A packet costs as much as a lookup, so under load lookups wait this long to share one. */
+  private static final long GATHER_MILLIS = 2;
+
+  private static final int RUNS_REMEMBERED = 32;
+
+  private record Question(
+      long number, byte[] frame, long nanos, CompletableFuture<Talk.Reply> reply) {}
+
+  final Outpost outpost;
+  private final Network network;
+  private final long ownToken;
+  private final Runnable onNews;
+  private final Queue<Question> unsent = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean sendDue = new AtomicBoolean();
+  private final AtomicLong lastNumber = new AtomicLong();
+  private final Map<Long, Question> open = new LinkedHashMap<>();
+  private final ArrayDeque<Long> runs = new ArrayDeque<>();
+  private Network.@Nullable Connection connection;
+  private long heardNanos;
+  private long sentNanos;
+  private volatile long upNanos;
+  private volatile boolean up;
+  private boolean closed;
+
+  Peer(Outpost outpost, Network network, long ownToken, Runnable onNews) {
+    this.outpost = outpost;
+    this.network = network;
+    this.ownToken = ownToken;
+    this.onNews = onNews;
+    upNanos = network.nanos();
+    sentNanos = upNanos;
+  }
+
+  boolean isUp() {
+    return up;
+  }
+
+  long downForNanos() {
+    return up ? 0 : network.nanos() - upNanos;
+  }
+
+  boolean hasShown(long run) {
+    return runs.contains(run);
+  }
+
+  /** Sends a numbered frame. One that is not {@code urgent} may wait a moment for others. */
+  CompletableFuture<Talk.Reply> ask(LongFunction<Talk> frame, boolean urgent) {
+    long number = lastNumber.incrementAndGet();
+    byte[] bytes = Talk.CODEC.encode(frame.apply(number));
+    var question = new Question(number, bytes, network.nanos(), new CompletableFuture<>());
+    unsent.add(question);
+    if (urgent) {
+      network.execute(this::send);
+    } else if (sendDue.compareAndSet(false, true)) {
+      network.execute(this::sendOrGather);
+    }
+    return question.reply;
+  }
+
+  private void sendOrGather() {
+    Runnable sendDueOnes =
+        () -> {
+          sendDue.set(false);
+          send();
+        };
+    if (network.nanos() - sentNanos < GATHER_MILLIS * 1_000_000) {
+      network.schedule(GATHER_MILLIS, sendDueOnes);
+    } else {
+      sendDueOnes.run();
+    }
+  }
+
+  private void send() {
+    sentNanos = network.nanos();
+    for (Question question = unsent.poll(); question != null; question = unsent.poll()) {
+      if (up && connection != null) {
+        open.put(question.number, question);
+        connection.send(question.frame);
+      } else {
+        decline(question);
+      }
+    }
+  }
+
+  private static void decline(Question question) {
+    question.reply.complete(new Talk.Declined(question.number));
+  }
+
+  /** Connects, and notices silence. Call it ten times a second. */
+  void tick() {
+    long now = network.nanos();
+    if (connection == null && !closed) {
+      heardNanos = now;
+      connection = network.connect(outpost.address(), this);
+      connection.send(Talk.CODEC.encode(new Talk.Hello(Talk.VERSION, ownToken, outpost.token())));
+    } else if (now - heardNanos > (up ? SILENCE_NANOS : GREETING_NANOS)) {
+      drop();
+    }
+    while (!open.isEmpty() && now - open.values().iterator().next().nanos > ANSWER_NANOS) {
+      decline(open.remove(open.keySet().iterator().next()));
+    }
+  }
+
+  @Override
+  public void frame(Network.Connection from, ByteBuffer frame) {
+    if (!from.equals(connection)) {
+      return;
+    }
+    heardNanos = network.nanos();
+    try {
+      switch (Talk.CODEC.decode(frame)) {
+        case Talk.Shown(long run) -> shown(run);
+        case Talk.Reply reply -> {
+          Question question = open.remove(reply.number());
+          if (question != null) {
+            question.reply.complete(reply);
+          }
+        }
+        case Talk.Hello _, Talk.Ask _, Talk.Forward _ -> drop();
+      }
+    } catch (MalformedException _) {
+      drop();
+    }
+  }
+
+  private void shown(long run) {
+    up = true;
+    if (runs.isEmpty() || runs.getLast() != run) {
+      runs.addLast(run);
+      if (runs.size() > RUNS_REMEMBERED) {
+        runs.removeFirst();
+      }
+      onNews.run();
+    }
+  }
+
+  @Override
+  public void closed(Network.Connection broken, String reason) {
+    if (broken.equals(connection)) {
+      drop();
+    }
+  }
+
+  void close() {
+    closed = true;
+    drop();
+  }
+
+  private void drop() {
+    if (up) {
+      upNanos = network.nanos();
+    }
+    up = false;
+    runs.clear();
+    if (connection != null) {
+      connection.close();
+      connection = null;
+    }
+    List<Question> lost = new ArrayList<>(open.values());
+    open.clear();
+    lost.forEach(Peer::decline);
+    send();
+  }
+}

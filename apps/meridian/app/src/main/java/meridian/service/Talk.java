@@ -1,0 +1,47 @@
+package meridian.service;
+
+import blackboard.wire.codec.Codec;
+import java.util.Optional;
+import meridian.index.Errand;
+
+/** A frame between two regional services. The one that asks opens the connection. */
+sealed interface Talk {
+  Codec<Talk> CODEC = Codec.of(Talk.class);
+
+  /** Raised with any change to these frames, or to how regions are drawn. */
+  int VERSION = 1;
+
+  /** The asker's first frame, with the tokens under which their space lists them both. */
+  record Hello(int version, long from, long to) implements Talk {}
+
+  /** The newest run that the answerer holds. It says so at each, and ten times a second. */
+  record Shown(long run) implements Talk {}
+
+  /** An errand, for exactly this run unless it is negative. */
+  record Ask(long number, long run, Errand errand) implements Talk {}
+
+  /** A whole lookup, for this run or, unless {@code exactly}, the next one that is held. */
+  record Forward(
+      long number,
+      long run,
+      boolean exactly,
+      Optional<String> origin,
+      Place from,
+      Place to,
+      int radius,
+      boolean path,
+      boolean geometry)
+      implements Talk {}
+
+  /** The reply to a numbered frame. */
+  sealed interface Reply extends Talk {
+    long number();
+  }
+
+  record Found(long number, Errand.Finding finding) implements Reply {}
+
+  record Answered(long number, byte[] json) implements Reply {}
+
+  /** The asker is to do it itself, and so also meets any error that there is. */
+  record Declined(long number) implements Reply {}
+}

@@ -1,0 +1,135 @@
+package meridian.service;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Three regional services, beside one that holds the whole map. */
+@Timeout(300)
+class RegionsTest {
+  private static final int REGIONS = 3;
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private long vertices;
+
+  private static ServiceClient client(Shell.Served served) {
+    return new ServiceClient(served.url(), Optional.empty());
+  }
+
+  private static double metric(URI service, String name) throws IOException {
+    try (var in = service.resolve("/metrics").toURL().openStream()) {
+      return new String(in.readAllBytes(), UTF_8)
+          .lines()
+          .filter(line -> line.startsWith(name))
+          .mapToDouble(line -> Double.parseDouble(line.substring(line.indexOf(' '))))
+          .sum();
+    }
+  }
+
+  private static void awaitPeers(List<Shell.Served> services) throws IOException {
+    for (Shell.Served each : services) {
+      while (metric(each.url(), "meridian_peers_up") != services.size() - 1) {
+        LockSupport.parkNanos(20_000_000);
+      }
+    }
+  }
+
+  private long vertex() {
+    return random.nextLong(1, vertices + 1);
+  }
+
+  /** Slows some routes through one service, and compares every service's answers. */
+  private void compare(ServiceClient whole, List<Shell.Served> services) {
+    for (Shell.Served served : services) {
+      ServiceClient regional = client(served);
+      for (int i = 0; i < 15; i++) {
+        String start = i % 3 == 2 ? "origin=depots" : "from=" + vertex();
+        String route = "/v1/route?" + start + "&to=" + vertex() + "&path=true";
+        JsonNode path = regional.get(route).path("path");
+        var rows = new StringBuilder("from,to,weight\n");
+        for (int step = 1; step < path.size(); step += 5) {
+          rows.append(
+              "%s,%s,%d\n".formatted(path.get(step - 1), path.get(step), random.nextInt(200_000)));
+        }
+        JsonNode receipt = regional.post("/v1/traffic", rows.toString());
+        assertThat(receipt.path("rejected")).isEmpty();
+        assertThat(receipt.has("warnings")).isFalse();
+
+        JsonNode answer = regional.get(route);
+        JsonNode expected = whole.get(route);
+        assertThat(answer.path("time")).isEqualTo(expected.path("time"));
+        assertThat(answer.path("path")).isEqualTo(expected.path("path"));
+        assertThat(regional.get("/v1/status").path("run").asLong())
+            .isGreaterThanOrEqualTo(answer.path("run").asLong());
+      }
+      String batch =
+          Stream.generate(() -> "{\"from\":%d,\"to\":%d}".formatted(vertex(), vertex()))
+              .limit(200)
+              .collect(Collectors.joining(",", "[", "]"));
+      assertThat(times(regional.post("/v1/routes", batch)))
+          .isEqualTo(times(whole.post("/v1/routes", batch)));
+    }
+  }
+
+  private static List<JsonNode> times(JsonNode batch) {
+    return batch.path("routes").valueStream().map(route -> route.path("time")).toList();
+  }
+
+  @Test
+  void anyServiceAnswersExactlyFromItsShareAlsoWithoutAnother(@TempDir Path folder)
+      throws IOException {
+    try (var shell = new Shell(folder)) {
+      shell.succeed("generate --out . --edges 190000");
+      shell.succeed("load --cluster c graph.gr --coords graph.co --origins origins.csv");
+      Shell.Served unsplit = shell.serve("--threads 2");
+      ServiceClient whole = client(unsplit);
+      vertices = whole.get("/v1/status").path("vertices").asLong();
+      List<Shell.Served> services = new ArrayList<>();
+      for (int region = 1; region <= REGIONS; region++) {
+        services.add(shell.serve("--threads 2 --region " + region + "/" + REGIONS));
+      }
+      awaitPeers(services);
+
+      compare(whole, services);
+      for (Shell.Served each : services) {
+        assertThat(metric(each.url(), "meridian_forwarded_lookups")).isGreaterThan(50);
+        assertThat(metric(each.url(), "meridian_cache_bytes"))
+            .isLessThan(0.6 * metric(unsplit.url(), "meridian_cache_bytes"));
+      }
+
+      JsonNode regions = client(services.getFirst()).get("/v1/regions").path("regions");
+      assertThat(regions.valueStream().map(one -> one.at("/services/0/url").asString()))
+          .containsExactlyElementsOf(services.stream().map(one -> one.url().toString()).toList());
+      JsonNode best = client(services.getFirst()).get("/v1/regions?at=1").at("/regions/0");
+      URI home = URI.create(best.at("/services/0/url").asString());
+      double forwarded = metric(home, "meridian_forwarded_lookups");
+      new ServiceClient(home, Optional.empty()).get("/v1/route?from=2&to=1");
+      assertThat(metric(home, "meridian_forwarded_lookups")).isEqualTo(forwarded);
+
+      services.remove(1).process().destroyForcibly();
+      compare(whole, services);
+      services.add(shell.serve("--threads 2 --region 2/" + REGIONS));
+      awaitPeers(services);
+      compare(whole, services.subList(0, 1));
+
+      ServiceClient cramped = client(shell.serve("--threads 2 --cache-mib 1 --region 1/2"));
+      assertThat(cramped.get("/v1/status").path("warning").asString())
+          .contains("cannot hold", "--cache-mib", "--region");
+      assertThat(shell.run("serve --cluster c --region 4/3").err()).contains("must be I/N");
+    }
+  }
+}
