@@ -1,5 +1,7 @@
 package blackboard.api;
 
+import java.util.Arrays;
+
 /** Where a task's outputs go. They all appear when it commits, or none does. */
 public interface Out {
   <B> void emit(Bag<?, B> bag, B tuple);
@@ -12,4 +14,25 @@ public interface Out {
    * work in runs.
    */
   long run();
+
+  /**
+   * Working memory until the task ends: an array of {@link #scratchLength} elements, all of one
+   * value. It is cheaper than a new one, since it comes from the processor's cache and leaves no
+   * garbage.
+   */
+  default int[] scratch(int leastLength, int value) {
+    int[] array = new int[scratchLength(leastLength)];
+    Arrays.fill(array, value);
+    return array;
+  }
+
+  /** The length of a {@link #scratch} array: at least 64, and up to a quarter more than was asked. */
+  static int scratchLength(int leastLength) {
+    if (leastLength < 0 || leastLength > 1 << 30) {
+      throw new IllegalArgumentException("no scratch array has " + leastLength + " elements");
+    }
+    int length = Math.max(64, leastLength);
+    int step = Integer.highestOneBit(length) / 4;
+    return (length + step - 1) & -step;
+  }
 }

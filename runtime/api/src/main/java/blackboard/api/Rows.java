@@ -6,4 +6,11 @@ public interface Rows<R> extends View<R> {
   void put(R row);
 
   void remove(long row);
+
+  /**
+   * A row, for changing a few elements of its large arrays.
+   *
+   * @throws java.util.NoSuchElementException if there is none
+   */
+  InPlace<R> inPlace(long row);
 }

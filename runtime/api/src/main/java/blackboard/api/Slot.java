@@ -17,4 +17,11 @@ public interface Slot<R> {
   void set(R row);
 
   void remove();
+
+  /**
+   * The row, for changing a few elements of its large arrays.
+   *
+   * @throws java.util.NoSuchElementException if there is none
+   */
+  InPlace<R> inPlace();
 }

@@ -1,5 +1,6 @@
 package blackboard.check;
 
+import blackboard.api.InPlace;
 import blackboard.api.Rows;
 import blackboard.api.Slot;
 import blackboard.api.View;
@@ -151,6 +152,16 @@ final class ReferenceSpace {
     @Override
     public void remove(long row) {
       rows.remove(row);
+    }
+
+    @Override
+    public InPlace<Object> inPlace(long row) {
+      return new WholeRow(type, this, row);
+    }
+
+    @Override
+    public InPlace<Object> inPlace() {
+      return inPlace(0);
     }
 
     @Override

@@ -1,10 +1,15 @@
 package meridian.index;
 
 import blackboard.api.Bag;
+import blackboard.api.InPlace;
 import blackboard.api.Out;
 import blackboard.api.Rows;
 import blackboard.api.Slot;
 import blackboard.program.InputDef;
+import blackboard.program.OpenRow;
+import blackboard.program.Scratch;
+import blackboard.wire.space.Patch;
+import java.util.HashMap;
 import blackboard.program.RuleDef;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
@@ -60,6 +65,9 @@ class Interpreter implements Tables {
   private final Map<Row, Object> decoded = new ConcurrentHashMap<>();
   private final Map<Channel, Deque<Object>> travelling = new LinkedHashMap<>();
   private final Map<At, List<Object>> waiting = new LinkedHashMap<>();
+
+  /** The rows that the running task has in place. */
+  private final Map<Row, OpenRow> open = new HashMap<>();
 
   /** Loads a graph as the loader would. */
   void load(Graph graph, List<Origin> origins, CellTree.Sizes sizes) {
@@ -191,6 +199,11 @@ class Interpreter implements Tables {
               }
 
               @Override
+ public int[] scratch(int leastLength, int value) {
+ return Scratch.current().filled(leastLength, value);
+}
+
+              @Override
               public int stage() {
                 throw new UnsupportedOperationException();
               }
@@ -200,11 +213,24 @@ class Interpreter implements Tables {
                 throw new UnsupportedOperationException();
               }
             });
-    fired(gathered.getFirst(), THREADS.getCurrentThreadCpuTime() - began);
+    Map<Row, byte[]> patches = new HashMap<>();
+    open.forEach((row, edited) -> patches.put(row, edited.isChanged() ? edited.patch() : null));
+    long took = THREADS.getCurrentThreadCpuTime() - began;
+    open.clear();
+    Scratch.current().reclaim();
+    patches.forEach((row, patch) -> {
+      if (patch != null) {
+        store(row, Patch.apply(rows.get(row), patch));
+      }
+    });
+    fired(gathered.getFirst(), took);
   }
 
   private void store(Row row, Object tuple) {
-    byte[] bytes = row.at().type().codec().encode(tuple);
+    store(row, row.at().type().codec().encode(tuple));
+  }
+
+  private void store(Row row, byte[] bytes) {
     stored(row.at().key(), rows.put(row, bytes), bytes);
     decoded.remove(row);
   }
@@ -247,16 +273,36 @@ class Interpreter implements Tables {
 
     @Override
     public Optional<Object> find(long row) {
-      return decode(new Row(at, row));
+      OpenRow edited = open.get(new Row(at, row));
+      return edited == null ? decode(new Row(at, row)) : Optional.of(at.type().codec().decode(edited.toBytes()));
+    }
+
+    @Override
+    public InPlace<Object> inPlace() {
+      return inPlace(0);
+    }
+
+    @Override
+    public InPlace<Object> inPlace(long row) {
+      return open.computeIfAbsent(new Row(at, row), place -> {
+        byte[] bytes = Optional.ofNullable(rows.get(place)).orElseThrow();
+        return new OpenRow(at.type(), bytes, 0, bytes.length, () -> {});
+      });
+    }
+
+    private void endInPlace(long row) {
+      Optional.ofNullable(open.remove(new Row(at, row))).ifPresent(OpenRow::end);
     }
 
     @Override
     public void put(Object row) {
+      endInPlace(at.type().rowOf(row));
       store(new Row(at, at.type().rowOf(row)), row);
     }
 
     @Override
     public void remove(long row) {
+      endInPlace(row);
       rows.remove(new Row(at, row));
       decoded.remove(new Row(at, row));
     }
@@ -268,7 +314,7 @@ class Interpreter implements Tables {
 
     @Override
     public boolean exists() {
-      return find(0).isPresent();
+      return rows.containsKey(new Row(at, 0));
     }
 
     @Override

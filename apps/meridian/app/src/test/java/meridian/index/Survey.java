@@ -292,6 +292,10 @@ final class Survey extends Interpreter {
 
   @Override
   void fired(Object trigger, long took) {
+    if (!(trigger instanceof Change)) {
+ comparisons.clear();
+ return;
+}
     int level = Names.level(((Change) trigger).cell());
     tasks[level]++;
     vertices[level] += shape(((Change) trigger).cell()).vertices().length;
@@ -321,6 +325,8 @@ final class Survey extends Interpreter {
 
   @Override
   void sent(Object tuple, int bytes) {
-    sentBytes[Names.level(((Change) tuple).cell())] += bytes;
+    if (tuple instanceof Change change) {
+ sentBytes[Names.level(change.cell())] += bytes;
+}
   }
 }

@@ -19,11 +19,10 @@ public record Cell(List<Record> tuples, Edit.Reshaped outline) {
     Weights weights = built.weights();
     Times clique = blankClique(shape);
     if (!shape.open()) {
-      Elimination elimination =
-          new Elimination(shape, weights, clique, c -> children.get(c).clique(), allStale(shape));
-      elimination.run();
-      weights = elimination.weights();
-      clique = elimination.clique();
+      var sheet = new Worksheet(shape, weights, clique, c -> children.get(c).clique());
+      sheet.eliminate(allStale(shape), Room.HEAP);
+      weights = sheet.weights();
+      clique = sheet.clique;
     }
     List<Record> tuples = new ArrayList<>(List.of(shape, weights));
     children.forEach(child -> tuples.add(new Clique(shape.cell(), child.child(), child.clique())));
@@ -33,8 +32,7 @@ public record Cell(List<Record> tuples, Edit.Reshaped outline) {
   }
 
   static Times blankClique(Shape shape) {
-    int rows = shape.open() ? 0 : shape.vertices().length - shape.own();
-    return Times.never(rows * (shape.real() - shape.own()));
+    return Times.never(shape.cliqueSize());
   }
 
   static boolean[] allStale(Shape shape) {

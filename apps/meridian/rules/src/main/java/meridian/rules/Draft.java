@@ -16,9 +16,15 @@ public final class Draft {
   private final Shape.Site site;
   private final Map<Ends, Pair> pairs = new LinkedHashMap<>();
   private final Map<Long, Child> children = new TreeMap<>();
-  private final Set<Long> lifted = new TreeSet<>();
 
-  private record Ends(long low, long high) {}
+  /** For each lifted vertex, the cells that keep the edges which need it so. */
+  private final Map<Long, List<Long>> lifted = new TreeMap<>();
+
+  private record Ends(long low, long high) {
+static Ends of(long one, long other) {
+return new Ends(Math.min(one, other), Math.max(one, other));
+}
+}
 
   private record Child(long[] boundary, boolean open) {}
 
@@ -62,7 +68,14 @@ public final class Draft {
       Arrays.setAll(boundary, i -> names[children.vertices()[first + i]]);
       draft.setChild(children.cells()[c], boundary, children.open()[c]);
     }
-    Arrays.stream(shape.lifted()).forEach(draft::lift);
+    long[] reasons = shape.reasons();
+    for (int i = 0; i < reasons.length; i += 2) {
+      draft.lift(new Edit.Lift(reasons[i], reasons[i + 1]));
+    }
+    for (long vertex : shape.lifted()) {
+      // No edge is kept in the cell itself, so this reason never goes.
+      draft.lifted.putIfAbsent(vertex, new ArrayList<>(List.of(shape.cell())));
+    }
     return draft;
   }
 
@@ -79,25 +92,44 @@ public final class Draft {
     }
   }
 
-  /** Applies a traffic row, and says whether it joins two vertices that had no edge. */
-  boolean set(long from, long to, int weight) {
+  /**
+   * Applies a traffic row. Returns 1 if it joins two vertices, -1 if it resets all that joined
+   * them, and otherwise 0.
+   */
+  int set(long from, long to, int weight) {
+    boolean known = pairs.containsKey(Ends.of(from, to));
+    if (!known && weight < 0) {
+      return 0;
+    }
     Pair pair = pair(from, to);
-    boolean unused = pair.isUnused();
     int side = from < to ? 0 : 1;
     pair.weights[side] = weight == Edit.Traffic.RESET ? pair.loaded[side] : weight;
-    return unused && !pair.isUnused();
+    if (weight == Edit.Traffic.RESET && pair.isUnused()) {
+      pairs.remove(pair.ends);
+      return -1;
+    }
+    return known ? 0 : 1;
   }
 
   int weight(long from, long to) {
-    return pair(from, to).weights[from < to ? 0 : 1];
+    Pair pair = pairs.get(Ends.of(from, to));
+    return pair == null ? -1 : pair.weights[from < to ? 0 : 1];
   }
 
   void setChild(long cell, long[] boundary, boolean open) {
     children.put(cell, new Child(boundary, open));
   }
 
-  void lift(long vertex) {
-    lifted.add(vertex);
+  void lift(Edit.Lift lift) {
+    List<Long> keepers = lifted.computeIfAbsent(lift.vertex(), _ -> new ArrayList<>());
+    if (lift.undoes()) {
+      keepers.remove(Long.valueOf(lift.keeper()));
+    } else {
+      keepers.add(lift.keeper());
+    }
+    if (keepers.isEmpty()) {
+      lifted.remove(lift.vertex());
+    }
   }
 
   private void put(long from, long to, int weight, int loaded) {
@@ -107,12 +139,11 @@ public final class Draft {
   }
 
   private Pair pair(long one, long other) {
-    return pairs.computeIfAbsent(new Ends(Math.min(one, other), Math.max(one, other)), Pair::new);
+    return pairs.computeIfAbsent(Ends.of(one, other), Pair::new);
   }
 
   /** Numbers the vertices and finds the arcs, or leaves the cell open if they would be too many. */
   Built build() {
-    pairs.values().removeIf(Pair::isUnused);
     Numbering numbering = new Numbering(names());
     Shape.Children provisional = numbering.children();
     Order order = new Order(numbering.own, numbering.real, numbering.names.length);
@@ -133,13 +164,20 @@ public final class Draft {
             numbering.real,
             numbering.vertices(),
             natives,
-            lifted.stream().mapToLong(Long::longValue).toArray(),
+            lifted.keySet().stream().mapToLong(Long::longValue).toArray(),
             numbering.children(),
             edges,
-            arcs);
-    int count = open ? 0 : arcs.start()[numbering.own];
+            arcs,
+ reasons());
+    int count = shape.arcCount();
     return new Built(
         shape, new Weights(site.cell(), weights, Times.never(count), Times.never(count)));
+  }
+
+  private long[] reasons() {
+    LongStream.Builder all = LongStream.builder();
+    lifted.forEach((vertex, keepers) -> keepers.forEach(keeper -> all.add(vertex).add(keeper)));
+    return all.build().toArray();
   }
 
   /** Every vertex that the cell touches, ascending. */
@@ -184,7 +222,7 @@ public final class Draft {
     }
 
     private boolean isOwn(long name) {
-      return site.spans(Names.home(name)) && !lifted.contains(name);
+      return site.spans(Names.home(name)) && !lifted.containsKey(name);
     }
 
     int local(long name) {

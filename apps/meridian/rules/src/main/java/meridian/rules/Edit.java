@@ -21,7 +21,20 @@ public sealed interface Edit {
    * A vertex has gained an edge that is kept in cell {@code toward}, so no cell may eliminate it
    * unless it spans that one too.
    */
-  record Lift(long vertex, long toward) implements Edit {}
+  record Lift(long vertex, long toward) implements Edit {
+    /** The same edge is gone again. Stored spaces have no room for a case of its own. */
+    Lift undone() {
+      return new Lift(vertex, ~toward);
+    }
+
+    boolean undoes() {
+      return toward < 0;
+    }
+
+    long keeper() {
+      return undoes() ? ~toward : toward;
+    }
+  }
 
   /** The natives of this cell that now belong to an origin. */
   record Members(long source, long[] vertices) implements Edit {}

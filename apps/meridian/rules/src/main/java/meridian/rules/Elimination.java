@@ -1,8 +1,6 @@
 package meridian.rules;
 
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.function.IntFunction;
 
 /**
  * Recomputes the times of a cell's stale rows, lowest first: left-looking supernodal elimination,
@@ -12,39 +10,40 @@ import java.util.function.IntFunction;
  * different makes others stale.
  */
 final class Elimination {
+  private final Worksheet sheet;
   private final Shape shape;
   private final Shape.Arcs arcs;
   private final int[] edges;
-  private final IntFunction<Times> childCliques;
   private final boolean[] stale;
-  private Times up;
-  private Times down;
-  private Times clique;
-  private final BitSet changedEntries = new BitSet();
 
   /** The row being built, by head. Entries that are not among its heads hold leftovers. */
   private final long[] outward;
 
   private final long[] inward;
-  private final long[] folded;
+  private long[] folded = {};
 
-  Elimination(
-      Shape shape,
-      Weights weights,
-      Times clique,
-      IntFunction<Times> childCliques,
-      boolean[] stale) {
-    this.shape = shape;
+  /** How many of each group's heads the rows have passed. Rows ascend, and so do heads. */
+  private final int[] passed;
+
+  /** For each child and local vertex, one more than its position in that child's boundary. */
+  private final char[] positions;
+
+  Elimination(Worksheet sheet, boolean[] stale) {
+    this.sheet = sheet;
+    this.shape = sheet.shape;
     this.arcs = shape.arcs();
-    this.edges = weights.edges();
-    this.up = weights.up();
-    this.down = weights.down();
-    this.clique = clique;
-    this.childCliques = childCliques;
+    this.edges = sheet.edges;
     this.stale = stale;
     this.outward = new long[stale.length];
     this.inward = new long[stale.length];
-    this.folded = new long[stale.length];
+    this.passed = new int[shape.own()];
+    Shape.Children children = shape.children();
+    this.positions = new char[children.cells().length * stale.length];
+    for (int child = 0; child < children.cells().length; child++) {
+      for (int i = 0, first = children.start()[child]; i < children.size(child); i++) {
+        positions[child * stale.length + children.vertices()[first + i]] = (char) (i + 1);
+      }
+    }
   }
 
   void run() {
@@ -69,18 +68,6 @@ final class Elimination {
     }
   }
 
-  Weights weights() {
-    return new Weights(shape.cell(), edges, up, down);
-  }
-
-  Times clique() {
-    return clique;
-  }
-
-  BitSet changedEntries() {
-    return changedEntries;
-  }
-
   private void gather(int row) {
     Shape.Edges pairs = shape.edges();
     for (int p = pairs.start()[row]; p < pairs.start()[row + 1]; p++) {
@@ -88,25 +75,35 @@ final class Elimination {
       inward[pairs.heads()[p]] = edges[2 * p + 1] & Times.NEVER;
     }
     for (int child = 0; child < shape.children().cells().length; child++) {
-      int position = shape.positionIn(child, row);
+      int position = positions[child * stale.length + row] - 1;
       if (position >= 0) {
         gatherChild(child, position);
       }
     }
     for (int i = arcs.belowStart()[row]; i < arcs.belowStart()[row + 1]; i++) {
       int group = arcs.below()[i];
-      int count = arcs.fromEnd(group, row) - 1;
+      int count = headsAfter(group, row);
       if (count > 0) {
         int end = arcs.groupEnd(group, row);
-        gatherGroup(group, end, count, down, up, outward);
-        gatherGroup(group, end, count, up, down, inward);
+        gatherGroup(group, end, count, sheet.down, sheet.up, outward);
+        gatherGroup(group, end, count, sheet.up, sheet.down, inward);
       }
     }
   }
 
+  private int headsAfter(int group, int row) {
+    int first = arcs.headAt()[group];
+    int at = first + passed[group];
+    while (arcs.heads()[at] != row) {
+      at++;
+    }
+    passed[group] = at + 1 - first;
+    return arcs.count(group) - passed[group];
+  }
+
   private void gatherChild(int child, int position) {
     Shape.Children children = shape.children();
-    Times times = childCliques.apply(child);
+    Times times = sheet.child(child);
     int columns = children.real()[child];
     int first = children.start()[child];
     int[] vertices = children.vertices();
@@ -132,6 +129,9 @@ final class Elimination {
       }
       return;
     }
+    if (folded.length == 0) {
+folded = new long[stale.length];
+}
     Arrays.fill(folded, 0, count, Times.NEVER);
     for (int middle = group; middle < end; middle += 2) {
       int first = start[middle + 1] - count;
@@ -150,9 +150,14 @@ final class Elimination {
     int lastChanged = -1;
     for (int j = 0, count = arcs.count(row); j < count; j++) {
       int head = arcs.heads()[firstHead + j];
-      if (up.get(first + j) != outward[head] || down.get(first + j) != inward[head]) {
-        up = up.with(first + j, outward[head]);
-        down = down.with(first + j, inward[head]);
+      if (sheet.up.get(first + j) != outward[head]) {
+        sheet.up = sheet.up.with(first + j, outward[head]);
+        sheet.changedUp.set(first + j);
+        lastChanged = j;
+      }
+      if (sheet.down.get(first + j) != inward[head]) {
+        sheet.down = sheet.down.with(first + j, inward[head]);
+        sheet.changedDown.set(first + j);
         lastChanged = j;
       }
     }
@@ -174,9 +179,9 @@ final class Elimination {
   }
 
   private void storeEntry(int entry, long time) {
-    if (clique.get(entry) != time) {
-      clique = clique.with(entry, time);
-      changedEntries.set(entry);
+    if (sheet.clique.get(entry) != time) {
+      sheet.clique = sheet.clique.with(entry, time);
+      sheet.changedEntries.set(entry);
     }
   }
 }

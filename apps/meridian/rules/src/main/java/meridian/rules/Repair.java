@@ -1,12 +1,11 @@
 package meridian.rules;
 
+import blackboard.api.InPlace;
 import blackboard.api.Rows;
 import blackboard.api.Slot;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,29 +17,32 @@ import org.jspecify.annotations.Nullable;
 final class Repair {
   private final Slot<Shape> shapeSlot;
   private final Slot<Weights> weightsSlot;
-  private final Rows<Clique> cliqueRows;
+  private final CellCliques cliques;
   private final Consumer<Change> out;
+  private final Room room;
   private final Shape shape;
-  private final Weights weights;
+  private final InPlace<Weights> weights;
+  private final InPlace.Ints edges;
+  private final Optional<Successors> successors;
   private final boolean[] stale;
-  private final Map<Long, Times> changedCliques = new TreeMap<>();
   private final Closures closures;
   private boolean retimed;
   private int addedEdges;
   private @Nullable Draft draft;
 
-  /** Returns how many edges to other cells the changes have added. */
+  /** Returns how many edges to other cells the changes have added, less those that went. */
   static int run(
       List<Change> changes,
       Slot<Shape> shape,
       Slot<Weights> weights,
       Rows<Clique> cliques,
-      Consumer<Change> out) {
+      Consumer<Change> out,
+      Room room) {
     // A service that has not heard of a release writes to the old map, which may even be deleted.
-    if (weights.exists() ? weights.get().retired() : changes.stream().allMatch(Repair::isWritten)) {
+    if (weights.exists() ? weights.inPlace().outline().retired() : changes.stream().allMatch(Repair::isWritten)) {
       return 0;
     }
-    var repair = new Repair(shape, weights, cliques, out);
+    var repair = new Repair(shape, weights, cliques, out, room);
     repair.run(changes);
     return repair.addedEdges;
   }
@@ -50,15 +52,18 @@ final class Repair {
   }
 
   private Repair(
-      Slot<Shape> shape, Slot<Weights> weights, Rows<Clique> cliques, Consumer<Change> out) {
+      Slot<Shape> shape, Slot<Weights> weights, Rows<Clique> cliques, Consumer<Change> out, Room room) {
     this.shapeSlot = shape;
     this.weightsSlot = weights;
-    this.cliqueRows = cliques;
+    this.room = room;
     this.out = out;
     this.shape = shape.get();
-    this.weights = weights.get();
+    this.cliques = new CellCliques(this.shape.cell(), cliques, room);
+    this.weights = weights.inPlace();
+    this.edges = this.weights.ints(Weights::edges);
+    this.successors = this.weights.outline().successors().flatMap(_ -> weights.get().successors());
     this.stale = new boolean[this.shape.vertices().length];
-    this.closures = new Closures(this.weights.closures());
+    this.closures = new Closures(this.weights.outline().closures());
   }
 
   private void run(List<Change> changes) {
@@ -68,12 +73,12 @@ final class Repair {
           for (int i = 0; i < rows.weights().length; i++) {
             applyRow(change, rows.from()[i], rows.to()[i], rows.weights()[i]);
           }
-          weights.successors().ifPresent(next -> Forwarding.rows(next, rows, change.feed(), out));
+          successors.ifPresent(next -> Forwarding.rows(next, rows, change.feed(), out));
         }
         case Edit.Retimed entries -> retime(entries);
         case Edit.Reshaped child -> {
           draft().setChild(child.child(), child.boundary(), child.open());
-          changedCliques.put(child.child(), child.clique());
+          cliques.set(child.child(), child.clique());
         }
         case Edit.Lift lift -> lift(lift);
         case Edit.Members members -> draft().setMembers(members.source(), members.vertices());
@@ -81,23 +86,23 @@ final class Repair {
     }
     if (draft != null) {
       rebuild(draft);
-    } else if (retimed && !shape.open()) {
-      tellTimes(eliminate(shape, weights, clique(shape.cell()), stale));
-    } else if (retimed || closures.changed()) {
-      store(weights);
+    } else if (retimed && !shape.open() && !eliminateInPlace()) {
+      tellTimes(eliminate(shape, weightsSlot.get(), cliques.whole(shape.cell()), stale));
+    } else if (closures.changed()) {
+      store(weightsSlot.get());
     }
-    changedCliques.forEach((of, times) -> cliqueRows.put(new Clique(shape.cell(), of, times)));
+    cliques.store();
   }
 
   private Draft draft() {
     if (draft == null) {
-      draft = Draft.of(shape, weights.edges());
+      draft = Draft.of(shape, weightsSlot.get().edges());
     }
     return draft;
   }
 
   private void store(Weights times) {
-    List<Closure> closed = closures.changed() ? closures.toList() : weights.closures();
+    List<Closure> closed = closures.toList();
     weightsSlot.set(
         new Weights(
             times.cell(),
@@ -105,7 +110,7 @@ final class Repair {
             times.up(),
             times.down(),
             closed,
-            weights.successors(),
+successors,
             false));
   }
 
@@ -136,7 +141,7 @@ final class Repair {
       return draft.weight(from, to);
     }
     int slot = shape.slot(from, to);
-    return slot < 0 ? -1 : weights.edges()[slot];
+    return slot < 0 ? -1 : edges.get(slot);
   }
 
   private void setEdge(long from, long to, int weight) {
@@ -144,54 +149,60 @@ final class Repair {
       int tail = shape.local(from);
       int head = shape.local(to);
       int slot = tail < 0 || head < 0 ? -1 : shape.edges().slot(tail, head);
-      if (slot >= 0) {
+      if (slot >= 0 && !(weight == Edit.Traffic.RESET && isAllThatJoins(slot))) {
         int next = weight == Edit.Traffic.RESET ? shape.edges().loaded()[slot] : weight;
-        if (weights.edges()[slot] != next) {
-          weights.edges()[slot] = next;
+        if (edges.get(slot) != next) {
+          edges.set(slot, next);
           stale[Math.min(tail, head)] = true;
           retimed = true;
         }
+        return;
       }
-      if (slot >= 0 || weight < 0) {
+      if (slot < 0 && weight < 0) {
         return;
       }
     }
     long far = Names.home(from) == shape.cell() ? to : from;
-    if (draft().set(from, to, weight) && Names.home(far) != shape.cell()) {
-      addedEdges++;
-      out.accept(new Change(Names.home(far), new Edit.Lift(far, shape.cell())));
+    int added = draft().set(from, to, weight);
+    if (added != 0 && Names.home(far) != shape.cell()) {
+      addedEdges += added;
+      var lift = new Edit.Lift(far, shape.cell());
+      out.accept(new Change(Names.home(far), added > 0 ? lift : lift.undone()));
     }
+  }
+
+  /** Whether traffic has added an edge, and there is none the other way. */
+  private boolean isAllThatJoins(int slot) {
+    int[] loaded = shape.edges().loaded();
+    return loaded[slot] < 0 && loaded[slot ^ 1] < 0 && edges.get(slot ^ 1) < 0;
   }
 
   private void retime(Edit.Retimed change) {
-    Times clique = clique(change.child());
+    int[] entries = new Marks(change.entries()).indexes();
+    cliques.retime(change.child(), entries, change.times());
+    retimed = true;
+    if (draft != null || shape.open()) {
+      return;
+    }
     Shape.Children children = shape.children();
     int child = children.indexOf(change.child());
+    int[] vertices = children.vertices();
     int first = children.start()[child];
     int columns = children.real()[child];
-    BitSet entries = BitSet.valueOf(change.entries());
-    for (int i = 0, entry = entries.nextSetBit(0);
-        entry >= 0;
-        entry = entries.nextSetBit(entry + 1)) {
-      clique = clique.with(entry, change.times().get(i++));
-      if (draft == null) {
-        int from = children.vertices()[first + entry / columns];
-        int to = children.vertices()[first + entry % columns];
-        stale[Math.min(from, to)] = true;
+    int row = 0;
+    for (int entry : entries) {
+      while (entry >= (row + 1) * columns) {
+        row++;
       }
+      stale[Math.min(vertices[first + row], vertices[first + entry - row * columns])] = true;
     }
-    changedCliques.put(change.child(), clique);
-    retimed = true;
   }
 
   private void lift(Edit.Lift lift) {
-    if (shape.site().spans(lift.toward())) {
-      return;
+    if (!shape.site().spans(lift.keeper())) {
+      draft().lift(lift);
+      tellParent(lift);
     }
-    if (Arrays.binarySearch(shape.lifted(), lift.vertex()) < 0) {
-      draft().lift(lift.vertex());
-    }
-    tellParent(lift);
   }
 
   private void rebuild(Draft changed) {
@@ -200,63 +211,64 @@ final class Repair {
     shapeSlot.set(next);
     boolean sameOutside =
         next.open() == shape.open() && Arrays.equals(next.boundary(), shape.boundary());
-    Times clique = sameOutside ? clique(shape.cell()) : Cell.blankClique(next);
+    Times clique = sameOutside ? cliques.whole(shape.cell()) : Cell.blankClique(next);
     if (next.open()) {
       store(built.weights());
     } else {
-      Elimination elimination = eliminate(next, built.weights(), clique, Cell.allStale(next));
-      clique = elimination.clique();
+      Worksheet sheet = eliminate(next, built.weights(), clique, Cell.allStale(next));
+      clique = sheet.clique;
       if (sameOutside) {
-        tellTimes(elimination);
+        tellTimes(sheet);
       }
     }
     if (!sameOutside) {
-      changedCliques.put(shape.cell(), clique);
+      cliques.set(shape.cell(), clique);
       tellParent(new Edit.Reshaped(shape.cell(), next.boundary(), next.open(), clique));
     }
   }
 
-  private Elimination eliminate(Shape of, Weights before, Times clique, boolean[] staleRows) {
+  /** Returns false, having stored nothing, if a time is too long for an int. */
+  private boolean eliminateInPlace() {
+    InPlace.Ints up = weights.ints(row -> row.up().narrow());
+    InPlace.Ints down = weights.ints(row -> row.down().narrow());
+    InPlace.Ints clique = cliques.narrow(shape.cell());
+    if (up.length() + down.length() < 2 * shape.arcCount() || clique.length() < shape.cliqueSize()) {
+      return false;
+    }
+    var sheet =
+        new Worksheet(
+            shape,
+            room.copy(edges),
+            Times.of(room.copy(up)),
+            Times.of(room.copy(down)),
+            Times.of(room.copy(clique)),
+            child -> cliques.toRead(shape.children().cells()[child]));
+    sheet.eliminate(stale.clone(), room);
+    if (!sheet.isNarrow()) {
+      return false;
+    }
+    sheet.changedUp.copy(sheet.up.narrow(), up);
+    sheet.changedDown.copy(sheet.down.narrow(), down);
+    sheet.changedEntries.copy(sheet.clique.narrow(), clique);
+    if (sheet.changedEntries.count() > 0) {
+      tellParent(sheet.news());
+    }
+    return true;
+  }
+
+  private Worksheet eliminate(Shape of, Weights before, Times clique, boolean[] staleRows) {
     long[] children = of.children().cells();
-    @Nullable Times[] read = new Times[children.length];
-    Elimination elimination =
-        new Elimination(
-            of,
-            before,
-            clique,
-            child -> {
-              Times times = read[child];
-              if (times == null) {
-                times = clique(children[child]);
-                read[child] = times;
-              }
-              return times;
-            },
-            staleRows);
-    elimination.run();
-    store(elimination.weights());
-    return elimination;
+    var sheet = new Worksheet(of, before, clique, child -> cliques.toRead(children[child]));
+    sheet.eliminate(staleRows, room);
+    store(sheet.weights());
+    return sheet;
   }
 
-  private void tellTimes(Elimination elimination) {
-    BitSet entries = elimination.changedEntries();
-    if (entries.isEmpty()) {
-      return;
+  private void tellTimes(Worksheet sheet) {
+    if (sheet.changedEntries.count() > 0) {
+      cliques.set(shape.cell(), sheet.clique);
+      tellParent(sheet.news());
     }
-    Times clique = elimination.clique();
-    Times times = Times.never(entries.cardinality());
-    for (int i = 0, entry = entries.nextSetBit(0);
-        entry >= 0;
-        entry = entries.nextSetBit(entry + 1)) {
-      times = times.with(i++, clique.get(entry));
-    }
-    changedCliques.put(shape.cell(), clique);
-    tellParent(new Edit.Retimed(shape.cell(), entries.toLongArray(), times));
-  }
-
-  private Times clique(long of) {
-    Times changed = changedCliques.get(of);
-    return changed != null ? changed : cliqueRows.find(of).orElseThrow().times();
   }
 
   private void tellParent(Edit edit) {

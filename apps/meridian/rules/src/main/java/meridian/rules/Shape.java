@@ -16,6 +16,8 @@ import java.util.Arrays;
  * @param vertices the name of each local vertex
  * @param natives the local number of each vertex whose home this is
  * @param lifted vertices from this subtree that a new edge has moved to the boundary, ascending
+ * @param reasons for each such edge, the vertex and then the cell that keeps the edge; a cell from
+ *     before 0.3.0 has none, and its lifted vertices stay so
  */
 public record Shape(
     Site site,
@@ -27,7 +29,8 @@ public record Shape(
     long[] lifted,
     Children children,
     Edges edges,
-    Arcs arcs) {
+    Arcs arcs,
+    long[] reasons) {
 
   /**
    * Where a cell stands in the tree.
@@ -150,6 +153,14 @@ public record Shape(
       }
     }
     return -1;
+  }
+
+  int arcCount() {
+    return open ? 0 : arcs.start()[own];
+  }
+
+  int cliqueSize() {
+    return open ? 0 : (vertices.length - own) * (real - own);
   }
 
   long[] boundary() {

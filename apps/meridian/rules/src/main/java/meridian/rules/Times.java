@@ -22,8 +22,16 @@ public record Times(int[] narrow, long[] wide) {
   static Times never(int size) {
     int[] narrow = new int[size];
     Arrays.fill(narrow, -1);
-    return new Times(narrow, new long[0]);
+    return of(narrow);
   }
+
+ static Times of(int[] narrow) {
+ return new Times(narrow, new long[0]);
+}
+
+  public boolean isNarrow() {
+ return wide.length == 0;
+}
 
   public int size() {
     return narrow.length + wide.length;

@@ -106,6 +106,9 @@ final class Attempt implements Out {
     outputs.allow();
     task.rule.body().run(trigger, binding.arguments, this);
     outputs.checkLimits();
+    for (int i = 0; i < tableCount; i++) {
+      tables.get(i).closeRows(keepsRowsDecoded);
+    }
     return true;
   }
 
@@ -194,6 +197,11 @@ final class Attempt implements Out {
   @Override
   public int stage() {
     return stage;
+  }
+
+  @Override
+  public int[] scratch(int leastLength, int value) {
+    return outputs.scratch.filled(leastLength, value);
   }
 
   @Override

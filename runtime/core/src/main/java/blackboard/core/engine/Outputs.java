@@ -1,5 +1,6 @@
 package blackboard.core.engine;
 
+import blackboard.program.Scratch;
 import blackboard.program.TupleType;
 import blackboard.wire.codec.Output;
 import blackboard.wire.space.Request;
@@ -9,6 +10,9 @@ import java.util.Arrays;
 final class Outputs {
   static final int MAX_TUPLES = 1_000_000;
   static final int MAX_BYTES = 64 << 20;
+
+  /** A batch runs on one thread. */
+  final Scratch scratch = Scratch.current();
 
   private final Output buffer;
   private ParcelView[] emitted = {};
@@ -23,6 +27,7 @@ final class Outputs {
 
   void clear() {
     buffer.reset();
+    scratch.reclaim();
     emittedCount = 0;
     allowed = false;
     tuples = 0;

@@ -289,6 +289,9 @@ final class Runner {
         matcher.changed(table.type.id(), table.high, table.low);
       } else {
         table.forEachChange(changeRow);
+        if (table.storePatches()) {
+          matcher.changed(table.type.id(), table.high, table.low);
+        }
       }
     }
     Outputs outputs = attempt.outputs;

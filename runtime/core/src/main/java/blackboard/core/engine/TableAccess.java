@@ -1,11 +1,15 @@
 package blackboard.core.engine;
 
+import blackboard.api.InPlace;
 import blackboard.api.Rows;
 import blackboard.api.Slot;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.program.AddedFields;
+import blackboard.program.OpenRow;
 import blackboard.program.TupleType;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.NoSuchElementException;
 import java.util.Optional;
@@ -37,6 +41,13 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
 
   private boolean valueKnown;
 
+  /** The rows that the task has in place. What it does to them lies over {@link #changes}. */
+  private @Nullable NavigableMap<Long, OpenRow> openRows;
+
+  private final List<RowPatch> patches = new ArrayList<>(0);
+
+  private record RowPatch(long row, byte[] bytes) {}
+
   /** Sees one changed row, with no parcel if it was removed. */
   interface Changes {
     void changed(TableAccess table, long row, @Nullable ParcelView parcel);
@@ -58,6 +69,10 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
     low = newLow;
     hasOnlyChange = false;
     changes = null;
+    if (openRows != null) {
+openRows = null;
+patches.clear();
+}
     valueKnown = false;
   }
 
@@ -69,8 +84,117 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
     }
   }
 
+  /** Stores what {@link #closeRows} left as patches, and returns whether there was any. */
+  boolean storePatches() {
+    for (int i = 0; i < patches.size(); i++) {
+      store.patch(tree(), high, low, patches.get(i).row(), patches.get(i).bytes());
+    }
+    return !patches.isEmpty();
+  }
+
+  /**
+   * Comes after the body, and before anything is stored, which may move the rows' bytes. A row that
+   * cannot go to the store as a patch becomes a whole change.
+   */
+  void closeRows(boolean mayPatch) {
+    if (openRows != null) {
+      openRows.forEach((row, open) -> close(row, open, mayPatch));
+    }
+  }
+
+  private void close(long row, OpenRow open, boolean mayPatch) {
+    if (!open.isChanged()) {
+      return;
+    }
+    var parcel = new ParcelView();
+    boolean placed = isPlacedWithoutArrays(row, open, parcel);
+    if (mayPatch && placed && changeOf(row) == null) {
+      patches.add(new RowPatch(row, open.patch()));
+ return;
+    }
+    parcel.type = type.id();
+    parcel.array = open.toBytes();
+    parcel.length = parcel.array.length;
+    if (!placed) {
+      Object tuple = type.codec().decode(parcel.array);
+      parcel.place(type, tuple);
+      if (!isAt(parcel, row)) {
+        throw new IllegalArgumentException(
+            "a change in place would move a %s to another key or row".formatted(type.name()));
+      }
+    }
+    changeMap().put(row, Optional.of(parcel));
+  }
+
+  private boolean isPlacedWithoutArrays(long row, OpenRow open, ParcelView parcel) {
+    try {
+      parcel.place(type, open.outline());
+      return isAt(parcel, row);
+    } catch (RuntimeException _) {
+      // Its key or row is computed from an array.
+      return false;
+    }
+  }
+
+  private boolean isAt(ParcelView parcel, long row) {
+    return parcel.high == high && parcel.low == low && parcel.row == row;
+  }
+
+  @Override
+  public InPlace<Object> inPlace() {
+    return inPlace(0);
+  }
+
+  @Override
+  public InPlace<Object> inPlace(long row) {
+    if (openRows == null) {
+      openRows = new TreeMap<>();
+    }
+    return openRows.computeIfAbsent(row, this::open);
+  }
+
+  private OpenRow open(long row) {
+    Runnable count = attempt.outputs::count;
+    if (changeOf(row) == null
+        && decoded == null
+        && attempt.decodedRows.get(type, high, low) == null
+        && store.read(tree(), high, low, row, attempt.input)) {
+      var in = attempt.input;
+      return new OpenRow(type, in.array(), in.position(), in.remaining(), count);
+    }
+    Object tuple = decoded != null ? decoded : tuple(row);
+    if (tuple == null) {
+      throw new NoSuchElementException("there is no %s in row %d".formatted(type.name(), row));
+    }
+    Optional<ParcelView> changed = changeOf(row);
+    byte[] bytes = changed != null ? changed.orElseThrow().bytes() : type.codec().encode(tuple);
+    return new OpenRow(type, bytes, 0, bytes.length, count);
+  }
+
+  /** A row that was changed in place, as it is now. */
+  private byte @Nullable [] patched(long row) {
+    OpenRow open = openRows == null ? null : openRows.get(row);
+    return open != null && open.isChanged() ? open.toBytes() : null;
+  }
+
+  private void endInPlace(long row) {
+    OpenRow open = openRows == null ? null : openRows.remove(row);
+    if (open != null) {
+      open.end();
+    }
+  }
+
+  @SuppressWarnings("NullableOptional") // Unchanged, removed and stored are three cases.
+  private @Nullable Optional<ParcelView> changeOf(long row) {
+    return changes == null && !hasOnlyChange ? null : changeMap().get(row);
+  }
+
   @Override
   @Nullable Object tuple(long row) {
+    byte[] patched = patched(row);
+    if (patched != null) {
+      return type.codec().decode(patched);
+    }
     if (changes != null || hasOnlyChange) {
       Optional<ParcelView> changed = changeMap().get(row);
       if (changed != null) {
@@ -83,6 +207,12 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
 
   @Override
   @Nullable Row firstFrom(long from) {
+    Row first = firstWholeFrom(from);
+    byte[] patched = first == null ? null : patched(first.row());
+    return first == null || patched == null ? first : new Row(high, low, first.row(), patched);
+  }
+
+  private @Nullable Row firstWholeFrom(long from) {
     if (changes == null && !hasOnlyChange) {
       return super.firstFrom(from);
     }
@@ -104,7 +234,11 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
 
   @Override
   public boolean exists() {
-    return value() != null;
+    // A row with arrays is not decoded for this, since the task may want it in place.
+    boolean asStored = !staysDecoded && changes == null && !hasOnlyChange && !valueKnown;
+    return asStored && attempt.decodedRows.get(type, high, low) == null
+        ? store.contains(tree(), high, low, 0)
+        : value() != null;
   }
 
   @Override
@@ -134,6 +268,7 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
       onlyChange.place(type, row);
       checkKey(row, onlyChange);
       decoded = row;
+      endInPlace(0);
     } else if (changes == null && !hasOnlyChange) {
       pack(row, onlyChange);
       hasOnlyChange = true;
@@ -154,6 +289,7 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
     attempt.outputs.count();
     decoded = null;
     valueKnown = false;
+    endInPlace(row);
     changeMap().put(row, Optional.empty());
   }
 
@@ -161,6 +297,7 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
     attempt.outputs.pack(type, row, parcel);
     checkKey(row, parcel);
     valueKnown = false;
+    endInPlace(parcel.row);
     AddedFields lacked = type.lackedFields();
     if (lacked != null) {
       keep(lacked, parcel);
@@ -169,8 +306,7 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
 
   /** A program that was rolled back cannot mean to change the fields that it does not know. */
   private void keep(AddedFields lacked, ParcelView parcel) {
-    Optional<ParcelView> changed =
-        changes == null && !hasOnlyChange ? null : changeMap().get(parcel.row);
+    Optional<ParcelView> changed = changeOf(parcel.row);
     byte[] replaced =
         changed == null
             ? store.get(tree(), high, low, parcel.row)
@@ -191,7 +327,7 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
     if (decoded != null) {
       return decoded;
     }
-    if (!valueKnown) {
+    if (!valueKnown || openRows != null) {
       value = tuple(0);
       valueKnown = true;
     }

@@ -89,6 +89,11 @@ final class Leaf extends Page {
     return growth;
   }
 
+  /** A large row, if it has been patched. */
+  @Nullable RowVersion version(int index) {
+    return large(index) instanceof RowVersion version ? version : null;
+  }
+
   /** Whether both leaves are known to hold the same keys at the same indexes. */
   boolean hasShapeOf(Leaf other) {
     return ends == other.ends;

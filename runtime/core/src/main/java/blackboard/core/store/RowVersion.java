@@ -42,15 +42,21 @@ final class RowVersion {
    * So does a chain as large as the row, which bounds what an old version holds and costs to read.
    */
   RowVersion patched(byte[] patch) {
-    long longerChain = (long) chainBytes + patch.length + OVERHEAD_BYTES;
     synchronized (shared) {
-      if (link == null && longerChain <= shared.length) {
-        link = new Link(patch, new RowVersion(shared, (int) longerChain));
+      if (takes(patch)) {
+        link = new Link(patch, new RowVersion(shared, chainBytes + patch.length + OVERHEAD_BYTES));
         Patch.applyInPlace(shared, patch);
         return link.next;
       }
     }
     return look(bytes -> of(bytes, patch));
+  }
+
+  /** Whether {@link #patched} would change the array in place. */
+  boolean takes(byte[] patch) {
+    synchronized (shared) {
+      return link == null && (long) chainBytes + patch.length + OVERHEAD_BYTES <= shared.length;
+    }
   }
 
   int length() {

@@ -157,15 +157,33 @@ public final class Store {
     if (leaf == null || index < 0 || Leaf.packs(leaf.length(index))) {
       return false;
     }
-    byte[] patch = Patch.read(in, leaf.length(index));
-    putBytes += leaf.length(index);
-    sharedBytes += ownLeaf(tree, high, low, row).setPatched(index, leaf, index, patch);
+    setPatched(tree, leaf, index, Patch.read(in, leaf.length(index)));
     return true;
+  }
+
+  /** Changes a row by a patch that was made for it, which the next delta then need not find. */
+  public void patch(int tree, long high, long low, long row, byte[] patch) {
+    Leaf leaf = Objects.requireNonNull(leaf(tree, high, low, row));
+    int index = leaf.find(0, high, low, row);
+    RowVersion version = leaf.version(index);
+    if (version != null && version.takes(patch)) {
+      setPatched(tree, leaf, index, patch);
+    } else {
+      // A new array has no link from the old one, so the delta will compare the two.
+      byte[] bytes = version != null ? version.lend() : leaf.bytes(index);
+      put(tree, high, low, row, Patch.apply(bytes, patch));
+    }
+  }
+
+  private void setPatched(int tree, Leaf leaf, int index, byte[] patch) {
+    putBytes += leaf.length(index);
+    Leaf own = ownLeaf(tree, leaf.high(index), leaf.low(index), leaf.row(index));
+    sharedBytes += own.setPatched(index, leaf, index, patch);
   }
 
   /** Lets a row that was put whole share its memory with the older one that a patch starts from. */
   void share(Leaf leaf, int index, Leaf older, int olderIndex, byte[] patch) {
-    if (leaf.owner == owner) {
+    if (leaf.owner == owner && leaf.version(index) == null) {
       sharedBytes += leaf.setPatched(index, older, olderIndex, patch);
     }
   }

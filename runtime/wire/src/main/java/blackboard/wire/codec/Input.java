@@ -5,6 +5,7 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads what an {@link Output} wrote. Bad bytes throw {@link MalformedException}, and no length in
@@ -20,6 +21,9 @@ public final class Input {
   long itemsLeft = Long.MAX_VALUE;
 
   long unpackedBytes;
+
+  /** If there is one, it takes the arrays of ints and longs. */
+  @Nullable Outline outline;
 
   public Input(byte[] bytes) {
     this(bytes, 0, bytes.length);

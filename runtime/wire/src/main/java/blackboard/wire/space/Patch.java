@@ -2,7 +2,6 @@ package blackboard.wire.space;
 
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.MalformedException;
-import blackboard.wire.codec.Output;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -44,32 +43,61 @@ public final class Patch {
   }
 
   public static byte[] between(byte[] before, byte[] after) {
-    var out = new Output();
-    int[] recent = new int[SLOTS];
-    int done = 0;
+    var patch = new Writer();
     int gap;
-    while ((gap = gap(before, after, done)) >= 0) {
-      int at = Math.min(done + gap, after.length - WORD);
-      int amount = word(after, at) - word(before, at);
+    while ((gap = gap(before, after, patch.done)) >= 0) {
+      int at = Math.min(patch.done + gap, after.length - WORD);
+      patch.step(gap, word(after, at) - word(before, at));
+      patch.done = at + WORD;
+    }
+    return patch.finish();
+  }
+
+  /** Makes a patch for one who knows what has changed. */
+  public static final class Writer {
+    private static final int LONGEST_STEP_BYTES = 10;
+
+    private final int[] recent = new int[SLOTS];
+    private byte[] bytes = new byte[256];
+    private int size;
+    private int done;
+
+    /** Adds an amount to the word at an offset, which lies after those before it. */
+    public void add(int offset, int amount) {
+      step(offset - done, amount);
+      done = offset + WORD;
+    }
+
+    private void step(int gap, int amount) {
+      if (size + LONGEST_STEP_BYTES > bytes.length) {
+        bytes = Arrays.copyOf(bytes, 4 * bytes.length);
+      }
       int slot = slot(amount);
       int code = recent[slot] == amount ? slot : amount == (short) amount ? NEW_SHORT : NEW_INT;
       recent[slot] = amount;
+      byte[] to = bytes;
+      int at = size;
       if (gap % WORD == 0 && gap < LONG_GAP * WORD) {
-        out.fixedByte((gap / WORD) << AMOUNT_BITS | code);
+        to[at++] = (byte) ((gap / WORD) << AMOUNT_BITS | code);
       } else {
-        out.fixedByte(LONG_GAP << AMOUNT_BITS | code);
-        out.unsigned(gap + 1L);
+        to[at++] = (byte) (LONG_GAP << AMOUNT_BITS | code);
+        int rest = gap + 1;
+        for (; rest > 0x7f; rest >>>= 7) {
+          to[at++] = (byte) (rest | 0x80);
+        }
+        to[at++] = (byte) rest;
       }
-      if (code == NEW_SHORT) {
-        out.fixedByte(amount);
-        out.fixedByte(amount >> Byte.SIZE);
-      } else if (code == NEW_INT) {
-        out.fixedInt(amount);
-      }
-      done = at + WORD;
+      // All four bytes are written, and as many kept as the code needs.
+      WORDS.set(to, at, amount);
+      size = at + 2 * Math.max(0, code - SLOTS + 1);
     }
-    out.raw(empty());
-    return out.toArray();
+
+    public byte[] finish() {
+      byte[] patch = Arrays.copyOf(bytes, size + 2);
+      patch[size] = (byte) (LONG_GAP << AMOUNT_BITS);
+      patch[size + 1] = 0;
+      return patch;
+    }
   }
 
   /**

@@ -1,0 +1,44 @@
+package blackboard.api;
+
+import java.util.function.Function;
+
+/**
+ * A large row whose arrays a task reads and changes where they are stored. It pays for the elements
+ * that it touches, while {@code get} and {@code set} decode, encode and compare the whole row.
+ *
+ * <p>The changes commit with the task, which sees them at once, also through {@code get}. They must
+ * leave the row's key as it is. Storing or removing the row ends this view of it.
+ */
+public interface InPlace<R> {
+  /**
+   * The row with every {@code int[]} and {@code long[]} in it left empty. Its records' constructors
+   * must accept such arrays, and keep them without a copy.
+   */
+  R outline();
+
+  /** One of the row's arrays, however deep it lies, such as {@code ints(Histogram::counts)}. */
+  Ints ints(Function<R, int[]> array);
+
+  Longs longs(Function<R, long[]> array);
+
+  /** A stored {@code int[]}. */
+  interface Ints {
+    int length();
+
+    int get(int index);
+
+    void set(int index, int value);
+
+    /** Copies all the elements to the start of an array. */
+    void copyTo(int[] into);
+  }
+
+  /** A stored {@code long[]}. */
+  interface Longs {
+    int length();
+
+    long get(int index);
+
+    void set(int index, long value);
+  }
+}

@@ -1,0 +1,240 @@
+package blackboard.program;
+
+import blackboard.api.InPlace;
+import blackboard.wire.codec.MalformedException;
+import blackboard.wire.codec.Outline;
+import blackboard.wire.space.Patch;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.lang.reflect.Array;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+
+/**
+ * A row that a task has {@link InPlace}. The stored bytes are only read: what the task sets is kept
+ * beside them, with a bit for each word, and leaves as a {@link Patch}.
+ */
+public final class OpenRow implements InPlace<Object> {
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long[] NO_MARKS = {};
+  private static final int[] NO_WORDS = {};
+
+  private final TupleType type;
+  private final byte[] bytes;
+  private final int offset;
+  private final int length;
+  private final Runnable beforeChange;
+  private final Outline outline;
+
+  /** By their offsets. */
+  private final List<Words> arrays = new ArrayList<>(4);
+
+  private boolean changed;
+  private boolean ended;
+
+  /**
+   * Opens a row, whose bytes must stay as they are until the task ends.
+   *
+   * @param beforeChange runs before the first change, and may refuse it
+   */
+  public OpenRow(TupleType type, byte[] bytes, int offset, int length, Runnable beforeChange) {
+    this.type = type;
+    this.bytes = bytes;
+    this.offset = offset;
+    this.length = length;
+    this.beforeChange = beforeChange;
+    try {
+      outline = new Outline(type.codec(), bytes, offset, length);
+    } catch (MalformedException e) {
+      throw new IllegalStateException(
+          "inPlace() makes a %s with empty arrays, but %s".formatted(type.name(), e.getMessage()),
+          e);
+    }
+  }
+
+  @Override
+  public Object outline() {
+    return outline.value();
+  }
+
+  @Override
+  public Ints ints(Function<Object, int[]> array) {
+    return words(array, 1);
+  }
+
+  @Override
+  public Longs longs(Function<Object, long[]> array) {
+    return new Pairs(words(array, 2));
+  }
+
+  private Words words(Function<Object, ?> array, int wordsEach) {
+    checkOpen();
+    Outline.Span span = outline.spanOf(array.apply(outline.value()));
+    if (span == null) {
+      // A field that was added after the row was stored has no bytes.
+      if (Array.getLength(array.apply(type.codec().decode(bytes, offset, length))) > 0) {
+        throw new IllegalArgumentException(
+            "that array is a copy, or no part of the %s; name one of its fields"
+                .formatted(type.name()));
+      }
+      return new Words(0, 0);
+    }
+    if (span.packed()) {
+      throw new IllegalArgumentException(
+          "that array of the %s was stored @Packed, so it cannot be used in place"
+              .formatted(type.name()));
+    }
+    int place = 0;
+    while (place < arrays.size() && arrays.get(place).start < offset + span.offset()) {
+      place++;
+    }
+    if (place == arrays.size() || arrays.get(place).start != offset + span.offset()) {
+      arrays.add(place, new Words(offset + span.offset(), span.length() * wordsEach));
+    }
+    return arrays.get(place);
+  }
+
+  public boolean isChanged() {
+    return changed;
+  }
+
+  public int length() {
+    return length;
+  }
+
+  /** What turns the stored bytes into the row as it is now. */
+  public byte[] patch() {
+    var patch = new Patch.Writer();
+    for (Words words : arrays) {
+      words.addTo(patch);
+    }
+    return patch.finish();
+  }
+
+  /** The row as it is now. */
+  public byte[] toBytes() {
+    byte[] now = Arrays.copyOfRange(bytes, offset, offset + length);
+    if (changed) {
+      Patch.applyInPlace(now, patch());
+    }
+    return now;
+  }
+
+  /** For when the row has been stored or removed as a whole. */
+  public void end() {
+    ended = true;
+  }
+
+  private void checkOpen() {
+    if (ended) {
+      throw new IllegalStateException(
+          "the %s was stored or removed after inPlace(); call that again".formatted(type.name()));
+    }
+  }
+
+  private final class Words implements Ints {
+    private final int start;
+    private final int count;
+    private long[] marks = NO_MARKS;
+
+    /** Holds anything where there is no mark. */
+    private int[] newer = NO_WORDS;
+
+    Words(int start, int count) {
+      this.start = start;
+      this.count = count;
+    }
+
+    @Override
+    public int length() {
+      return count;
+    }
+
+    @Override
+    public int get(int index) {
+      checkOpen();
+      Objects.checkIndex(index, count);
+      return marks != NO_MARKS && (marks[index >> 6] & 1L << index) != 0
+          ? newer[index]
+          : stored(index);
+    }
+
+    @Override
+    public void set(int index, int value) {
+      checkOpen();
+      Objects.checkIndex(index, count);
+      if (marks == NO_MARKS) {
+        beginChanges();
+      }
+      newer[index] = value;
+      marks[index >> 6] |= 1L << index;
+    }
+
+    private void beginChanges() {
+      if (!changed) {
+        beforeChange.run();
+        changed = true;
+      }
+      newer = Scratch.current().used(count);
+      marks = new long[Math.ceilDiv(count, Long.SIZE)];
+    }
+
+    @Override
+    public void copyTo(int[] into) {
+      checkOpen();
+      ByteBuffer.wrap(bytes, start, count * Integer.BYTES)
+          .order(ByteOrder.LITTLE_ENDIAN)
+          .asIntBuffer()
+          .get(into, 0, count);
+      for (int i = 0; i < marks.length; i++) {
+        for (long bits = marks[i]; bits != 0; bits &= bits - 1) {
+          int index = i << 6 | Long.numberOfTrailingZeros(bits);
+          into[index] = newer[index];
+        }
+      }
+    }
+
+    void addTo(Patch.Writer patch) {
+      for (int i = 0; i < marks.length; i++) {
+        for (long bits = marks[i]; bits != 0; bits &= bits - 1) {
+          int index = i << 6 | Long.numberOfTrailingZeros(bits);
+          int amount = newer[index] - stored(index);
+          if (amount != 0) {
+            patch.add(start - offset + index * Integer.BYTES, amount);
+          }
+        }
+      }
+    }
+
+    private int stored(int index) {
+      return (int) WORDS.get(bytes, start + index * Integer.BYTES);
+    }
+  }
+
+  /** A long is two words, the low one first. */
+  private record Pairs(Words words) implements Longs {
+    @Override
+    public int length() {
+      return words.count / 2;
+    }
+
+    @Override
+    public long get(int index) {
+      int low = 2 * Objects.checkIndex(index, length());
+      return (long) words.get(low + 1) << Integer.SIZE | Integer.toUnsignedLong(words.get(low));
+    }
+
+    @Override
+    public void set(int index, long value) {
+      int low = 2 * Objects.checkIndex(index, length());
+      words.set(low, (int) value);
+      words.set(low + 1, (int) (value >> Integer.SIZE));
+    }
+  }
+}
