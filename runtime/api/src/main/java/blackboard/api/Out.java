@@ -26,7 +26,9 @@ public interface Out {
     return array;
   }
 
-  /** The length of a {@link #scratch} array: at least 64, and up to a quarter more than was asked. */
+  /**
+   * The length of a {@link #scratch} array: at least 64, and up to a quarter more than was asked.
+   */
   static int scratchLength(int leastLength) {
     if (leastLength < 0 || leastLength > 1 << 30) {
       throw new IllegalArgumentException("no scratch array has " + leastLength + " elements");

@@ -20,6 +20,7 @@ public final class Scratch {
 
   /** What a task borrows beyond the limit is left to the collector. */
   private final List<int[]> lent = new ArrayList<>();
+
   private long lentInts;
   private long freeInts;
 
@@ -52,9 +53,9 @@ public final class Scratch {
       freeInts -= length;
     }
     if (lentInts + length <= MOST_KEPT_INTS) {
-lent.add(array);
-lentInts += length;
-}
+      lent.add(array);
+      lentInts += length;
+    }
     return array;
   }
 

@@ -7,12 +7,11 @@ import blackboard.api.Rows;
 import blackboard.api.Slot;
 import blackboard.program.InputDef;
 import blackboard.program.OpenRow;
-import blackboard.program.Scratch;
-import blackboard.wire.space.Patch;
-import java.util.HashMap;
 import blackboard.program.RuleDef;
 import blackboard.program.Schema;
+import blackboard.program.Scratch;
 import blackboard.program.TupleType;
+import blackboard.wire.space.Patch;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -178,8 +178,16 @@ class Interpreter implements Tables {
   }
 
   private void fire(At at) {
-    List<Object> gathered = waiting.remove(at);
+    List<Object> tuples = waiting.remove(at);
     RuleDef rule = ruleOf(at.type());
+    if (rule.inputs().stream().anyMatch(input -> input.kind() == InputDef.Kind.GATHER)) {
+      fire(rule, at, tuples);
+    } else {
+      tuples.forEach(tuple -> fire(rule, at, List.of(tuple)));
+    }
+  }
+
+  private void fire(RuleDef rule, At at, List<Object> gathered) {
     Object[] arguments =
         rule.inputs().stream()
             .map(input ->
@@ -199,9 +207,9 @@ class Interpreter implements Tables {
               }
 
               @Override
- public int[] scratch(int leastLength, int value) {
- return Scratch.current().filled(leastLength, value);
-}
+              public int[] scratch(int leastLength, int value) {
+                return Scratch.current().filled(leastLength, value);
+              }
 
               @Override
               public int stage() {
@@ -274,7 +282,9 @@ class Interpreter implements Tables {
     @Override
     public Optional<Object> find(long row) {
       OpenRow edited = open.get(new Row(at, row));
-      return edited == null ? decode(new Row(at, row)) : Optional.of(at.type().codec().decode(edited.toBytes()));
+      return edited == null
+          ? decode(new Row(at, row))
+          : Optional.of(at.type().codec().decode(edited.toBytes()));
     }
 
     @Override
@@ -284,10 +294,12 @@ class Interpreter implements Tables {
 
     @Override
     public InPlace<Object> inPlace(long row) {
-      return open.computeIfAbsent(new Row(at, row), place -> {
-        byte[] bytes = Optional.ofNullable(rows.get(place)).orElseThrow();
-        return new OpenRow(at.type(), bytes, 0, bytes.length, () -> {});
-      });
+      return open.computeIfAbsent(
+          new Row(at, row),
+          place -> {
+            byte[] bytes = Optional.ofNullable(rows.get(place)).orElseThrow();
+            return new OpenRow(at.type(), bytes, 0, bytes.length, () -> {});
+          });
     }
 
     private void endInPlace(long row) {

@@ -293,9 +293,9 @@ final class Survey extends Interpreter {
   @Override
   void fired(Object trigger, long took) {
     if (!(trigger instanceof Change)) {
- comparisons.clear();
- return;
-}
+      comparisons.clear();
+      return;
+    }
     int level = Names.level(((Change) trigger).cell());
     tasks[level]++;
     vertices[level] += shape(((Change) trigger).cell()).vertices().length;
@@ -326,7 +326,7 @@ final class Survey extends Interpreter {
   @Override
   void sent(Object tuple, int bytes) {
     if (tuple instanceof Change change) {
- sentBytes[Names.level(change.cell())] += bytes;
-}
+      sentBytes[Names.level(change.cell())] += bytes;
+    }
   }
 }

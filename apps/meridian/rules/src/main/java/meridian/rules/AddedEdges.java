@@ -12,6 +12,6 @@ public record AddedEdges(long key, long count) {
   public record Recount(boolean afresh, int edges) {}
 
   AddedEdges after(Recount change) {
-    return new AddedEdges(key, Math.max(0, (change.afresh() ? 0 : count) + change.edges()));
+    return new AddedEdges(key, (change.afresh() ? 0 : count) + change.edges());
   }
 }

@@ -6,9 +6,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.LongStream;
 
 /** A cell's structure by the names of its vertices, while it is being built or changed. */
@@ -21,10 +19,10 @@ public final class Draft {
   private final Map<Long, List<Long>> lifted = new TreeMap<>();
 
   private record Ends(long low, long high) {
-static Ends of(long one, long other) {
-return new Ends(Math.min(one, other), Math.max(one, other));
-}
-}
+    static Ends of(long one, long other) {
+      return new Ends(Math.min(one, other), Math.max(one, other));
+    }
+  }
 
   private record Child(long[] boundary, boolean open) {}
 
@@ -168,7 +166,7 @@ return new Ends(Math.min(one, other), Math.max(one, other));
             numbering.children(),
             edges,
             arcs,
- reasons());
+            reasons());
     int count = shape.arcCount();
     return new Built(
         shape, new Weights(site.cell(), weights, Times.never(count), Times.never(count)));

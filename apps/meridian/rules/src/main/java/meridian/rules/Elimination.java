@@ -130,8 +130,8 @@ final class Elimination {
       return;
     }
     if (folded.length == 0) {
-folded = new long[stale.length];
-}
+      folded = new long[stale.length];
+    }
     Arrays.fill(folded, 0, count, Times.NEVER);
     for (int middle = group; middle < end; middle += 2) {
       int first = start[middle + 1] - count;

@@ -54,7 +54,13 @@ public final class Meridian implements Program {
         .with(cliques.rows())
         .fire((_, waiting, shape, weight, clique, out) -> {
           int added =
-              Repair.run(waiting, shape, weight, clique, change -> out.emit(changes, change), out::scratch);
+              Repair.run(
+                  waiting,
+                  shape,
+                  weight,
+                  clique,
+                  change -> out.emit(changes, change),
+                  out::scratch);
           if (added != 0) {
             out.emit(recounts, new AddedEdges.Recount(false, added));
           }

@@ -39,7 +39,9 @@ final class Repair {
       Consumer<Change> out,
       Room room) {
     // A service that has not heard of a release writes to the old map, which may even be deleted.
-    if (weights.exists() ? weights.inPlace().outline().retired() : changes.stream().allMatch(Repair::isWritten)) {
+    if (weights.exists()
+        ? weights.inPlace().outline().retired()
+        : changes.stream().allMatch(Repair::isWritten)) {
       return 0;
     }
     var repair = new Repair(shape, weights, cliques, out, room);
@@ -52,7 +54,11 @@ final class Repair {
   }
 
   private Repair(
-      Slot<Shape> shape, Slot<Weights> weights, Rows<Clique> cliques, Consumer<Change> out, Room room) {
+      Slot<Shape> shape,
+      Slot<Weights> weights,
+      Rows<Clique> cliques,
+      Consumer<Change> out,
+      Room room) {
     this.shapeSlot = shape;
     this.weightsSlot = weights;
     this.room = room;
@@ -105,13 +111,7 @@ final class Repair {
     List<Closure> closed = closures.toList();
     weightsSlot.set(
         new Weights(
-            times.cell(),
-            times.edges(),
-            times.up(),
-            times.down(),
-            closed,
-successors,
-            false));
+            times.cell(), times.edges(), times.up(), times.down(), closed, successors, false));
   }
 
   private void applyRow(Change change, long from, long to, int weight) {
@@ -232,7 +232,8 @@ successors,
     InPlace.Ints up = weights.ints(row -> row.up().narrow());
     InPlace.Ints down = weights.ints(row -> row.down().narrow());
     InPlace.Ints clique = cliques.narrow(shape.cell());
-    if (up.length() + down.length() < 2 * shape.arcCount() || clique.length() < shape.cliqueSize()) {
+    if (up.length() + down.length() < 2 * shape.arcCount()
+        || clique.length() < shape.cliqueSize()) {
       return false;
     }
     var sheet =

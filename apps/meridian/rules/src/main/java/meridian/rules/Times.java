@@ -25,13 +25,13 @@ public record Times(int[] narrow, long[] wide) {
     return of(narrow);
   }
 
- static Times of(int[] narrow) {
- return new Times(narrow, new long[0]);
-}
+  static Times of(int[] narrow) {
+    return new Times(narrow, new long[0]);
+  }
 
   public boolean isNarrow() {
- return wide.length == 0;
-}
+    return wide.length == 0;
+  }
 
   public int size() {
     return narrow.length + wide.length;

@@ -70,9 +70,9 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
     hasOnlyChange = false;
     changes = null;
     if (openRows != null) {
-openRows = null;
-patches.clear();
-}
+      openRows = null;
+      patches.clear();
+    }
     valueKnown = false;
   }
 
@@ -110,7 +110,7 @@ patches.clear();
     boolean placed = isPlacedWithoutArrays(row, open, parcel);
     if (mayPatch && placed && changeOf(row) == null) {
       patches.add(new RowPatch(row, open.patch()));
- return;
+      return;
     }
     parcel.type = type.id();
     parcel.array = open.toBytes();

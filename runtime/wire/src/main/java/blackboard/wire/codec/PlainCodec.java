@@ -131,9 +131,9 @@ final class PlainCodec extends Codec<Object> {
         yield array;
       }
       case INTS -> {
- if (in.outline != null) {
- yield in.outline.passOver(in, new int[0], Integer.BYTES);
-}
+        if (in.outline != null) {
+          yield in.outline.passOver(in, new int[0], Integer.BYTES);
+        }
         if (PackedArrays.comesNext(in)) {
           yield PackedArrays.ints(in);
         }
@@ -143,9 +143,9 @@ final class PlainCodec extends Codec<Object> {
         yield array;
       }
       case LONGS -> {
- if (in.outline != null) {
- yield in.outline.passOver(in, new long[0], Long.BYTES);
-}
+        if (in.outline != null) {
+          yield in.outline.passOver(in, new long[0], Long.BYTES);
+        }
         if (PackedArrays.comesNext(in)) {
           yield PackedArrays.longs(in);
         }
