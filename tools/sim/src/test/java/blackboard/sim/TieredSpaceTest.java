@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Sales are counted at their shop in tier 0, in their region in tier 1, and in all in tier 2. */
@@ -132,6 +133,16 @@ class TieredSpaceTest {
             .hasSize(total.intValue()));
     shops.keySet().retainAll(totals.keySet());
     assertThat(totals).containsAllEntriesOf(shops);
+  }
+
+  @Test
+  void largeTiersReportThroughTreesOfTheirOwn() {
+    Script large = new Script(5, 300, new Shops());
+    large.await(
+        large.space.write(LongStream.range(0, 1000).mapToObj(shop -> new Sale(shop, 2)).toList()));
+    large.finish();
+
+    assertThat(large.readAll(GrandTotal.class)).containsExactly(new GrandTotal(0, 2000));
   }
 
   @Test

@@ -29,6 +29,12 @@ public final class Reporter {
 
   private static final int FAN_OUT = 32;
 
+  /**
+   * A space in tiers with no more partitions than this reports straight to its coordinator. Each
+   * level of a tree costs a probe and a report the wait for a busy partition's commit.
+   */
+  private static final int MOST_UNRELAYED = 256;
+
   /** A busy free-running partition goes quiet after every batch; the end needs only the last. */
   private static final long FREE_RUNNING_GAP_MILLIS = 4;
 
@@ -67,12 +73,14 @@ public final class Reporter {
   public Reporter(int partition, PartitionTable table, int tier, Peers peers) {
     this.partition = partition;
     this.peers = peers;
+    int fanOut =
+        table.tiers() > 1 && table.partitions() <= MOST_UNRELAYED ? MOST_UNRELAYED : FAN_OUT;
     int beforeFirst = Math.max(0, table.first(tier) - 1);
     int place = partition == 0 ? 0 : partition - beforeFirst;
-    int parentsPlace = (place - 1) / FAN_OUT;
+    int parentsPlace = (place - 1) / fanOut;
     parent = parentsPlace == 0 ? 0 : beforeFirst + parentsPlace;
-    firstChild = beforeFirst + place * FAN_OUT + 1;
-    children = new Heard[Math.clamp(table.first(tier + 1) - firstChild, 0, FAN_OUT)];
+    firstChild = beforeFirst + place * fanOut + 1;
+    children = new Heard[Math.clamp(table.first(tier + 1) - firstChild, 0, fanOut)];
     probedPhases = new Phase[children.length];
   }
 
