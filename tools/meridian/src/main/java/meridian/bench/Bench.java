@@ -19,8 +19,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import meridian.check.Answer;
 import meridian.check.History;
-import meridian.generate.Workload;
-import meridian.graph.Graph;
 import meridian.graph.Origin;
 import meridian.service.ServiceClient;
 import org.jspecify.annotations.Nullable;
@@ -39,8 +37,7 @@ public final class Bench {
   private static final int DRAIN_SECONDS = 90;
   private static final int PROGRESS_SECONDS = 5;
 
-  private final Graph graph;
-  private final Workload workload;
+  private final Subject subject;
   private final List<ServiceClient> services;
   private final Plan plan;
   private final Meter meter;
@@ -52,17 +49,15 @@ public final class Bench {
   /** What the cluster holds in a run that all services show, if that is known. */
   private @Nullable Held held;
 
-  private record Held(int[] weights, List<Origin> origins, long run) {}
+  private record Held(History history, List<Origin> origins, long run, long edges) {}
 
   public Bench(
-      Graph graph,
-      Workload workload,
+      Subject subject,
       List<ServiceClient> services,
       Plan plan,
       Meter meter,
       Consumer<String> progress) {
-    this.graph = graph;
-    this.workload = workload;
+    this.subject = subject;
     this.services = services;
     this.plan = plan;
     this.meter = meter;
@@ -72,7 +67,9 @@ public final class Bench {
   /** The cluster is needed for the plan's kills and joins. */
   public Report run(Optional<LocalCluster> cluster) throws InterruptedException {
     Held start = held == null || plan.reset() ? askServices() : held;
-    var history = new History(graph, start.weights());
+    History history = start.history();
+    // The first stream may take long to make, and must not take that from the warm-up.
+    var _ = subject.workload().traffic(0);
     List<Origin> origins = start.origins();
     if (plan.warmUpSeconds() == 0) {
       practise(origins);
@@ -83,25 +80,25 @@ public final class Bench {
     var traffic = new SentTraffic(shared, trafficLanes);
     long knownRun = plan.checks() == 0 ? Long.MAX_VALUE : traffic.recordInto(history);
     boolean settled = knownRun == Long.MAX_VALUE && showsAll(shared);
-    held = settled ? new Held(history.lastWeights(), origins, shared.shownRun()) : null;
+    held = settled ? new Held(history, origins, shared.shownRun(), start.edges()) : null;
     List<Answer> answers =
         shared.samples.answers().stream().filter(answer -> answer.run() <= knownRun).toList();
     progress.accept("Checking %,d answers against Dijkstra".formatted(answers.size()));
     var check =
         new Report.Check(answers.size(), history.faults(answers), knownRun == Long.MAX_VALUE);
-    return Report.of(graph.edgeCount(), shared, traffic, lookupLanes, meter, check);
+    return Report.of(start.edges(), shared, traffic, lookupLanes, meter, check);
   }
 
   /** A benchmark to run after this one, which need not ask what traffic this one has left. */
   public Bench next(Plan nextPlan, Meter nextMeter) {
-    var next = new Bench(graph, workload, services, nextPlan, nextMeter, progress);
+    var next = new Bench(subject, services, nextPlan, nextMeter, progress);
     next.held = held;
     return next;
   }
 
   private Held askServices() {
-    var start = new StartingState(graph, services, progress);
-    return new Held(start.weights(plan), start.origins(), start.run());
+    var start = new StartingState(subject, services, progress);
+    return new Held(start.history(plan), start.origins(), start.run(), start.edges());
   }
 
   /** Has the driver's own code compiled, so that a run with no warm-up measures the services. */
@@ -111,7 +108,7 @@ public final class Bench {
     try (WebServer standIn = StandIn.start()) {
       var client = new ServiceClient(URI.create(standIn.url()), Optional.empty());
       var idle = new Meter(List.of(), Optional.empty(), "");
-      new Bench(graph, workload, List.of(client), plan.practice(), idle, _ -> {})
+      new Bench(subject, List.of(client), plan.practice(), idle, _ -> {})
           .offer(origins, 0, Optional.empty());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -127,7 +124,7 @@ public final class Bench {
             laneCount + senders,
             new DefaultThreadFactory("bench", true),
             NioIoHandler.newFactory());
-    var shared = new Shared(plan, services.size(), graph);
+    var shared = new Shared(plan, services.size(), subject.vertexCount());
     try {
       for (int i = 0; i < senders; i++) {
         EventLoop loop = threads.next();
@@ -136,7 +133,7 @@ public final class Bench {
                 shared,
                 loop,
                 pools(loop, plan.updatesPerSecond() / senders / UPDATES_PER_CONNECTION),
-                workload.traffic(seed - i),
+                subject.workload().traffic(seed - i),
                 senders);
         trafficLanes.add(lane);
         tick(loop, lane::sendDue);
@@ -150,7 +147,7 @@ public final class Bench {
             new LookupLane(
                 shared,
                 pools(loop, plan.lookupsPerSecond() / laneCount / LOOKUPS_PER_CONNECTION),
-                workload.lookups(origins, seed + i),
+                subject.workload().lookups(origins, seed + i),
                 plan.lookupsPerSecond() / laneCount);
         lookupLanes.add(lane);
         tick(loop, lane::sendDue);
@@ -179,7 +176,7 @@ public final class Bench {
   }
 
   private String trivialLookup() {
-    long vertex = graph.ids()[0];
+    long vertex = subject.anyId();
     return "/v1/route?from=" + vertex + "&to=" + vertex + "&stale=ok";
   }
 

@@ -1,5 +1,6 @@
 package meridian.bench;
 
+import com.carrotsearch.hppc.BitMixer;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 
@@ -8,17 +9,20 @@ import java.util.concurrent.atomic.AtomicLongArray;
  * and with it the right answers. Any thread may use it.
  */
 final class OpenEdges {
-  private final AtomicLongArray bits;
+  /** Edges share bits. With 60,000 rows in flight, one free edge in 2,000 then looks taken. */
+  private static final int PLACE_BITS = 27;
+
+  private final AtomicLongArray bits = new AtomicLongArray((1 << PLACE_BITS) / Long.SIZE);
   private final AtomicLong requests = new AtomicLong();
 
-  OpenEdges(int edgeCount) {
-    bits = new AtomicLongArray(Math.ceilDiv(edgeCount, Long.SIZE));
+  private static int place(long edge) {
+    return (int) (BitMixer.mix64(edge) >>> (Long.SIZE - PLACE_BITS));
   }
 
-  /** Returns false if the edge is taken. */
-  boolean claim(int edge) {
-    int word = edge / Long.SIZE;
-    long bit = 1L << edge;
+  /** Returns false if the edge may be taken. */
+  boolean claim(long edge) {
+    int word = place(edge) / Long.SIZE;
+    long bit = 1L << place(edge);
     for (long old = bits.get(word); (old & bit) == 0; old = bits.get(word)) {
       if (bits.compareAndSet(word, old, old | bit)) {
         return true;
@@ -27,8 +31,8 @@ final class OpenEdges {
     return false;
   }
 
-  void release(int edge) {
-    bits.getAndAdd(edge / Long.SIZE, -(1L << edge));
+  void release(long edge) {
+    bits.getAndAdd(place(edge) / Long.SIZE, -(1L << place(edge)));
   }
 
   /** A number for a request that has claimed its edges, above that of any which had one before. */

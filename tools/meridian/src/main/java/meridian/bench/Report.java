@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 public record Report(
     boolean passed,
     List<String> missed,
-    int edges,
+    long edges,
     int seconds,
     double updatesPerSecond,
     double savedPerSecond,
@@ -71,7 +71,7 @@ public record Report(
       String event, int second, int recoverySeconds, Summary freshness, Summary lookups) {}
 
   static Report of(
-      int edges,
+      long edges,
       Shared shared,
       SentTraffic traffic,
       List<LookupLane> lanes,

@@ -25,7 +25,8 @@ final class Samples {
 
   Samples(int checks, int vertexCount) {
     long share = Math.ceilDiv(checks, 2 * Lookup.Kind.values().length);
-    long far = Math.max(8, SEARCH_BUDGET / vertexCount);
+    long far =
+        Math.max(Math.clamp(2 * SEARCH_BUDGET / vertexCount, 2, 8), SEARCH_BUDGET / vertexCount);
     for (Lookup.Kind kind : Lookup.Kind.values()) {
       long size =
           switch (kind) {

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
-import meridian.graph.Graph;
 
 /** What the threads of one benchmark have in common. */
 final class Shared {
@@ -28,10 +27,10 @@ final class Shared {
   /** The first reply seen with each status other than 200. */
   final Map<Integer, String> refusals = new ConcurrentSkipListMap<>();
 
-  Shared(Plan plan, int serviceCount, Graph graph) {
+  Shared(Plan plan, int serviceCount, int vertexCount) {
     this.plan = plan;
-    samples = new Samples(plan.checks(), graph.vertexCount());
-    openEdges = new OpenEdges(graph.edgeCount());
+    samples = new Samples(plan.checks(), vertexCount);
+    openEdges = new OpenEdges();
     sightings = Stream.generate(Sightings::new).limit(serviceCount).toList();
     // The extra half second is for the threads to start.
     clock = Clock.startingAt(-plan.warmUpSeconds() - 0.5);

@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import meridian.check.History;
 import meridian.graph.BadInputException;
-import meridian.graph.Graph;
 import meridian.graph.Origin;
 import meridian.graph.TrafficCsv;
 import meridian.graph.TrafficRow;
@@ -17,14 +17,14 @@ final class StartingState {
   private static final int ROWS_PER_REQUEST = 10_000;
   private static final int WARMING_SECONDS = 120;
 
-  private final Graph graph;
+  private final Subject subject;
   private final List<ServiceClient> services;
   private final ServiceClient service;
   private final Consumer<String> progress;
   private long run;
 
-  StartingState(Graph graph, List<ServiceClient> services, Consumer<String> progress) {
-    this.graph = graph;
+  StartingState(Subject subject, List<ServiceClient> services, Consumer<String> progress) {
+    this.subject = subject;
     this.services = services;
     this.service = services.getFirst();
     this.progress = progress;
@@ -34,16 +34,16 @@ final class StartingState {
    * Each edge's weight, in a run that every service has reached. Added edges are closed first. A
    * plan that checks nothing and resets nothing gets the loaded weights.
    */
-  int[] weights(Plan plan) {
+  History history(Plan plan) {
     boolean reset = plan.reset();
     long vertices = service.get("/v1/status").path("vertices").asLong();
-    if (vertices != graph.vertexCount()) {
+    if (vertices != subject.vertexCount()) {
       throw new BadInputException(
           "the cluster's graph has %,d vertices and the file %,d; give the file that was loaded"
-              .formatted(vertices, graph.vertexCount()));
+              .formatted(vertices, subject.vertexCount()));
     }
     awaitWarmCaches();
-    int[] weights = graph.weights().clone();
+    History history = subject.histories().get();
     List<TrafficRow> undo = new ArrayList<>();
     int kept = 0;
     for (String page = reset || plan.checks() > 0 ? "/v1/traffic" : ""; !page.isEmpty(); ) {
@@ -51,11 +51,11 @@ final class StartingState {
       for (JsonNode row : reply.path("rows")) {
         long from = row.path(0).asLong();
         long to = row.path(1).asLong();
-        int edge = graph.edge(graph.vertexOf(from), graph.vertexOf(to));
-        if (reset || edge < 0) {
+        long edge = reset ? -1 : history.edge(from, to);
+        if (edge < 0) {
           undo.add(new TrafficRow(from, to, TrafficRow.RESET));
         } else {
-          weights[edge] = row.path(2).isNumber() ? row.path(2).asInt() : TrafficRow.CLOSED;
+          history.add(0, edge, row.path(2).isNumber() ? row.path(2).asInt() : TrafficRow.CLOSED);
           kept++;
         }
       }
@@ -71,9 +71,9 @@ final class StartingState {
           .forEach(row -> TrafficCsv.append(body, row));
       service.post("/v1/traffic", body.toString());
     }
-    String fresh = "/v1/route?from=%1$d&to=%1$d&wait_ms=60000".formatted(graph.ids()[0]);
+    String fresh = "/v1/route?from=%1$d&to=%1$d&wait_ms=60000".formatted(subject.anyId());
     services.forEach(each -> run = each.get(fresh).path("run").asLong());
-    return weights;
+    return history;
   }
 
   private void awaitWarmCaches() {
@@ -82,6 +82,10 @@ final class StartingState {
         && !services.stream().allMatch(each -> each.get("/v1/status").path("warm").asBoolean())) {
       clock.sleepUntil(clock.now() + 0.2);
     }
+  }
+
+  long edges() {
+    return service.get("/v1/status").path("edges").asLong();
   }
 
   long run() {

@@ -1,6 +1,7 @@
 package meridian.bench;
 
 import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.LongArrayList;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,7 +94,7 @@ final class TrafficLane {
 
   private TrafficRequest draw(StringBuilder body) {
     long runBefore = shared.shownRun();
-    var edges = new IntArrayList(rowsPerRequest);
+    var edges = new LongArrayList(rowsPerRequest);
     var weights = new IntArrayList(rowsPerRequest);
     boolean storm = shared.plan.stormAt(due);
     int draws = rowsPerRequest * DRAWS_PER_ROW;

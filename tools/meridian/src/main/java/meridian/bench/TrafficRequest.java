@@ -12,7 +12,7 @@ final class TrafficRequest {
   /** A run that had finished before it was sent, and so cannot include it. */
   final long runBefore;
 
-  final int[] edges;
+  final long[] edges;
   final int[] weights;
 
   /** Each row's run, once it is saved. */
@@ -21,7 +21,7 @@ final class TrafficRequest {
   boolean refused;
   double saved = Double.POSITIVE_INFINITY;
 
-  TrafficRequest(long number, double due, long runBefore, int[] edges, int[] weights) {
+  TrafficRequest(long number, double due, long runBefore, long[] edges, int[] weights) {
     this.number = number;
     this.due = due;
     this.runBefore = runBefore;

@@ -1,5 +1,7 @@
 package meridian.check;
 
+import java.util.function.Function;
+import java.util.stream.LongStream;
 import meridian.graph.Origin;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +14,47 @@ import org.jspecify.annotations.Nullable;
  */
 public record Answer(
     @Nullable Origin origin, long from, long to, long run, long time, long @Nullable [] path) {
+
+  long[] starts() {
+    return origin == null ? new long[] {from} : origin.vertices();
+  }
+
+  long limit() {
+    return origin == null ? Long.MAX_VALUE : origin.limit().orElse(Long.MAX_VALUE);
+  }
+
+  /**
+   * What is wrong with it, or nothing.
+   *
+   * @param rightTime negative if there is no route within the limit
+   * @param pathFault asked only about a path that has the right ends
+   */
+  String fault(long rightTime, Function<long[], String> pathFault) {
+    if (rightTime != time) {
+      return "the time is %s, not %s".formatted(shown(rightTime), shown(time));
+    }
+    if (path == null || time < 0) {
+      return "";
+    }
+    long[] given = path;
+    boolean joins =
+        given.length > 0
+            && given[given.length - 1] == to
+            && LongStream.of(starts()).anyMatch(start -> start == given[0]);
+    return joins ? pathFault.apply(given) : "the path does not lead from the start to the end";
+  }
+
+  static String notOpen(long[] path, int step) {
+    return "the path uses %d->%d, which is not open".formatted(path[step - 1], path[step]);
+  }
+
+  String lengthFault(long pathTime) {
+    return pathTime == time ? "" : "the path takes " + pathTime + ", not " + time;
+  }
+
+  private static String shown(long time) {
+    return time < 0 ? "unreachable" : Long.toString(time);
+  }
 
   String describe() {
     return "%s to %d at run %d".formatted(origin == null ? from : origin.name(), to, run);

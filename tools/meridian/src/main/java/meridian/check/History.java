@@ -1,152 +1,17 @@
 package meridian.check;
 
-import com.carrotsearch.hppc.IntArrayList;
-import com.carrotsearch.hppc.LongArrayList;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
-import meridian.graph.Graph;
-import meridian.graph.Origin;
-import meridian.graph.SplitMap;
-import meridian.graph.TrafficRow;
 
 /**
  * Every acknowledged row by its run, from which any run's graph can be rebuilt to check answers.
  */
-public final class History {
-  private static final int MAX_THREADS = 12;
-
-  private final Graph graph;
-  private final int[] firstWeights;
-
-  /** Each row as its edge in the high half and its weight in the low. */
-  private final TreeMap<Long, LongArrayList> rowsByRun = new TreeMap<>();
-
-  /** Starts from these weights, in which a negative one is a closed edge. */
-  public History(Graph graph, int[] firstWeights) {
-    this.graph = graph;
-    this.firstWeights = firstWeights;
-  }
+public interface History {
+  /** Its name for the edge between two ids, or -1 if the graph was loaded without it. */
+  long edge(long from, long to);
 
   /** Rows for one edge must be added in the order in which they were applied. */
-  public void add(long run, int edge, int weight) {
-    int actual = weight == TrafficRow.RESET ? graph.weights()[edge] : weight;
-    rowsByRun
-        .computeIfAbsent(run, _ -> new LongArrayList())
-        .add(((long) edge << 32) | Integer.toUnsignedLong(actual));
-  }
-
-  /** The weights after the last row. */
-  public int[] lastWeights() {
-    int[] weights = firstWeights.clone();
-    apply(rowsByRun.values(), weights);
-    return weights;
-  }
-
-  private static void apply(Iterable<LongArrayList> runs, int[] weights) {
-    for (LongArrayList rows : runs) {
-      for (int i = 0; i < rows.size(); i++) {
-        weights[(int) (rows.get(i) >>> 32)] = (int) rows.get(i);
-      }
-    }
-  }
+  void add(long run, long edge, int weight);
 
   /** Describes each answer that is wrong for its run. */
-  public List<String> faults(List<Answer> answers) {
-    List<Answer> byRun = answers.stream().sorted((a, b) -> Long.compare(a.run(), b.run())).toList();
-    SplitMap split = graph.split();
-    Dijkstra backward = split == null ? Dijkstra.backward(graph) : Dijkstra.backward(graph, split);
-    long threadBytes = 4L * graph.edgeCount() + 24L * graph.vertexCount();
-    long threads = Runtime.getRuntime().maxMemory() / 4 / threadBytes;
-    var next = new AtomicInteger();
-    return IntStream.range(0, Math.clamp(threads, 1, MAX_THREADS))
-        .parallel()
-        .mapToObj(_ -> new Replay(backward.fork()).check(byRun, next))
-        .flatMap(List::stream)
-        .toList();
-  }
-
-  /** One thread's walk forward through the runs. */
-  private final class Replay {
-    private final Dijkstra backward;
-    private final int[] weights = firstWeights.clone();
-    private long run = -1;
-
-    Replay(Dijkstra backward) {
-      this.backward = backward;
-    }
-
-    List<String> check(List<Answer> byRun, AtomicInteger next) {
-      var faults = new ArrayList<String>();
-      for (int i = next.getAndIncrement(); i < byRun.size(); i = next.getAndIncrement()) {
-        Answer answer = byRun.get(i);
-        advanceTo(answer.run());
-        String fault = fault(answer);
-        if (!fault.isEmpty()) {
-          faults.add(answer.describe() + ": " + fault);
-        }
-      }
-      return faults;
-    }
-
-    private void advanceTo(long later) {
-      apply(rowsByRun.subMap(run, false, later, true).values(), weights);
-      run = later;
-    }
-
-    private String fault(Answer answer) {
-      Origin origin = answer.origin();
-      long[] starts = origin == null ? new long[] {answer.from()} : origin.vertices();
-      int[] sources = Arrays.stream(starts).mapToInt(graph::vertexOf).sorted().toArray();
-      SplitMap split = graph.split();
-      int[] goals = split == null ? sources : Arrays.stream(sources).map(split::start).toArray();
-      int end = graph.vertexOf(answer.to());
-      long limit = origin == null ? Long.MAX_VALUE : origin.limit().orElse(Long.MAX_VALUE);
-      int found =
-          backward.search(
-              split == null ? end : split.end(end),
-              weights,
-              v -> backward.time(v) > limit || Arrays.binarySearch(goals, v) >= 0);
-      long time = found < 0 || backward.time(found) > limit ? -1 : backward.time(found);
-      if (time != answer.time()) {
-        return "the time is %s, not %s".formatted(shown(time), shown(answer.time()));
-      }
-      return answer.path() == null || time < 0 ? "" : pathFault(answer, answer.path(), sources);
-    }
-
-    private String pathFault(Answer answer, long[] path, int[] sources) {
-      var vertices = IntArrayList.from(Arrays.stream(path).mapToInt(graph::vertexOf).toArray());
-      if (path.length == 0
-          || vertices.contains(-1)
-          || Arrays.binarySearch(sources, vertices.get(0)) < 0
-          || path[path.length - 1] != answer.to()) {
-        return "the path does not lead from the start to the end";
-      }
-      long time = 0;
-      SplitMap split = graph.split();
-      int copy = split == null ? -1 : split.start(vertices.get(0));
-      for (int i = 1; i < path.length; i++) {
-        int edge = graph.edge(vertices.get(i - 1), vertices.get(i));
-        if (edge < 0 || weights[edge] < 0) {
-          return "the path uses %d->%d, which is not open".formatted(path[i - 1], path[i]);
-        }
-        if (split != null) {
-          int move = split.edge(copy, vertices.get(i));
-          if (move < 0) {
-            return "the path takes %d->%d where a car may not".formatted(path[i - 1], path[i]);
-          }
-          copy = split.graph().heads()[move];
-        }
-        time += weights[edge];
-      }
-      return time == answer.time() ? "" : "the path takes " + time + ", not " + answer.time();
-    }
-
-    private static String shown(long time) {
-      return time < 0 ? "unreachable" : Long.toString(time);
-    }
-  }
+  List<String> faults(List<Answer> answers);
 }

@@ -4,18 +4,21 @@ import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.IntIntHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
 import meridian.graph.Graph;
 
 /**
  * Makes a strongly connected road-and-transit graph from a seed: a square of {@link Tile}s with
- * cities of several tiles, motorways, railways and hubs. Weights are milliseconds.
+ * cities of several tiles, motorways, railways and hubs. Weights are milliseconds. Only the {@link
+ * Overlay} is drawn here; each tile draws its streets when they are wanted.
  */
 public final class Country {
   public static final int MIN_EDGES = 1000;
-  public static final int MAX_EDGES = 1_500_000_000;
+  public static final long MAX_EDGES = 3_000_000_000L;
 
   private static final int CITY_SIDE = 80;
   private static final int EDGES_PER_TILE = 6_500;
@@ -33,19 +36,19 @@ public final class Country {
    * @param grid whether to make one plain grid city, which has no small cuts, instead
    */
   public record Plan(
-      int edges,
+      long edges,
       long seed,
       int hubs,
       int hubEdges,
       boolean farHubs,
       boolean grid,
       boolean shuffled) {
-    public static Plan of(int edges, long seed) {
+    public static Plan of(long edges, long seed) {
       return new Plan(edges, seed, 1, usualHubEdges(edges), false, false, false);
     }
 
-    public static int usualHubEdges(int edges) {
-      return Math.min(200_000, edges / 50);
+    public static int usualHubEdges(long edges) {
+      return (int) Math.min(200_000, edges / 50);
     }
   }
 
@@ -60,44 +63,49 @@ public final class Country {
 
   private final Plan plan;
   private final Dice dice;
+  private final Overlay overlay;
   private final Sketch sketch;
   private final int width;
   private final List<City> cities = new ArrayList<>();
   private final List<Tile> tiles = new ArrayList<>();
   private final IntIntHashMap stationsByTile = new IntIntHashMap();
+  private final IntArrayList motorways = new IntArrayList();
+
+  /** The cities that may reach into each tile. */
+  private final Map<Integer, List<City>> citiesByTile = new HashMap<>();
 
   private Country(Plan plan) {
     this.plan = plan;
     dice = new Dice(plan.seed());
-    sketch = new Sketch(plan.edges());
     width = Math.max(2, (int) Math.round(Math.sqrt((double) plan.edges() / EDGES_PER_TILE)));
+    overlay = new Overlay(width * width);
+    sketch = overlay.sketch;
   }
 
-  public static Graph generate(int edges, long seed) {
+  public static Graph generate(long edges, long seed) {
     return generate(Plan.of(edges, seed));
   }
 
   public static Graph generate(Plan plan) {
-    var country = new Country(plan);
-    if (plan.grid()) {
-      country.drawGrid();
-    } else {
-      country.placeCities();
-      country.drawTiles();
-      country.drawMotorways(4, false);
-      country.drawMotorways(1.4, true);
-      country.drawRailways();
-      for (int hub = 0; hub < plan.hubs(); hub++) {
-        country.drawHub(country.cities.get(hub % country.cities.size()));
-      }
-    }
-    if (plan.shuffled()) {
-      country.sketch.shuffle(country.dice);
-    }
-    return country.sketch.toGraph();
+    return plan.grid() ? new Country(plan).grid() : parts(plan).whole();
   }
 
-  private void drawGrid() {
+  /** The plan must not be for a grid. */
+  public static CountryParts parts(Plan plan) {
+    var country = new Country(plan);
+    country.placeCities();
+    country.drawTiles();
+    country.drawMotorways(4, false);
+    country.drawMotorways(1.4, true);
+    country.drawRailways();
+    for (int hub = 0; hub < plan.hubs(); hub++) {
+      country.drawHub(country.cities.get(hub % country.cities.size()));
+    }
+    return new CountryParts(
+        plan, country.width, country.tiles, country.overlay, country.motorways.toArray());
+  }
+
+  private Graph grid() {
     int side = (int) Math.round(Math.sqrt(plan.edges() / 4.0) + 0.5);
     for (int y = 0; y < side; y++) {
       for (int x = 0; x < side; x++) {
@@ -110,6 +118,10 @@ public final class Country {
         }
       }
     }
+    if (plan.shuffled()) {
+      sketch.renumber(new Shuffle(sketch.vertexCount(), plan.seed())::of);
+    }
+    return sketch.toGraph();
   }
 
   /** City sizes follow Zipf's law, the largest first. */
@@ -118,14 +130,24 @@ public final class Country {
     for (int rank = 1; rank <= Math.max(2, width * width / 60); rank++) {
       double radius = Math.max(0.75, largest / Math.sqrt(rank));
       double margin = Math.min(radius, width / 4.0);
-      cities.add(
+      var city =
           new City(
-              dice.between(margin, width - margin), dice.between(margin, width - margin), radius));
+              dice.between(margin, width - margin), dice.between(margin, width - margin), radius);
+      cities.add(city);
+      for (double north = -radius; north < radius + 1; north++) {
+        for (double east = -radius; east < radius + 1; east++) {
+          citiesByTile
+              .computeIfAbsent(
+                  tileIndex(city.east() + east, city.north() + north), _ -> new ArrayList<>())
+              .add(city);
+        }
+      }
     }
   }
 
   private boolean inCity(double east, double north) {
-    return cities.stream().anyMatch(city -> city.distance(east, north) < city.radius());
+    return citiesByTile.getOrDefault(tileIndex(east, north), List.of()).stream()
+        .anyMatch(city -> city.distance(east, north) < city.radius());
   }
 
   private void drawTiles() {
@@ -135,18 +157,19 @@ public final class Country {
       urban[i] = inCity(i % width + 0.5, Math.floorDiv(i, width) + 0.5);
       sides[i] = urban[i] ? CITY_SIDE : Math.clamp(36 * Math.exp(dice.gaussian() * 0.45), 10, 76);
     }
-    double streetEdges = Math.max(MIN_EDGES / 2, plan.edges() - plan.hubs() * plan.hubEdges());
+    double streetEdges =
+        Math.max(MIN_EDGES / 2, plan.edges() - (long) plan.hubs() * plan.hubEdges());
     double points = Arrays.stream(sides).map(side -> side * side).sum();
     double scale = Math.sqrt(streetEdges / Tile.EDGES_PER_VERTEX / points);
     for (int i = 0; i < sides.length; i++) {
       int side = Math.max(2, (int) Math.round(sides[i] * scale));
-      var tile = new Tile(i % width, i / width, side, urban[i], sketch, dice);
+      var tile = new Tile(i, width, side, urban[i], plan.seed());
       tiles.add(tile);
       if (i % width > 0) {
-        tiles.get(i - 1).connect(tile, 0, sketch, dice);
+        tiles.get(i - 1).connect(tile, 0, overlay, dice);
       }
       if (i >= width) {
-        tiles.get(i - width).connect(tile, 1, sketch, dice);
+        tiles.get(i - width).connect(tile, 1, overlay, dice);
       }
     }
   }
@@ -156,8 +179,14 @@ public final class Country {
   }
 
   private int crossingNear(double east, double north) {
-    int index = tileIndex(east, north);
-    return tiles.get(index).crossingNear(east - index % width, north - Math.floorDiv(index, width));
+    Tile tile = tileAt(east, north);
+    int index = tile.index;
+    return overlay.at(
+        tile, tile.crossingNear(east - index % width, north - Math.floorDiv(index, width)));
+  }
+
+  private Tile tileAt(double east, double north) {
+    return tiles.get(tileIndex(east, north));
   }
 
   /** Joins the points of a loose lattice, with some links missing and some diagonals added. */
@@ -172,7 +201,7 @@ public final class Country {
         if (citiesOnly && !inCity(east, north)) {
           continue;
         }
-        var junction = new Junction(east, north, Tile.place(sketch, east, north));
+        var junction = new Junction(east, north, overlay.add(tileAt(east, north), east, north));
         junctions[y][x] = junction;
         sketch.twoWay(junction.vertex(), crossingNear(east, north), RAMP_KMH);
         if (x > 0 && junctions[y][x - 1] != null && dice.chance(0.85)) {
@@ -204,11 +233,12 @@ public final class Country {
       double aside = bow * Math.sin(share * Math.PI);
       double x = from.east() + east * share - north * aside;
       double y = from.north() + north * share + east * aside;
-      int out = Tile.place(sketch, x, y);
-      int back = sketch.vertexBeside(out);
+      int out = overlay.add(tileAt(x, y), x, y);
+      int back = overlay.addBeside(tileAt(x, y), out);
+      motorways.add(out, back);
       sketch.oneWay(lastOut, out, speed);
       sketch.oneWay(back, lastBack, speed);
-      if (i % (tiles.get(tileIndex(x, y)).city ? 4 : 12) == 3) {
+      if (i % (tileAt(x, y).city ? 4 : 12) == 3) {
         sketch.twoWay(out, crossingNear(x, y), RAMP_KMH);
         sketch.twoWay(back, crossingNear(x, y), RAMP_KMH);
       }
@@ -223,9 +253,7 @@ public final class Country {
   private void drawRailways() {
     for (int i = 1; i < cities.size(); i++) {
       City from = cities.get(i);
-      Comparator<City> nearest =
-          Comparator.comparingDouble(c -> from.distance(c.east(), c.north()));
-      for (City to : cities.subList(0, i).stream().sorted(nearest).limit(2).toList()) {
+      for (City to : twoNearest(from, cities.subList(0, i))) {
         int first = station(from.east(), from.north());
         int last = first;
         int stops = (int) Math.ceil(from.distance(to.east(), to.north()));
@@ -243,39 +271,54 @@ public final class Country {
     }
   }
 
+  private static List<City> twoNearest(City from, List<City> others) {
+    Comparator<City> nearest =
+        Comparator.comparingDouble(
+            c -> Math.pow(c.east() - from.east(), 2) + Math.pow(c.north() - from.north(), 2));
+    City first = Collections.min(others, nearest);
+    return others.stream()
+        .filter(other -> !other.equals(first))
+        .min(nearest)
+        .map(second -> List.of(first, second))
+        .orElse(List.of(first));
+  }
+
   private int station(double east, double north) {
-    int index = tileIndex(east, north);
-    if (!stationsByTile.containsKey(index)) {
-      int street = tiles.get(index).crossingNear(0.5, 0.5);
-      int station = sketch.vertexBeside(street);
-      sketch.edges.add(street, station, BOARDING_MILLIS);
-      sketch.edges.add(station, street, ALIGHTING_MILLIS);
-      stationsByTile.put(index, station);
+    Tile tile = tileAt(east, north);
+    if (!stationsByTile.containsKey(tile.index)) {
+      int street = overlay.at(tile, tile.crossingNear(0.5, 0.5));
+      int station = overlay.addBeside(tile, street);
+      sketch.edge(street, station, BOARDING_MILLIS);
+      sketch.edge(station, street, ALIGHTING_MILLIS);
+      stationsByTile.put(tile.index, station);
     }
-    return stationsByTile.get(index);
+    return stationsByTile.get(tile.index);
   }
 
   /** An interchange at a city's station, with a bus to and from one in four vertices around it. */
   private void drawHub(City city) {
     int station = station(city.east(), city.north());
-    int hub = sketch.vertexBeside(station);
-    sketch.edges.addBothWays(hub, station, ALIGHTING_MILLIS);
+    int hub = overlay.addBeside(tileAt(city.east(), city.north()), station);
+    sketch.bothWays(hub, station, ALIGHTING_MILLIS);
+    Comparator<Tile> nearest =
+        Comparator.comparingDouble(tile ->
+            city.distance(tile.index % width + 0.5, Math.floorDiv(tile.index, width) + 0.5));
+    List<Tile> around = tiles.stream().sorted(nearest).toList();
     int spokes = Math.max(0, plan.hubEdges() / 2 - 1);
-    var stops = new IntArrayList();
-    Comparator<Integer> nearest =
-        Comparator.comparingDouble(
-            i -> city.distance(i % width + 0.5, Math.floorDiv(i, width) + 0.5));
-    for (int index : IntStream.range(0, tiles.size()).boxed().sorted(nearest).toList()) {
-      Tile tile = tiles.get(index);
-      if (stops.size() >= 4L * spokes && !plan.farHubs()) {
-        break;
-      }
-      IntStream.range(0, tile.side * tile.side).forEach(i -> stops.add(tile.firstVertex + i));
+    // How many points the tiles before each one have.
+    var before = IntArrayList.from(0);
+    int points = 0;
+    for (int i = 0; i < around.size() && (plan.farHubs() || points < 4L * spokes); i++) {
+      points += around.get(i).points();
+      before.add(points);
     }
-    dice.shuffle(stops.buffer, stops.size());
-    for (int i = 0; i < Math.min(spokes, stops.size()); i++) {
-      int ride = sketch.millis(hub, stops.get(i), dice.between(35, 60));
-      sketch.edges.addBothWays(hub, stops.get(i), BOARDING_MILLIS + ride);
+    var order = new Shuffle(points, plan.seed() + hub);
+    for (int i = 0; i < Math.min(spokes, points); i++) {
+      int point = order.of(i);
+      int found = Arrays.binarySearch(before.buffer, 0, before.size(), point);
+      int tile = found >= 0 ? found : ~found - 1;
+      int stop = overlay.at(around.get(tile), point - before.get(tile));
+      sketch.bothWays(hub, stop, BOARDING_MILLIS + sketch.millis(hub, stop, dice.between(35, 60)));
     }
   }
 }

@@ -10,6 +10,11 @@ final class Dice {
     random = new SplittableRandom(seed);
   }
 
+  /** A seed of its own for each part of a whole. */
+  static long seed(long whole, long part) {
+    return new SplittableRandom(new SplittableRandom(whole).nextLong() + part).nextLong();
+  }
+
   boolean chance(double probability) {
     return random.nextDouble() < probability;
   }

@@ -2,7 +2,6 @@ package meridian.generate;
 
 import java.util.List;
 import meridian.generate.Lookup.Kind;
-import meridian.graph.Graph;
 import meridian.graph.Origin;
 
 /**
@@ -10,14 +9,12 @@ import meridian.graph.Origin;
  * in one town, 12% in a region, 3% anywhere). One in ten wants the path.
  */
 public final class LookupStream {
-  private final Workload workload;
-  private final Graph graph;
+  private final Terrain terrain;
   private final List<Origin> origins;
   private final Dice dice;
 
-  LookupStream(Workload workload, List<Origin> origins, Dice dice) {
-    this.workload = workload;
-    this.graph = workload.graph;
+  LookupStream(Terrain terrain, List<Origin> origins, Dice dice) {
+    this.terrain = terrain;
     this.origins = List.copyOf(origins);
     this.dice = dice;
   }
@@ -29,23 +26,18 @@ public final class LookupStream {
       long[] members = origin.vertices();
       if (origin.limit().isEmpty()) {
         Kind kind = members.length > 1 ? Kind.ORIGIN_SET : Kind.UNLIMITED_ORIGIN;
-        return new Lookup(kind, origin, 0, graph.ids()[anywhere()], path);
+        return new Lookup(kind, origin, 0, terrain.anywhere(dice), path);
       }
-      int member = graph.vertexOf(members[dice.below(members.length)]);
-      int to = workload.towns.neighbourOf(member, dice);
-      return new Lookup(Kind.LIMITED_ORIGIN, origin, 0, graph.ids()[to], path);
+      long to = terrain.inTownOf(members[dice.below(members.length)], dice);
+      return new Lookup(Kind.LIMITED_ORIGIN, origin, 0, to, path);
     }
-    int from = workload.towns.busyVertex(dice);
+    long from = terrain.busyVertex(dice);
     double share = dice.between(0, 1);
-    Kind kind = share < 0.85 ? Kind.TOWN : share < 0.97 ? Kind.REGION : Kind.COUNTRY;
-    int to =
-        kind == Kind.COUNTRY
-            ? anywhere()
-            : (kind == Kind.TOWN ? workload.towns : workload.regions).neighbourOf(from, dice);
-    return new Lookup(kind, null, graph.ids()[from], graph.ids()[to], path);
-  }
-
-  private int anywhere() {
-    return dice.below(graph.vertexCount());
+    if (share < 0.85) {
+      return new Lookup(Kind.TOWN, null, from, terrain.inTownOf(from, dice), path);
+    }
+    return share < 0.97
+        ? new Lookup(Kind.REGION, null, from, terrain.inRegionOf(from, dice), path)
+        : new Lookup(Kind.COUNTRY, null, from, terrain.anywhere(dice), path);
   }
 }

@@ -23,6 +23,26 @@ final class Roads {
   private static final int SAMPLE_SIZE = 200_000;
   private static final int MINUTE_MILLIS = 60_000;
 
+  /** Edges by their tails, and their kinds. */
+  record Ways(int[] firstEdge, int[] heads, byte[] kinds) {
+    /** An edge onward that does not turn back, of this kind if there is one; -1 at a dead end. */
+    int leaving(int vertex, int cameFrom, byte kind, Dice dice) {
+      int degree = firstEdge[vertex + 1] - firstEdge[vertex];
+      int start = degree == 0 ? 0 : dice.below(degree);
+      int other = -1;
+      for (int i = 0; i < Math.min(degree, 8); i++) {
+        int edge = firstEdge[vertex] + (start + i) % degree;
+        if (heads[edge] != cameFrom) {
+          if (kinds[edge] == kind) {
+            return edge;
+          }
+          other = kinds[edge] == TRANSIT ? other : edge;
+        }
+      }
+      return other;
+    }
+  }
+
   final byte[] kinds;
 
   /** The weight that stands for a minute: 60,000 unless the graph's unit is plainly another. */

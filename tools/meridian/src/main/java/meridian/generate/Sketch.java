@@ -1,23 +1,25 @@
 package meridian.generate;
 
 import com.carrotsearch.hppc.IntArrayList;
-import java.util.stream.IntStream;
+import java.util.function.IntUnaryOperator;
 import meridian.graph.Earth;
 import meridian.graph.EdgeList;
 import meridian.graph.Graph;
 
-/** A graph being drawn on a plane, which ends up on the equator, in the Atlantic. */
+/** A graph being drawn on a plane, which ends up north of the equator, from the Atlantic on. */
 final class Sketch {
   private static final int WEST_MICRODEGREES = -35_000_000;
 
-  final EdgeList edges;
-  private final IntArrayList longitudes;
-  private final IntArrayList latitudes;
+  final IntArrayList longitudes;
+  final IntArrayList latitudes;
 
-  Sketch(int expectedEdges) {
-    edges = new EdgeList(expectedEdges + expectedEdges / 16);
-    longitudes = new IntArrayList(expectedEdges / 5 * 2);
-    latitudes = new IntArrayList(expectedEdges / 5 * 2);
+  /** Each edge's tail, head and weight. */
+  final IntArrayList edges;
+
+  Sketch(int expectedVertices) {
+    longitudes = new IntArrayList(expectedVertices);
+    latitudes = new IntArrayList(expectedVertices);
+    edges = new IntArrayList(10 * expectedVertices);
   }
 
   int vertexCount() {
@@ -37,39 +39,50 @@ final class Sketch {
     return vertexCount() - 1;
   }
 
-  double metres(int one, int other) {
-    return Earth.metres(
-        longitudes.get(one), latitudes.get(one), longitudes.get(other), latitudes.get(other));
+  int millis(int one, int other, double kilometresPerHour) {
+    double metres =
+        Earth.metres(
+            longitudes.get(one), latitudes.get(one), longitudes.get(other), latitudes.get(other));
+    return Earth.millis(metres, kilometresPerHour);
   }
 
-  int millis(int one, int other, double kilometresPerHour) {
-    return Earth.millis(metres(one, other), kilometresPerHour);
+  void edge(int tail, int head, int millis) {
+    edges.add(tail, head);
+    edges.add(millis);
+  }
+
+  void bothWays(int one, int other, int millis) {
+    edge(one, other, millis);
+    edge(other, one, millis);
   }
 
   void oneWay(int tail, int head, double kilometresPerHour) {
-    edges.add(tail, head, millis(tail, head, kilometresPerHour));
+    edge(tail, head, millis(tail, head, kilometresPerHour));
   }
 
   void twoWay(int one, int other, double kilometresPerHour) {
-    edges.addBothWays(one, other, millis(one, other, kilometresPerHour));
+    bothWays(one, other, millis(one, other, kilometresPerHour));
   }
 
-  /** Renumbers the vertices at random, so that ids say nothing about places. */
-  void shuffle(Dice dice) {
-    int[] numbers = IntStream.range(0, vertexCount()).toArray();
-    dice.shuffle(numbers, numbers.length);
-    edges.renumber(v -> numbers[v]);
+  void renumber(IntUnaryOperator numbers) {
+    for (int i = 0; i < edges.size(); i += 3) {
+      edges.set(i, numbers.applyAsInt(edges.get(i)));
+      edges.set(i + 1, numbers.applyAsInt(edges.get(i + 1)));
+    }
     for (IntArrayList values : new IntArrayList[] {longitudes, latitudes}) {
       int[] old = values.toArray();
       for (int v = 0; v < old.length; v++) {
-        values.set(numbers[v], old[v]);
+        values.set(numbers.applyAsInt(v), old[v]);
       }
     }
   }
 
   Graph toGraph() {
-    return edges
-        .toGraph(vertexCount())
+    var list = new EdgeList(edges.size() / 3);
+    for (int i = 0; i < edges.size(); i += 3) {
+      list.add(edges.get(i), edges.get(i + 1), edges.get(i + 2));
+    }
+    return list.toGraph(vertexCount())
         .withCoordinates(new Graph.Coordinates(longitudes.toArray(), latitudes.toArray()));
   }
 }

@@ -19,9 +19,14 @@ final class Tile {
   private static final double COUNTRY_ROAD_KMH = 62;
   private static final int MIN_BARRIER_SPAN = 11;
 
+  final int index;
   final int side;
   final boolean city;
-  final int firstVertex;
+  private final int column;
+  private final int row;
+
+  /** Of its streets, and with a point added, of that point's place. */
+  private final long seed;
 
   /** The main roads' lattice lines: index 0 for those that run east, 1 for north. */
   private final int[][] mainLines = new int[2][];
@@ -29,10 +34,15 @@ final class Tile {
   /** The share of the tile's width that it would take at the density of its centre. */
   private final double core;
 
-  Tile(int column, int row, int side, boolean city, Sketch sketch, Dice dice) {
+  /** Decides its main roads, which is all that its neighbours need. {@code width} is in tiles. */
+  Tile(int index, int width, int side, boolean city, long countrySeed) {
+    this.index = index;
     this.side = side;
     this.city = city;
-    firstVertex = sketch.vertexCount();
+    column = index % width;
+    row = index / width;
+    seed = Dice.seed(countrySeed, index);
+    var dice = new Dice(seed - 2);
     core = city ? 1 : Math.clamp(side / 110.0, 0.25, 0.8);
     for (int axis = 0; axis < 2; axis++) {
       mainLines[axis] =
@@ -40,8 +50,20 @@ final class Tile {
                   dice.below(Math.min(side, 6)), i -> i < side, i -> i + 6 + dice.below(9))
               .toArray();
     }
-    placeVertices(column, row, sketch, dice);
-    drawStreets(sketch, dice);
+  }
+
+  int points() {
+    return side * side;
+  }
+
+  /** Its lattice's points in order, and its streets. */
+  Sketch draw() {
+    var sketch = new Sketch(points());
+    for (int point = 0; point < points(); point++) {
+      place(sketch, point);
+    }
+    drawStreets(sketch, new Dice(seed - 1));
+    return sketch;
   }
 
   /** Bends the plane gently, so that no road is straight for long. Arguments are in tiles. */
@@ -52,15 +74,12 @@ final class Tile {
     return sketch.vertex(bentEast * METRES, bentNorth * METRES);
   }
 
-  private void placeVertices(int column, int row, Sketch sketch, Dice dice) {
-    for (int y = 0; y < side; y++) {
-      for (int x = 0; x < side; x++) {
-        double east = offset(x + dice.between(-0.12, 0.12));
-        double north = offset(y + dice.between(-0.12, 0.12));
-        double pull = pull(east, north);
-        place(sketch, column + 0.5 + east * pull / 2, row + 0.5 + north * pull / 2);
-      }
-    }
+  void place(Sketch sketch, int point) {
+    var dice = new Dice(seed + point);
+    double east = offset(coordinate(point, 0) + dice.between(-0.12, 0.12));
+    double north = offset(coordinate(point, 1) + dice.between(-0.12, 0.12));
+    double pull = pull(east, north);
+    place(sketch, column + 0.5 + east * pull / 2, row + 0.5 + north * pull / 2);
   }
 
   /** A lattice line's place, from -1 to 1. */
@@ -114,7 +133,7 @@ final class Tile {
           !main[0][coordinate(point, 1)] && !main[1][coordinate(point, 0)] && dice.chance(0.13);
     }
     for (int segment : streets.toArray()) {
-      if (deadEnd[tail(segment) - firstVertex] || deadEnd[head(segment) - firstVertex]) {
+      if (deadEnd[tail(segment)] || deadEnd[head(segment)]) {
         lastResorts.add(segment);
         continue;
       }
@@ -160,7 +179,7 @@ final class Tile {
   }
 
   /** Builds roads to the tile to the east (axis 0) or to the north (axis 1). */
-  void connect(Tile next, int axis, Sketch sketch, Dice dice) {
+  void connect(Tile next, int axis, Overlay overlay, Dice dice) {
     boolean urban = city && next.city;
     boolean river = dice.chance(0.3);
     int[] lines = mainLines[axis].clone();
@@ -168,21 +187,23 @@ final class Tile {
     int roads = river ? 1 : urban ? lines.length : 2 + dice.below(3);
     for (int i = 0; i < Math.min(roads, lines.length); i++) {
       int facing = nearest(next.mainLines[axis], (lines[i] + 0.5) / side * next.side);
-      sketch.twoWay(
-          vertex(axis, side - 1, lines[i]),
-          next.vertex(axis, 0, facing),
+      overlay.sketch.twoWay(
+          overlay.at(this, vertex(axis, side - 1, lines[i])),
+          overlay.at(next, next.vertex(axis, 0, facing)),
           urban ? MAIN_STREET_KMH : COUNTRY_ROAD_KMH);
     }
     for (int i = 0; urban && !river && i < side / 10; i++) {
       int line = dice.below(side);
-      sketch.twoWay(
-          vertex(axis, side - 1, line), next.vertex(axis, 0, line * next.side / side), STREET_KMH);
+      overlay.sketch.twoWay(
+          overlay.at(this, vertex(axis, side - 1, line)),
+          overlay.at(next, next.vertex(axis, 0, line * next.side / side)),
+          STREET_KMH);
     }
   }
 
   /** The crossing of two main roads that is nearest to a place, given from 0 to 1 in the tile. */
   int crossingNear(double east, double north) {
-    int best = firstVertex;
+    int best = 0;
     double least = Double.MAX_VALUE;
     for (int y : mainLines[0]) {
       for (int x : mainLines[1]) {
@@ -207,7 +228,7 @@ final class Tile {
   }
 
   private int vertex(int axis, int along, int line) {
-    return firstVertex + (axis == 0 ? line * side + along : along * side + line);
+    return axis == 0 ? line * side + along : along * side + line;
   }
 
   private int coordinate(int point, int axis) {
@@ -215,7 +236,7 @@ final class Tile {
   }
 
   private int tail(int segment) {
-    return firstVertex + segment / 2;
+    return segment / 2;
   }
 
   private int head(int segment) {
@@ -224,8 +245,8 @@ final class Tile {
 
   /** Records a segment's ends as connected, and says whether that is news. */
   private boolean join(int[] roots, int segment) {
-    int one = root(roots, tail(segment) - firstVertex);
-    int other = root(roots, head(segment) - firstVertex);
+    int one = root(roots, tail(segment));
+    int other = root(roots, head(segment));
     roots[one] = other;
     return one != other;
   }

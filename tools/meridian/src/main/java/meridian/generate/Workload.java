@@ -1,66 +1,41 @@
 package meridian.generate;
 
-import com.carrotsearch.hppc.IntArrayList;
-import com.carrotsearch.hppc.IntHashSet;
+import com.carrotsearch.hppc.LongHashSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import meridian.generate.Terrain.Road;
 import meridian.graph.Graph;
 import meridian.graph.Origin;
 
 /** The main job's origins, traffic and lookups, for any graph. Safe to share between threads. */
 public final class Workload {
-  private static final int TOWN_VERTICES = 20_000;
-  private static final int REGION_VERTICES = 500_000;
   private static final int BUSIEST_EDGES = 10_000;
   private static final int LIMITED_ORIGINS = 256;
   private static final int DEPOTS = 2000;
 
-  final Graph graph;
-  final Roads roads;
-  final Districts towns;
-  final Districts regions;
-  final int[] motorways;
-
-  /** The vertex with the most edges. */
-  final int hub;
-
-  /** The stretches that take a quarter of all updates, each as its edges. */
-  final List<int[]> busiest = new ArrayList<>();
-
+  final Terrain terrain;
   private final long seed;
+  private final int busiestEdges;
 
-  private Workload(Graph graph, long seed) {
-    this.graph = graph;
+  /** The stretches that take a quarter of all updates. They are drawn with the first traffic. */
+  private final List<List<Road>> busiest = new ArrayList<>();
+
+  private Workload(Terrain terrain, long edges, long seed) {
+    this.terrain = terrain;
     this.seed = seed;
-    var dice = new Dice(seed);
-    int vertices = graph.vertexCount();
-    roads = new Roads(graph, dice);
-    towns = new Districts(graph, roads, Math.clamp(vertices / 16, 1, TOWN_VERTICES), dice);
-    regions = new Districts(graph, roads, Math.clamp(vertices / 4, 1, REGION_VERTICES), dice);
-    motorways =
-        IntStream.range(0, graph.edgeCount())
-            .filter(e -> roads.kinds[e] == Roads.MOTORWAY)
-            .toArray();
-    hub =
-        IntStream.range(0, vertices)
-            .reduce(0, (most, v) -> graph.degree(v) > graph.degree(most) ? v : most);
+    busiestEdges = Math.clamp(edges / 20, 1, BUSIEST_EDGES);
   }
 
   /** The seed decides which places are busy. */
   public static Workload of(Graph graph, long seed) {
-    var workload = new Workload(graph, seed);
-    var traffic = workload.traffic(seed + 1);
-    var covered = new IntHashSet();
-    var stretch = new IntArrayList();
-    int wanted = Math.clamp(graph.edgeCount() / 20, 1, BUSIEST_EDGES);
-    for (int i = 0; i < BUSIEST_EDGES && covered.size() < wanted; i++) {
-      traffic.drawStretch(stretch);
-      covered.addAll(stretch);
-      workload.busiest.add(stretch.toArray());
-    }
-    return workload;
+    return new Workload(new GraphTerrain(graph, new Dice(seed)), graph.edgeCount(), seed);
+  }
+
+  public static Workload of(CountryParts country, long seed) {
+    long edges = (long) (country.vertexCount() * Tile.EDGES_PER_VERTEX);
+    return new Workload(new CountryTerrain(country, seed), edges, seed);
   }
 
   /** 256 single vertices limited to 5 to 20 minutes, 2,000 depots, and one unlimited vertex. */
@@ -68,27 +43,35 @@ public final class Workload {
     var dice = new Dice(seed + 2);
     var origins = new ArrayList<Origin>();
     for (int i = 1; i <= LIMITED_ORIGINS; i++) {
-      long[] vertex = {graph.ids()[towns.busyVertex(dice)]};
-      long limit = (long) (dice.between(5, 20) * roads.minute);
+      long[] vertex = {terrain.busyVertex(dice)};
+      long limit = (long) (dice.between(5, 20) * terrain.minute());
       origins.add(new Origin("shop-" + i, vertex, OptionalLong.of(limit)));
     }
     long[] depots =
-        IntStream.generate(() -> dice.below(graph.vertexCount()))
+        LongStream.generate(() -> terrain.anywhere(dice))
             .distinct()
-            .limit(Math.clamp(graph.vertexCount() / 20, 1, DEPOTS))
-            .mapToLong(v -> graph.ids()[v])
+            .limit(Math.clamp(terrain.vertexCount() / 20, 1, DEPOTS))
             .toArray();
     origins.add(new Origin("depots", depots, OptionalLong.empty()));
-    long[] capital = {graph.ids()[towns.busyVertex(dice)]};
+    long[] capital = {terrain.busyVertex(dice)};
     origins.add(new Origin("capital", capital, OptionalLong.empty()));
     return origins;
   }
 
-  public TrafficStream traffic(long streamSeed) {
-    return new TrafficStream(this, new Dice(streamSeed));
+  /** The first call may take long. */
+  public synchronized TrafficStream traffic(long streamSeed) {
+    if (busiest.isEmpty()) {
+      var dice = new Dice(seed + 1);
+      var covered = new LongHashSet();
+      for (int i = 0; i < BUSIEST_EDGES && covered.size() < busiestEdges; i++) {
+        busiest.add(terrain.stretch(dice));
+        busiest.getLast().forEach(road -> covered.add(road.edge()));
+      }
+    }
+    return new TrafficStream(terrain, List.copyOf(busiest), new Dice(streamSeed));
   }
 
   public LookupStream lookups(List<Origin> origins, long streamSeed) {
-    return new LookupStream(this, origins, new Dice(streamSeed));
+    return new LookupStream(terrain, origins, new Dice(streamSeed));
   }
 }

@@ -21,11 +21,13 @@ import meridian.bench.Plan;
 import meridian.bench.Plan.Event;
 import meridian.bench.Report;
 import meridian.bench.ReportPrinter;
+import meridian.bench.Subject;
 import meridian.command.ClusterOptions;
 import meridian.command.Flags;
 import meridian.command.GraphOptions;
 import meridian.command.Heap;
 import meridian.command.Progress;
+import meridian.generate.CountryParts;
 import meridian.generate.Lookup;
 import meridian.generate.Workload;
 import meridian.graph.BadInputException;
@@ -49,7 +51,7 @@ public final class BenchCommand implements Callable<Integer> {
   private static final int MISSED_LIMIT = 3;
   private static final int DOWN_SECONDS = 20;
 
-  @Parameters(paramLabel = "GRAPH", description = "The file that was loaded.")
+  @Parameters(paramLabel = "GRAPH", description = "The graph that was loaded.")
   private Path file = Path.of("");
 
   @Mixin private GraphOptions graphs = new GraphOptions();
@@ -183,15 +185,13 @@ public final class BenchCommand implements Callable<Integer> {
       Supplier<Meter> meter =
           () -> new Meter(services, Optional.ofNullable(connected), cluster.space);
       Meter first = meter.get();
-      Graph graph = graphs.read(file, progress);
-      Heap.prepare(graph.edgeCount() * 30L + Collections.max(rates) * seconds * 20);
-      Workload workload = Workload.of(graph, seed);
+      Subject subject = subject(progress);
       awaitStart();
       Bench bench = null;
       for (Plan plan : plans) {
         bench =
             bench == null
-                ? new Bench(graph, workload, services, plan, first, progress)
+                ? new Bench(subject, services, plan, first, progress)
                 : bench.next(plan, meter.get());
         reports.add(bench.run(local));
         print(reports.getLast());
@@ -201,6 +201,20 @@ public final class BenchCommand implements Callable<Integer> {
       return 1;
     }
     return reports.stream().allMatch(Report::passed) ? 0 : MISSED_LIMIT;
+  }
+
+  private Subject subject(Progress progress) {
+    long rowBytes = Collections.max(rates) * seconds * 24;
+    if (graphs.made(file).orElse(null) instanceof CountryParts country) {
+      progress.accept("Drawing stretches of road");
+      Subject subject = Subject.of(country, seed, progress);
+      var _ = subject.workload().traffic(0);
+      Heap.prepare(country.vertexCount() * 2L + rowBytes);
+      return subject;
+    }
+    Graph graph = graphs.read(file, progress);
+    Heap.prepare(graph.edgeCount() * 30L + rowBytes);
+    return Subject.of(graph, Workload.of(graph, seed));
   }
 
   private void awaitStart() throws InterruptedException {

@@ -16,6 +16,7 @@ import meridian.bench.Meter;
 import meridian.bench.Plan;
 import meridian.bench.Report;
 import meridian.bench.ReportPrinter;
+import meridian.bench.Subject;
 import meridian.command.ClusterOptions;
 import meridian.command.Flags;
 import meridian.command.Progress;
@@ -97,7 +98,7 @@ public final class DemoCommand implements Callable<Integer> {
                 CHECKS,
                 false);
         var meter = new Meter(services, Optional.empty(), space);
-        return new Bench(graph, workload, services, plan, meter, progress)
+        return new Bench(Subject.of(graph, workload), services, plan, meter, progress)
             .run(Optional.of(cluster));
       }
     }

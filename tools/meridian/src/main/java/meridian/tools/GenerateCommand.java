@@ -10,6 +10,7 @@ import meridian.command.Flags;
 import meridian.command.GraphOptions;
 import meridian.command.Progress;
 import meridian.generate.Country;
+import meridian.generate.CountryParts;
 import meridian.generate.LookupStream;
 import meridian.generate.TrafficStream;
 import meridian.generate.Workload;
@@ -29,6 +30,8 @@ import picocli.CommandLine.Option;
     name = "generate",
     description = "Make a road-and-transit graph, with origins, traffic and lookups for it.")
 public final class GenerateCommand implements Callable<Integer> {
+  private static final int MOST_EDGES_TO_WRITE = 1_500_000_000;
+
   @Option(
       names = "--out",
       paramLabel = "DIR",
@@ -79,22 +82,28 @@ public final class GenerateCommand implements Callable<Integer> {
     Flags.within("--updates", updates, 0, Integer.MAX_VALUE);
     Flags.within("--lookups", lookups, 0, Integer.MAX_VALUE);
     var progress = new Progress();
-    Graph graph = given == null ? draw(progress) : graphs.read(given, progress);
+    Workload workload;
+    String size;
+    if (given != null && graphs.made(given).orElse(null) instanceof CountryParts country) {
+      workload = Workload.of(country, seed);
+      size = "%,d vertices".formatted(country.vertexCount());
+    } else {
+      Graph graph = given == null ? draw(progress) : graphs.read(given, progress);
+      workload = Workload.of(graph, seed);
+      size = "%,d vertices and %,d edges".formatted(graph.vertexCount(), graph.edgeCount());
+    }
     progress.accept("Writing origins, traffic and lookups");
-    var workload = Workload.of(graph, seed);
     List<Origin> origins = workload.origins();
     Files.createDirectories(out);
     OriginsCsv.write(out.resolve("origins.csv"), origins);
-    writeTraffic(workload.traffic(seed));
+    writeTraffic(workload);
     writeLookups(workload.lookups(origins, seed));
-    System.out.printf(
-        "Wrote files for %,d vertices and %,d edges to %s%n",
-        graph.vertexCount(), graph.edgeCount(), out);
+    System.out.printf("Wrote files for %s to %s%n", size, out);
     return 0;
   }
 
   private Graph draw(Progress progress) throws IOException {
-    int size = Flags.within("--edges", edges, Country.MIN_EDGES, Country.MAX_EDGES);
+    int size = Flags.within("--edges", edges, Country.MIN_EDGES, MOST_EDGES_TO_WRITE);
     int hubCount = Flags.within("--hubs", hubs, 0, 16);
     int hubSize =
         hubEdges == null
@@ -102,8 +111,8 @@ public final class GenerateCommand implements Callable<Integer> {
             : Flags.within("--hub-edges", hubEdges, 0, size / 3 / Math.max(1, hubCount));
     if (48L * size > Runtime.getRuntime().maxMemory()) {
       throw new BadInputException(
-          "%,d edges need more memory; allow it with BLACKBOARD_JAVA_OPTS=-Xmx%dg"
-              .formatted(size, ((56L * size) >> 30) + 1));
+          "%,d edges need more memory; allow it with BLACKBOARD_JAVA_OPTS=-Xmx%dg, or write no file and load generated:%d"
+              .formatted(size, ((56L * size) >> 30) + 1, size));
     }
     Files.createDirectories(out);
     progress.accept("Drawing about %,d edges".formatted(size));
@@ -117,10 +126,11 @@ public final class GenerateCommand implements Callable<Integer> {
     return graph;
   }
 
-  private void writeTraffic(TrafficStream traffic) throws IOException {
+  private void writeTraffic(Workload workload) throws IOException {
+    TrafficStream traffic = updates == 0 ? null : workload.traffic(seed);
     try (Writer file = Files.newBufferedWriter(out.resolve("traffic.csv"))) {
       file.write("from,to,weight\n");
-      for (long i = 0; i < updates; i++) {
+      for (long i = 0; traffic != null && i < updates; i++) {
         var row = new StringBuilder();
         TrafficCsv.append(row, traffic.next().row());
         file.append(row);

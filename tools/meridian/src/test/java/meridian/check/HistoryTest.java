@@ -4,27 +4,72 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import meridian.generate.Country;
+import meridian.generate.CountryParts;
+import meridian.generate.TrafficStream;
+import meridian.generate.Workload;
+import meridian.graph.Columns;
 import meridian.graph.EdgeList;
 import meridian.graph.Graph;
 import meridian.graph.Origin;
+import meridian.graph.StoredParts;
 import meridian.graph.TrafficRow;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** The road 1-2-3 takes 20 and the bypass 1-3 takes 25. Run 5 closes 2-3, and run 8 resets it. */
 class HistoryTest {
-  private final History history = history();
-
-  private static History history() {
+  static Stream<History> histories() {
     var edges = new EdgeList(3);
     edges.add(0, 1, 10);
     edges.add(1, 2, 10);
     edges.add(0, 2, 25);
     Graph graph = edges.toGraph(3);
-    var history = new History(graph, graph.weights());
-    history.add(5, graph.edge(1, 2), 1);
-    history.add(5, graph.edge(1, 2), TrafficRow.CLOSED);
-    history.add(8, graph.edge(1, 2), TrafficRow.RESET);
+    return Stream.of(
+            new GraphHistory(graph),
+            new BlockHistory(StoredParts.of(graph, 1, Columns.TEMPORARY), _ -> {}),
+            new BlockHistory(StoredParts.of(graph, 3, Columns.TEMPORARY), _ -> {}))
+        .map(HistoryTest::withRows);
+  }
+
+  private static History withRows(History history) {
+    history.add(5, history.edge(2, 3), 1);
+    history.add(5, history.edge(2, 3), TrafficRow.CLOSED);
+    history.add(8, history.edge(2, 3), TrafficRow.RESET);
     return history;
+  }
+
+  @Test
+  void aSearchThroughTilesFindsWhatOneThroughTheWholeGraphDoes() {
+    var plan = new Country.Plan(150_000, 3, 1, 3000, true, false, true);
+    Graph graph = Country.generate(plan);
+    CountryParts country = Country.parts(plan);
+    var history = new BlockHistory(country, _ -> {});
+    int[] weights = graph.weights().clone();
+    TrafficStream traffic = Workload.of(country, 3).traffic(1);
+    for (int i = 0; i < 40_000; i++) {
+      var update = i % 10 == 0 ? traffic.nextAtHub() : traffic.next();
+      TrafficRow row = update.row();
+      history.add(i < 30_000 ? 1 : 2, update.edge(), row.weight());
+      if (i < 30_000) {
+        weights[graph.edge(graph.vertexOf(row.from()), graph.vertexOf(row.to()))] = row.weight();
+      }
+    }
+    Dijkstra search = Dijkstra.forward(graph);
+    search.search(0, weights, _ -> false);
+    List<Answer> answers =
+        IntStream.range(1, 40)
+            .filter(v -> search.time(v) < Dijkstra.UNREACHED)
+            .mapToObj(v -> {
+              long[] path = IntStream.of(search.pathTo(v)).mapToLong(u -> u + 1L).toArray();
+              return new Answer(null, 1, v + 1L, 1, search.time(v), path);
+            })
+            .toList();
+    assertThat(answers).hasSizeGreaterThan(30);
+    assertThat(history.faults(answers)).isEmpty();
   }
 
   private static Answer trip(long run, long time, long... path) {
@@ -35,8 +80,9 @@ class HistoryTest {
     return new Answer(new Origin("o", new long[] {1}, OptionalLong.of(limit)), 0, 3, 1, time, null);
   }
 
-  @Test
-  void acceptsAnswersThatAreRightForTheirRuns() {
+  @ParameterizedTest
+  @MethodSource("histories")
+  void acceptsAnswersThatAreRightForTheirRuns(History history) {
     var answers =
         List.of(
             trip(9, 20, 1, 2, 3),
@@ -47,8 +93,9 @@ class HistoryTest {
     assertThat(history.faults(answers)).isEmpty();
   }
 
-  @Test
-  void catchesEachKindOfWrongAnswer() {
+  @ParameterizedTest
+  @MethodSource("histories")
+  void catchesEachKindOfWrongAnswer(History history) {
     var answers =
         List.of(
             trip(5, 20, 1, 2, 3),

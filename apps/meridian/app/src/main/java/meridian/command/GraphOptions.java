@@ -18,12 +18,15 @@ import picocli.CommandLine.Option;
 /** How to read a graph file. */
 public final class GraphOptions {
   public static final String DESCRIPTION =
-      "A DIMACS .gr file, plain or gzipped, or an OpenStreetMap .pbf or .osm.";
+      "A DIMACS .gr file, plain or gzipped, an OpenStreetMap .pbf or .osm, or generated:EDGES:SEED.";
 
   @Option(names = "--coords", paramLabel = "GRAPH.co", description = "DIMACS coordinates.")
   private @Nullable Path coordinates;
 
   public Graph read(Path file, Progress progress) {
+    if (made(file).isPresent()) {
+      throw new BadInputException("this command needs a file, which meridian generate writes");
+    }
     progress.accept("Reading " + file);
     Graph graph = isMap(file) ? OpenStreetMap.read(file, progress) : Dimacs.read(file, coordinates);
     progress.accept(counts(graph.vertexCount(), graph.edgeCount()));
