@@ -281,10 +281,7 @@ record RandomProgram(
       boolean implied = input.salt == 0 && input.picky;
       Template<Cell, ?> template =
           switch (input.kind) {
-            case TAKE ->
-                input.picky
-                    ? bag(input.type).take(key, (t, it) -> mix(t.value(), it.value()) % 2 == 0)
-                    : bag(input.type).take(key);
+            case TAKE -> input.picky ? pickyTake(bag(input.type), key) : bag(input.type).take(key);
             case TAKE_ANY ->
                 bag(input.type)
                     .takeAny(t -> List.of(key.apply(t), beside(t.key(), t.value()), t.key()));
@@ -296,6 +293,15 @@ record RandomProgram(
             case ROWS -> implied ? table(MANY).rows() : table(MANY).rows(key);
           };
       return (Template<Cell, Object>) template;
+    }
+
+    /** The runtime indexes comparisons, and can only try the last test. */
+    private Template<Cell, Cell> pickyTake(Bag<Long, Cell> bag, Function<Cell, Long> key) {
+      return switch (Math.floorMod(seed, 3)) {
+        case 0 -> bag.take(key, (t, it) -> t.fuel() == it.fuel());
+        case 1 -> bag.take(key, (t, it) -> t.value() < it.value());
+        default -> bag.take(key, (t, it) -> mix(t.value(), it.value()) % 2 == 0);
+      };
     }
 
     private void attach(

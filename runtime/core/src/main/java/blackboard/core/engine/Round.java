@@ -21,7 +21,7 @@ final class Round {
   /** In ascending order, which is the order of reserving. */
   final List<Loan> loans = new ArrayList<>();
 
-  final Rounds.Kind kind;
+  final Convoys.Kind kind;
   final long version;
 
   /** The keys that were granted without their rows, which were too many, or tried in vain. */
@@ -40,7 +40,7 @@ final class Round {
   int loansGranted;
   Locks.@Nullable Claim localClaim;
 
-  Round(long number, long version, Rounds.Kind kind, List<Task> tasks) {
+  Round(long number, long version, Convoys.Kind kind, List<Task> tasks) {
     this.number = number;
     this.version = version;
     this.kind = kind;

@@ -1,5 +1,7 @@
 package blackboard.core.engine;
 
+import blackboard.core.engine.Convoys.Kind;
+import blackboard.core.engine.Convoys.Manner;
 import blackboard.core.store.Delta;
 import blackboard.core.store.Row;
 import blackboard.wire.codec.Input;
@@ -24,48 +26,22 @@ import java.util.function.Predicate;
  * tells every partition that it had dealings with to forget them, and starts again from the tuples.
  */
 final class Rounds {
-  private static final int TASKS_PER_PARTITION = 4096;
-  private static final int MAX_LANE_TASKS = 1 << 15;
-
-  /** Lanes as long as this tend to need the same partitions, and so share their rounds. */
-  private static final int BUSY_TASKS_PER_PARTITION = 8;
-
-  /** How a round gets its keys. */
-  enum Manner {
-    /** It tries for them if its tasks are spread over many, and else queues. */
-    ANY,
-    /**
-     * It has a busy lane, which would end at the first key that it missed. So it queues as far as
-     * its own partition, after which the lane's rivals are likely to be waiting behind it.
-     */
-    LANE,
-    PATIENT
-  }
-
-  /** Tasks of one kind share their rounds. */
-  record Kind(List<Integer> partitions, Manner manner) {}
-
   private final Context context;
   private final Locks locks;
-  private final Lanes lanes;
+  private final Convoys convoys;
   private final Post post;
   private final Consumer<Round> decide;
 
   /** Each kind has one round under way; the tasks that come meanwhile form the next. */
-  private final Map<Kind, ArrayDeque<Task>> gathering = new LinkedHashMap<>();
-
   private final Map<Kind, Round> underWay = new LinkedHashMap<>();
   private final Map<Long, Round> byNumber = new LinkedHashMap<>();
-
-  /** The tasks that were added in this batch. Their followers are known only as it ends. */
-  private final List<Task> heads = new ArrayList<>();
 
   private long taskCount;
 
   Rounds(Context context, Locks locks, Lanes lanes, Post post, Consumer<Round> decide) {
     this.context = context;
     this.locks = locks;
-    this.lanes = lanes;
+    convoys = new Convoys(context.partition, lanes);
     this.post = post;
     this.decide = decide;
     var engaged = new ArrayList<Row>();
@@ -76,75 +52,21 @@ final class Rounds {
 
   /** Adds a task that needs its {@link Task#keys}. */
   void add(Task task) {
-    heads.add(task);
-    taskCount++;
-  }
-
-  /**
-   * Queues a task with the followers in its lane that its partitions serve too. Taking turns costs
-   * a round for each change of partitions, so a busy lane goes whole, to all that it needs.
-   */
-  private void gather(Task head) {
-    List<Task> followers = lanes.followers(head, MAX_LANE_TASKS);
-    var partitions = new TreeSet<Integer>();
-    head.keys.forEach(need -> partitions.add(need.partition()));
-    Manner manner = Manner.ANY;
-    if (!followers.isEmpty()) {
-      var all = new TreeSet<>(partitions);
-      followers.forEach(task -> task.keys.forEach(need -> all.add(need.partition())));
-      if (followers.size() >= BUSY_TASKS_PER_PARTITION * all.size()
-          || followers.size() > Math.max(1, lanes.count() / 2)) {
-        manner = partitions.addAll(all) ? Manner.LANE : manner;
-      }
-    }
-    if (head.isPatient || partitions.equals(Set.of(context.partition))) {
-      manner = Manner.PATIENT;
-    }
-    ArrayDeque<Task> queue =
-        gathering.computeIfAbsent(
-            new Kind(List.copyOf(partitions), manner), _ -> new ArrayDeque<>());
-    queue.add(head);
-    for (Task task : followers) {
-      if (!task.keys.stream().allMatch(need -> partitions.contains(need.partition()))) {
-        break;
-      }
-      lanes.takeAlong(task);
-      queue.add(task);
-      taskCount++;
-    }
+    convoys.add(task);
   }
 
   /** Starts a round for each kind that has tasks and none under way. */
   void start(long version) {
-    heads.forEach(this::gather);
-    heads.clear();
-    for (var entries = gathering.entrySet().iterator(); entries.hasNext(); ) {
-      var entry = entries.next();
-      if (underWay.containsKey(entry.getKey())) {
-        continue;
-      }
-      ArrayDeque<Task> waiting = entry.getValue();
-      var tasks = new ArrayList<Task>();
-      do {
-        tasks.add(waiting.remove());
-      } while (!waiting.isEmpty()
-          && tasks.size()
-              < Math.min(
-                  MAX_LANE_TASKS,
-                  TASKS_PER_PARTITION * Math.max(2, entry.getKey().partitions.size()))
-          && !tasks.getFirst().needsOwnRound
-          && !waiting.element().needsOwnRound);
-      var round = new Round(context.newNumber(), version, entry.getKey(), tasks);
-      if (waiting.isEmpty()) {
-        entries.remove();
-      }
-      if (round.kind.manner == Manner.LANE) {
+    for (Convoys.Load load : convoys.take(kind -> !underWay.containsKey(kind))) {
+      var round = new Round(context.newNumber(), version, load.kind(), load.tasks());
+      if (round.kind.manner() == Manner.LANE) {
         round.triesFrom = context.partition + 1;
-      } else if (round.kind.manner == Manner.ANY && round.isSpread()) {
+      } else if (round.kind.manner() == Manner.ANY && round.isSpread()) {
         round.triesFrom = 0;
       }
       underWay.put(round.kind, round);
       byNumber.put(round.number, round);
+      taskCount += round.tasks.size();
       reserveNext(round);
     }
   }
@@ -193,7 +115,7 @@ final class Rounds {
   }
 
   long taskCount() {
-    return taskCount;
+    return taskCount + convoys.count();
   }
 
   long oldestMillis() {
