@@ -1,5 +1,6 @@
 package blackboard.node;
 
+import java.time.Duration;
 import blackboard.api.Program;
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
@@ -38,6 +39,8 @@ public final class Embedded implements AutoCloseable {
   /** More than one, so that a test meets tuples that cross partitions. */
   private static final int PARTITIONS = 4;
 
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final Duration LONGEST_ADVANCE = Duration.ofDays(3650);
   private static final int MAX_CORES = 4;
   private static final long MAX_HEAP_BYTES = 512L << 20;
   private static final System.Logger LOG = System.getLogger(Embedded.class.getName());
@@ -96,6 +99,29 @@ public final class Embedded implements AutoCloseable {
   public Space deploy(String name, Program program, Deployment options) {
     client.deploy(name, program.getClass(), options);
     return client.space(name, program);
+  }
+
+  /**
+   * Lets time pass at once in every space, and waits for what that sets off: timers fire, and
+   * leases run out. Work that is under way is finished first. A timer that is set by one that fires
+   * here counts from the new time, so advance once for each link of a chain.
+   *
+   * <p>Each of the two waits ends after 10 s if a space cannot finish.
+   *
+   * @throws IllegalArgumentException unless the time is from 0 to 3,650 days
+   */
+  public void advance(Duration time) {
+    if (time.isNegative() || time.compareTo(LONGEST_ADVANCE) > 0) {
+      throw new IllegalArgumentException("the clock advances by 0 to 3650 days, not by " + time);
+    }
+    List<Space> all = client.spaces().stream().map(it -> client.space(it.name())).toList();
+    all.forEach(space -> space.await(PATIENCE));
+    node.skip(time);
+    for (Space space : all) {
+      // Only this call reaches every partition, and so has it look at its clock.
+      var _ = space.stats();
+      space.await(PATIENCE);
+    }
   }
 
   /** A client, which closes with this. */

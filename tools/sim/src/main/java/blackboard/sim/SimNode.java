@@ -183,6 +183,7 @@ final class SimNode {
                 memory,
                 () -> heapFull ? Optional.of("its simulated heap is full") : Optional.empty(),
                 () -> 0,
+                () -> 0,
                 new Events()));
     world.network().listen(self, node);
   }

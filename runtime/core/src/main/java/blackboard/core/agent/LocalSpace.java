@@ -118,7 +118,7 @@ final class LocalSpace implements Surroundings {
 
   @Override
   public long nanos() {
-    return parts.network().nanos();
+    return parts.network().nanos() + parts.skippedNanos().getAsLong();
   }
 
   @Override

@@ -22,6 +22,7 @@ import java.util.random.RandomGenerator;
  * @param wrap gives the machine that really runs in place of each one that the node makes
  * @param memory the account that all of the node charges
  * @param heapFull why the heap is full though the account is not, if so; any thread may call it
+ * @param skippedNanos how far a test has put forward the clocks of spaces; any thread may call it
  * @param cpuNanos the processor time that the whole process has used
  */
 public record NodeParts(
@@ -35,6 +36,7 @@ public record NodeParts(
     BiFunction<Group, Machine, Machine> wrap,
     Account memory,
     Supplier<Optional<String>> heapFull,
+    LongSupplier skippedNanos,
     LongSupplier cpuNanos,
     NodeEvents events) {
   /** Why the disk or the heap has no room for more tuples, if so. Any thread may ask. */

@@ -1,5 +1,6 @@
 package blackboard.node.process;
 
+import java.util.concurrent.atomic.AtomicLong;
 import blackboard.core.Node;
 import blackboard.core.agent.NodeConfig;
 import blackboard.core.agent.NodeEvents;
@@ -88,6 +89,7 @@ public final class RunningNode implements AutoCloseable {
   private final Consumer<String> log;
   private final CompletableFuture<Address> serving = new CompletableFuture<>();
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
+  private final AtomicLong skippedNanos = new AtomicLong();
   private final Account memory;
   private final HeapBudget heap;
   private final FolderDisk disk;
@@ -161,6 +163,11 @@ public final class RunningNode implements AutoCloseable {
     return memory;
   }
 
+  /** Puts forward the clocks of its spaces. Each notices at its next call. */
+  public void skip(Duration time) {
+    skippedNanos.accumulateAndGet(time.toNanos(), Math::addExact);
+  }
+
   /** Its copy of the cluster map, once it has one. */
   public Optional<ClusterMap> map() {
     return Optional.ofNullable(node).flatMap(Node::map);
@@ -221,6 +228,7 @@ public final class RunningNode implements AutoCloseable {
             (_, machine) -> machine,
             memory,
             heap::full,
+            skippedNanos::get,
             RunningNode::cpuNanos,
             events(bound.address()));
     node = new Node(config(settings.advertise().orElse(bound.address()), heapBytes), parts);

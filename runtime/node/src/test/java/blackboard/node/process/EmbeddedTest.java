@@ -1,5 +1,10 @@
 package blackboard.node.process;
 
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+import blackboard.api.Program;
+import blackboard.api.Rules;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -66,6 +71,55 @@ class EmbeddedTest {
     try (Embedded mended = Embedded.start(folder)) {
       assertThat(mended.client().space("shelf", new Shelf()).count(Match.of(Box.class)))
           .isEqualTo(10);
+    }
+  }
+
+  record Offer(long id, long minutes) {}
+
+  record Lapsed(long id) {}
+
+  static class Lapsing implements Program {
+    @Override
+    public void define(Rules rules) {
+      var ids = rules.hashed(Long.class);
+      var lapsed = rules.bag(Lapsed.class, ids, Lapsed::id);
+      rules
+          .rule("lapse", rules.bag(Offer.class, ids, Offer::id))
+          .after(offer -> Duration.ofMinutes(offer.minutes()))
+          .fire((offer, out) -> out.emit(lapsed, new Lapsed(offer.id())));
+    }
+  }
+
+  static final class LapsingInRuns extends Lapsing {
+    @Override
+    public void define(Rules rules) {
+      rules.inRuns();
+      super.define(rules);
+    }
+  }
+
+  @Test
+  void eachTriggerWaitsItsOwnTimeOnAClockThatTheTestAdvances() {
+    try (Embedded embedded = Embedded.start()) {
+      var spaces = List.of(embedded.deploy(new Lapsing()), embedded.deploy(new LapsingInRuns()));
+      for (Space space : spaces) {
+        space.write(LongStream.range(0, 8).mapToObj(id -> new Offer(id, 30 * id - 30)).toList());
+        space.write(new Offer(99, 6_000_000));
+      }
+      for (int due = 2; due <= 8; due++) {
+        embedded.advance(Duration.ofMinutes(due == 2 ? 15 : 30));
+        for (Space space : spaces) {
+          assertThat(space.count(Match.of(Lapsed.class))).isEqualTo(due);
+        }
+      }
+      Space space = spaces.getFirst();
+      assertThat(space.parked(1).tasks().getFirst().error()).contains("3650 days at most");
+
+      var first = Match.of(Lapsed.class).where(Lapsed::id, 0L);
+      assertThat(space.lease(first, Duration.ofMinutes(5), Duration.ZERO)).isPresent();
+      assertThat(space.take(first)).isEmpty();
+      embedded.advance(Duration.ofDays(400));
+      assertThat(space.take(first)).isPresent();
     }
   }
 
