@@ -22,6 +22,8 @@ class DashboardTest {
 
   record Waiter(long id) {}
 
+  record Guess(long id) {}
+
   static class Failing implements Program {
     @Override
     public void define(Rules rules) {
@@ -35,6 +37,11 @@ class DashboardTest {
       rules
           .rule("wait", rules.bag(Waiter.class, ids, Waiter::id))
           .with(notes.existing(Waiter::id))
+          .fire((_, _, _) -> {});
+      rules
+          .rule("guess", rules.bag(Guess.class, ids, Guess::id))
+          .with(notes.existing(Guess::id))
+          .when((guess, note) -> note.get().id() % guess.id() != 0)
           .fire((_, _, _) -> {});
     }
   }
@@ -141,6 +148,15 @@ class DashboardTest {
     page.awaitText("#tuples-age", "1 to 20 of more");
     page.click("#next");
     page.await("document.querySelector('#tuples').rows.length === 11");
+  }
+
+  @Test
+  void aGuardThatIsRetriedInVainIsNamedHereAndByExplain() {
+    space.write(Collections.nCopies(2000, new Guess(1)));
+    space.write(new Note(1));
+    String advice = "The guard of 'guess' was retried in vain 2000 times";
+    page.awaitText("#waiting", advice);
+    assertThat(cluster.ok("explain", "--space", "failing")).contains(advice);
   }
 
   private void choose(String type) {

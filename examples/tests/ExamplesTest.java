@@ -101,6 +101,42 @@ class ExamplesTest {
   }
 
   @Test
+  void componentsMatchAUnionFindAsEdgesArriveAndANodeDies() {
+    Space graph = cluster.deploy("Components");
+    var parents = new TreeMap<Long, Long>();
+    for (int round = 0; round < 3; round++) {
+      var edges = new ArrayList<Components.Edge>();
+      for (int i = 0; i < 2000; i++) {
+        // One edge in twenty is a hub's.
+        var edge =
+            new Components.Edge(
+                i % 20 == 0 ? 5000 : random.nextInt(10_000), random.nextInt(10_000));
+        edges.add(edge);
+        long one = root(parents, edge.one());
+        long other = root(parents, edge.other());
+        parents.put(Math.max(one, other), Math.min(one, other));
+      }
+      graph.write(edges);
+      if (round == 1) {
+        cluster.kill(0);
+        cluster.restart();
+      }
+      Cluster.finish(graph);
+      var found = new TreeMap<Long, Long>();
+      graph
+          .scan(Match.of(Components.Member.class))
+          .forEach(it -> found.put(it.vertex(), it.component()));
+      parents.replaceAll((vertex, _) -> root(parents, vertex));
+      assertThat(found).isEqualTo(parents);
+    }
+  }
+
+  private static long root(TreeMap<Long, Long> parents, long vertex) {
+    long parent = parents.computeIfAbsent(vertex, _ -> vertex);
+    return parent == vertex ? vertex : root(parents, parent);
+  }
+
+  @Test
   void theTopTenMatchesAPlainCount() {
     Space words = cluster.deploy("WordCount");
     var counts = new TreeMap<String, Long>();

@@ -1,6 +1,5 @@
 package blackboard.node;
 
-import java.time.Duration;
 import blackboard.api.Program;
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
@@ -14,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;

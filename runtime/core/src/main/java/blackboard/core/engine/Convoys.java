@@ -97,7 +97,8 @@ final class Convoys {
   }
 
   private void gatherHeads() {
-    boolean deep = lanes.count() > 1 && lanes.behindCount() >= DEEP_FOLLOWERS * (long) lanes.count();
+    boolean deep =
+        lanes.count() > 1 && lanes.behindCount() >= DEEP_FOLLOWERS * (long) lanes.count();
     var pooled = new ArrayList<Convoy>();
     var pool = new TreeSet<Integer>();
     for (Task head : heads) {
@@ -110,7 +111,8 @@ final class Convoys {
         continue;
       }
       all.addAll(own);
-      if (length >= BUSY_TASKS_PER_PARTITION * all.size() || length > Math.max(1, lanes.count() / 2)) {
+      if (length >= BUSY_TASKS_PER_PARTITION * all.size()
+          || length > Math.max(1, lanes.count() / 2)) {
         queue(convoy, all, Manner.LANE);
       } else if (deep) {
         pooled.add(convoy);

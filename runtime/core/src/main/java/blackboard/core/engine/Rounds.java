@@ -5,13 +5,10 @@ import blackboard.core.engine.Convoys.Manner;
 import blackboard.core.store.Delta;
 import blackboard.core.store.Row;
 import blackboard.wire.codec.Input;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -34,6 +31,7 @@ final class Rounds {
 
   /** Each kind has one round under way; the tasks that come meanwhile form the next. */
   private final Map<Kind, Round> underWay = new LinkedHashMap<>();
+
   private final Map<Long, Round> byNumber = new LinkedHashMap<>();
 
   private long taskCount;

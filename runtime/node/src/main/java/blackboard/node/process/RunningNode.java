@@ -1,6 +1,5 @@
 package blackboard.node.process;
 
-import java.util.concurrent.atomic.AtomicLong;
 import blackboard.core.Node;
 import blackboard.core.agent.NodeConfig;
 import blackboard.core.agent.NodeEvents;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;

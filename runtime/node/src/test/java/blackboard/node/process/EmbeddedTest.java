@@ -1,13 +1,10 @@
 package blackboard.node.process;
 
-import java.time.Duration;
-import java.util.List;
-import java.util.stream.LongStream;
-import blackboard.api.Program;
-import blackboard.api.Rules;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import blackboard.api.Program;
+import blackboard.api.Rules;
 import blackboard.client.Deployment;
 import blackboard.client.Match;
 import blackboard.client.Space;
@@ -16,8 +13,11 @@ import blackboard.node.process.Shelf.Box;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
