@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -129,6 +130,27 @@ class PushedChangesTest {
           reads.add(Codec.of(Request.class).decode((byte[]) call[1]));
           machine.read((Caller) call[0], (byte[]) call[1]);
         });
+  }
+
+  @Test
+  void aReleasedViewFetchesItsOldRowsAgainAndAHeldOneKeepsThem() {
+    var scene = new Scene(3, true);
+    scene.mirror.releaseViewsAfter(Duration.ZERO);
+    MirrorView old = scene.mirror.latest();
+    var work = old.hold(new CompletableFuture<Boolean>());
+    scene.change();
+    scene.assertCurrentWithoutAMiss();
+    assertThat(IntStream.range(0, SHELVES)).allMatch(id -> old.load(Shelf.class, id).isDone());
+
+    work.complete(true);
+    scene.change();
+    scene.assertCurrentWithoutAMiss();
+    var loads = IntStream.range(0, SHELVES).mapToObj(id -> old.load(Shelf.class, id)).toList();
+    assertThat(loads).anyMatch(rows -> !rows.isDone());
+    for (var rows : loads) {
+      assertThat(scene.reader.await(rows).iterator().next().slots()).containsOnly(0);
+    }
+    scene.assertCurrentWithoutAMiss();
   }
 
   @ParameterizedTest
