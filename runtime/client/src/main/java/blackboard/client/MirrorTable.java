@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The cache holds the newest rows of each key, marked with the versions that they are right for.
  * Rows that it has replaced hang off the {@link Epoch} in which they were last right, and epochs
- * point only to later ones, so old rows live as long as somebody holds an old view, or until
- * {@link OldViews} releases it.
+ * point only to later ones, so old rows live as long as somebody holds an old view, or until {@link
+ * OldViews} releases it.
  */
 final class MirrorTable {
   /** In a crowded mirror, a key that changes is fetched again only if it was read this lately. */

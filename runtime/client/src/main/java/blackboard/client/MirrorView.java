@@ -147,8 +147,9 @@ public final class MirrorView {
       return completedFuture(body.apply(hasty));
     } catch (Miss _) {
       var patient = mayWait ? this : new MirrorView(mirror, version, epochs, true, shared, holders);
-      return hold(CompletableFuture.supplyAsync(
-          () -> patient.computeWaiting(body), Thread::startVirtualThread));
+      return hold(
+          CompletableFuture.supplyAsync(
+              () -> patient.computeWaiting(body), Thread::startVirtualThread));
     } catch (RuntimeException e) {
       return failedFuture(e);
     }

@@ -157,10 +157,15 @@ public final class RoadIndex {
         .toList();
   }
 
-  /** Two vertices at random from one cell of about this level. The graph must have a vertex. */
-  public long[] randomPair(RandomGenerator random, int level) {
+  /** A cell of about this level at random, of this service's own region if it has one. */
+  public long randomCell(RandomGenerator random, int level) {
     Optional<Long> own = Optional.ofNullable(far()).flatMap(far -> far.anyOwnSubtree(random));
-    Shape cell = descend(tables.shape(own.orElse(catalog.root())), level, random);
+    return descend(tables.shape(own.orElse(catalog.root())), level, random).cell();
+  }
+
+  /** Two vertices at random from one cell of about this level, within another cell. */
+  public long[] randomPair(RandomGenerator random, long within, int level) {
+    Shape cell = descend(tables.shape(within), level, random);
     return new long[] {randomVertex(cell, random), randomVertex(cell, random)};
   }
 

@@ -21,9 +21,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import meridian.graph.BadInputException;
 import meridian.index.MeridianSpace;
@@ -40,16 +44,29 @@ final class Link implements AutoCloseable {
   private static final int USUAL_WAIT_MILLIS = 15_000;
   private static final int LONGEST_WAIT_MILLIS = 600_000;
   private static final Duration POLL = Duration.ofMillis(200);
+
+  /** Longer than any lookup takes that neither waits for a row nor is a long job. */
+  private static final Duration VIEW_GRACE = Duration.ofMillis(200);
+
   private static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
 
   /** All that belongs to one space. A write keeps to the one whose names it has used. */
   record Open(Space space, Mirror mirror, Backlog backlog, EdgeBudget edgeBudget) {}
 
+  /**
+   * What else makes a service ready, each time that a cache is filled.
+   *
+   * @param rehearse runs on another thread while it fills, given the origins' names and the moment
+   *     when it is full
+   * @param cached given its bytes, once it is full
+   */
+  record Preparation(BiConsumer<List<String>, Future<Long>> rehearse, LongConsumer cached) {}
+
   private final Blackboard cluster;
   private final String name;
   private final Service.Options options;
   private final Consumer<String> log;
-  private final Consumer<List<String>> rehearse;
+  private final Preparation preparation;
   private final Thread follower =
       Thread.ofPlatform().daemon().name("follow-space").unstarted(this::follow);
   private final CountDownLatch firstWarming = new CountDownLatch(1);
@@ -69,14 +86,13 @@ final class Link implements AutoCloseable {
   /** The last map that was fetched before it was served. */
   private volatile long warmedAhead;
 
-  /** {@code rehearse} is given the origins' names each time that a cache has been filled. */
   Link(
       Blackboard cluster,
       String name,
       Service.Options options,
       Account memory,
       Consumer<String> log,
-      Consumer<List<String>> rehearse)
+      Preparation preparation)
       throws IOException {
     this.cluster = cluster;
     this.name = name;
@@ -85,7 +101,7 @@ final class Link implements AutoCloseable {
     this.memory = memory;
     cache = memory.open(Use.TUPLES);
     admission = new Admission(memory);
-    this.rehearse = rehearse;
+    this.preparation = preparation;
     searchers = new Searchers(options.threads());
     Region region = options.region().orElse(null);
     regions = region == null ? null : new Regions(region, options, searchers, this::isWarm);
@@ -127,6 +143,9 @@ final class Link implements AutoCloseable {
         Mirror mirror = space.mirror(options.cacheBytes(), RoadIndex.TABLES);
         if (regions != null) {
           regions.join(space, mirror);
+        } else {
+          // A region's service answers from older views, until the others have caught up.
+          mirror.releaseViewsAfter(VIEW_GRACE);
         }
         open =
             new Open(
@@ -167,14 +186,24 @@ final class Link implements AutoCloseable {
       long start = System.nanoTime();
       Catalog map = RoadIndex.of(now.mirror().latest()).catalog();
       cacheFit.expect(map).ifPresent(this::warnOfCache);
-      List<String> origins = RoadIndex.warm(now.space(), now.mirror(), options.cacheBytes());
-      cacheFit
-          .judge(map, cachedBytes())
-          .ifPresentOrElse(this::warnOfCache, () -> cacheWarning = Optional.empty());
-      log.accept(
-          "Cached %,d MiB in %.1f s"
-              .formatted(cachedBytes() >> 20, (double) (System.nanoTime() - start) / 1e9));
-      rehearse.accept(origins);
+      List<String> origins = RoadIndex.warm(now.space(), now.mirror(), 0);
+      var filled = new CompletableFuture<Long>();
+      try (var aside = Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory())) {
+        aside.execute(() -> preparation.rehearse().accept(origins, filled));
+        try {
+          RoadIndex.warm(now.space(), now.mirror(), options.cacheBytes());
+          filled.complete(System.nanoTime());
+        } finally {
+          filled.cancel(false);
+        }
+        cacheFit
+            .judge(map, cachedBytes())
+            .ifPresentOrElse(this::warnOfCache, () -> cacheWarning = Optional.empty());
+        log.accept(
+            "Cached %,d MiB in %.1f s"
+                .formatted(cachedBytes() >> 20, (double) (System.nanoTime() - start) / 1e9));
+        preparation.cached().accept(cachedBytes());
+      }
       warm = true;
       log.accept(
           "The service is warm, after %.1f s"

@@ -15,8 +15,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -33,27 +35,38 @@ import meridian.index.RoadIndex;
  * load, and the queue that forms in the first seconds takes many more to clear.
  */
 final class Rehearsal {
-  private static final Duration LONGEST = Duration.ofSeconds(5);
-  private static final long MOST_LOOKUPS = 600_000;
+  /** It begins while the cache fills, and ends this long after. */
+  private static final Duration LAST_PART = Duration.ofSeconds(4);
+
+  private static final int REPLY_MILLIS = 5000;
   private static final int LOOKUPS_PER_ROUND = 100;
   private static final int LOOKUPS_PER_FRESH_ONE = 2000;
   private static final int ROUNDS_PER_STATUS = 10;
   private static final int CONNECTIONS_PER_THREAD = 34;
 
+  /** While the cache fills, lookups keep to one cell of this level, which is soon fetched. */
+  private static final int FIRST_LEVEL = 3;
+
   private final Link link;
   private final List<String> origins;
   private final Optional<Credentials> credentials;
   private final int port;
-  private final long endNanos = System.nanoTime() + LONGEST.toNanos();
+  private final Future<Long> filledNanos;
   private final AtomicLong lookupsLeft;
 
-  Rehearsal(Link link, List<String> origins, Optional<Credentials> credentials, int port) {
+  Rehearsal(
+      Link link,
+      List<String> origins,
+      Future<Long> filledNanos,
+      Optional<Credentials> credentials,
+      int port) {
     this.link = link;
     this.origins = origins;
     this.credentials = credentials;
     this.port = port;
+    this.filledNanos = filledNanos;
     // A small graph is someone trying things out, who would rather not wait.
-    lookupsLeft = new AtomicLong(Math.min(MOST_LOOKUPS, RoadIndex.of(link.latest()).vertexCount()));
+    lookupsLeft = new AtomicLong(RoadIndex.of(link.latest()).vertexCount());
   }
 
   void run(int threads, BooleanSupplier wanted) {
@@ -77,7 +90,7 @@ final class Rehearsal {
     try {
       try {
         while (lookupsLeft.addAndGet(-LOOKUPS_PER_ROUND) >= 0
-            && System.nanoTime() - endNanos < 0
+            && hasTime()
             && wanted.getAsBoolean()) {
           while (sockets.size() < CONNECTIONS_PER_THREAD) {
             sockets.add(connect());
@@ -95,13 +108,19 @@ final class Rehearsal {
     }
   }
 
+  private boolean hasTime() {
+    return !filledNanos.isDone()
+        || (!filledNanos.isCancelled()
+            && System.nanoTime() - filledNanos.resultNow() < LAST_PART.toNanos());
+  }
+
   private Socket connect() throws IOException {
     Socket socket =
         credentials
             .<SocketFactory>map(known -> known.sslContext().getSocketFactory())
             .orElseGet(SocketFactory::getDefault)
             .createSocket(InetAddress.getLoopbackAddress(), port);
-    socket.setSoTimeout((int) LONGEST.toMillis());
+    socket.setSoTimeout(REPLY_MILLIS);
     socket.setTcpNoDelay(true);
     return socket;
   }
@@ -140,10 +159,14 @@ final class Rehearsal {
             + "\r\n"
             + (random.nextBoolean() ? "" : "User-Agent: meridian\r\nAccept: */*\r\n")
             + credentials.map(c -> "Authorization: Bearer " + c.token() + "\r\n").orElse("");
+    long stage =
+        filledNanos.isDone()
+            ? index.randomCell(random, Integer.MAX_VALUE)
+            : index.randomCell(new SplittableRandom(0), FIRST_LEVEL);
     List<String> requests = new ArrayList<>();
     var rows = new StringBuilder();
     for (int i = 0; i < LOOKUPS_PER_ROUND; i++) {
-      long[] pair = index.randomPair(random, i == 0 ? Integer.MAX_VALUE : random.nextInt(4));
+      long[] pair = index.randomPair(random, stage, i == 0 ? Integer.MAX_VALUE : random.nextInt(4));
       String from =
           random.nextInt(4) == 0 && !origins.isEmpty() ? origin(random) : "from=" + pair[0];
       String run = random.nextInt(LOOKUPS_PER_FRESH_ONE) == 0 ? "&wait_ms=20" : "&stale=ok";

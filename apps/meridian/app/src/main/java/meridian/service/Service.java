@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -91,7 +92,6 @@ public final class Service implements AutoCloseable {
   public record Memory(Consumer<LongSupplier> follow, LongConsumer prepare) {}
 
   private final Options options;
-  private final Memory memory;
   private final Capacity capacity;
   private final WebServer.Threads threads;
   private final Link link;
@@ -108,10 +108,16 @@ public final class Service implements AutoCloseable {
       Blackboard cluster, String space, Options options, Consumer<String> log, Memory memory)
       throws IOException, InterruptedException {
     this.options = options;
-    this.memory = memory;
     capacity = new Capacity(Account.forHeap(Runtime.getRuntime().maxMemory()), 3, log);
     threads = new WebServer.Threads(options.threads(), capacity);
-    link = new Link(cluster, space, options, capacity.memory(), log, this::rehearse);
+    link =
+        new Link(
+            cluster,
+            space,
+            options,
+            capacity.memory(),
+            log,
+            new Link.Preparation(this::rehearse, memory.prepare()));
     lookups = new Lookups(link);
     traffic = new Traffic(link);
     memory.follow().accept(link::cachedBytes);
@@ -135,13 +141,12 @@ public final class Service implements AutoCloseable {
   }
 
   /** Gives way as soon as a real lookup comes. */
-  private void rehearse(List<String> origins) {
-    memory.prepare().accept(link.cachedBytes());
+  private void rehearse(List<String> origins, Future<Long> filled) {
     var unsaved = new Traffic(link, Rehearsal::pretendToSave);
     long realLookups = lookups.count.sum();
     String loopback = InetAddress.getLoopbackAddress().getHostAddress();
     try (WebServer stage = listen(loopback, 0, routes(new Lookups(link), unsaved))) {
-      new Rehearsal(link, origins, options.credentials(), stage.port())
+      new Rehearsal(link, origins, filled, options.credentials(), stage.port())
           .run(Math.ceilDiv(options.threads(), 2), () -> lookups.count.sum() == realLookups);
     } catch (IOException _) {
       // The service works without it, only more slowly at first.
