@@ -132,24 +132,21 @@ class PushedChangesTest {
         });
   }
 
-  @Test
-  void aReleasedViewFetchesItsOldRowsAgainAndAHeldOneKeepsThem() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReleasedViewFetchesItsOldRowsAgainAndAHeldOneKeepsThem(boolean held) {
     var scene = new Scene(3, true);
     scene.mirror.releaseViewsAfter(Duration.ZERO);
     MirrorView old = scene.mirror.latest();
     var work = old.hold(new CompletableFuture<Boolean>());
-    scene.change();
-    scene.assertCurrentWithoutAMiss();
-    assertThat(IntStream.range(0, SHELVES)).allMatch(id -> old.load(Shelf.class, id).isDone());
+    if (!held) work.complete(true);
+    model[0][0] = 7;
+    var _ = scene.script.space.write(List.of(new Put(0, 0, 7)));
+    scene.reader.await(scene.mirror.atLeast(old.version() + 1, LONG));
 
-    work.complete(true);
-    scene.change();
-    scene.assertCurrentWithoutAMiss();
-    var loads = IntStream.range(0, SHELVES).mapToObj(id -> old.load(Shelf.class, id)).toList();
-    assertThat(loads).anyMatch(rows -> !rows.isDone());
-    for (var rows : loads) {
-      assertThat(scene.reader.await(rows).iterator().next().slots()).containsOnly(0);
-    }
+    var rows = old.load(Shelf.class, 0);
+    assertThat(rows.isDone()).isEqualTo(held);
+    assertThat(scene.reader.await(rows).iterator().next().slots()).containsOnly(0);
     scene.assertCurrentWithoutAMiss();
   }
 
