@@ -15,6 +15,9 @@ public interface Out {
    */
   long run();
 
+  /** Whether this task may emit to any tier: in a joint run, or in a space with only one. */
+  boolean joint();
+
   /**
    * Working memory until the task ends: an array of {@link #scratchLength} elements, all of one
    * value. It is cheaper than a new one, since it comes from the processor's cache and leaves no

@@ -8,6 +8,7 @@ import blackboard.program.InputDef.Kind;
 import blackboard.program.RuleDef;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
+import blackboard.wire.space.TraceEvent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -72,7 +73,7 @@ final class ReferenceTask {
   }
 
   /** Consumes the bound inputs and runs the body, which changes tables; returns what it emits. */
-  List<Value> run(List<List<Value>> chosen, int openStage, long run) {
+  List<Value> run(List<List<Value>> chosen, int openStage, TraceEvent.InRun run) {
     consumed.forEach(space::remove);
     List<Value> emitted = new ArrayList<>();
     Out out =
@@ -89,7 +90,12 @@ final class ReferenceTask {
 
           @Override
           public long run() {
-            return run;
+            return run.run();
+          }
+
+          @Override
+          public boolean joint() {
+            return run.joint();
           }
         };
     rule.body().run(trigger.decode(schema), arguments(chosen), out);

@@ -25,6 +25,8 @@ import java.util.stream.Stream;
 final class SerialReplay {
   private record Declared(Schema schema, RuleDef rule) {}
 
+  private static final TraceEvent.InRun NO_RUN = new TraceEvent.InRun(0, 0, true);
+
   private final Ending ending;
   private final Schema schema;
   private final Verdict verdict;
@@ -38,7 +40,7 @@ final class SerialReplay {
   private final KeyOrder keyOrder;
 
   /** The run that each partition's tasks are in. */
-  private final Map<Integer, Long> runs = new HashMap<>();
+  private final Map<Integer, TraceEvent.InRun> runs = new HashMap<>();
 
   /** Where the step that is being replayed took place. */
   private int partition;
@@ -145,7 +147,7 @@ final class SerialReplay {
         yield true;
       }
       case TraceEvent.InRun inRun -> {
-        runs.put(partition, inRun.run());
+        runs.put(partition, inRun);
         yield true;
       }
     };
@@ -199,7 +201,7 @@ final class SerialReplay {
       if (fault.isPresent()) {
         return fault;
       }
-      List<Value> emitted = task.run(chosen, fired.stage(), runs.getOrDefault(partition, 0L));
+      List<Value> emitted = task.run(chosen, fired.stage(), runs.getOrDefault(partition, NO_RUN));
       List<Value> traced = fired.emitted().stream().map(Value::of).toList();
       space.arrivals.endTask();
       emitted.forEach(value -> keyOrder.sent(value, partition, false));

@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import meridian.rules.Meridian;
 import meridian.service.ServiceClient;
 
 /**
@@ -45,7 +44,6 @@ public final class Meter {
   private final List<ServiceClient> services;
   private final Optional<Client> cluster;
   private final String space;
-  private final Meridian program = new Meridian();
   private final Total nodeSeconds = new Total();
   private final Total serviceSeconds = new Total();
   private final Total driverSeconds = new Total();
@@ -59,7 +57,7 @@ public final class Meter {
     this.services = services;
     this.cluster = cluster.map(Blackboard::client);
     this.space = space;
-    cluster.ifPresent(connected -> connected.space(space, program));
+    cluster.ifPresent(connected -> connected.space(space));
   }
 
   private Meter(Meter like) {
@@ -101,7 +99,7 @@ public final class Meter {
                   all(map.members().stream().map(node -> readNode(client, node, first)).toList())));
       calls.add(
           client
-              .space(space, program)
+              .space(space)
               .thenCompose(opened -> opened.within(Duration.ofSeconds(PATIENCE_SECONDS)).stats())
               .thenAccept(partitions -> readTasks(partitions, first)));
     }

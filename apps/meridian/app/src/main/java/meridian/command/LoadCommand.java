@@ -7,6 +7,7 @@ import blackboard.wire.control.ControlRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import meridian.graph.BadInputException;
 import meridian.graph.Columns;
 import meridian.graph.GraphParts;
@@ -14,8 +15,8 @@ import meridian.graph.Numbers;
 import meridian.graph.Origin;
 import meridian.graph.OriginsCsv;
 import meridian.index.Loader;
+import meridian.index.MeridianSpace;
 import meridian.index.Share;
-import meridian.rules.Meridian;
 import meridian.rules.Standing;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -42,6 +43,12 @@ public final class LoadCommand implements Runnable {
 
   @Option(names = "--partitions", paramLabel = "N", description = "Default: to suit the cluster.")
   private @Nullable Integer partitions;
+
+  @Option(
+      names = "--tiers",
+      negatable = true,
+      description = "Let runs overlap in a new space. Default: with 4 nodes or 16 partitions.")
+  private Optional<Boolean> tiers = Optional.empty();
 
   @Option(
       names = "--replace",
@@ -91,13 +98,15 @@ public final class LoadCommand implements Runnable {
       try (var leftovers = new LeftoverReport(leftoversFile)) {
         edges =
             new Loader(connected, cluster.space, deployment, progress)
-                .load(new Loader.Job(graph, origins, replace, leftovers, share, columns));
+                .load(new Loader.Job(graph, origins, replace, leftovers, share, columns, tiers));
       }
       if (share.number() > 1) {
         System.out.printf("Loaded part %s in %.1f s%n", part, progress.seconds());
         return;
       }
-      long held = connected.space(cluster.space, new Meridian()).count(Match.of(Standing.class));
+      long held =
+          MeridianSpace.open(connected, connected.find(cluster.space).orElseThrow())
+              .count(Match.of(Standing.class));
       System.out.printf(
           "Loaded %,d vertices, %,d edges and %,d origins in %.1f s%n",
           graph.vertexCount(), edges, held, progress.seconds());

@@ -1,5 +1,6 @@
 package meridian.index;
 
+import blackboard.wire.space.PartitionTable;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -36,7 +37,7 @@ final class Assembly {
   private static final Duration LOOK_INTERVAL = Duration.ofMillis(500);
 
   /** What a load is of, and how it is spread. */
-  record Plan(Overview overview, CellTree.Sizes sizes, int partitions, Share share) {
+  record Plan(Overview overview, CellTree.Sizes sizes, PartitionTable partitions, Share share) {
     int vertexCount() {
       return overview.parts().vertexCount();
     }

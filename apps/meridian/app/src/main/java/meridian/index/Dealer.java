@@ -1,11 +1,13 @@
 package meridian.index;
 
+import blackboard.wire.space.PartitionTable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import meridian.rules.Names;
+import meridian.rules.TieredMeridian;
 
 /**
  * Spreads cells over partitions, one region at a time and knowing nothing of the others. The cells
@@ -42,12 +44,27 @@ final class Dealer {
 
   private static final int PLACES = 1 << Names.PLACE_BITS;
 
-  private final int partitions;
+  private final PartitionTable table;
+
+  /** Each partition's first place, and then the count of places. */
+  private final int[] firstPlaces;
+
   private final CellTree.Sizes sizes;
   private final boolean raising;
 
-  Dealer(int partitions, int vertexCount, CellTree.Sizes sizes) {
-    this.partitions = Math.min(partitions, PLACES);
+  Dealer(PartitionTable space, int vertexCount, CellTree.Sizes sizes) {
+    // Cells keep to their tiers even where those share partitions, which a restore may change.
+    List<Integer> shares = space.shares();
+    table = new PartitionTable(shares, Math.clamp(space.partitions(), shares.size(), PLACES));
+    firstPlaces = new int[table.partitions() + 1];
+    int place = 0;
+    for (int partition = 0; partition <= table.partitions(); partition++) {
+      while (place < PLACES && partitionOf(place) < partition) {
+        place++;
+      }
+      firstPlaces[partition] = place;
+    }
+    int partitions = table.partitions();
     this.sizes = sizes;
     double each = vertexCount / (USUAL_FILL * sizes.room(Names.LOCAL_LEVEL)) / partitions;
     raising =
@@ -61,8 +78,8 @@ final class Dealer {
   long rootOf(Plot plot) {
     int level = sizes.level(plot.vertexCount());
     long turn = turn(level, plot.offset(), plot.vertexCount());
-    return Names.placed(
-        raised(Names.cell(plot.lastCell(), level)), place(partitionFor(level, turn), turn));
+    long cell = raised(Names.cell(plot.lastCell(), level));
+    return Names.placed(cell, place(partitionFor(tier(cell), level, turn), turn));
   }
 
   /** The same tree, with each cell's place in its name. */
@@ -83,14 +100,25 @@ final class Dealer {
   }
 
   /** Each level starts elsewhere. Partition 0 also coordinates the runs, so it has no turn. */
-  private int partitionFor(int level, long turn) {
-    long start = (long) (level * GOLDEN * partitions);
-    return partitions == 1 ? 0 : 1 + (int) ((start + turn) % (partitions - 1));
+  private int partitionFor(int tier, int level, long turn) {
+    int first = Math.max(1, table.first(tier));
+    int count = table.first(tier + 1) - first;
+    long start = (long) (level * GOLDEN * table.size(tier));
+    return count == 0 ? 0 : first + (int) ((start + turn) % count);
+  }
+
+  private int tier(long cell) {
+    return table.tiers() == 1 ? 0 : TieredMeridian.tier(Names.level(cell));
+  }
+
+  private int partitionOf(int place) {
+    return table.ofRanged(
+        Names.key(Names.placed(0, place)), Names.KEY_END, PartitionTable.ACROSS_TIERS);
   }
 
   private int place(int partition, long count) {
-    int first = Math.ceilDiv(partition * PLACES, partitions);
-    int end = Math.ceilDiv((partition + 1) * PLACES, partitions);
+    int first = firstPlaces[partition];
+    int end = firstPlaces[partition + 1];
     return first + (int) (count * GOLDEN % 1 * (end - first));
   }
 
@@ -106,8 +134,8 @@ final class Dealer {
   private final class Round {
     final CellTree region;
     final Plot plot;
-    final long[] piles = new long[partitions];
-    final int[] counts = new int[partitions];
+    final long[] piles = new long[table.partitions()];
+    final int[] counts = new int[table.partitions()];
     final List<Card> upperCells = new ArrayList<>();
     final List<Card> subtrees = new ArrayList<>();
     final Map<Long, Integer> places = new HashMap<>();
@@ -121,7 +149,7 @@ final class Dealer {
       long root = rootOf(plot);
       int rootsPlace = (int) (Names.key(root) >>> 40);
       piles[0] = 1;
-      piles[rootsPlace * partitions / PLACES] += bytes(region);
+      piles[partitionOf(rootsPlace)] += bytes(region);
       collect(region, plot.offset());
       upperCells.sort(Comparator.comparingLong((Card card) -> bytes(card.tree())).reversed());
       upperCells.forEach(this::give);
@@ -142,10 +170,11 @@ final class Dealer {
     }
 
     void give(Card card) {
-      int wanted = partitionFor(card.level(), card.turn());
+      int tier = tier(raised(card.tree().cell()));
+      int wanted = partitionFor(tier, card.level(), card.turn());
       int least = wanted;
-      for (int step = 1; step < partitions; step++) {
-        int next = (wanted + step) % partitions;
+      for (int step = 1; step < table.size(tier); step++) {
+        int next = table.first(tier) + (wanted - table.first(tier) + step) % table.size(tier);
         least = piles[next] < piles[least] ? next : least;
       }
       piles[least] += bytes(card.tree());

@@ -1,11 +1,11 @@
 package meridian.index;
 
+import blackboard.api.Program;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
 import blackboard.client.Deployment;
 import blackboard.client.Match;
 import blackboard.client.Space;
-import blackboard.program.ProgramJar;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -23,6 +23,7 @@ import meridian.graph.Pace;
 import meridian.graph.StoredParts;
 import meridian.rules.Catalog;
 import meridian.rules.Meridian;
+import meridian.rules.TieredMeridian;
 
 /**
  * Deploys Meridian's rules and loads a graph: as a {@link FirstLoad} or, into a space that serves
@@ -34,11 +35,15 @@ public final class Loader {
 
   private static final Duration LOOK_INTERVAL = Duration.ofSeconds(1);
 
+  private static final int LEAST_PARTITIONS_FOR_TIERS = 16;
+  private static final int LEAST_NODES_FOR_TIERS = 4;
+
   /**
    * What to load.
    *
    * @param replace whether it may take the place of a graph that is loaded
    * @param leftovers told of the traffic and origins that do not fit the new graph
+   * @param tiers whether a new space works in tiers; empty for what suits the cluster
    */
   public record Job(
       GraphParts graph,
@@ -46,7 +51,8 @@ public final class Loader {
       boolean replace,
       Leftovers leftovers,
       Share share,
-      Columns columns) {}
+      Columns columns,
+      Optional<Boolean> tiers) {}
 
   private final Blackboard cluster;
   private final String name;
@@ -68,7 +74,9 @@ public final class Loader {
 
   public void load(Graph graph, List<Origin> origins, boolean replace, Leftovers leftovers) {
     GraphParts parts = StoredParts.of(graph, StoredParts.BLOCK_SIZE, Columns.TEMPORARY);
-    load(new Job(parts, origins, replace, leftovers, Share.ALL, Columns.TEMPORARY));
+    load(
+        new Job(
+            parts, origins, replace, leftovers, Share.ALL, Columns.TEMPORARY, Optional.empty()));
   }
 
   /**
@@ -91,8 +99,10 @@ public final class Loader {
             job.graph(), new Pace(progress, "surveying the graph", job.graph().vertexCount()));
     Optional<Space> loaded = loadedSpace(job.replace());
     Space space =
-        loaded.orElseGet(() -> spaceFor(fingerprint(overview, job), job.share())).within(PATIENCE);
-    var plan = new Assembly.Plan(overview, sizes, space.spec().partitions(), job.share());
+        loaded
+            .orElseGet(() -> spaceFor(fingerprint(overview, job), job.share(), job.tiers()))
+            .within(PATIENCE);
+    var plan = new Assembly.Plan(overview, sizes, MeridianSpace.table(space.spec()), job.share());
     if (loaded.isPresent()) {
       MeridianSpace.deployRules(cluster, space.spec());
       Release.run(space, new Headroom(cluster.client(), space.spec()), plan, job, progress);
@@ -116,7 +126,7 @@ public final class Loader {
     };
   }
 
-  private Space spaceFor(long[] fingerprint, Share share) {
+  private Space spaceFor(long[] fingerprint, Share share, Optional<Boolean> tiers) {
     if (!share.isFirst()) {
       return awaitSpace(fingerprint);
     }
@@ -129,10 +139,18 @@ public final class Loader {
       progress.accept("dropping an unfinished load");
       cluster.drop(name);
     }
-    cluster.deploy(name, ProgramJar.of(Meridian.class), deployment);
-    Space space = cluster.space(name, new Meridian());
+    Class<? extends Program> rules =
+        tiers.orElseGet(this::suitsTiers) ? TieredMeridian.class : Meridian.class;
+    Space space = MeridianSpace.open(cluster, cluster.deploy(name, rules, deployment));
     FirstLoad.label(space.within(PATIENCE), fingerprint);
     return space;
+  }
+
+  /** With fewer partitions, too few would be left for the lower cells. */
+  private boolean suitsTiers() {
+    return deployment.partitions().isPresent()
+        ? deployment.partitions().getAsInt() >= LEAST_PARTITIONS_FOR_TIERS
+        : cluster.client().map().join().members().size() >= LEAST_NODES_FOR_TIERS;
   }
 
   private Space awaitSpace(long[] fingerprint) {

@@ -1,5 +1,6 @@
 package meridian.index;
 
+import blackboard.api.Program;
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
 import blackboard.client.Space;
@@ -7,6 +8,7 @@ import blackboard.client.SpaceInfo;
 import blackboard.program.Layout;
 import blackboard.program.ProgramJar;
 import blackboard.wire.Digests;
+import blackboard.wire.space.PartitionTable;
 import java.util.HexFormat;
 import java.util.stream.Stream;
 import meridian.graph.BadInputException;
@@ -15,6 +17,7 @@ import meridian.rules.Change;
 import meridian.rules.Meridian;
 import meridian.rules.Outpost;
 import meridian.rules.Shape;
+import meridian.rules.TieredMeridian;
 
 /** Opens a space of Meridian's, whichever version loaded it. */
 public final class MeridianSpace {
@@ -33,14 +36,23 @@ public final class MeridianSpace {
           "the space " + spec.name() + " runs another program; choose another with --space");
     }
     if (layout.type(Outpost.class.getSimpleName()).isEmpty()) {
-      cluster.deploy(spec.name(), Meridian.class, Deployment.DEFAULT);
+      cluster.deploy(spec.name(), rules(spec).getClass(), Deployment.DEFAULT);
     }
-    return cluster.space(spec.name(), new Meridian());
+    return cluster.space(spec.name(), rules(spec));
+  }
+
+  static PartitionTable table(SpaceInfo spec) {
+    return Layout.decode(spec.layout()).table(spec.partitions());
+  }
+
+  /** A space keeps the tiers that it was made with. */
+  private static Program rules(SpaceInfo spec) {
+    return table(spec).shares().size() > 1 ? new TieredMeridian() : new Meridian();
   }
 
   /** Deploys this build's rules unless they run already, since nodes compile new ones afresh. */
   static void deployRules(Blackboard cluster, SpaceInfo spec) {
-    byte[] jar = ProgramJar.of(Meridian.class);
+    byte[] jar = ProgramJar.of(rules(spec).getClass());
     if (!HexFormat.of().formatHex(Digests.sha256().digest(jar)).equals(spec.program())) {
       cluster.deploy(spec.name(), jar, Deployment.DEFAULT);
     }

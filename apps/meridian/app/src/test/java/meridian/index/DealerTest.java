@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
+import blackboard.wire.space.PartitionTable;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -11,6 +12,7 @@ import java.util.stream.Stream;
 import meridian.rules.Meridian;
 import meridian.rules.Names;
 import meridian.rules.Shape;
+import meridian.rules.TieredMeridian;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,6 +38,23 @@ class DealerTest {
   }
 
   private CellTree deal(CellTree tree, int partitions) {
+    return deal(tree, new PartitionTable(PartitionTable.ONE_TIER, partitions));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 16", "16, 16", "64, 17", "1000, 1000"})
+  void eachCellIsInItsLevelsTierHoweverManyPartitionsShareThem(int loadedOn, int restoredOn) {
+    Schema schema = Schema.of(new TieredMeridian(), null);
+    PartitionTable restored = schema.layout().table(restoredOn);
+    assertThat(cells(deal(tree(6), schema.layout().table(loadedOn))))
+        .allSatisfy(tree -> {
+          int partition = schema.type(Shape.class).partitionOf(Names.key(tree.cell()), restoredOn);
+          assertThat(restored.tierOf(partition))
+              .isEqualTo(TieredMeridian.tier(Names.level(tree.cell())));
+        });
+  }
+
+  private CellTree deal(CellTree tree, PartitionTable partitions) {
     int vertices = tree.vertexCount();
     // A tree without leaves stands for part of a graph that is too large to be raised.
     boolean whole = cells(tree).anyMatch(cell -> Names.level(cell.cell()) == 0);

@@ -11,6 +11,7 @@ import blackboard.program.RuleDef;
 import blackboard.program.Schema;
 import blackboard.program.Scratch;
 import blackboard.program.TupleType;
+import blackboard.wire.space.PartitionTable;
 import blackboard.wire.space.Patch;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -80,7 +81,9 @@ class Interpreter implements Tables {
             return maker.apply(Interpreter.this::write);
           }
         };
-    var plan = new Assembly.Plan(overview, sizes, PARTITIONS, Share.ALL);
+    var plan =
+        new Assembly.Plan(
+            overview, sizes, new PartitionTable(PartitionTable.ONE_TIER, PARTITIONS), Share.ALL);
     var register = new Register(parts, origins, 0, Columns.TEMPORARY);
     write(new Assembly(plan, register, depot, _ -> {}).build(0).orElseThrow());
   }
@@ -214,6 +217,11 @@ class Interpreter implements Tables {
               @Override
               public int stage() {
                 throw new UnsupportedOperationException();
+              }
+
+              @Override
+              public boolean joint() {
+                return true;
               }
 
               @Override

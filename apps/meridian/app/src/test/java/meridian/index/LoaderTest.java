@@ -133,7 +133,14 @@ class LoaderTest {
   private static void load(Loader loader, Graph graph, Share share, boolean replace) {
     var origins = List.of(new Origin("set", new long[] {1, 400, 700}, OptionalLong.empty()));
     loader.load(
-        new Loader.Job(parts(graph), origins, replace, Leftovers.IGNORED, share, Columns.TEMPORARY),
+        new Loader.Job(
+            parts(graph),
+            origins,
+            replace,
+            Leftovers.IGNORED,
+            share,
+            Columns.TEMPORARY,
+            Optional.empty()),
         new CellTree.Sizes(4, 2, 800));
   }
 

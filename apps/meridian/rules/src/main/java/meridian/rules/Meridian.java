@@ -6,8 +6,10 @@ import blackboard.api.Out;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.api.Slot;
+import blackboard.api.Table;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Keeps a customizable contraction hierarchy fresh under traffic.
@@ -18,26 +20,40 @@ import java.util.TreeMap;
  * run once, after its children: any order of tasks ends in the same times.
  */
 public final class Meridian implements Program {
+  /**
+   * Where tuples lie.
+   *
+   * @param sums keys to which any cell may emit
+   * @param stage that of the cells of a level
+   */
+  record Placing(Keys<Long> cells, Keys<Long> numbers, Keys<Long> sums, IntUnaryOperator stage) {}
+
   @Override
   public void define(Rules rules) {
     rules.inRuns();
+    Keys<Long> numbers = rules.hashed(Long.class);
+    define(rules, new Placing(rules.ranged(Names.KEY_END), numbers, numbers, Names::stageOf));
+  }
 
-    Keys<Long> cells = rules.ranged(Names.KEY_END);
+  /** Returns the table that has a row while a map is being built. */
+  static Table<?, ?> define(Rules rules, Placing placing) {
+    Keys<Long> cells = placing.cells();
+    IntUnaryOperator stage = placing.stage();
     var shapes = rules.table(Shape.class, cells, shape -> Names.key(shape.cell()));
     var weights = rules.table(Weights.class, cells, row -> Names.key(row.cell()));
     var cliques = rules.table(Clique.class, cells, row -> Names.key(row.cell()), Clique::of);
     var changes = rules.bag(Change.class, cells, change -> Names.key(change.cell())).inOrder();
     var places = rules.table(Places.class, cells, row -> Names.key(row.cell()));
 
-    Keys<Long> numbers = rules.hashed(Long.class);
+    Keys<Long> numbers = placing.numbers();
     var origins = rules.table(Standing.class, numbers, Standing::source);
     var definitions =
         rules.bag(Define.class, numbers, define -> define.origin().source()).inOrder();
     var catalogs = rules.table(Catalog.class, numbers, Catalog::key);
     var pages = rules.table(IdPage.class, numbers, IdPage::page);
 
-    var addedEdges = rules.table(AddedEdges.class, numbers, AddedEdges::key);
-    var recounts = rules.bag(AddedEdges.Recount.class, numbers, _ -> Catalog.KEY);
+    var addedEdges = rules.table(AddedEdges.class, placing.sums(), AddedEdges::key);
+    var recounts = rules.bag(AddedEdges.Recount.class, placing.sums(), _ -> Catalog.KEY);
 
     var index =
         new Releasing.Index(
@@ -46,7 +62,7 @@ public final class Meridian implements Program {
 
     rules
         .rule("repair cell", changes)
-        .stage(change -> Names.stage(change.cell()))
+        .stage(change -> stage.applyAsInt(Names.level(change.cell())))
         .priority(Change::cell)
         .with(changes.gather())
         .with(shapes.slot())
@@ -82,6 +98,7 @@ public final class Meridian implements Program {
 
     releasing.define(rules);
     rules.table(Outpost.class, numbers, _ -> Outpost.KEY, Outpost::id);
+    return releasing.building;
   }
 
   /** Replaces an origin, and its edges in every cell that has an old member or a new one. */

@@ -24,7 +24,7 @@ public final class Names {
   /** A subtree up to this level shares one place, so its cells need no stage between them. */
   public static final int LOCAL_LEVEL = 2;
 
-  static final long KEY_END = 1L << (40 + PLACE_BITS);
+  public static final long KEY_END = 1L << (40 + PLACE_BITS);
   private static final long FIRST_SOURCE = 1L << 62;
 
   private Names() {}
@@ -53,8 +53,8 @@ public final class Names {
     return (int) (cell & MAX_LEVEL);
   }
 
-  static int stage(long cell) {
-    return Math.max(0, level(cell) - LOCAL_LEVEL);
+  static int stageOf(int level) {
+    return Math.max(0, level - LOCAL_LEVEL);
   }
 
   public static long vertex(long home, int index) {

@@ -23,7 +23,7 @@ import java.util.Optional;
  * counts in full if its run is at most that one, and not at all otherwise. Until then nothing that
  * lookups read has changed, and a loader that dies leaves only tuples that a timer deletes.
  */
-final class Releasing {
+public final class Releasing {
   /** Above the stage of every cell's repair. */
   private static final int LAST_STAGE = Names.MAX_LEVEL;
 
@@ -34,6 +34,9 @@ final class Releasing {
 
   /** A step that waits for its time. */
   public record Later(Steer.Step step) {}
+
+  /** There while a map is being built, whose cells may be in earlier tiers than the old ones. */
+  public record Building(long key) {}
 
   /** A duty for every cell of a map, from one part of its roster on. */
   public record Sweep(long map, long part, Chore.Duty duty) {}
@@ -51,6 +54,7 @@ final class Releasing {
       Bag<Long, AddedEdges.Recount> recounts) {}
 
   final Bag<Long, Steer> steps;
+  final Table<Long, Building> building;
   private final Index index;
   private final Table<Long, Releases> releases;
   private final Table<Long, Roster> rosters;
@@ -63,6 +67,7 @@ final class Releasing {
   Releasing(Rules rules, Keys<Long> cells, Keys<Long> numbers, Index index) {
     this.index = index;
     releases = rules.table(Releases.class, numbers, Releases::key);
+    building = rules.table(Building.class, numbers, Building::key);
     rosters = rules.table(Roster.class, numbers, Roster::map, Roster::part);
     steps = rules.bag(Steer.class, numbers, _ -> Catalog.KEY);
     timers = rules.bag(Later.class, numbers, _ -> Catalog.KEY);
@@ -77,8 +82,15 @@ final class Releasing {
         .rule("steer release", steps)
         .with(releases.slot())
         .with(index.catalogs().slot())
-        .fire((steer, state, served, out) ->
-            state.set(steer(steer.step(), state.orElse(Releases.NONE), served, out)));
+        .with(building.slot())
+        .fire((steer, state, served, sign, out) -> {
+          state.set(steer(steer.step(), state.orElse(Releases.NONE), served, out));
+          if (state.get().next().isPresent()) {
+            sign.set(new Building(Catalog.KEY));
+          } else {
+            sign.remove();
+          }
+        });
     defineTimer(rules, "doubt loader", Steer.Lapse.class, LOADERS_SILENCE);
     defineTimer(rules, "forget retired map", Steer.Forget.class, RETIREMENT);
     rules
@@ -193,6 +205,7 @@ final class Releasing {
     served.set(built.get().at(Catalog.KEY));
     out.emit(sweeps, new Sweep(old, 0, new Chore.Retire()));
     out.emit(timers, new Later(new Steer.Forget(old)));
+    out.emit(steps, Steer.NOTHING);
   }
 
   private void sweep(Sweep sweep, Rows<Roster> parts, Out out) {
@@ -230,7 +243,10 @@ final class Releasing {
     }
     Weights weights = slot.get();
     long successor = weights.successors().map(Successors::map).orElse(0L);
-    if (chore.duty() instanceof Chore.HandOver(Successors next) && next.map() > successor) {
+    // A loader that hands over in a run that is not joint has been given up.
+    if (chore.duty() instanceof Chore.HandOver(Successors next)
+        && next.map() > successor
+        && out.joint()) {
       slot.set(weights.handedTo(Optional.of(next)));
       Forwarding.state(next, shape.get(), weights, change -> out.emit(index.changes(), change));
     } else if (chore.duty() instanceof Chore.LetGo(long map) && map == successor) {

@@ -205,6 +205,11 @@ final class Attempt implements Out {
   }
 
   @Override
+  public boolean joint() {
+    return context.joint;
+  }
+
+  @Override
   public long run() {
     return run;
   }

@@ -317,7 +317,7 @@ final class Runner {
   private void trace(Attempt attempt) {
     if (tracedRun != openRun) {
       tracedRun = openRun;
-      context.trace(time -> new TraceEvent.InRun(time, openRun));
+      context.trace(time -> new TraceEvent.InRun(time, openRun, context.joint));
     }
     byte[] trigger = triggerBytes(attempt);
     var emitted =

@@ -54,7 +54,7 @@ public final class Ledger {
     crossing = savedPast.crossing();
     sent = savedPast.sent();
     endings = savedPast.endings();
-    context.joint = phase.joint();
+    context.joint = phase.joint() || context.table.tiers() == 1;
     admittedMillis = meta.admittedMillis();
     admitBelow = meta.admitBelow();
     unsettled = meta.unsettled();
@@ -89,7 +89,7 @@ public final class Ledger {
     Phase next = standing.first();
     phases = standing.phases();
     endings = standing.endings();
-    context.joint = next.joint();
+    context.joint = next.joint() || context.table.tiers() == 1;
     if (next.closed() > phase.closed()) {
       context.store.clear(Trees.LATE);
     }

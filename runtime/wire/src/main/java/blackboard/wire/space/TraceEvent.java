@@ -40,5 +40,5 @@ public sealed interface TraceEvent {
   record Waited(long time, Tuple tuple) implements TraceEvent {}
 
   /** The run of the partition's tasks from here on. */
-  record InRun(long time, long run) implements TraceEvent {}
+  record InRun(long time, long run, boolean joint) implements TraceEvent {}
 }
