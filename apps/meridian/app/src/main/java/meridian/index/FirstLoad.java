@@ -10,10 +10,10 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import meridian.graph.Columns;
 import meridian.graph.Origin;
+import meridian.graph.TrafficRow;
 import meridian.rules.Catalog;
 import meridian.rules.Clique;
 import meridian.rules.Edit;
-import meridian.rules.IdPage;
 import meridian.rules.Names;
 import meridian.rules.Places;
 import meridian.rules.Shape;
@@ -23,33 +23,23 @@ import meridian.rules.Shape;
  * only once all else is in a finished run, so until then the space answers nothing.
  */
 final class FirstLoad implements Depot {
-  /** A page of no map, which says what is being loaded for as long as that takes. */
-  private static final long LABEL_KEY = -1;
-
   /** A smaller graph is someone trying things out, who would rather not wait. */
   private static final int LEAST_EDGES_TO_TRY = 200_000;
 
   private static final int TRIAL_RUNS = 300;
 
   private final Space space;
+  private final Tenure tenure;
   private final Upload uploads;
 
-  FirstLoad(Space space) {
+  FirstLoad(Space space, Share share) {
     this.space = space;
-    uploads = new Upload(space.async()::write);
-  }
-
-  /** Marks a new space as being for loads with this fingerprint. */
-  static void label(Space space, long[] fingerprint) {
-    space.write(new IdPage(LABEL_KEY, fingerprint, new long[0]));
-    space.freshVersion();
-  }
-
-  static boolean isLabelled(Space space, long[] fingerprint) {
-    return space
-        .read(Match.of(IdPage.class).at(LABEL_KEY))
-        .filter(label -> Arrays.equals(label.ids(), fingerprint))
-        .isPresent();
+    tenure = new Tenure(space, share);
+    uploads =
+        new Upload(tuples -> {
+          tenure.checkIfDue();
+          return space.async().write(tuples);
+        });
   }
 
   void run(Assembly.Plan plan, List<Origin> origins, Columns columns, Consumer<String> progress) {
@@ -59,18 +49,23 @@ final class FirstLoad implements Depot {
     if (catalog.isEmpty()) {
       return;
     }
+    tenure.close();
     if (plan.overview().edgeCount() >= LEAST_EDGES_TO_TRY) {
       progress.accept("trying out the rules");
-      new TrialRuns(plan.overview(), rows -> TrafficBatch.of(rows, register), space)
+      new TrialRuns(plan.overview(), rows -> checkedBatch(rows, register), space)
           .run(TRIAL_RUNS);
     }
-    space.write(catalog.get());
-    space.remove(Match.of(IdPage.class).at(LABEL_KEY));
-    space.freshVersion();
+    tenure.finish(catalog.get());
+  }
+
+  private TrafficBatch checkedBatch(List<TrafficRow> rows, Register register) {
+    tenure.checkIfDue();
+    return TrafficBatch.of(rows, register);
   }
 
   @Override
   public <T> T save(long[] cells, Function<Consumer<Record>, T> maker) {
+    tenure.check();
     return uploads.all(maker);
   }
 
@@ -80,6 +75,7 @@ final class FirstLoad implements Depot {
     return space
         .read(Match.of(Places.class).at(key))
         .map(places -> {
+          tenure.check();
           space.freshVersion();
           Shape shape = space.read(Match.of(Shape.class).at(key)).orElseThrow();
           Clique clique =

@@ -107,7 +107,7 @@ public final class Loader {
       MeridianSpace.deployRules(cluster, space.spec());
       Release.run(space, new Headroom(cluster.client(), space.spec()), plan, job, progress);
     } else {
-      new FirstLoad(space).run(plan, job.origins(), job.columns(), progress);
+      new FirstLoad(space, job.share()).run(plan, job.origins(), job.columns(), progress);
     }
     return overview.edgeCount();
   }
@@ -142,7 +142,7 @@ public final class Loader {
     Class<? extends Program> rules =
         tiers.orElseGet(this::suitsTiers) ? TieredMeridian.class : Meridian.class;
     Space space = MeridianSpace.open(cluster, cluster.deploy(name, rules, deployment));
-    FirstLoad.label(space.within(PATIENCE), fingerprint);
+    Tenure.label(space.within(PATIENCE), fingerprint);
     return space;
   }
 
@@ -177,7 +177,7 @@ public final class Loader {
         .find(name)
         .filter(spec -> deployment.partitions().orElse(spec.partitions()) == spec.partitions())
         .map(spec -> MeridianSpace.open(cluster, spec))
-        .filter(space -> FirstLoad.isLabelled(space.within(PATIENCE), fingerprint));
+        .filter(space -> Tenure.isLabelled(space.within(PATIENCE), fingerprint));
   }
 
   /** The space, if it holds a whole graph and that may be replaced as asked. */
