@@ -18,6 +18,8 @@ features two at a time, and asked what each assumes that the other can break.
 | Upgrade, a node with an old map | A client, or a node's HTTP service, refused the new fields as invalid for good. | `UnknownFieldsTest`, `OpenSpacesTest` |
 | Idempotency keys, added fields | A repeat with a narrower record got part of the tuple that the first call took. | `TakesAcrossUpgradesTest` |
 | Order at a key, a lost partition | Writes that waited behind a stalled task filled the queue, until their healthy partition refused every call. They now have half a queue of their own. | `LostMajorityTest` |
+| Tiers, stages | A later tier opened its first stages together, so a count saw 8 of 40 outputs of the stage below. | `StagesInTiersTest` |
+| A resumed load, a loader that is only slow | Both went on, so one could write loaded cells or trial weights into the map that the other had begun to serve. | `RivalLoadersTest` |
 | Partial cuts, large clusters and drains | Three stalls; see [detours](round-a-cut-link.md#large-clusters). | `PartialCutTest`, `--focus cuts` |
 
 Reading the changes to tests found three that had become weaker, though every one still passed:
@@ -37,6 +39,12 @@ the same type passes it on, and a field that vanishes on the way is lost.
 | Park every task whose tuple has unknown data | It stops the work that the rollback was meant to keep going. |
 | Carry the fields over when one tuple goes in and one comes out; park the task when it splits or joins such tuples | Chosen. The runtime guesses only where there is one answer. |
 
+## Two loaders of one graph
+
+The latest first loader names itself in the load's label, and closes the label before any weight changes. The others look at it
+before each region, and at least every 2 s while they write. This is not a fence: a loader that is suspended between a look and its next
+write can still send one batch too late. A true fence would pass every cell through a rule, and so log the index twice. It was not built.
+
 ## What held
 
 On three real nodes, a Meridian space that 0.2.0 had loaded was upgraded, and three maps were released under keyed traffic
@@ -49,4 +57,4 @@ to five partitions, and released again. None of 960 routes was wrong, no traffic
 - That restoring a partition's state could empty a live one. It runs only from a local checkpoint, before anything is served.
 - That a follower with a full heap no longer pushed back. Its test failed because of the crowded heap above.
 
-The second and the third reading found one fault each, so no whole reading has yet come up empty.
+The later readings, mostly of newer code, found four of these faults, so no whole reading has yet come up empty.

@@ -235,14 +235,7 @@ public final class Session {
   public CompletableFuture<Boolean> complete(Leased<?> leased, List<? extends Record> outputs) {
     long began = clock.getAsLong();
     history.completions.add((Record) leased.tuple());
-    return change(space ->
-            space
-                .complete(leased.lease(), outputs)
-                .thenApply(_ -> true)
-                .exceptionallyCompose(failure ->
-                    reason(failure).equals(Optional.of(Reason.EXPIRED))
-                        ? completedFuture(false)
-                        : failedFuture(failure)))
+    return change(space -> completeWhenRoom(space, leased, outputs))
         .thenApply(inTime -> {
           if (inTime) {
             reach(Feature.LEASE);
@@ -250,6 +243,25 @@ public final class Session {
           }
           noteWrite(began, outputs, inTime ? Result.SAVED : Result.REFUSED);
           return inTime;
+        });
+  }
+
+  /**
+   * A full partition ends even a patient call, and as unknown if an earlier attempt went
+   * unanswered. A completion is safe to repeat.
+   */
+  private CompletableFuture<Boolean> completeWhenRoom(
+      AsyncSpace space, Leased<?> leased, List<? extends Record> outputs) {
+    return space
+        .complete(leased.lease(), outputs)
+        .thenApply(_ -> true)
+        .exceptionallyCompose(failure -> {
+          if (reason(failure).equals(Optional.of(Reason.FULL)) && isSetback(failure)) {
+            return sleep(RETRY_MILLIS).thenCompose(_ -> completeWhenRoom(space, leased, outputs));
+          }
+          return reason(failure).equals(Optional.of(Reason.EXPIRED))
+              ? completedFuture(false)
+              : failedFuture(failure);
         });
   }
 

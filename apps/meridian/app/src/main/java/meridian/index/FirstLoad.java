@@ -52,8 +52,7 @@ final class FirstLoad implements Depot {
     tenure.close();
     if (plan.overview().edgeCount() >= LEAST_EDGES_TO_TRY) {
       progress.accept("trying out the rules");
-      new TrialRuns(plan.overview(), rows -> checkedBatch(rows, register), space)
-          .run(TRIAL_RUNS);
+      new TrialRuns(plan.overview(), rows -> checkedBatch(rows, register), space).run(TRIAL_RUNS);
     }
     tenure.finish(catalog.get());
   }
