@@ -34,6 +34,7 @@ final class MirrorAudit {
   private static final int MOST_VIEWS = 80;
 
   private static final int VIEWS_HELD = 6;
+  private static final int KEYS_FOLLOWED = 16;
   private static final Duration LONG_WAIT = Duration.ofMinutes(30);
 
   private record Place(TupleType table, long key) {}
@@ -153,6 +154,8 @@ final class MirrorAudit {
       held.remove(dice.nextInt(held.size() - 1));
     }
     List<Place> known = List.copyOf(places);
+    // A key is sent its rows only while it is held, so some are read in every view.
+    known.stream().limit(KEYS_FOLLOWED).forEach(place -> read(held.getLast(), place));
     for (int i = Math.min(8, known.size()); i > 0; i--) {
       read(dice.chance(0.7) ? held.getLast() : dice.pick(held), dice.pick(known));
     }

@@ -12,6 +12,10 @@ import blackboard.client.MirrorView;
 import blackboard.core.limits.Limits;
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Machine;
+import blackboard.sim.TieredSpaceTest.GrandTotal;
+import blackboard.sim.TieredSpaceTest.Sale;
+import blackboard.sim.TieredSpaceTest.ShopTotal;
+import blackboard.sim.TieredSpaceTest.Shops;
 import blackboard.wire.Envelope;
 import blackboard.wire.Network;
 import blackboard.wire.codec.Codec;
@@ -215,6 +219,45 @@ class PushedChangesTest {
     mend.run();
     scene.script.runFor(10 * SECONDS);
     scene.assertFollowsWithoutReading();
+  }
+
+  @Test
+  void everyRunIsShownWholeThoughEarlyTiersAreAheadOfIt() {
+    var script = new Script(5, 7, new Shops(), Limits.forHeap(1L << 30), (_, it) -> counting(it));
+    List<Class<? extends Record>> tables = List.of(ShopTotal.class, GrandTotal.class);
+    Mirror mirror =
+        script.await(Mirror.open(script.space, 1 << 30, tables, script.clients.process));
+    for (long shop = 0; shop < SHELVES; shop++) {
+      script.await(mirror.latest().load(ShopTotal.class, shop));
+    }
+    script.await(mirror.latest().load(GrandTotal.class, 0));
+    script.runFor(SECONDS);
+    reads.clear();
+    List<MirrorView> views = new ArrayList<>();
+    mirror.beforeEachView(views::add);
+
+    script.leader(script.partition(6)).slowDownWorkers(30);
+    for (int sale = 0; sale < 1000; sale++) {
+      var _ = script.space.write(new Sale(sale % SHELVES, 1));
+      script.runFor(2 * MILLIS);
+    }
+    script.finish();
+    script.await(mirror.fresh(LONG));
+
+    assertThat(reads).isEmpty();
+    assertThat(views).hasSizeGreaterThan(10);
+    long total = 0;
+    for (int i = 1; i < views.size(); i++) {
+      MirrorView view = views.get(i);
+      assertThat(view.version()).isEqualTo(views.get(i - 1).version() + 1);
+      total = 0;
+      for (long shop = 0; shop < SHELVES; shop++) {
+        total += view.at(ShopTotal.class, shop).find(0).map(ShopTotal::amount).orElse(0L);
+      }
+      assertThat(view.at(GrandTotal.class, 0).find(0).map(GrandTotal::amount).orElse(0L))
+          .isEqualTo(total);
+    }
+    assertThat(total).isEqualTo(1000);
   }
 
   @Test
