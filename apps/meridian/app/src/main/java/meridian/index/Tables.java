@@ -23,9 +23,7 @@ interface Tables {
   long parkedCount();
 
   /** May be shared for as long as the rows stay the same. */
-  default KeptClimbs climbs() {
-    return new KeptClimbs();
-  }
+  KeptClimbs climbs();
 
   /** The other regions of a map; null unless these tables are a regional service's. */
   default @Nullable Far far(Catalog map) {

@@ -66,6 +66,7 @@ class Interpreter implements Tables {
   private final Map<Row, Object> decoded = new ConcurrentHashMap<>();
   private final Map<Channel, Deque<Object>> travelling = new LinkedHashMap<>();
   private final Map<At, List<Object>> waiting = new LinkedHashMap<>();
+  volatile KeptClimbs climbs = new KeptClimbs();
 
   /** The rows that the running task has in place. */
   private final Map<Row, OpenRow> open = new HashMap<>();
@@ -249,6 +250,7 @@ class Interpreter implements Tables {
   private void store(Row row, byte[] bytes) {
     stored(row.at().key(), rows.put(row, bytes), bytes);
     decoded.remove(row);
+    climbs = new KeptClimbs();
   }
 
   private Optional<Object> decode(Row row) {
@@ -273,6 +275,11 @@ class Interpreter implements Tables {
 
   @Override
   public void prefetch(Class<? extends Record> table, long[] keys) {}
+
+  @Override
+  public KeptClimbs climbs() {
+    return climbs;
+  }
 
   @Override
   public long parkedCount() {
@@ -325,6 +332,7 @@ class Interpreter implements Tables {
       endInPlace(row);
       rows.remove(new Row(at, row));
       decoded.remove(new Row(at, row));
+      climbs = new KeptClimbs();
     }
 
     @Override

@@ -33,6 +33,7 @@ import org.HdrHistogram.Histogram;
  */
 final class Survey extends Interpreter {
   private static final int LEVELS = 16;
+  private static final int LOOKUPS_PER_RUN = 10_000;
 
   private final LongAdder storedBytes = new LongAdder();
   private final Map<Long, Long> bytesByKey = new ConcurrentHashMap<>();
@@ -249,7 +250,11 @@ final class Survey extends Interpreter {
       times.clear();
       paths.clear();
       total = 0;
-      for (Lookup lookup : lookups) {
+      for (int i = 0; i < count; i++) {
+        Lookup lookup = lookups.get(i);
+        if (i % LOOKUPS_PER_RUN == 0) {
+          climbs = new KeptClimbs();
+        }
         long began = System.nanoTime();
         var _ =
             lookup.origin() == null
