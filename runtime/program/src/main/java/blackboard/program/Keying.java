@@ -22,7 +22,7 @@ import java.util.regex.Pattern;
 record Keying<K>(Class<K> type, long end, List<Integer> shares, int tier) implements Keys<K> {
   private static final Pattern DESCRIBED =
       Pattern.compile(
-          "(?:ranged\\((?<end>\\d+)\\)|hashed\\(.*\\))(?: in (?:tier (?<tier>\\d+)|(?<all>all)) of \\[(?<shares>.*)])?");
+          "(?:ranged\\((?<end>\\d+)\\)|hashed\\(.*\\))(?: in (?:tier (?<tier>\\d+)|(?<all>all)) of \\[(?<shares>[1-9]\\d*(?:, [1-9]\\d*)+)])?");
 
   private static final ThreadLocal<MessageDigest> SHA_256 =
       ThreadLocal.withInitial(Digests::sha256);

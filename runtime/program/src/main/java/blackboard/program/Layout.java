@@ -1,8 +1,10 @@
 package blackboard.program;
 
 import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.MalformedException;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.PartitionTable;
+import blackboard.wire.space.SpaceSpec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -171,6 +173,15 @@ public record Layout(boolean inRuns, List<Type> types) {
 
   public PartitionTable table(int partitions) {
     return new PartitionTable(shares(), partitions);
+  }
+
+  /** A space whose layout makes no sense loads no program, and must not stop its nodes. */
+  public static PartitionTable tableOf(SpaceSpec spec) {
+    try {
+      return decode(spec.layout()).table(spec.partitions());
+    } catch (MalformedException | IllegalArgumentException _) {
+      return new PartitionTable(PartitionTable.ONE_TIER, spec.partitions());
+    }
   }
 
   public Optional<Type> type(String name) {

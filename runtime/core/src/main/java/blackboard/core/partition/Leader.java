@@ -87,12 +87,7 @@ final class Leader {
     this.term = leadership.term();
     this.log = log;
     Store store = log.newest().fork();
-    context =
-        new Context(
-            store,
-            group.partition(),
-            Layout.decode(spec.layout()).table(spec.partitions()),
-            spec.traced());
+    context = new Context(store, group.partition(), Layout.tableOf(spec), spec.traced());
     ledger = new Ledger(context, Meta.of(store, spec.firstVersion()));
     zeroNanos = surroundings.nanos() - context.clockMillis * 1_000_000;
     loggedMillis = context.clockMillis;

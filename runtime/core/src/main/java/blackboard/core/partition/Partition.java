@@ -87,7 +87,7 @@ public final class Partition implements Machine {
     this.group = group;
     this.spec = spec;
     this.surroundings = surroundings;
-    PartitionTable table = Layout.decode(spec.layout()).table(spec.partitions());
+    PartitionTable table = Layout.tableOf(spec);
     snapshots =
         new Snapshots(
             surroundings::nanos,
