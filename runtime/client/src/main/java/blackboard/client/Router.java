@@ -191,6 +191,7 @@ final class Router {
     private void send(int node, String address, long now) {
       byte[] body = errand.body().apply((now - startNanos) / 1_000_000);
       boolean toLeader = errand.target() instanceof Leader;
+      boolean movable = isMovable();
       long answerNanos = (errand.waitMillis() + Timings.ANSWER_MILLIS) * 1_000_000;
       asked = node;
       links.call(
@@ -198,7 +199,7 @@ final class Router {
           call ->
               toLeader
                   ? new Envelope.ToLeader(call, errand.group(), body)
-                  : new Envelope.ToReplica(call, errand.group(), body),
+                  : new Envelope.ToReplica(call, errand.group(), body, movable),
           toLeader ? now + Math.min(answerNanos, deadlineNanos - now) : deadlineNanos,
           outcome -> {
             if (!stalled.remove(node)) {
@@ -218,6 +219,13 @@ final class Router {
               if (stalled.add(node)) heard(node, new Links.Lost(true, Links.SILENT));
             }
           });
+    }
+
+    /**
+     * Only the first copy is, so a read that no other replica can serve comes back and is served.
+     */
+    private boolean isMovable() {
+      return tries == 1 && errand.target() instanceof AnyReplica;
     }
 
     private void awaitSuccessor(int silentNode) {
@@ -298,7 +306,11 @@ final class Router {
             leaders.put(errand.group(), leader);
             if (!isLively(directory.known().orElseThrow(), leader)) awaitSuccessor(leader);
           }
-          moveOn(node);
+          if (leader != 0 && isMovable()) {
+            attemptAfter(0);
+          } else {
+            moveOn(node);
+          }
         }
         case Links.Unread(boolean forGood, String why) -> {
           note(forGood ? Reason.TOO_LARGE : Reason.BUSY, why);

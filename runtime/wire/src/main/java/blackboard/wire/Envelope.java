@@ -13,8 +13,16 @@ public sealed interface Envelope {
   /** For a group's leader. Any other node answers {@link Redirect}. */
   record ToLeader(long call, Group group, byte[] body) implements Envelope {}
 
-  /** For any replica of a group that may answer clients; it is served from frozen state. */
-  record ToReplica(long call, Group group, byte[] body) implements Envelope {}
+  /**
+   * For any replica of a group that may answer clients; it is served from frozen state.
+   *
+   * @param movable whether a node that limps should send it on to the leader
+   */
+  record ToReplica(long call, Group group, byte[] body, boolean movable) implements Envelope {
+    public ToReplica(long call, Group group, byte[] body) {
+      this(call, group, body, false);
+    }
+  }
 
   /** For the node itself, which answers without a majority: its status and its cluster map. */
   record ToNode(long call, byte[] body) implements Envelope {}

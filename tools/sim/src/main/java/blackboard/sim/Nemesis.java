@@ -153,6 +153,12 @@ final class Nemesis {
         node.slowDownDisk((int) dice.spread(5, 100));
         later(node::mendDisk);
       }
+      case SLOW_LINK ->
+          later(world.network().delay(node.address(), dice.spread(20 * MILLIS, 400 * MILLIS)));
+      case SLOW_PROCESSOR -> {
+        node.slowDownWorkers((int) dice.spread(2, 50));
+        later(() -> node.slowDownWorkers(1));
+      }
       case FAILED_SYNC -> node.disk.failNextSync(true);
       case FULL_HEAP -> {
         if (dice.chance(0.3)) {

@@ -43,6 +43,7 @@ final class SimNetwork {
   private final Map<String, Listener> listeners = new HashMap<>();
   private final Set<String> withoutPower = new HashSet<>();
   private final Map<Direction, Cut> cuts = new HashMap<>();
+  private final Map<String, Long> delayNanos = new HashMap<>();
   private final Set<End> open = new LinkedHashSet<>();
   private final List<End> stalled = new ArrayList<>();
   private int endCount;
@@ -96,6 +97,12 @@ final class SimNetwork {
     };
   }
 
+  /** Holds up all that an address sends, until the result is run. */
+  Runnable delay(String sender, long nanos) {
+    delayNanos.merge(sender, nanos, Long::sum);
+    return () -> delayNanos.merge(sender, -nanos, Long::sum);
+  }
+
   boolean isCutSince(String from, String to, long nanos) {
     Cut cut = cuts.isEmpty() ? null : cuts.get(new Direction(from, to));
     return cut != null && cut.sinceNanos < nanos;
@@ -133,6 +140,7 @@ final class SimNetwork {
     final SimProcess process;
     final String remote;
     final Receiver receiver;
+    final ArrayDeque<byte[][]> delayed = new ArrayDeque<>();
     final ArrayDeque<byte[][]> outgoing = new ArrayDeque<>();
     final ArrayDeque<byte[]> incoming = new ArrayDeque<>();
     @Nullable End peer;
@@ -157,6 +165,16 @@ final class SimNetwork {
 
     @Override
     public void send(byte[]... parts) {
+      long nanos = delayNanos.getOrDefault(process.address(), 0L);
+      if (nanos == 0 && delayed.isEmpty()) {
+        enqueue(parts);
+      } else {
+        delayed.add(parts);
+        timeline.after(nanos, () -> enqueue(delayed.remove()));
+      }
+    }
+
+    private void enqueue(byte[][] parts) {
       if (!closed) {
         outgoing.add(parts);
         outgoingBytes += length(parts);

@@ -4,6 +4,7 @@ import blackboard.core.Node;
 import blackboard.core.agent.NodeConfig;
 import blackboard.core.agent.NodeEvents;
 import blackboard.core.agent.NodeParts;
+import blackboard.core.host.Processor;
 import blackboard.core.log.Storage;
 import blackboard.core.machine.Machine;
 import blackboard.wire.Group;
@@ -184,6 +185,7 @@ final class SimNode {
                 () -> heapFull ? Optional.of("its simulated heap is full") : Optional.empty(),
                 () -> 0,
                 () -> 0,
+                () -> new Processor(100 * workerSlowdown, 0),
                 new Events()));
     world.network().listen(self, node);
   }
@@ -372,6 +374,9 @@ final class SimNode {
     @Override
     public void log(String message) {
       world.note(SimNode.this + ": " + message);
+      if (message.startsWith("this node is slow")) {
+        world.coverage().count("node: limped");
+      }
     }
   }
 }

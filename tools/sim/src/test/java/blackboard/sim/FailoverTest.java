@@ -32,7 +32,8 @@ class FailoverTest {
         victim.process().pause();
         script.runFor((1300 + 200 * i) * MILLIS);
         victim.process().resume();
-        script.runFor(500 * MILLIS);
+        // With less time between its pauses it would count as limping, and give up the lead.
+        script.runFor(1200 * MILLIS);
       }
       script.runFor(8 * SECONDS + round * 25L * MILLIS);
       assertThat(script.leader(script.partition(0))).isSameAs(victim);
@@ -42,7 +43,10 @@ class FailoverTest {
       assertThat(script.leader(script.partition(0))).isNotSameAs(victim);
       mend.run();
       script.rest();
-      script.runFor(15 * SECONDS);
+      // A disk that hung is trusted again later each time.
+      do {
+        script.runFor(15 * SECONDS);
+      } while (victim.status().orElseThrow().fitness().ailment().isPresent());
     }
   }
 

@@ -4,6 +4,7 @@ import blackboard.core.control.MapHistory;
 import blackboard.core.control.Tree;
 import blackboard.core.host.Host;
 import blackboard.core.host.Owner;
+import blackboard.core.host.Processor;
 import blackboard.core.host.Threads;
 import blackboard.core.machine.Allowance;
 import blackboard.core.machine.Caller;
@@ -308,7 +309,8 @@ public final class Agent implements Owner {
         problems,
         replicas.statuses(),
         meter.overload.memory(),
-        new NodeStatus.Fitness(host.successions().elections(), host.successions().handovers()));
+        new NodeStatus.Fitness(
+            host.successions().elections(), host.successions().handovers(), host.ailment()));
   }
 
   @Override
@@ -353,6 +355,11 @@ public final class Agent implements Owner {
   @Override
   public Optional<String> full() {
     return parts.full();
+  }
+
+  @Override
+  public Processor processor() {
+    return parts.processor().get();
   }
 
   @Override

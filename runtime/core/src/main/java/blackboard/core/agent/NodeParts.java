@@ -1,5 +1,6 @@
 package blackboard.core.agent;
 
+import blackboard.core.host.Processor;
 import blackboard.core.log.Storage;
 import blackboard.core.machine.Machine;
 import blackboard.program.Layout;
@@ -24,6 +25,7 @@ import java.util.random.RandomGenerator;
  * @param heapFull why the heap is full though the account is not, if so; any thread may call it
  * @param skippedNanos how far a test has put forward the clocks of spaces; any thread may call it
  * @param cpuNanos the processor time that the whole process has used
+ * @param processor how its threads have lately fared; it must answer at once
  */
 public record NodeParts(
     Network network,
@@ -38,6 +40,7 @@ public record NodeParts(
     Supplier<Optional<String>> heapFull,
     LongSupplier skippedNanos,
     LongSupplier cpuNanos,
+    Supplier<Processor> processor,
     NodeEvents events) {
   /** Why the disk or the heap has no room for more tuples, if so. Any thread may ask. */
   public Optional<String> full() {

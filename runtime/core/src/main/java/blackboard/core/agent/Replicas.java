@@ -205,7 +205,7 @@ final class Replicas {
   void beat() {
     loneVoters.beat();
     reportSettled();
-    if (++beats > MOST_BEATS_REPLAYING || !isReplaying()) {
+    if ((++beats > MOST_BEATS_REPLAYING || !isReplaying()) && host.ailment().isEmpty()) {
       askForLeads();
     }
   }

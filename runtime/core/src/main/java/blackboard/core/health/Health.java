@@ -96,10 +96,24 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
     return groups.stream().allMatch(group -> group.problem().isEmpty());
   }
 
-  /** Whether it is healthy, and each group is led by the node that should lead it. */
+  /**
+   * Whether it is healthy, and each group is led by the node that should lead it, unless that is
+   * slow.
+   */
   public boolean isAtRest() {
     return healthy()
-        && groups.stream().allMatch(each -> each.leader() == each.placement().leader());
+        && groups.stream()
+            .allMatch(each ->
+                each.leader() == each.placement().leader()
+                    || slowNodes().contains(each.placement().leader()));
+  }
+
+  /** The nodes that are too slow to lead. */
+  public List<Integer> slowNodes() {
+    return nodes.values().stream()
+        .filter(node -> node.fitness().ailment().isPresent())
+        .map(NodeStatus::node)
+        .toList();
   }
 
   /** Whether every group has a leader. */
@@ -122,6 +136,13 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
         .forEach(it -> lines.add("the drop of " + it.name() + " is unfinished; drop it again"));
     nodes.forEach(
         (id, status) -> status.problems().forEach(each -> lines.add("node " + id + ": " + each)));
+    nodes.forEach((id, status) ->
+        status
+            .fitness()
+            .ailment()
+            .ifPresent(how ->
+                lines.add(
+                    "node %d at %s is slow: %s".formatted(id, status.self().address(), how))));
     return lines;
   }
 

@@ -25,6 +25,7 @@ record Facilities(
     Owner owner,
     Links links,
     Router router,
+    Checkup checkup,
     AtomicLong waitingBytes,
     Retention.Budget retained,
     ImageQueue images,

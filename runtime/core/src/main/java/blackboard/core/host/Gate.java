@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /**
  * Admits calls and posts to one replica's machine. While the group is between leaders they wait
@@ -32,12 +33,14 @@ final class Gate {
   private final Threads threads;
   private final Limits limits;
   private final Router router;
+  private final Checkup checkup;
   private final AtomicLong waitingBytes;
   private final Replica replica;
   private final Machine machine;
   private final Actor actor;
   private final Set<Call> leaderCalls = new LinkedHashSet<>();
   private final Set<Call> reads = new LinkedHashSet<>();
+  private final Set<Call> movableReads = new LinkedHashSet<>();
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
   private long holds;
 
@@ -50,6 +53,7 @@ final class Gate {
     threads = shared.threads();
     limits = shared.limits();
     router = shared.router();
+    checkup = shared.checkup();
     waitingBytes = shared.waitingBytes();
     this.replica = replica;
     this.machine = machine;
@@ -79,14 +83,18 @@ final class Gate {
     }
   }
 
-  void read(Call call, byte[] body) {
+  void read(Call call, byte[] body, boolean movable) {
     if (!replica.mayAnswer()) {
       int leader = replica.raft.leader();
       call.redirect(
           leader == self ? 0 : leader, leader == 0 ? replica.reason() : Reasons.CATCHING_UP);
       return;
     }
-    call.joinUntilAnswered(reads);
+    if (movable && shedsReads()) {
+      redirect(call);
+      return;
+    }
+    call.joinUntilAnswered(movable ? movableReads : reads);
     waitingBytes.addAndGet(cost(body));
     Runnable read =
         () -> {
@@ -121,6 +129,9 @@ final class Gate {
 
   /** Sends on whatever has waited, if the wait is over. */
   void review() {
+    if (!movableReads.isEmpty() && shedsReads()) {
+      List.copyOf(movableReads).forEach(this::redirect);
+    }
     int leader = replica.raft.leader();
     if (leader != 0 && !inquiries.isEmpty()) {
       inquiries.keySet().stream()
@@ -135,7 +146,9 @@ final class Gate {
 
   void close() {
     release(false);
-    List.copyOf(reads).forEach(call -> call.redirect(0, Reasons.NO_REPLICA));
+    Stream.concat(reads.stream(), movableReads.stream())
+        .toList()
+        .forEach(call -> call.redirect(0, Reasons.NO_REPLICA));
   }
 
   private void hold(Waiting held) {
@@ -160,6 +173,12 @@ final class Gate {
       waitingBytes.addAndGet(-held.bytes());
       (retry ? held.retry() : held.giveUp()).run();
     }
+  }
+
+  private boolean shedsReads() {
+    return checkup.ailment().isPresent()
+        && replica.raft.leader() != 0
+        && replica.raft.leader() != self;
   }
 
   private void redirect(Call call) {

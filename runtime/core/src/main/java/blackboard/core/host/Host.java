@@ -18,6 +18,7 @@ import blackboard.core.mesh.PeerMessage.Reconnected;
 import blackboard.core.mesh.PeerMessage.Relayed;
 import blackboard.core.raft.Members;
 import blackboard.core.raft.Message;
+import blackboard.core.raft.Raft;
 import blackboard.wire.Envelope;
 import blackboard.wire.Envelope.Answer;
 import blackboard.wire.Envelope.Redirect;
@@ -33,6 +34,8 @@ import blackboard.wire.memory.Use;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -112,6 +115,7 @@ public final class Host implements Network.Receiver {
             owner,
             links,
             router,
+            new Checkup(loop, links, storage, owner),
             new AtomicLong(),
             new Retention.Budget(limits.retainBytes()),
             new ImageQueue(),
@@ -218,6 +222,11 @@ public final class Host implements Network.Receiver {
     return replicas.stream().map(Replica::status).toList();
   }
 
+  /** How this node is slow, in words for a user, while it is too slow to lead. */
+  public Optional<String> ailment() {
+    return shared.checkup().ailment();
+  }
+
   public Successions successions() {
     return shared.successions();
   }
@@ -322,8 +331,12 @@ public final class Host implements Network.Receiver {
     switch (envelope) {
       case ToLeader(long id, Group group, byte[] body) ->
           serve(group, new Call(loop::execute, origin, id), Gate::call, body);
-      case ToReplica(long id, Group group, byte[] body) ->
-          serve(group, new Call(loop::execute, origin, id), Gate::read, body);
+      case ToReplica(long id, Group group, byte[] body, boolean movable) ->
+          serve(
+              group,
+              new Call(loop::execute, origin, id),
+              (gate, call, read) -> gate.read(call, read, movable),
+              body);
       case Envelope.WhoSucceeds(long id, Group group, int silent) ->
           serve(
               group,
@@ -397,10 +410,33 @@ public final class Host implements Network.Receiver {
   private void tick() {
     loop.schedule(links.beatMillis(), this::tick);
     links.tick();
+    if (shared.checkup().tick(links.beatMillis()) && ailment().isPresent()) {
+      shedLeads();
+    }
     sinceChoresMillis += links.beatMillis();
     if (sinceChoresMillis >= HostTimings.CHORE_MILLIS) {
       sinceChoresMillis = 0;
       doChores();
+    }
+  }
+
+  /** Shares them out among the followers, so that none gets all. */
+  private void shedLeads() {
+    Map<Integer, Integer> handed = new HashMap<>();
+    for (Replica replica : replicas) {
+      List<Integer> takers =
+          replica.raft.peers().stream()
+              .map(Raft.Peer::node)
+              .filter(node -> links.vitalsOf(node).takesLeads())
+              .sorted(Comparator.comparing(node -> handed.getOrDefault(node, 0)))
+              .toList();
+      for (int node : takers) {
+        if (replica.raft.handOver(node)) {
+          handed.merge(node, 1, Integer::sum);
+          break;
+        }
+      }
+      replica.flushSoon();
     }
   }
 

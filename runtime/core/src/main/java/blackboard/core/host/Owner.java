@@ -24,6 +24,11 @@ public interface Owner extends Peers {
     return List.of();
   }
 
+  /** How the process has fared since this was last asked. */
+  default Processor processor() {
+    return Processor.IDLE;
+  }
+
   /** How large a local replica may grow. */
   default Allowance allowance(Group group) {
     return Allowance.UNLIMITED;

@@ -77,7 +77,7 @@ final class Router {
 
   private void dispatch(int node, PeerMessage message) {
     for (int relay : owner.relays(node)) {
-      if (links.isLively(relay)) {
+      if (links.isLively(relay) && !links.vitalsOf(relay).limps()) {
         links.send(relay, new Relayed(node, message));
         return;
       }

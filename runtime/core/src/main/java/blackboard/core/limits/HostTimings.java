@@ -93,7 +93,29 @@ public final class HostTimings {
   /** How long calls and posts wait at a replica for the end of an election. */
   public static final int HOLD_MILLIS = 1500;
 
+  /** A node measures its links, disk and processor over this long, and tells its partners. */
+  public static final int CHECKUP_MILLIS = 500;
+
+  /**
+   * It limps once it has been much slower than they are for this long, which no collection lasts.
+   */
+  public static final int LIMP_MILLIS = 1500;
+
+  /**
+   * It must then be well for this long before it leads again, and twice as long after each relapse.
+   */
+  public static final int RECOVERY_MILLIS = 10_000;
+
+  /** The longest recovery. Relapses are forgotten after twice as long. */
+  public static final int LONGEST_RECOVERY_MILLIS = 320_000;
+
   static {
+    require(
+        2 * LOOSE_BEAT_MILLIS < CHECKUP_MILLIS && 2 * CHECKUP_MILLIS < LIMP_MILLIS,
+        "a verdict rests on several beats and checkups");
+    require(
+        LOADING_MILLIS <= RECOVERY_MILLIS,
+        "a node that has just started is loaded before it is handed a lead");
     require(
         ELECTION_TURN_MILLIS < ELECTION_RETRY_MILLIS,
         "the next voter stands before the first tries again");

@@ -30,8 +30,17 @@ public sealed interface Handshake {
    * @param deaf whether the sender has given up waiting for the receiver's beats. A leader that
    *     hears its followers and is not heard would otherwise keep its callers waiting.
    * @param full why the sender has no room for more tuples, or empty
+   * @param echoNanos when the receiver's last beat was sent, plus the time since it arrived; or 0
    */
-  record Beat(long session, int nextMillis, boolean deaf, String full) implements Handshake {}
+  record Beat(
+      long session,
+      int nextMillis,
+      boolean deaf,
+      String full,
+      long sentNanos,
+      long echoNanos,
+      Vitals vitals)
+      implements Handshake {}
 
   record Refusal(String reason) implements Handshake {}
 

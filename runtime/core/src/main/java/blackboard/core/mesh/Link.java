@@ -17,6 +17,7 @@ import blackboard.wire.control.Incarnation;
 import blackboard.wire.control.Standing;
 import java.nio.ByteBuffer;
 import java.util.Optional;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,6 +83,12 @@ final class Link implements Network.Receiver {
   private int sentPromiseMillis;
   private int heardPromiseMillis;
 
+  /** The peer's clock less this node's, as its last beat made it seem; 0 before the first. */
+  private long peerAheadNanos;
+
+  private final Samples roundTrips = new Samples();
+  private Vitals vitals = Vitals.UNKNOWN;
+
   Link(int node, Links links, Limits limits, Rhythm rhythm) {
     this.node = node;
     this.links = links;
@@ -98,6 +105,14 @@ final class Link implements Network.Receiver {
     return silentMillis
         > heardPromiseMillis
             + Math.max(HostTimings.OVERDUE_BEATS * rhythm.beatMillis(), hiccups.longestMillis());
+  }
+
+  Vitals vitals() {
+    return vitals;
+  }
+
+  OptionalInt takeRoundTripMillis() {
+    return roundTrips.takeMedian();
   }
 
   boolean isOpening() {
@@ -189,6 +204,7 @@ final class Link implements Network.Receiver {
     boolean lost = restarted || inbound != null;
     closeInbound();
     inbound = connection;
+    peerAheadNanos = restarted ? 0 : peerAheadNanos;
     deaf = false;
     sendBeat(rhythm.beatMillis());
     peer = hello.from();
@@ -258,7 +274,8 @@ final class Link implements Network.Receiver {
     sentPromiseMillis = nextMillis;
     sinceBeatMillis = 0;
     if (inbound != null) {
-      inbound.send(links.beat(nextMillis, deaf));
+      inbound.send(
+          links.beat(nextMillis, deaf, peerAheadNanos == 0 ? 0 : links.nanos() + peerAheadNanos));
     }
   }
 
@@ -317,6 +334,11 @@ final class Link implements Network.Receiver {
     }
     silentMillis = 0;
     heardPromiseMillis = Math.clamp(beat.nextMillis(), 1, HostTimings.IDLE_LINK_MILLIS);
+    peerAheadNanos = beat.sentNanos() - links.nanos();
+    vitals = beat.vitals();
+    if (beat.echoNanos() != 0) {
+      roundTrips.add(links.nanos() - beat.echoNanos());
+    }
     setDeaf(false);
     if (!beat.full().equals(full)) {
       full = beat.full();

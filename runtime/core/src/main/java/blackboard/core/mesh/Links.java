@@ -19,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 
@@ -77,6 +78,8 @@ public final class Links implements Detours.Direct {
   /** Why this node has no room, as its peers last heard it, or empty. */
   private String full = "";
 
+  private Vitals vitals = Vitals.UNKNOWN;
+
   public Links(
       long cluster,
       int self,
@@ -114,6 +117,36 @@ public final class Links implements Detours.Direct {
 
   public int beatMillis() {
     return rhythm.beatMillis();
+  }
+
+  /** A node that shares a group or a call with this one, and has lately answered. */
+  public record Partner(int roundTripMillis, Vitals vitals) {}
+
+  /** The partners, as they have been since this was last called. */
+  public List<Partner> takePartners() {
+    List<Partner> partners = new ArrayList<>();
+    for (Link link : byNode.values()) {
+      OptionalInt millis = link.takeRoundTripMillis();
+      if (millis.isPresent() && listener.needs(link.node)) {
+        partners.add(new Partner(millis.getAsInt(), link.vitals()));
+      }
+    }
+    return partners;
+  }
+
+  public Vitals vitalsOf(int node) {
+    Link link = byNode.get(node);
+    return link == null ? Vitals.UNKNOWN : link.vitals();
+  }
+
+  /** Sets what this node's beats say of it. */
+  public void announce(Vitals own) {
+    vitals = own;
+  }
+
+  /** Whether this is a small heap in a large cluster, which beats slowly. */
+  public boolean isCrowded() {
+    return rhythm.isCrowded();
   }
 
   /** Why a node that answers has no room for more tuples, if so. */
@@ -212,8 +245,12 @@ public final class Links implements Detours.Direct {
     return listener.needs(node) ? beatMillis() : rhythm.looseBeatMillis();
   }
 
-  byte[] beat(int nextMillis, boolean deaf) {
-    return new Beat(session, nextMillis, deaf, full).frame();
+  long nanos() {
+    return loop.nanos();
+  }
+
+  byte[] beat(int nextMillis, boolean deaf, long echoNanos) {
+    return new Beat(session, nextMillis, deaf, full, nanos(), echoNanos, vitals).frame();
   }
 
   private int mostIdleMillis() {

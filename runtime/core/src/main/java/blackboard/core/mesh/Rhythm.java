@@ -74,7 +74,7 @@ final class Rhythm {
         + Math.max(HostTimings.CLOSING_MILLIS, isCrowded() ? 3 * patienceMillis : 0);
   }
 
-  private boolean isCrowded() {
+  boolean isCrowded() {
     return beatMillis() > limits.beatMillis();
   }
 }

@@ -38,6 +38,7 @@ record StatusReport(
    * @param sizeBytes the tuples that it holds
    * @param capacityBytes the most that its heap and its disk could take
    * @param elections how often it has replaced a lost leader since it started
+   * @param slow how it is slow, while it is too slow to lead
    */
   record NodeLine(
       int id,
@@ -55,7 +56,8 @@ record StatusReport(
       @Nullable Long backlog,
       @Nullable Long sizeBytes,
       @Nullable Long capacityBytes,
-      @Nullable Long elections) {}
+      @Nullable Long elections,
+      @Nullable String slow) {}
 
   /**
    * One space.
@@ -159,7 +161,8 @@ record StatusReport(
             .map(all -> all.stream().mapToLong(NodeStatus.Replica::sizeBytes).sum())
             .orElse(null),
         status.map(each -> each.load().holdings().capacityBytes()).orElse(null),
-        status.map(each -> each.fitness().elections()).orElse(null));
+        status.map(each -> each.fitness().elections()).orElse(null),
+        status.flatMap(each -> each.fitness().ailment()).orElse(null));
   }
 
   private static boolean isFull(NodeStatus node) {
@@ -188,7 +191,9 @@ record StatusReport(
       out.printf(
           format,
           node.id(),
-          node.draining() && node.state().equals("up") ? "draining" : node.state(),
+          node.draining() && node.state().equals("up")
+              ? "draining"
+              : node.slow() != null ? "slow" : node.state(),
           node.address(),
           Objects.toString(node.pid(), "-"),
           Objects.toString(node.replicas(), "-"),
@@ -212,10 +217,14 @@ record StatusReport(
     if (problems.size() > PROBLEMS_SHOWN) {
       out.printf("and %d more, which --json lists%n", problems.size() - PROBLEMS_SHOWN);
     }
+    List<Integer> slow = nodes.stream().filter(it -> it.slow() != null).map(NodeLine::id).toList();
     out.printf(
-        "The cluster is %s%s%s.%n",
+        "The cluster is %s%s%s%s.%n",
         healthy ? "healthy" : available ? "serving, but not healthy" : "not serving in full",
         full ? "; it is short of room" : "",
+        slow.isEmpty()
+            ? ""
+            : "; " + Health.name(slow) + (slow.size() == 1 ? " is slow" : " are slow"),
         moves == 0 ? "" : "; " + moves + " groups are moving");
   }
 }

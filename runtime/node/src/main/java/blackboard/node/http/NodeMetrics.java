@@ -50,6 +50,11 @@ final class NodeMetrics {
         "Times that a replica here has been handed the lead.",
         none,
         status.fitness().handovers());
+    gauge(
+        "slow",
+        "1 while the node is too slow to lead; 'cluster status' says how.",
+        none,
+        status.fitness().ailment().isPresent() ? 1 : 0);
     gauge("replicas", "Replicas on this node.", none, replicas.size());
     gauge(
         "replicas_leading",

@@ -230,6 +230,7 @@ public final class RunningNode implements AutoCloseable {
             heap::full,
             skippedNanos::get,
             RunningNode::cpuNanos,
+            new RunQueue(background, Math.max(1, settings.cores())),
             events(bound.address()));
     node = new Node(config(settings.advertise().orElse(bound.address()), heapBytes), parts);
     bound.accept(node, log);

@@ -2,6 +2,7 @@ package blackboard.wire.control;
 
 import blackboard.wire.Group;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * What one node sees.
@@ -38,9 +39,10 @@ public record NodeStatus(
    *
    * @param elections how often one of its replicas has replaced a leader that was lost
    * @param handovers how often one has been handed the lead
+   * @param ailment how it is slow, in words for a user, while it is too slow to lead
    */
-  public record Fitness(long elections, long handovers) {
-    public static final Fitness UNKNOWN = new Fitness(0, 0);
+  public record Fitness(long elections, long handovers, Optional<String> ailment) {
+    public static final Fitness UNKNOWN = new Fitness(0, 0, Optional.empty());
   }
 
   /** What is charged for one use. */

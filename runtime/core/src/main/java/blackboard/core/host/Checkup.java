@@ -1,0 +1,157 @@
+package blackboard.core.host;
+
+import blackboard.core.limits.HostTimings;
+import blackboard.core.log.Storage;
+import blackboard.core.mesh.Links;
+import blackboard.core.mesh.Loop;
+import blackboard.core.mesh.Samples;
+import blackboard.core.mesh.Vitals;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.ToIntFunction;
+
+/**
+ * Finds out whether this node limps, by comparing its links, disk and processor with those of its
+ * partners. A run waits for its slowest leader, whereas no commit waits for the slowest follower,
+ * so a node that limps leads nothing. It is judged against the median, so a load that slows every
+ * node moves nothing.
+ */
+final class Checkup {
+  // Below these, a node is not worth relieving, however much faster its partners are.
+  private static final int LEAST_ROUND_TRIP_MILLIS = 20;
+  private static final int LEAST_SYNC_MILLIS = 50;
+  private static final int LEAST_STRETCH_PERCENT = 200;
+
+  // How many times slower than its partners it must be.
+  private static final double ROUND_TRIP_FACTOR = 2;
+  private static final double SYNC_FACTOR = 4;
+  private static final double STRETCH_FACTOR = 1.7;
+
+  /**
+   * A node this busy is slowed by its own work, which the planner shares out, and has no time for
+   * another's.
+   */
+  private static final int BUSY_PERCENT = 70;
+
+  private final Loop loop;
+  private final Links links;
+  private final Storage storage;
+  private final Owner owner;
+  private final Limp limp = new Limp();
+  private final Samples syncs = new Samples();
+  private boolean syncing;
+  private long syncNanos;
+  private long startNanos;
+  private int tickedMillis;
+  private long upMillis;
+
+  Checkup(Loop loop, Links links, Storage storage, Owner owner) {
+    this.loop = loop;
+    this.links = links;
+    this.storage = storage;
+    this.owner = owner;
+    startNanos = loop.nanos();
+  }
+
+  /** How this node is slow, in words for a user, while it limps. */
+  Optional<String> ailment() {
+    return limp.ailment();
+  }
+
+  /** Returns whether there is a new verdict. */
+  boolean tick(int millis) {
+    // Hundreds of nodes on one machine are all slow in turn, and none could relieve another.
+    if (links.isCrowded() && ailment().isEmpty()) {
+      return false;
+    }
+    timeASync();
+    tickedMillis += millis;
+    if (loop.nanos() - startNanos < HostTimings.CHECKUP_MILLIS * 1_000_000L) {
+      return false;
+    }
+    examine();
+    startNanos = loop.nanos();
+    tickedMillis = 0;
+    return true;
+  }
+
+  /** It only joins a sync that is due anyway. */
+  private void timeASync() {
+    if (syncing) {
+      syncs.add(loop.nanos() - syncNanos);
+    } else if (storage.unsyncedBytes() > 0) {
+      syncing = true;
+      syncNanos = loop.nanos();
+      storage.sync(() -> {
+        syncing = false;
+        syncs.add(loop.nanos() - syncNanos);
+      });
+    }
+  }
+
+  private void examine() {
+    List<Links.Partner> partners = links.takePartners();
+    Processor processor = owner.processor();
+    int roundTrip =
+        partners.stream()
+            .mapToInt(Links.Partner::roundTripMillis)
+            .sorted()
+            .skip(Math.max(0, partners.size() - 1) / 2)
+            .findFirst()
+            .orElse(0);
+    int sync = syncs.takeMedian().orElse(0);
+    // Late ticks show what the system's count of waiting does not: a throttled or stopped process.
+    int stretch =
+        Math.clamp(
+            (loop.nanos() - startNanos) / 10_000 / tickedMillis,
+            processor.stretchPercent(),
+            Integer.MAX_VALUE);
+    boolean busy = processor.busyPercent() >= BUSY_PERCENT;
+    Optional<String> before = ailment();
+    // With one partner, nothing tells which end of their link is the slow one.
+    limp.note(
+        partners.size() < 2
+            ? Optional.empty()
+            : symptom(new Vitals(roundTrip, sync, stretch, false, false), busy, partners));
+    if (before.isPresent() != ailment().isPresent()) {
+      owner.note(
+          ailment()
+              .map(how -> "this node is slow, and hands over what it leads: " + how)
+              .orElse("this node is no longer slow"));
+    }
+    upMillis += HostTimings.CHECKUP_MILLIS;
+    boolean takesLeads = limp.isWell() && !busy && upMillis >= HostTimings.LOADING_MILLIS;
+    links.announce(new Vitals(roundTrip, sync, stretch, ailment().isPresent(), takesLeads));
+  }
+
+  private static Optional<String> symptom(Vitals own, boolean busy, List<Links.Partner> partners) {
+    int stretch = usual(partners, Vitals::stretchPercent);
+    int roundTrip = usual(partners, Vitals::roundTripMillis);
+    int sync = usual(partners, Vitals::syncMillis);
+    if (!busy
+        && own.stretchPercent() >= Math.max(LEAST_STRETCH_PERCENT, STRETCH_FACTOR * stretch)) {
+      return Optional.of(
+          "it waits for a processor %d%% of the time, and its partners %d%%"
+              .formatted(
+                  100 - 10_000 / own.stretchPercent(), 100 - 10_000 / Math.max(100, stretch)));
+    } else if (!busy
+        && own.roundTripMillis() >= LEAST_ROUND_TRIP_MILLIS + ROUND_TRIP_FACTOR * roundTrip) {
+      return Optional.of(
+          "its round trips take %d ms, and its partners' %d"
+              .formatted(own.roundTripMillis(), roundTrip));
+    } else if (own.syncMillis() >= LEAST_SYNC_MILLIS + SYNC_FACTOR * sync) {
+      return Optional.of(
+          "its disk takes %d ms to sync, and its partners' %d".formatted(own.syncMillis(), sync));
+    }
+    return Optional.empty();
+  }
+
+  /** The upper median: of two partners, it must be slower than both. */
+  private static int usual(List<Links.Partner> partners, ToIntFunction<Vitals> figure) {
+    return partners.stream()
+        .map(Links.Partner::vitals)
+        .mapToInt(figure)
+        .sorted()
+        .toArray()[partners.size() / 2];
+  }
+}

@@ -1,0 +1,49 @@
+package blackboard.core.host;
+
+import static blackboard.core.limits.HostTimings.CHECKUP_MILLIS;
+import static blackboard.core.limits.HostTimings.LIMP_MILLIS;
+import static blackboard.core.limits.HostTimings.LONGEST_RECOVERY_MILLIS;
+import static blackboard.core.limits.HostTimings.RECOVERY_MILLIS;
+
+import java.util.Optional;
+
+/**
+ * Turns checkups into a verdict that does not flap. A node may seem well only because it leads
+ * nothing, so each relapse doubles the time for which it must seem so.
+ */
+final class Limp {
+  private Optional<String> ailment = Optional.empty();
+  private long illMillis;
+  private long wellMillis;
+  private long sinceRecoveryMillis = 2L * LONGEST_RECOVERY_MILLIS;
+  private int recoveryMillis;
+
+  Optional<String> ailment() {
+    return ailment;
+  }
+
+  boolean isWell() {
+    return ailment.isEmpty() && illMillis == 0;
+  }
+
+  /** Takes the outcome of one checkup. */
+  void note(Optional<String> symptom) {
+    illMillis = symptom.isPresent() ? illMillis + CHECKUP_MILLIS : 0;
+    sinceRecoveryMillis += CHECKUP_MILLIS;
+    if (illMillis >= LIMP_MILLIS) {
+      if (ailment.isEmpty()) {
+        boolean relapse = sinceRecoveryMillis < 2L * LONGEST_RECOVERY_MILLIS;
+        recoveryMillis =
+            relapse ? Math.min(2 * recoveryMillis, LONGEST_RECOVERY_MILLIS) : RECOVERY_MILLIS;
+      }
+      ailment = symptom;
+      wellMillis = 0;
+    } else if (ailment.isPresent() && symptom.isEmpty()) {
+      wellMillis += CHECKUP_MILLIS;
+      if (wellMillis >= recoveryMillis) {
+        ailment = Optional.empty();
+        sinceRecoveryMillis = 0;
+      }
+    }
+  }
+}

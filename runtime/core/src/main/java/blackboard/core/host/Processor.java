@@ -1,0 +1,12 @@
+package blackboard.core.host;
+
+/**
+ * How a node's threads have lately fared on its processors.
+ *
+ * @param stretchPercent the time for which they ran or waited to, against the time for which they
+ *     ran
+ * @param busyPercent the share of the node's cores that they used
+ */
+public record Processor(int stretchPercent, int busyPercent) {
+  public static final Processor IDLE = new Processor(100, 0);
+}

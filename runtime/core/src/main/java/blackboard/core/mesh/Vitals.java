@@ -1,0 +1,14 @@
+package blackboard.core.mesh;
+
+/**
+ * How a node has lately fared, as its beats tell others.
+ *
+ * @param roundTripMillis to the nearer half of its partners
+ * @param stretchPercent how long its work takes, against the time on a processor that it needs
+ * @param limps whether it is so much slower than its partners that it should lead nothing
+ * @param takesLeads whether it has the health and the spare time to lead for one that limps
+ */
+public record Vitals(
+    int roundTripMillis, int syncMillis, int stretchPercent, boolean limps, boolean takesLeads) {
+  public static final Vitals UNKNOWN = new Vitals(0, 0, 100, false, false);
+}

@@ -1,0 +1,115 @@
+package blackboard.sim;
+
+import static blackboard.sim.Timeline.MILLIS;
+import static blackboard.sim.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.core.health.Health;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** One node of six is slow without failing. */
+class LimpingTest {
+  private static final int PARTITIONS = 12;
+
+  enum Part {
+    LINK,
+    DISK,
+    PROCESSOR
+  }
+
+  private final Script script = new Script(6, PARTITIONS, new Walk(true, 4));
+  private long key;
+
+  @ParameterizedTest
+  @CsvSource({"LINK, round trips", "DISK, disk", "PROCESSOR, processor"})
+  void itsWorkMovesAwayAndComesBackOnceItIsWell(Part part, String word) {
+    work(8);
+    long usual = work(3);
+    SimNode victim = script.leader(script.partition(0));
+    Runnable mend = slowDown(victim, part);
+
+    work(4);
+    assertThat(leaders()).doesNotContain(victim);
+    assertThat(work(20)).isLessThan(usual * 3 / 2);
+    assertThat(health().slowNodes()).containsExactly(victim.id());
+    assertThat(health().problems())
+        .anyMatch(line -> line.contains(victim.address() + " is slow") && line.contains(word));
+
+    mend.run();
+    work(25);
+    assertThat(health().slowNodes()).isEmpty();
+    assertThat(script.leader(script.partition(0))).isSameAs(victim);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"LINK", "DISK", "PROCESSOR"})
+  void nothingMovesWhenAllAreSlow(Part part) {
+    work(8);
+    List<SimNode> before = leaders();
+    script.cluster.nodes().forEach(node -> slowDown(node, part));
+    work(10);
+    assertThat(health().problems()).noneMatch(line -> line.contains("slow"));
+    assertThat(leaders()).isEqualTo(before);
+  }
+
+  @Test
+  void aNodeThatKeepsRelapsingIsTriedEverMoreSeldom() {
+    SimNode victim = script.leader(script.partition(0));
+    int tries = 0;
+    for (int second = 0; second < 200; second++) {
+      if (script.leader(script.partition(0)).equals(victim)) {
+        tries++;
+        Runnable mend = slowDown(victim, Part.PROCESSOR);
+        script.runFor(7 * SECONDS);
+        mend.run();
+      }
+      script.runFor(SECONDS);
+    }
+    assertThat(tries).isBetween(3, 5);
+  }
+
+  private Runnable slowDown(SimNode node, Part part) {
+    return switch (part) {
+      case LINK -> script.world.network().delay(node.address(), 50 * MILLIS);
+      case DISK -> {
+        node.slowDownDisk(100);
+        yield node::mendDisk;
+      }
+      case PROCESSOR -> {
+        node.slowDownWorkers(30);
+        yield () -> node.slowDownWorkers(1);
+      }
+    };
+  }
+
+  /** Makes runs for some seconds, and returns the mean time from a write to its run's end. */
+  private long work(int seconds) {
+    Timeline timeline = script.world.timeline();
+    long began = timeline.nanos();
+    int runs = 0;
+    for (; timeline.nanos() - began < seconds * SECONDS; runs++, key += 20) {
+      script.await(
+          script.space.write(
+              LongStream.range(key, key + 20).mapToObj(it -> new Walk.Walker(it, 0)).toList()));
+      script.finish();
+    }
+    return (timeline.nanos() - began) / runs;
+  }
+
+  private List<SimNode> leaders() {
+    return IntStream.range(0, PARTITIONS)
+        .mapToObj(it -> script.leader(script.partition(it)))
+        .toList();
+  }
+
+  private Health health() {
+    return Health.of(
+        script.cluster.map().orElseThrow(),
+        script.cluster.nodes().stream().flatMap(node -> node.status().stream()).toList());
+  }
+}
