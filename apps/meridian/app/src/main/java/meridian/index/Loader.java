@@ -6,6 +6,9 @@ import blackboard.client.BlackboardException;
 import blackboard.client.Deployment;
 import blackboard.client.Match;
 import blackboard.client.Space;
+import java.io.File;
+import java.io.IOException;
+import java.net.URISyntaxException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -13,6 +16,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
 import meridian.cut.Overview;
 import meridian.graph.BadInputException;
 import meridian.graph.Columns;
@@ -122,8 +127,27 @@ public final class Loader {
           .map(one -> List.of(one.name(), Arrays.hashCode(one.vertices()), one.limit()))
           .toList()
           .hashCode(),
-      Objects.hashCode(Loader.class.getPackage().getImplementationVersion())
+      checksum(Loader.class),
+      checksum(Meridian.class)
     };
+  }
+
+  /** Of the contents of a class's jar, which are the same wherever it was built. */
+  private static long checksum(Class<?> member) {
+    try {
+      var jar = new File(member.getProtectionDomain().getCodeSource().getLocation().toURI());
+      if (jar.isDirectory()) {
+        return 0;
+      }
+      try (var zip = new ZipFile(jar)) {
+        return zip.stream()
+            .filter(entry -> entry.getName().endsWith(".class"))
+            .mapToLong(ZipEntry::getCrc)
+            .sum();
+      }
+    } catch (IOException | URISyntaxException e) {
+      throw new IllegalStateException("cannot read the loader's own jar", e);
+    }
   }
 
   private Space spaceFor(long[] fingerprint, Share share, Optional<Boolean> tiers) {
@@ -167,7 +191,8 @@ public final class Loader {
         // The first loader may be dropping the space, or making it.
         trouble = " (" + e.getMessage() + ")";
       }
-      pace.mention("waiting for part 1 to begin, with the same graph and origins" + trouble);
+      pace.mention(
+          "waiting for part 1 to begin, with the same graph, origins and version" + trouble);
       LockSupport.parkNanos(LOOK_INTERVAL.toNanos());
     }
   }
