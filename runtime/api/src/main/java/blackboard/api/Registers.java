@@ -1,5 +1,6 @@
 package blackboard.api;
 
+import static jdk.incubator.vector.VectorOperators.NE;
 import static jdk.incubator.vector.VectorOperators.UMIN;
 
 import jdk.incubator.vector.DoubleVector;
@@ -71,6 +72,16 @@ final class Registers {
   }
 
   /** Returns how many elements it has done. */
+  static int differences(int[] one, int[] other, int count, long[] bits) {
+    int j = 0;
+    for (; j + INTS <= count; j += INTS) {
+      IntVector ones = IntVector.fromArray(INT, one, j);
+      bits[j >> 6] |= ones.compare(NE, IntVector.fromArray(INT, other, j)).toLong() << j;
+    }
+    return j;
+  }
+
+  /** Likewise. */
   static int plusTimes(
       double[] into, int at, int count, double[] rows, int[] starts, double[] factors, int terms) {
     int j = 0;

@@ -6,7 +6,7 @@ import java.util.Objects;
  * Arithmetic on rows of a matrix, in the processor's vector registers where the JVM has the module
  * {@code jdk.incubator.vector}, as nodes do. The results are the same, bit for bit, everywhere.
  *
- * <p>Each method combines some rows, which start at {@code rows[starts[k]]} for each k below {@code
+ * <p>A product combines some rows, which start at {@code rows[starts[k]]} for each k below {@code
  * terms}, into {@code count} elements from {@code into[at]}. Those may lie in the same array as the
  * rows, but must overlap none. Counts of 16 or more gain most.
  */
@@ -57,6 +57,20 @@ public final class Vectors {
         into[at + j] += factors[k] * rows[starts[k] + j];
       }
     }
+  }
+
+  /**
+   * Finds where the first {@code count} elements of two arrays differ.
+   *
+   * @return bit {@code j % 64} of element {@code j / 64} is set if they differ at j
+   */
+  public static long[] differences(int[] one, int[] other, int count) {
+    Objects.checkFromToIndex(0, count, Math.min(one.length, other.length));
+    long[] bits = new long[Math.ceilDiv(count, Long.SIZE)];
+    for (int j = IN_REGISTERS ? Registers.differences(one, other, count, bits) : 0; j < count; j++) {
+      bits[j >> 6] |= (one[j] == other[j] ? 0L : 1L) << j;
+    }
+    return bits;
   }
 
   /** Comes first, since how far a failed or overlapping call gets would depend on the processor. */

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -35,6 +37,7 @@ class VectorsTest {
       int count = random.nextInt(150);
       int[] starts = random.ints(random.nextInt(9), 160, 250).toArray();
       checkMinPlus(random, random.nextInt(10), count, starts);
+      checkDifferences(random, count);
       checkPlusTimes(random, random.nextInt(10), count, starts);
     }
     int[] ones = new int[100];
@@ -59,6 +62,13 @@ class VectorsTest {
     }
     Vectors.minPlus(matrix, at, count, matrix, starts, addends, starts.length);
     assertThat(matrix).isEqualTo(expected);
+  }
+
+  private static void checkDifferences(Random random, int count) {
+    int[] one = random.ints(160, 0, 2).toArray();
+    int[] other = random.ints(160, 0, 2).toArray();
+    assertThat(BitSet.valueOf(Vectors.differences(one, other, count)).stream().toArray())
+        .isEqualTo(IntStream.range(0, count).filter(j -> one[j] != other[j]).toArray());
   }
 
   /** A quarter are infinite, and half of all sums pass 2^31. */

@@ -1,6 +1,7 @@
 package meridian.rules;
 
 import blackboard.api.Vectors;
+import java.util.Arrays;
 
 /**
  * Eliminates a whole cell in dense matrices of ints. It takes two or three times the steps of an
@@ -18,6 +19,9 @@ final class Dense {
   /** Rows are padded, so that a sweep can always take whole vectors. */
   private static final int LANES = 16;
 
+  /** A cell that eliminates has at most 4,096 vertices. */
+  private static final int POSITION_BITS = 15;
+
   /** It pays if one row in so many is stale at the start, since each makes others stale. */
   private static final int STALE_SHARE = 16;
 
@@ -25,6 +29,7 @@ final class Dense {
   private static final int MAX_SPREAD = 12;
 
   private final Worksheet sheet;
+  private final Room room;
   private final Shape shape;
   private final Shape.Arcs arcs;
   private final int size;
@@ -45,7 +50,7 @@ final class Dense {
   private final int[] starts;
   private final int[] addends;
 
-  /** Every time that will be a term of a sum, plus one, is joined into this. */
+  /** Each edge and each entry of a child, plus one, is joined into this. */
   private int bitsSeen;
 
   static boolean suits(Shape shape, boolean[] stale) {
@@ -63,6 +68,7 @@ final class Dense {
 
   Dense(Worksheet sheet, Room room) {
     this.sheet = sheet;
+ this.room = room;
     shape = sheet.shape;
     arcs = shape.arcs();
     size = shape.vertices().length;
@@ -105,17 +111,7 @@ final class Dense {
         sweep(row, count, rowAt[row], own, real, back, 0);
       }
     }
-    if (bitsSeen >>> 30 != 0 || hasLongArc()) {
-      return false;
-    }
-    for (int row = 0; row < own; row++) {
-      storeArcs(row, rowAt[row], sheet.up.narrow(), sheet.changedUp);
-      storeArcs(row, back + rowAt[row], sheet.down.narrow(), sheet.changedDown);
-    }
-    for (int row = own; row < size; row++) {
-      storeEntries(row);
-    }
-    return true;
+    return bitsSeen >>> 30 == 0 && sheet.adopt(arcTimes(0), arcTimes(back), clique(), NEVER);
   }
 
   private int place(int from, int to) {
@@ -138,27 +134,49 @@ final class Dense {
     Shape.Children children = shape.children();
     int first = children.start()[child];
     int columns = children.real()[child];
-    for (int row = 0, rows = children.size(child); row < rows; row++) {
+    int seen = 0;
+    for (int i = 0, end = children.size(child) * columns; i < end; i++) {
+      seen |= clique[i] + 1;
+    }
+    bitsSeen |= seen;
+    // Sorted by local number, the columns before a row's vertex and after it need no test each.
+    int[] sorted = new int[columns];
+    for (int j = 0; j < columns; j++) {
+      sorted[j] = children.vertices()[first + j] << POSITION_BITS | j;
+    }
+    Arrays.sort(sorted);
+    int[] positions = new int[columns];
+    int[] ahead = new int[columns];
+    int[] behind = new int[columns];
+    int ownColumns = 0;
+    for (int j = 0; j < columns; j++) {
+      positions[j] = sorted[j] & ((1 << POSITION_BITS) - 1);
+      ahead[j] = sorted[j] >> POSITION_BITS;
+      behind[j] = back + rowAt[ahead[j]];
+      ownColumns += ahead[j] < own ? 1 : 0;
+    }
+    for (int i = 0, rows = children.size(child); i < rows; i++) {
+      int row = i < columns ? positions[i] : i;
       int from = children.vertices()[first + row];
-      enterRow(from, clique, row * columns, children.vertices(), first, columns);
+      int split = Math.min(i, ownColumns);
+      scatter(clique, row * columns, positions, from, behind, 0, split);
+      scatter(clique, row * columns, positions, rowAt[from], ahead, split, columns);
     }
   }
 
-  private void enterRow(int from, int[] clique, int entry, int[] heads, int first, int columns) {
-    int ahead = rowAt[from];
-    int behind = back + from;
-    int limit = Math.min(from, own);
-    int seen = 0;
-    for (int j = 0; j < columns; j++) {
-      int to = heads[first + j];
-      // As place(), but the order of a child's vertices would defeat a branch.
-      int isBehind = (to - limit) >> 31;
-      int at = ((behind + rowAt[to]) & isBehind) | ((ahead + to) & ~isBehind);
-      int time = clique[entry + j];
-      seen |= time + 1;
-      times[at] = Math.min(times[at], time & NEVER);
+  /** Two at a time, since some processors hold up every load until earlier stores have addresses. */
+  private void scatter(
+      int[] clique, int entry, int[] positions, int base, int[] places, int from, int to) {
+    int[] all = times;
+    for (int j = from; j < to; j += 2) {
+      int k = Math.min(j + 1, to - 1);
+      int one = base + places[j];
+      int other = base + places[k];
+      int oneTime = Math.min(all[one], clique[entry + positions[j]] & NEVER);
+      int otherTime = Math.min(all[other], clique[entry + positions[k]] & NEVER);
+      all[one] = oneTime;
+      all[other] = otherTime;
     }
-    bitsSeen |= seen;
   }
 
   /** Lists the rows of the own vertices that have an arc to a vertex, and counts them. */
@@ -192,35 +210,26 @@ final class Dense {
     Vectors.minPlus(times, rowStart + from, columns, times, starts, addends, count);
   }
 
-  private boolean hasLongArc() {
-    int seen = 0;
-    for (int i = 0, end = 2 * back; i < end; i++) {
-      seen |= times[i] + 1;
-    }
-    return (seen & 1 << 30) != 0;
-  }
-
-  private void storeArcs(int row, int rowStart, int[] stored, Marks changed) {
+  private int[] arcTimes(int part) {
+    int[] gathered = room.filled(shape.arcCount(), 0);
     int[] heads = arcs.heads();
-    int toHead = arcs.headAt()[row] - arcs.start()[row];
-    for (int arc = arcs.start()[row], end = arcs.start()[row + 1]; arc < end; arc++) {
-      changed.store(stored, arc, narrow(times[rowStart + heads[toHead + arc]]));
+    for (int row = 0; row < own; row++) {
+      int rowStart = part + rowAt[row];
+      int toHead = arcs.headAt()[row] - arcs.start()[row];
+      for (int arc = arcs.start()[row], end = arcs.start()[row + 1]; arc < end; arc++) {
+        gathered[arc] = times[rowStart + heads[toHead + arc]];
+      }
     }
+    return gathered;
   }
 
-  private void storeEntries(int row) {
-    int[] clique = sheet.clique.narrow();
+  private int[] clique() {
+    int[] clique = room.filled(shape.cliqueSize(), 0);
     int columns = real - own;
-    int first = (row - own) * columns;
-    int rowStart = rowAt[row] + own;
-    times[rowAt[row] + row] = NEVER;
-    for (int j = 0; j < columns; j++) {
-      sheet.changedEntries.store(clique, first + j, narrow(times[rowStart + j]));
+    for (int row = own; row < size; row++) {
+      times[rowAt[row] + row] = NEVER;
+      System.arraycopy(times, rowAt[row] + own, clique, (row - own) * columns, columns);
     }
-  }
-
-  /** {@link Times} has -1 for never. */
-  private static int narrow(int time) {
-    return time | (time + 1) >> 31;
+    return clique;
   }
 }

@@ -2,7 +2,7 @@ package meridian.rules;
 
 import blackboard.api.InPlace;
 
-/** A bit for each time in an array that has changed. Unlike a BitSet, it marks with no branch. */
+/** A bit for each time in an array that has changed. */
 record Marks(long[] bits) {
   Marks(int size) {
     this(new long[Math.ceilDiv(size, Long.SIZE)]);
@@ -10,13 +10,6 @@ record Marks(long[] bits) {
 
   void set(int index) {
     bits[index >> 6] |= 1L << index;
-  }
-
-  /** Stores a time in its narrow form, and marks it if that is a change. */
-  void store(int[] times, int index, int time) {
-    int difference = times[index] ^ time;
-    bits[index >> 6] |= (long) ((difference | -difference) >>> 31) << index;
-    times[index] = time;
   }
 
   int count() {

@@ -41,6 +41,21 @@ public record Times(int[] narrow, long[] wide) {
     return wide.length == 0 ? narrow[index] & NEVER : wide[index];
   }
 
+  /** Some of the times, as ints if they fit. */
+  Times at(int[] indexes) {
+    Times chosen = never(indexes.length);
+    if (isNarrow()) {
+      for (int i = 0; i < indexes.length; i++) {
+        chosen.narrow[i] = narrow[indexes[i]];
+      }
+      return chosen;
+    }
+    for (int i = 0; i < indexes.length; i++) {
+      chosen = chosen.with(i, wide[indexes[i]]);
+    }
+    return chosen;
+  }
+
   /** Stores a time in place, or in the wider copy that it returns. */
   Times with(int index, long time) {
     if (wide.length > 0) {

@@ -72,9 +72,11 @@ public final class Patch {
       if (size + LONGEST_STEP_BYTES > bytes.length) {
         bytes = Arrays.copyOf(bytes, 4 * bytes.length);
       }
-      int slot = slot(amount);
-      int code = recent[slot] == amount ? slot : amount == (short) amount ? NEW_SHORT : NEW_INT;
-      recent[slot] = amount;
+      int code = slot(amount);
+      if (recent[code] != amount) {
+        recent[code] = amount;
+        code = amount == (short) amount ? NEW_SHORT : NEW_INT;
+      }
       byte[] to = bytes;
       int at = size;
       if (gap % WORD == 0 && gap < LONG_GAP * WORD) {
@@ -87,9 +89,11 @@ public final class Patch {
         }
         to[at++] = (byte) rest;
       }
-      // All four bytes are written, and as many kept as the code needs.
-      WORDS.set(to, at, amount);
-      size = at + 2 * Math.max(0, code - SLOTS + 1);
+      if (code >= SLOTS) {
+        WORDS.set(to, at, amount);
+        at += code == NEW_SHORT ? Short.BYTES : WORD;
+      }
+      size = at;
     }
 
     public byte[] finish() {
