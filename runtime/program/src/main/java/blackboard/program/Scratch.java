@@ -11,7 +11,7 @@ import java.util.List;
  */
 public final class Scratch {
   private static final long MOST_KEPT_INTS =
-      Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 512) / Integer.BYTES;
+      Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 512) / Integer.BYTES;
 
   private static final ThreadLocal<Scratch> CURRENT = ThreadLocal.withInitial(Scratch::new);
 

@@ -57,6 +57,11 @@ public final class Delta {
     out.bytes(row.bytes());
   }
 
+  void add(int tree, Leaf leaf, int index) {
+    step(PUT, tree, leaf.high(index), leaf.low(index), leaf.row(index));
+    leaf.write(index, out);
+  }
+
   /** Adds a row that replaces {@code before}: only its changed bytes, if it is large. */
   public void replace(int tree, Row row, byte @Nullable [] before) {
     if (before == null || !Patch.suits(before.length, row.bytes().length)) {
@@ -82,8 +87,7 @@ public final class Delta {
 
     @Override
     public void added(Leaf after, int index) {
-      stepAt(PUT, after, index);
-      out.bytes(after.bytes(index));
+      add(inTree, after, index);
     }
 
     @Override

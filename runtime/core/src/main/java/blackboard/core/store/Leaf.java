@@ -1,6 +1,7 @@
 package blackboard.core.store;
 
 import blackboard.wire.codec.Input;
+import blackboard.wire.codec.Output;
 import blackboard.wire.space.Patch;
 import java.util.Arrays;
 import java.util.Objects;
@@ -54,6 +55,19 @@ final class Leaf extends Page {
       return Arrays.copyOfRange(data, start(index), ends[index]);
     }
     return own instanceof RowVersion version ? version.bytes() : (byte[]) own;
+  }
+
+  /** Appends a row's length and bytes, with no copy between. */
+  void write(int index, Output out) {
+    switch (large(index)) {
+      case null -> out.bytes(data, start(index), length(index));
+      case RowVersion version ->
+          version.look(bytes -> {
+            out.bytes(bytes);
+            return out;
+          });
+      default -> out.bytes(bytes(index));
+    }
   }
 
   Row toRow(int index) {

@@ -11,6 +11,7 @@ public final class Pieces implements Iterator<byte[]> {
   private final Store store;
   private final int pieceBytes;
   private final Consumer<Output> header;
+  private final Output out = new Output();
   private int tree;
 
   /** The row of {@link #tree} that starts the next piece, or none for its first. */
@@ -36,23 +37,20 @@ public final class Pieces implements Iterator<byte[]> {
     if (!hasNext()) {
       throw new NoSuchElementException();
     }
-    var out = new Output();
+    out.reset();
     header.accept(out);
     int start = out.size();
     var delta = new Delta(out);
-    Store.Visitor fill =
-        row -> {
+    Page.Visitor fill =
+        (leaf, index) -> {
           if (out.size() - start >= pieceBytes) {
-            next = row;
+            next = leaf.toRow(index);
             return false;
           }
-          delta.add(tree, row);
+          delta.add(tree, leaf, index);
           return true;
         };
-    while (hasNext()
-        && (next == null
-            ? store.scan(tree, fill)
-            : store.scan(tree, next.high(), next.low(), next.row(), fill))) {
+    while (hasNext() && store.scanInPlace(tree, next, fill)) {
       tree++;
       next = null;
     }

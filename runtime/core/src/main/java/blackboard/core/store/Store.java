@@ -224,6 +224,15 @@ public final class Store {
     return scan(tree, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, visitor);
   }
 
+  /** The same where the rows lie, from one of them or from the first. */
+  boolean scanInPlace(int tree, @Nullable Row from, Page.Visitor visitor) {
+    Page root = root(tree);
+    return root == null
+        || (from == null
+            ? root.scan(Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, visitor)
+            : root.scan(from.high(), from.low(), from.row(), visitor));
+  }
+
   /** Visits the rows that share the first two parts of a key, from {@code row} on. */
   public void scanAt(int tree, long high, long low, long row, Visitor visitor) {
     scanInPlaceAt(tree, high, low, row, (leaf, i) -> visitor.visit(leaf.toRow(i)));

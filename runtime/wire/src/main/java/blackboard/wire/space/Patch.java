@@ -6,7 +6,6 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * How a row differs from an earlier one of the same length. Large rows are arrays of numbers, and
@@ -28,6 +27,7 @@ public final class Patch {
   private static final int WORD = Integer.BYTES;
   private static final int LONG_GAP = 7;
   private static final int AMOUNT_BITS = 5;
+  private static final int CODES = (1 << AMOUNT_BITS) - 1;
   private static final int SLOTS = 30;
   private static final int NEW_SHORT = 30;
   private static final int NEW_INT = 31;
@@ -148,8 +148,21 @@ public final class Patch {
   /** Takes the next patch from an input, having checked that it fits a row of some length. */
   public static byte[] read(Input in, int rowLength) {
     int start = in.position();
-    walk(in, rowLength, null, 0);
-    return Arrays.copyOfRange(in.array(), start, in.position());
+    int last = rowLength - WORD;
+    int done = 0;
+    while (true) {
+      int step = Byte.toUnsignedInt(in.fixedByte());
+      int words = step >>> AMOUNT_BITS;
+      long gap = words == LONG_GAP ? in.unsigned() - 1 : (long) words * WORD;
+      if (gap == -1) {
+        return Arrays.copyOfRange(in.array(), start, in.position());
+      }
+      checkGap(gap, done, rowLength);
+      if ((step & CODES) >= SLOTS) {
+        in.skip((step & CODES) == NEW_INT ? WORD : Short.BYTES);
+      }
+      done = Math.min(done + (int) gap, last) + WORD;
+    }
   }
 
   /** A patch that does not fit would leave the row half changed, so {@link #read} it first. */
@@ -159,47 +172,60 @@ public final class Patch {
 
   /** The same for a row that fills only the start of its array. */
   public static void applyInPlace(byte[] row, int length, byte[] patch) {
-    walk(new Input(patch), length, row, 1);
+    walk(patch, length, row, 1);
   }
 
   /** Turns a row back into the one that its patch was written from. */
   public static void undoInPlace(byte[] row, byte[] patch) {
-    walk(new Input(patch), row.length, row, -1);
+    walk(patch, row.length, row, -1);
   }
 
-  /** Reads a patch, and adds or subtracts its amounts if there is a row. */
-  private static void walk(Input patch, int length, byte @Nullable [] row, int sign) {
+  /** Adds or subtracts a patch's amounts. */
+  private static void walk(byte[] patch, int length, byte[] row, int sign) {
     // The last word may overlap the one before it, so it is read before that one changes.
     int last = length - WORD;
-    int lastWord = row == null || last < 0 ? 0 : word(row, last);
+    int lastWord = last < 0 ? 0 : word(row, last);
     int[] recent = new int[SLOTS];
     int done = 0;
-    while (true) {
-      int step = Byte.toUnsignedInt(patch.fixedByte());
-      int words = step >>> AMOUNT_BITS;
-      long gap = words == LONG_GAP ? patch.unsigned() - 1 : (long) words * WORD;
-      if (gap == -1) {
-        return;
-      }
-      if (gap < 0 || gap >= length - done || last < 0) {
-        throw new MalformedException("a patch runs past its row of " + length + " bytes");
-      }
-      int code = step & ((1 << AMOUNT_BITS) - 1);
-      int amount;
-      if (code < SLOTS) {
-        amount = recent[code];
-      } else {
-        amount =
-            code == NEW_INT
-                ? patch.fixedInt()
-                : Byte.toUnsignedInt(patch.fixedByte()) | (patch.fixedByte() << Byte.SIZE);
-        recent[slot(amount)] = amount;
-      }
-      int at = Math.min(done + (int) gap, last);
-      if (row != null) {
+    int next = 0;
+    try {
+      while (true) {
+        int step = Byte.toUnsignedInt(patch[next++]);
+        long gap = (long) (step >>> AMOUNT_BITS) * WORD;
+        if (gap == LONG_GAP * WORD) {
+          gap = -1;
+          int shift = 0;
+          do {
+            gap += (patch[next] & 0x7fL) << shift;
+            shift += 7;
+          } while (patch[next++] < 0);
+          if (gap == -1) {
+            return;
+          }
+        }
+        checkGap(gap, done, length);
+        int code = step & CODES;
+        int amount;
+        if (code < SLOTS) {
+          amount = recent[code];
+        } else {
+          // The end mark follows, so there are always four bytes to read.
+          amount = code == NEW_INT ? word(patch, next) : (short) word(patch, next);
+          next += code == NEW_INT ? WORD : Short.BYTES;
+          recent[slot(amount)] = amount;
+        }
+        int at = Math.min(done + (int) gap, last);
         WORDS.set(row, at, (at == last ? lastWord : word(row, at)) + sign * amount);
+        done = at + WORD;
       }
-      done = at + WORD;
+    } catch (IndexOutOfBoundsException e) {
+      throw new MalformedException("a patch is cut short", e);
+    }
+  }
+
+  private static void checkGap(long gap, int done, int length) {
+    if (gap < 0 || gap >= length - done || length < WORD) {
+      throw new MalformedException("a patch runs past its row of " + length + " bytes");
     }
   }
 }
