@@ -67,7 +67,9 @@ public final class Vectors {
   public static long[] differences(int[] one, int[] other, int count) {
     Objects.checkFromToIndex(0, count, Math.min(one.length, other.length));
     long[] bits = new long[Math.ceilDiv(count, Long.SIZE)];
-    for (int j = IN_REGISTERS ? Registers.differences(one, other, count, bits) : 0; j < count; j++) {
+    for (int j = IN_REGISTERS ? Registers.differences(one, other, count, bits) : 0;
+        j < count;
+        j++) {
       bits[j >> 6] |= (one[j] == other[j] ? 0L : 1L) << j;
     }
     return bits;

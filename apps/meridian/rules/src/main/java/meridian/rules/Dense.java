@@ -23,10 +23,12 @@ final class Dense {
   private static final int POSITION_BITS = 15;
 
   /** It pays if one row in so many is stale at the start, since each makes others stale. */
-  private static final int STALE_SHARE = 16;
+  private static final int STALE_SHARE = 128;
 
-  /** The matrices may have this many elements for each time that the cell stores. */
+  /** The matrices may have this many elements for each time that the cell stores, and some more. */
   private static final int MAX_SPREAD = 12;
+
+  private static final int SMALL_ELEMENTS = 1 << 14;
 
   private final Worksheet sheet;
   private final Room room;
@@ -56,7 +58,8 @@ final class Dense {
   static boolean suits(Shape shape, boolean[] stale) {
     long size = stale.length;
     if (shape.children().cells().length == 0
-        || size * size > MAX_SPREAD * (2L * shape.arcCount() + shape.cliqueSize())) {
+        || size * size
+            > MAX_SPREAD * (2L * shape.arcCount() + shape.cliqueSize()) + SMALL_ELEMENTS) {
       return false;
     }
     int count = 0;
@@ -68,7 +71,7 @@ final class Dense {
 
   Dense(Worksheet sheet, Room room) {
     this.sheet = sheet;
- this.room = room;
+    this.room = room;
     shape = sheet.shape;
     arcs = shape.arcs();
     size = shape.vertices().length;
@@ -164,7 +167,9 @@ final class Dense {
     }
   }
 
-  /** Two at a time, since some processors hold up every load until earlier stores have addresses. */
+  /**
+   * Two at a time, since some processors hold up every load until earlier stores have addresses.
+   */
   private void scatter(
       int[] clique, int entry, int[] positions, int base, int[] places, int from, int to) {
     int[] all = times;

@@ -13,8 +13,8 @@ final class Order {
   /** At 16 bytes each when times are wide, this many arcs fill half of the largest tuple. */
   private static final long MAX_ARCS = 1 << 20;
 
-  /** About 50 ms of work. */
-  private static final long MAX_TRIANGLES = 150_000_000;
+  /** About 50 ms of work for {@link Dense}. */
+  private static final long MAX_TRIANGLES = 400_000_000;
 
   /** A clique may have this many entries for each edge or entry that it stands for. */
   private static final long MAX_GROWTH = 64;
