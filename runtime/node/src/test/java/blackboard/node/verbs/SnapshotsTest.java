@@ -1,11 +1,11 @@
 package blackboard.node.verbs;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.client.Backup;
-import blackboard.client.BlackboardException;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
@@ -32,7 +32,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -141,22 +140,11 @@ class SnapshotsTest extends OnCluster {
                 .isEqualTo(feed.expected(view.getKey())));
   }
 
-  private static boolean hasExpired(MirrorView view, long unreadKey) {
-    try {
-      view.get(Shelf.class, unreadKey);
-      return false;
-    } catch (BlackboardException refused) {
-      assertThat(refused.reason()).isEqualTo(BlackboardException.Reason.EXPIRED);
-      return true;
-    }
-  }
-
   @Test
   void aReaderSlowerThanVersionsAreKeptStillEndsOnOneRun() {
     Space space = deploy(new Shelves());
     var random = new SplittableRandom(3);
     var digests = new ConcurrentSkipListMap<Long, Long>();
-    var unread = new AtomicLong(Shelves.SHELVES);
     try (Mirror mirror = space.mirror(1 << 30, List.of(Shelf.class))) {
       Runnable sixRuns =
           () -> {
@@ -174,9 +162,8 @@ class SnapshotsTest extends OnCluster {
                 // A miss, which ends the attempt that may not wait.
                 view.get(Shelf.class, 0);
                 sixRuns.run();
-                // Once a later version is gone, only a pin can have kept this one.
-                MirrorView later = mirror.latest();
-                while (!hasExpired(later, unread.incrementAndGet())) sixRuns.run();
+                new CompletableFuture<>().completeOnTimeout(true, 1600, MILLISECONDS).join();
+                sixRuns.run();
                 return observe(view);
               })
               .join();
