@@ -18,4 +18,17 @@ public record Gate(
 
   /** For an input of which nothing is known but that it must be there. */
   public static final Gate ANY_TUPLE = new Gate(false, true, _ -> 0, _ -> 0);
+
+  public boolean isShut(long wantedNumber, long offeredNumber) {
+    return isExact ? wantedNumber != offeredNumber : wantedNumber > offeredNumber;
+  }
+
+  /** Runs user code. If that throws, the gate counts as open. */
+  public boolean isShutBetween(Object trigger, Object tuple) {
+    try {
+      return isShut(wanted.applyAsLong(trigger), offered.applyAsLong(tuple));
+    } catch (RuntimeException _) {
+      return false;
+    }
+  }
 }

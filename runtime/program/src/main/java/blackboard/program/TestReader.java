@@ -63,7 +63,11 @@ final class TestReader {
 
   static List<Fact> read(TestSite site, List<Term> arguments) {
     var reader = new TestReader(site.caller().getClassLoader());
-    site.code().filter(reader::isPlain).ifPresent(test -> reader.follow(test, arguments));
+    try {
+      site.code().filter(reader::isPlain).ifPresent(test -> reader.follow(test, arguments));
+    } catch (LinkageError _) {
+      // A record has a method that names a class which the jar lacks. The facts so far hold.
+    }
     return reader.facts;
   }
 

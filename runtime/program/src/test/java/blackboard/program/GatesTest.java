@@ -93,7 +93,7 @@ class GatesTest {
         var ask = new Ask(0, amount(), size(), price(), "n" + size(), side());
         var bid = new Bid(0, amount(), size(), price(), "n" + size(), side());
         boolean passes = suits.test(ask, bid);
-        if (isShut(gate, ask, bid)) {
+        if (gate.isShutBetween(ask, bid)) {
           shut++;
           assertThat(passes).as("%s on %s, %s", rule.name(), ask, bid).isFalse();
         } else if (rule.name().startsWith("=") && isOrdinary(ask, bid)) {
@@ -114,16 +114,6 @@ class GatesTest {
 
   private static boolean isOrdinary(Ask ask, Bid bid) {
     return !Double.isNaN(ask.price() + bid.price()) && ask.amount() != Long.MAX_VALUE;
-  }
-
-  private static boolean isShut(Gate gate, Ask ask, Bid bid) {
-    try {
-      long wanted = gate.wanted().applyAsLong(ask);
-      long offered = gate.offered().applyAsLong(bid);
-      return gate.isExact() ? wanted != offered : wanted > offered;
-    } catch (IllegalArgumentException _) {
-      return false;
-    }
   }
 
   private long amount() {

@@ -184,6 +184,15 @@ class CrowdsTest {
   }
 
   @Test
+  void aTaskWhoseComparisonFailsIsNotWokenByItsOtherInputs() {
+    write(List.of(new Stock(1, 0), new Charge(1, 1, 5, 9)));
+    write(List.of(new Account(9)));
+    assertThat(retriedInVain("charge")).isZero();
+    write(List.of(new Stock(1, 5)));
+    assertThat(doneIds()).containsExactly(1L);
+  }
+
+  @Test
   void aGuardWithoutAGateIsCounted() {
     write(Collections.nCopies(100, new Wish(1, 7)));
     write(List.of(new Stock(1, 1)));

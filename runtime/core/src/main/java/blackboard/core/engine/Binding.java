@@ -77,10 +77,25 @@ final class Binding {
 
   /** After a failure: the keys whose change could make it succeed. */
   List<Need> keysToWaitOn() {
-    boolean any = wentBack || missingInput == GUARD;
+    int only = missingInput != GUARD ? (wentBack ? GUARD : missingInput) : shutSlot();
     return attempt.needs.toList().stream()
-        .filter(need -> any ? need.input() >= 0 : need.input() == missingInput)
+        .filter(need -> only == GUARD ? need.input() >= 0 : need.input() == only)
         .toList();
+  }
+
+  /** An input whose row alone fails the guard, whatever the others hold; or else -1. */
+  private int shutSlot() {
+    for (int i = 0; i < rule.inputs().size() && rule.inputs().size() > 1; i++) {
+      if (arguments[i] instanceof TableAccess slot
+          && rule.gates()
+              .of(i)
+              .filter(gate ->
+                  slot.exists() ? gate.isShutBetween(trigger, slot.get()) : gate.needsTuple())
+              .isPresent()) {
+        return i;
+      }
+    }
+    return GUARD;
   }
 
   /** Binds the inputs from one on, whose first key is {@code needs[from]}. */

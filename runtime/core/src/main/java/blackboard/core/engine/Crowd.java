@@ -78,7 +78,7 @@ final class Crowd {
     return switch (supply()) {
       case Supply.Nothing() -> true;
       case Supply.Unknown() -> false;
-      case Supply.Best(long number) -> gate.isExact() ? number != wanted : number < wanted;
+      case Supply.Best(long number) -> gate.isShut(wanted, number);
     };
   }
 
