@@ -1,6 +1,7 @@
 package meridian.command;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
+import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -9,50 +10,83 @@ import java.util.stream.IntStream;
 
 /** Keeps the concurrent collector from filling all the heap it may have with garbage. */
 public final class Heap {
-  private static final long ROOM_BYTES_PER_CORE = 128L << 20;
-  private static final long MOST_ROOM_BYTES = 2L << 30;
+  private static final long LEAST_ROOM_BYTES = 128L << 20;
+  private static final long USUAL_ROOM_BYTES = 1L << 30;
+
+  /** Under a heavy load the room holds the garbage of this long, so collections stay apart. */
+  private static final double ROOM_SECONDS = 1.5;
+
   private static final int BLOCK_BYTES = 64 << 10;
   private static final int FOLLOW_MILLIS = 200;
 
-  private Heap() {}
+  /** Each look counts for this much of the rate, which so forgets in some ten seconds. */
+  private static final double SMOOTHING = 0.02;
 
-  /** Keeps the heap suited to an amount of live data from now on. */
+  private final LongSupplier liveBytes;
+  private long allocatedBytes = allocatedBytes();
+  private long lastLiveBytes;
+  private double garbageBytesPerSecond;
+
+  private Heap(LongSupplier liveBytes) {
+    this.liveBytes = liveBytes;
+  }
+
+  /** Keeps the heap suited to an amount of live data, and to the garbage, from now on. */
   static void follow(LongSupplier liveBytes) {
     var _ =
         Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().daemon().name("suit-heap").factory())
-            .scheduleWithFixedDelay(
-                () -> suit(liveBytes.getAsLong()), 0, FOLLOW_MILLIS, TimeUnit.MILLISECONDS);
+            .scheduleAtFixedRate(
+                new Heap(liveBytes)::look, 0, FOLLOW_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  /** Asks for a heap that suits this much live data. It can still grow to its maximum. */
-  private static void suit(long liveBytes) {
+  private void look() {
+    long live = liveBytes.getAsLong();
+    long allocated = allocatedBytes();
+    // What a cache allocates while it fills says nothing of the load to come.
+    if (live - lastLiveBytes < live / 1000) {
+      double rate = (double) (allocated - allocatedBytes) * 1000 / FOLLOW_MILLIS;
+      garbageBytesPerSecond += SMOOTHING * (rate - garbageBytesPerSecond);
+    }
+    allocatedBytes = allocated;
+    lastLiveBytes = live;
+    long room = Math.max(room(live), (long) (garbageBytesPerSecond * ROOM_SECONDS));
+    suit(bytesFor(live, room));
+  }
+
+  private static long allocatedBytes() {
+    return ManagementFactory.getPlatformMXBean(ThreadMXBean.class).getTotalThreadAllocatedBytes();
+  }
+
+  /** Asks for a heap of this size. It can still grow to its maximum. */
+  private static void suit(long bytes) {
     ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-        .setVMOption("SoftMaxHeapSize", Long.toString(bytesFor(liveBytes)));
+        .setVMOption("SoftMaxHeapSize", Long.toString(bytes));
   }
 
   /**
-   * Also uses that heap once, and as much more as the collector overshoots by. In a virtual machine
-   * the first touch of a gigabyte can take seconds, which requests would otherwise wait for.
+   * Uses the heap for this much live data once, and as much more as the collector overshoots by. In
+   * a virtual machine the first touch of a gigabyte can take seconds, which requests would wait
+   * for.
    */
   public static void prepare(long liveBytes) {
-    suit(liveBytes);
+    long bytes = bytesFor(liveBytes, room(liveBytes));
+    suit(bytes);
     System.gc();
     Runtime runtime = Runtime.getRuntime();
-    long wanted = Math.min(bytesFor(liveBytes) + room(liveBytes), runtime.maxMemory() / 4 * 3);
+    long wanted = Math.min(bytes + room(liveBytes) / 4, runtime.maxMemory() / 4 * 3);
     long unused = wanted - (runtime.totalMemory() - runtime.freeMemory());
     byte[][] blocks = new byte[(int) (Math.max(0, unused) / BLOCK_BYTES)][];
     IntStream.range(0, blocks.length).parallel().forEach(i -> blocks[i] = new byte[BLOCK_BYTES]);
     HugePages.request();
   }
 
-  private static long bytesFor(long liveBytes) {
-    return Math.min(Runtime.getRuntime().maxMemory(), liveBytes / 2 * 3 + room(liveBytes));
+  /** Records take an eighth more than the cache counts, and the rest of the process a little. */
+  private static long bytesFor(long liveBytes, long roomBytes) {
+    return Math.min(Runtime.getRuntime().maxMemory(), liveBytes / 5 * 6 + roomBytes);
   }
 
   private static long room(long liveBytes) {
-    long forCores = Runtime.getRuntime().availableProcessors() * ROOM_BYTES_PER_CORE;
-    long wanted = Math.min(16 * liveBytes, Math.max(liveBytes, forCores));
-    return Math.clamp(wanted, ROOM_BYTES_PER_CORE, MOST_ROOM_BYTES);
+    return Math.clamp(16 * liveBytes, LEAST_ROOM_BYTES, USUAL_ROOM_BYTES);
   }
 }
