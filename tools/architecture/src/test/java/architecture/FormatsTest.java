@@ -43,7 +43,7 @@ class FormatsTest {
                 constant("core.ledger.EntryHeader", "FORMAT"),
                 constant("client.BackupFile", "FORMAT"),
                 constant("net.FrameDecoder", "VERSION"),
-                constant("core.host.Handshake", "VERSION"));
+                constant("core.mesh.Handshake", "VERSION"));
     Path found =
         Files.write(Files.createDirectories(Path.of("target")).resolve(name), presentShapes());
 

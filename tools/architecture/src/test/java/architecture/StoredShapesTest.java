@@ -54,7 +54,7 @@ class StoredShapesTest {
     "Reservations.Stored, Reservations.Stored",
     "Leases.Term, Leases.Term",
     "Watches.Stored, Watches.Stored",
-    "Reply, Reply",
+    "space.Reply, space.Reply",
     "TraceEvent, TraceEvent",
     "Taking.Step, Taking.Step",
     "Tokens.Token, Tokens.Token",
