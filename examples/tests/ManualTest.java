@@ -46,7 +46,7 @@ class ManualTest {
     byte[] jar = ProgramJar.read(Files.writeString(folder.resolve("Model.java"), program));
     assertThat(Programs.load(jar, null).rules())
         .extracting(RuleDef::name)
-        .containsExactly("deposit", "withdraw", "lapse", "recompute", "expire Lapsed");
+        .containsExactly("deposit", "withdraw", "lapse", "recompute", "count", "expire Lapsed");
   }
 
   @Test
