@@ -209,11 +209,11 @@ public final class BenchCommand implements Callable<Integer> {
       progress.accept("Drawing stretches of road");
       Subject subject = Subject.of(country, seed, progress);
       var _ = subject.workload().traffic(0);
-      Heap.prepare(country.vertexCount() * 2L + rowBytes);
+      Heap.prepareForGood(country.vertexCount() * 2L + rowBytes);
       return subject;
     }
     Graph graph = graphs.read(file, progress);
-    Heap.prepare(graph.edgeCount() * 30L + rowBytes);
+    Heap.prepareForGood(graph.edgeCount() * 30L + rowBytes);
     return Subject.of(graph, Workload.of(graph, seed));
   }
 

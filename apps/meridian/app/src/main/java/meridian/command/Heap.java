@@ -69,12 +69,21 @@ public final class Heap {
    * a virtual machine the first touch of a gigabyte can take seconds, which requests would wait
    * for.
    */
-  public static void prepare(long liveBytes) {
-    long bytes = bytesFor(liveBytes, room(liveBytes));
+  static void prepare(long liveBytes) {
+    prepare(liveBytes, room(liveBytes));
+  }
+
+  /** The same for a process whose heap will not follow its garbage, and so needs more room. */
+  public static void prepareForGood(long liveBytes) {
+    prepare(liveBytes, 3 * room(liveBytes));
+  }
+
+  private static void prepare(long liveBytes, long roomBytes) {
+    long bytes = bytesFor(liveBytes, roomBytes);
     suit(bytes);
     System.gc();
     Runtime runtime = Runtime.getRuntime();
-    long wanted = Math.min(bytes + room(liveBytes) / 4, runtime.maxMemory() / 4 * 3);
+    long wanted = Math.min(bytes + roomBytes / 4, runtime.maxMemory() / 4 * 3);
     long unused = wanted - (runtime.totalMemory() - runtime.freeMemory());
     byte[][] blocks = new byte[(int) (Math.max(0, unused) / BLOCK_BYTES)][];
     IntStream.range(0, blocks.length).parallel().forEach(i -> blocks[i] = new byte[BLOCK_BYTES]);
