@@ -49,6 +49,8 @@ public final class Bench {
   /** What the cluster holds in a run that all services show, if that is known. */
   private @Nullable Held held;
 
+  private boolean untouched;
+
   private record Held(History history, List<Origin> origins, long run, long edges) {}
 
   public Bench(
@@ -96,9 +98,15 @@ public final class Bench {
     return next;
   }
 
+  /** Takes it that every edge has its loaded weight. If not, answers will count as wrong. */
+  public Bench untouched(boolean isUntouched) {
+    untouched = isUntouched;
+    return this;
+  }
+
   private Held askServices() {
     var start = new StartingState(subject, services, progress);
-    return new Held(start.history(plan), start.origins(), start.run(), start.edges());
+    return new Held(start.history(plan, untouched), start.origins(), start.run(), start.edges());
   }
 
   /** Has the driver's own code compiled, so that a run with no warm-up measures the services. */

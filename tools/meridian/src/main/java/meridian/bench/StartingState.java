@@ -34,7 +34,7 @@ final class StartingState {
    * Each edge's weight, in a run that every service has reached. Added edges are closed first. A
    * plan that checks nothing and resets nothing gets the loaded weights.
    */
-  History history(Plan plan) {
+  History history(Plan plan, boolean untouched) {
     boolean reset = plan.reset();
     long vertices = service.get("/v1/status").path("vertices").asLong();
     if (vertices != subject.vertexCount()) {
@@ -46,7 +46,8 @@ final class StartingState {
     History history = subject.histories().get();
     List<TrafficRow> undo = new ArrayList<>();
     int kept = 0;
-    for (String page = reset || plan.checks() > 0 ? "/v1/traffic" : ""; !page.isEmpty(); ) {
+    boolean asks = reset || (plan.checks() > 0 && !untouched);
+    for (String page = asks ? "/v1/traffic" : ""; !page.isEmpty(); ) {
       JsonNode reply = service.get(page);
       for (JsonNode row : reply.path("rows")) {
         long from = row.path(0).asLong();

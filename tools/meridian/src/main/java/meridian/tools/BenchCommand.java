@@ -160,6 +160,11 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--reset", description = "Undo earlier traffic first.")
   private boolean reset;
 
+  @Option(
+      names = "--untouched",
+      description = "The graph has had no traffic, so do not read all of it to find out.")
+  private boolean untouched;
+
   @Option(names = "--timeline", description = "Report each second too.")
   private boolean timeline;
 
@@ -191,7 +196,7 @@ public final class BenchCommand implements Callable<Integer> {
       for (Plan plan : plans) {
         bench =
             bench == null
-                ? new Bench(subject, services, plan, first, progress)
+                ? new Bench(subject, services, plan, first, progress).untouched(untouched)
                 : bench.next(plan, meter.get());
         reports.add(bench.run(local));
         print(reports.getLast());

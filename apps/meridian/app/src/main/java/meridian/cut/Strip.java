@@ -217,7 +217,7 @@ public final class Strip {
         int head = block.heads()[e];
         if (block.has(head)
             && numbers[head - block.first()] >= 0
-            && (tail < head || block.edge(head, tail) < 0)) {
+            && (tail < head || block.edge(/* tail= */ head, /* head= */ tail) < 0)) {
           pairs.add(numbers[i], numbers[head - block.first()]);
         }
       }
