@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
+import blackboard.wire.space.Key;
 import blackboard.wire.space.Reply;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -37,6 +39,9 @@ public final class Mirror implements AutoCloseable {
    * A free-running space makes a version only when somebody asks, which a mirror does this often.
    */
   private static final Duration FREE_RUNNING_PACE = Duration.ofMillis(100);
+
+  /** How long a key that is held in passing stays unread. */
+  private static final int GUEST_SECONDS = 10;
 
   private static final long RETRY_MILLIS = 20;
 
@@ -60,6 +65,7 @@ public final class Mirror implements AutoCloseable {
   private final OldViews oldViews = new OldViews();
   private final Object publishing = new Object();
   private Consumer<MirrorView> viewListener = _ -> {};
+  private volatile BiPredicate<Class<?>, Long> passing = (_, _) -> false;
   private volatile String trouble = "";
   private volatile Reply.Version announced = new Reply.Version(-1, 0);
   private volatile @Nullable Following following;
@@ -145,6 +151,18 @@ public final class Mirror implements AutoCloseable {
    */
   public void releaseViewsAfter(Duration grace) {
     oldViews.releaseAfter(grace);
+  }
+
+  /**
+   * Names, by table and integer key, the rows to hold only in passing from now on. They take at
+   * most a sixth of the cache, give way to all others, and go after ten seconds unread.
+   */
+  public void holdInPassing(BiPredicate<Class<?>, Long> keys) {
+    passing = keys;
+  }
+
+  boolean isGuest(Class<?> table, Key key) {
+    return passing.test(table, key.high());
   }
 
   /** A view that covers every write acknowledged before this call. */
@@ -241,7 +259,13 @@ public final class Mirror implements AutoCloseable {
   }
 
   boolean isCrowded() {
-    return sizeBytes() > maxBytes / 4 * 3;
+    return sizeBytes() - guestBytes() > maxBytes / 4 * 3;
+  }
+
+  private long guestBytes() {
+    long bytes = 0;
+    for (MirrorTable table : tables) bytes += table.guests.bytes();
+    return bytes;
   }
 
   Following following() {
@@ -251,7 +275,13 @@ public final class Mirror implements AutoCloseable {
   /** Learns of each version as it is announced, until the mirror ends. */
   private void listen() {
     if (ended != null) return;
-    second = (int) ((open.client.network.nanos() - startNanos) / 1_000_000_000);
+    int now = (int) ((open.client.network.nanos() - startNanos) / 1_000_000_000);
+    if (now != second && guestBytes() > 0) {
+      open.client.background.execute(() -> {
+        for (MirrorTable table : tables) table.dismissGuests(now - GUEST_SECONDS, 0);
+      });
+    }
+    second = now;
     Futures.when(
         Futures.guarded(() -> after(announced.version())),
         newest -> {
@@ -347,6 +377,7 @@ public final class Mirror implements AutoCloseable {
    * once.
    */
   void keepWithinBound() {
+    keepGuestsWithinBound();
     while (sizeBytes() > maxBytes && evicting.compareAndSet(false, true)) {
       try {
         var bytesBySecond = new TreeMap<Integer, Long>();
@@ -364,6 +395,18 @@ public final class Mirror implements AutoCloseable {
       } finally {
         evicting.set(false);
       }
+    }
+  }
+
+  /** Each table gives up its part of a quarter of them: first those not read just now. */
+  private void keepGuestsWithinBound() {
+    long held = guestBytes();
+    long room = Math.clamp(maxBytes - (sizeBytes() - held), 0, maxBytes / 6);
+    if (held <= room) return;
+    for (MirrorTable table : tables) {
+      long left = (long) (0.75 * room * table.guests.bytes() / held);
+      table.dismissGuests(second - 2, left);
+      table.dismissGuests(Integer.MAX_VALUE, left);
     }
   }
 

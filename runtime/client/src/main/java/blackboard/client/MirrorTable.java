@@ -61,6 +61,7 @@ final class MirrorTable {
   private final Mirror mirror;
   private final OpenSpace open;
   private final RowsByKey cache = new RowsByKey();
+  final Guests guests = new Guests();
   private final AtomicLong weightBytes = new AtomicLong();
 
   MirrorTable(Mirror mirror, int index, OpenSpace open, Types.Binding binding) {
@@ -296,6 +297,11 @@ final class MirrorTable {
   private void put(KeyRows<Object> rows, @Nullable KeyRows<Object> held) {
     rows.usedSecond = held == null ? mirror.second : held.usedSecond;
     if (held == null) tellLeader(rows.key(), true);
+    if (held == null
+        ? mirror.isGuest(binding.recordClass(), rows.key())
+        : guests.contains(rows.key())) {
+      guests.put(rows.key(), rows.weightBytes);
+    }
     cache.put(rows);
     weightBytes.addAndGet(rows.weightBytes - (held == null ? 0 : held.weightBytes));
   }
@@ -304,7 +310,17 @@ final class MirrorTable {
     KeyRows<Object> rows = cache.remove(key);
     if (rows == null) return;
     weightBytes.addAndGet(-rows.weightBytes);
+    guests.remove(key);
     tellLeader(key, false);
+  }
+
+  /** Evicts guests last read in or before a second, oldest first, until so few bytes are left. */
+  synchronized void dismissGuests(int second, long leftBytes) {
+    for (Key key : guests.keys()) {
+      if (guests.bytes() <= leftBytes) break;
+      KeyRows<Object> rows = cache.get(key);
+      if (rows != null && rows.usedSecond <= second) evict(key);
+    }
   }
 
   private void tellLeader(Key key, boolean holds) {

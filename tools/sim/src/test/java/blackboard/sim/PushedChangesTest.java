@@ -261,6 +261,26 @@ class PushedChangesTest {
   }
 
   @Test
+  void keysHeldInPassingDisplaceNoOthersAndGoWhenUnread() {
+    var scene = new Scene(3, true);
+    long shelfBytes = scene.mirror.sizeBytes() / SHELVES;
+    Script script = scene.script;
+    Mirror half =
+        script.await(
+            Mirror.open(
+                script.space, 14 * shelfBytes, List.of(Shelf.class), script.clients.process));
+    half.holdInPassing((_, key) -> key >= 10);
+    for (int id = 0; id < SHELVES; id++) {
+      script.await(half.latest().load(Shelf.class, id));
+      script.runFor(SECONDS);
+    }
+    assertThat(half.sizeBytes()).isBetween(11 * shelfBytes, 12 * shelfBytes);
+    script.runFor(12 * SECONDS);
+    assertThat(half.sizeBytes()).isEqualTo(10 * shelfBytes);
+    for (int id = 0; id < 10; id++) assertThat(half.latest().load(Shelf.class, id)).isDone();
+  }
+
+  @Test
   void aSubscriptionIsChargedUntilItsMirrorClosesOrFallsSilent() {
     var closing = new Scene(3, true);
     assertThat(closing.subscribedBytes()).isPositive();

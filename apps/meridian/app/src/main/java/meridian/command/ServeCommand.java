@@ -31,8 +31,11 @@ public final class ServeCommand implements Callable<Integer> {
   @Option(names = "--threads", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   private int threads = Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
 
-  @Option(names = "--cache-mib", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
-  private long cacheMib = Service.Options.usualCacheBytes() >> 20;
+  @Option(
+      names = "--cache-mib",
+      paramLabel = "N",
+      description = "Default: 40%% of the heap, or 55%% with --region.")
+  private @Nullable Long cacheMib;
 
   @Option(
       names = "--warm-up",
@@ -80,12 +83,15 @@ public final class ServeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     int heapMib = (int) (Runtime.getRuntime().maxMemory() >> 20);
+    // A region's cache keeps room for other regions' rows, which it seldom uses.
+    long usualMib = region == null ? Service.Options.usualCacheBytes() >> 20 : heapMib * 11L / 20;
     var options =
         new Service.Options(
             host,
             Flags.within("--port", port, 0, 65_535),
             Flags.within("--threads", threads, 1, 1024),
-            (long) Flags.within("--cache-mib", cacheMib, 1, heapMib) << 20,
+            (long) Flags.within("--cache-mib", cacheMib == null ? usualMib : cacheMib, 1, heapMib)
+                << 20,
             true,
             Duration.ofSeconds(Flags.within("--warm-up", warmUp, 0, 3600)),
             Duration.ofSeconds(Flags.within("--max-lag", maxLag, 1, 60)),

@@ -4,6 +4,7 @@ import blackboard.client.MirrorView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -69,7 +70,7 @@ final class Agreement {
   }
 
   private static List<CompletableFuture<MirrorView>> take(
-      TreeMap<Long, CompletableFuture<MirrorView>> waiters, MirrorView view) {
+      NavigableMap<Long, CompletableFuture<MirrorView>> waiters, MirrorView view) {
     Map<Long, CompletableFuture<MirrorView>> due = waiters.headMap(view.version(), true);
     var taken = new ArrayList<>(due.values());
     due.clear();

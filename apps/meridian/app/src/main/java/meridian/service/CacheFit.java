@@ -6,7 +6,7 @@ import meridian.rules.Catalog;
 /** Says when a service's cache cannot hold its share of the index, and what would. */
 record CacheFit(long cacheBytes, int regions) {
   /** Measured on generated roads. Real maps take more, so this warns early only if it is sure. */
-  private static final long BYTES_PER_EDGE = 40;
+  private static final long BYTES_PER_EDGE = 48;
 
   /** Before anything is fetched. */
   Optional<String> expect(Catalog map) {
@@ -24,7 +24,8 @@ record CacheFit(long cacheBytes, int regions) {
   }
 
   private long share(Catalog map) {
-    return map.edgeCount() * BYTES_PER_EDGE / regions;
+    long idBytes = Math.min(map.vertexCount() * Long.BYTES, cacheBytes / 4);
+    return map.edgeCount() * BYTES_PER_EDGE / regions + idBytes;
   }
 
   private String remedy(Catalog map) {

@@ -342,25 +342,9 @@ final class Link implements AutoCloseable {
 
   /** The same, unless another region's service takes the trip. */
   CompletableFuture<Response> route(Call call, Lookups.Trip trip) {
-    Searchers.Lookup<Response> here = (index, run) -> Lookups.answer(trip, index, run);
-    if (regions == null) {
-      return lookUp(call, here);
-    }
-    Searchers.Lookup<CompletableFuture<Optional<Response>>> anywhere =
-        (index, run) -> {
-          var sent = regions.forward(trip, index, run, false);
-          return sent != null
-              ? sent
-              : CompletableFuture.completedFuture(Optional.of(here.answer(index, run)));
-        };
-    return atItsRun(
-        call,
-        view ->
-            searchers
-                .run(view, anywhere)
-                .thenCompose(Function.identity())
-                .thenCompose(reply ->
-                    reply.map(Response::now).orElseGet(() -> searchers.runAside(view, here))));
+    return regions == null
+        ? lookUp(call, (index, run) -> Lookups.answer(trip, index, run))
+        : atItsRun(call, view -> regions.route(trip, view));
   }
 
   /** The same for lookups that are too many for an HTTP thread. */

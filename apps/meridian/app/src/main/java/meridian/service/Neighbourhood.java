@@ -48,6 +48,7 @@ final class Neighbourhood implements Territory.Neighbours {
     this.space = space;
     chosen = new Peer[region.count()];
     var territory = new Territory(region.index(), region.count(), this);
+    mirror.holdInPassing(territory::isForeign);
     mirror.beforeEachView(view -> {
       territory.attach(view);
       runs.add(view);

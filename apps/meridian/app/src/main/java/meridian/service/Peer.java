@@ -124,9 +124,10 @@ final class Peer implements Network.Receiver {
     } else if (now - heardNanos > (up ? SILENCE_NANOS : GREETING_NANOS)) {
       drop();
     }
-    while (!open.isEmpty() && now - open.values().iterator().next().nanos > ANSWER_NANOS) {
-      decline(open.remove(open.keySet().iterator().next()));
-    }
+    List<Question> late =
+        open.values().stream().takeWhile(each -> now - each.nanos > ANSWER_NANOS).toList();
+    late.forEach(each -> open.remove(each.number));
+    late.forEach(Peer::decline);
   }
 
   @Override

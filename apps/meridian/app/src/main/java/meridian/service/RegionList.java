@@ -13,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import meridian.index.Far;
 import meridian.index.RegionPlan;
 import meridian.index.RoadIndex;
-import org.jspecify.annotations.Nullable;
 
 /** Tells clients and load balancers which service is best for a place. */
 final class RegionList {
@@ -42,12 +41,12 @@ final class RegionList {
     }
     int owner = place.map(at -> Regions.ownerOf(at, far)).orElse(RegionPlan.EVERYONE);
     int best = owner == RegionPlan.EVERYONE ? regions.own.index() : owner;
-    List<Map<String, @Nullable Object>> all = new ArrayList<>();
+    List<Map<String, Object>> all = new ArrayList<>();
     for (int region = 0; region < regions.own.count(); region++) {
       if (place.isEmpty() || region == best) {
-        Map<String, @Nullable Object> one = new LinkedHashMap<>();
+        Map<String, Object> one = new LinkedHashMap<>();
         one.put("region", region + 1);
-        one.put("bounds", far.plan().bounds(region).map(Service::degrees).orElse(null));
+        far.plan().bounds(region).ifPresent(box -> one.put("bounds", Service.degrees(box)));
         one.put("services", services(regions, region));
         all.add(one);
       }

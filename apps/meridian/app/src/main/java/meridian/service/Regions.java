@@ -33,6 +33,8 @@ final class Regions implements AutoCloseable {
   private static final long TICK_MILLIS = 100;
   private static final long LIST_MILLIS = 200;
 
+  private record Begun(CompletableFuture<Optional<Response>> reply) {}
+
   private record Joined(Neighbourhood neighbours, Mirror mirror) {}
 
   final Region own;
@@ -40,6 +42,7 @@ final class Regions implements AutoCloseable {
   private final NioNetwork network;
   private final ExecutorService helpers;
   private final Answering answering;
+  private final Searchers searchers;
   private final String host;
   private final String address;
   private final BooleanSupplier isWarm;
@@ -52,6 +55,7 @@ final class Regions implements AutoCloseable {
       throws IOException {
     this.own = own;
     this.isWarm = isWarm;
+    this.searchers = searchers;
     boolean anywhere = InetAddress.getByName(options.host()).isAnyLocalAddress();
     host =
         own.advertise().isPresent() || !anywhere
@@ -165,6 +169,24 @@ final class Regions implements AutoCloseable {
       case Place.Vertex(long id) -> far.ownerOf(id);
       case Place.Position(int longitude, int latitude) -> far.ownerAt(longitude, latitude);
     };
+  }
+
+  /** Answers a lookup, here or at the service that is best for it. */
+  CompletableFuture<Response> route(Lookups.Trip trip, MirrorView view) {
+    Searchers.Lookup<Response> here = (index, run) -> Lookups.answer(trip, index, run);
+    return searchers
+        .run(
+            view,
+            (index, run) -> {
+              var sent = forward(trip, index, run, false);
+              return new Begun(
+                  sent != null
+                      ? sent
+                      : CompletableFuture.completedFuture(Optional.of(here.answer(index, run))));
+            })
+        .thenCompose(Begun::reply)
+        .thenCompose(
+            reply -> reply.map(Response::now).orElseGet(() -> searchers.runAside(view, here)));
   }
 
   /**

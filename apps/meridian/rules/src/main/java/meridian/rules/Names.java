@@ -48,6 +48,11 @@ public final class Names {
     return (cell >>> 4 & ((1 << PLACE_BITS) - 1)) << 40 | cell;
   }
 
+  /** The cell that has this {@link #key}. */
+  public static long cellAt(long key) {
+    return key & ((1L << 40) - 1);
+  }
+
   /** A cell's height in the tree: 0 for the smallest cells, and greater than any child's. */
   public static int level(long cell) {
     return (int) (cell & MAX_LEVEL);
