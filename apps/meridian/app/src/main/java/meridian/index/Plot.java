@@ -3,6 +3,7 @@ package meridian.index;
 import java.util.ArrayList;
 import java.util.List;
 import meridian.graph.BadInputException;
+import meridian.rules.Names;
 
 /**
  * What is set aside for a subtree before it is cut. Its root's whole name follows from this, so
@@ -21,7 +22,13 @@ record Plot(int offset, int vertexCount, int firstCell, int cellCount) {
   /** How many cell numbers a graph is given. */
   static int cellsFor(int vertexCount, CellTree.Sizes sizes) {
     long spare = Math.min(2L * vertexCount + 1, SPARE_CELLS);
-    return (int) Math.max(spare, (long) CELLS_PER_FULL_LEAF * vertexCount / sizes.leaf());
+    long cells = Math.max(spare, (long) CELLS_PER_FULL_LEAF * vertexCount / sizes.leaf());
+    if (cells > Names.MAX_CELLS) {
+      throw new BadInputException(
+          "the graph has %,d vertices, which is more than its cells can name"
+              .formatted(vertexCount));
+    }
+    return (int) cells;
   }
 
   int lastCell() {
