@@ -73,6 +73,7 @@ public final class Bench {
     // The first stream may take long to make, and must not take that from the warm-up.
     var _ = subject.workload().traffic(0);
     List<Origin> origins = start.origins();
+    meter.practise();
     if (plan.warmUpSeconds() == 0) {
       practise(origins);
     }
@@ -112,7 +113,6 @@ public final class Bench {
   /** Has the driver's own code compiled, so that a run with no warm-up measures the services. */
   private void practise(List<Origin> origins) throws InterruptedException {
     progress.accept("Warming up the driver alone");
-    meter.practise();
     try (WebServer standIn = StandIn.start()) {
       var client = new ServiceClient(URI.create(standIn.url()), Optional.empty());
       var idle = new Meter(List.of(), Optional.empty(), "");

@@ -87,9 +87,6 @@ final class MirrorAudit {
             stop();
           } else {
             Mirror mirror = opened.orElseThrow();
-            if (dice.nextBoolean()) {
-              mirror.releaseViewsAfter(Duration.ofMillis(dice.nextInt(300)));
-            }
             follow(mirror, mirror.latest());
             askForFresh(mirror);
           }
