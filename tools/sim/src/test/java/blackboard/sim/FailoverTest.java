@@ -46,7 +46,7 @@ class FailoverTest {
       // A disk that hung is trusted again later each time.
       do {
         script.runFor(15 * SECONDS);
-      } while (victim.status().orElseThrow().fitness().ailment().isPresent());
+      } while (!script.leader(script.partition(0)).equals(victim) && script.world.timeline().nanos() < 3600 * SECONDS);
     }
   }
 

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 /**
  * One round of deciding which replicas should move. Safety comes first: replicas on dead or
  * draining nodes, missing ones, and ones that share a zone or a host needlessly. Then it relieves
- * nodes that are short of room, evens out the number of replicas on each node, and last the
+ * nodes that are short of room, parts two nodes that share too many partitions, evens out the number of replicas on each node, and last the
  * leaders. A group makes one move at a time and a node takes part in only a few, so a large change
  * takes many rounds.
  *
@@ -72,6 +72,7 @@ final class Planner {
         separate(group);
       }
       room.relieve(this::mayReplace);
+for (Group group : tally.groups()) { widen(group); }
       evenOutReplicas();
       var leaders = new LeaderBalance(tally, loads);
       leaders.handOver();
@@ -149,7 +150,7 @@ final class Planner {
 
   /**
    * The node that should join a group in place of another: the furthest from the rest, then the
-   * least crowded, then the one with fewest replicas, then one that already shares groups with
+   * least crowded, then one that does not share too much with them, then the one with fewest replicas, then one that already shares groups with
    * them. Empty if it must wait its turn.
    */
   private Optional<Share> bestNewcomer(Group group, int replaced, List<Share> candidates) {
@@ -160,6 +161,7 @@ final class Planner {
         .min(
             Comparator.<Share>comparingInt(share -> Spread.overlap(others, share.member))
                 .thenComparingDouble(share -> room.crowding(group, share))
+.thenComparing(share -> !tally.pairs(group).allows(placement.replicas(), replaced, share.id()))
                 .thenComparingInt(share -> share.partitions.size())
                 .thenComparing(share -> share.moves >= movesPerNode)
                 .thenComparing(share -> !partners.contains(share.id()))
@@ -223,7 +225,25 @@ final class Planner {
         && Spread.overlap(others, to.member) <= Spread.overlap(others, from.member);
   }
 
-  private void evenOutReplicas() {
+  private boolean mayBalance(Group group, Share from, Share to) {
+  return mayReplace(group, from, to) && tally.pairs(group).allows(tally.placement(group).replicas(), from.id(), to.id());
+}
+
+/** Moves a replica off a node that shares too many partitions with another of the group's. */
+private void widen(Group group) {
+  Placement placement = tally.placement(group);
+  List<Share> crowded = placement.replicas().reversed().stream().filter(node -> tally.pairs(group).isOver(placement.replicas(), node))
+.filter(node -> node != placement.leader() || loads.work(group) == 0).map(tally::share).sorted(Comparator.comparingInt(share -> -share.partitions.size())).toList();
+  for (Share from : crowded) {
+    Optional<Share> to = outsiders(placement).filter(share -> mayBalance(group, from, share)).min(Comparator.comparingInt(share -> share.partitions.size()));
+    if (to.isPresent()) {
+      tally.replace(group, from.id(), to.get().id());
+      return;
+    }
+  }
+}
+
+private void evenOutReplicas() {
     List<Share> bySize = new ArrayList<>(tally.takers());
     boolean moved = true;
     while (moved) {
@@ -244,7 +264,7 @@ final class Planner {
       Optional<Group> best =
           from.partitions.stream()
               .filter(group -> !leads(from, group) || loads.work(group) == 0)
-              .filter(group -> mayReplace(group, from, to))
+              .filter(group -> mayBalance(group, from, to))
               .min(
                   Comparator.<Group, Boolean>comparing(group -> leads(from, group))
                       .thenComparingInt(g -> to.countIn(g.space()) - from.countIn(g.space()))

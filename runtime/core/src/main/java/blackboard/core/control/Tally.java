@@ -78,6 +78,7 @@ final class Tally {
   private final Map<Group, Long> sizes;
   private final Map<Integer, Share> shares = new HashMap<>();
   private final List<Share> takers = new ArrayList<>();
+private final Map<Integer, Pairs> pairsBySpace = new HashMap<>();
   private final TreeMap<Group, Placement> placements = new TreeMap<>();
 
   Tally(Draft draft, Loads loads) {
@@ -94,7 +95,9 @@ final class Tally {
         takers.add(share);
       }
     }
-    draft.map().forEachGroup(placements::put);
+    pairsBySpace.put(Group.CONTROL.space(), new Pairs(1, takers.size()));
+draft.map().spaces().forEach(space -> pairsBySpace.put(space.spec().id(), new Pairs(space.partitions().size(), takers.size())));
+draft.map().forEachGroup(placements::put);
     placements.forEach((group, placement) -> count(group, placement, 1));
   }
 
@@ -114,7 +117,8 @@ final class Tally {
         share(node).partitions.remove(group);
       }
     }
-    share(placement.leader()).leads += sign;
+    pairs(group).count(placement.replicas(), sign);
+share(placement.leader()).leads += sign;
     share(placement.leader()).work += (long) sign * loads.work(group);
   }
 
@@ -133,7 +137,10 @@ final class Tally {
     return sizes.getOrDefault(group, 0L);
   }
 
-  Share share(int node) {
+  /** Those of the group's space. */
+Pairs pairs(Group group) { return Objects.requireNonNull(pairsBySpace.get(group.space())); }
+
+Share share(int node) {
     return Objects.requireNonNull(shares.get(node), "a holder that is not a member");
   }
 

@@ -2,6 +2,8 @@ package blackboard.core.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.Member;
@@ -43,19 +45,55 @@ class PlacementTest {
   }
 
   @Test
-  void newSpacesAreEvenWithoutAnyMoveAndShareTheirSets() {
-    var cluster = new PaperCluster(7);
+  void newSpacesAreEvenWithoutAnyMoveAndShareTheirSets() { var cluster = new PaperCluster(13);
     for (int partitions : new int[] {1, 3, 0, 12, 5}) {
       cluster.create("s" + partitions, partitions);
       cluster.pass(10);
       assertThat(spread(count(cluster, p -> List.of(p.leader())))).isLessThanOrEqualTo(1);
     }
     assertEvenAndSettled(cluster);
-    assertThat(distinctSets(cluster)).isLessThanOrEqualTo(7);
+    assertThat(distinctSets(cluster)).isLessThanOrEqualTo(13);
     assertThat(cluster.map().control().replicas()).hasSize(5);
   }
 
-  @Test
+  /** The most partitions that the loss of two nodes would stop. */
+private static long mostStoppedByTwo(PaperCluster cluster) {
+  List<Integer> nodes = cluster.map().members().stream().map(Member::id).toList();
+  List<Placement> partitions = cluster.partitions();
+  long most = 0;
+  for (int one : nodes) {
+    for (int other : nodes.subList(0, nodes.indexOf(one))) {
+      most = Math.max(most, partitions.stream().filter(p -> p.holds(one) && p.holds(other)).count());
+    }
+  }
+  return most;
+}
+
+@ParameterizedTest
+@CsvSource({"5, 20, 6", "6, 24, 6", "7, 28, 4", "8, 32, 4", "9, 36, 8", "12, 48, 8", "12, 12, 2", "15, 60, 12"})
+void twoNodesShareFewOfANewSpacesPartitions(int nodes, int partitions, int most) {
+  var cluster = new PaperCluster(nodes);
+  cluster.create("s", partitions);
+  assertThat(cluster.staysStill(60)).isTrue();
+  assertEvenAndSettled(cluster);
+  assertThat(mostStoppedByTwo(cluster)).isEqualTo(most);
+}
+
+@ParameterizedTest
+@CsvSource({"3, 7", "3, 9", "3, 12", "6, 12", "5, 8"})
+void twoNodesShareUnderAQuarterOnceAClusterHasGrown(int from, int to) {
+  var cluster = new PaperCluster(from);
+  cluster.create("s", 48);
+  for (int nodes = from + 1; nodes <= to; nodes++) {
+    cluster.grow(nodes);
+  }
+  cluster.pass(120);
+  assertEvenAndSettled(cluster);
+  assertThat(mostStoppedByTwo(cluster)).isLessThan(12);
+  assertThat(cluster.staysStill(120)).isTrue();
+}
+
+@Test
   void oneNodeGrowsToThreeReplicas() {
     var cluster = new PaperCluster(1);
     cluster.create("s", 0);
