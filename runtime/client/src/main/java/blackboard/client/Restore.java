@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
+import blackboard.wire.control.ClusterMap;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
@@ -64,11 +65,15 @@ public final class Restore {
    * @param partitions empty for the count that it had
    */
   public static Backup.Summary from(
-      Path file, Blackboard cluster, Optional<String> name, OptionalInt partitions)
-      throws IOException {
+      Path file, Blackboard cluster, Optional<String> name, OptionalInt partitions) throws IOException {
+return from(file, cluster, name, partitions, ClusterMap.USUAL_REPLICAS);
+}
+
+/** The same with 3 or 5 replicas of each partition. A backup does not say how many there were. */
+public static Backup.Summary from(Path file, Blackboard cluster, Optional<String> name, OptionalInt partitions, int replicas) throws IOException {
     try (InputStream in = Files.newInputStream(file)) {
       var reader = new BackupFile.Reader(in, file.toString());
-      return Futures.await(from(cluster.client(), reader, name, partitions));
+      return Futures.await(from(cluster.client(), reader, name, partitions, replicas));
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
@@ -81,18 +86,18 @@ public final class Restore {
   @Internal
   public static CompletableFuture<Backup.Summary> from(
       Client client, InputStream in, Optional<String> name, OptionalInt partitions) {
-    return from(client, new BackupFile.Reader(in, "the backup"), name, partitions);
+    return from(client, new BackupFile.Reader(in, "the backup"), name, partitions, ClusterMap.USUAL_REPLICAS);
   }
 
   private static CompletableFuture<Backup.Summary> from(
-      Client client, BackupFile.Reader file, Optional<String> name, OptionalInt partitions) {
+      Client client, BackupFile.Reader file, Optional<String> name, OptionalInt partitions, int replicas) {
     if (partitions.orElse(1) < 1) {
       return failedFuture(new Refused(Reason.INVALID, "a space needs at least one partition"));
     }
     return supplyAsync(file::head, client.background)
         .thenCompose(head -> {
           var nothing = new Backup.Summary(name.orElse(head.spec().name()), head.version(), 0, 0);
-          return start(client, head, nothing.space(), partitions.orElse(head.spec().partitions()))
+          return start(client, head, nothing.space(), partitions.orElse(head.spec().partitions()), replicas)
               .thenCompose(spec ->
                   Attendance.during(
                       client,
@@ -105,7 +110,7 @@ public final class Restore {
   }
 
   private static CompletableFuture<SpaceSpec> start(
-      Client client, BackupFile.Head head, String name, int partitions) {
+      Client client, BackupFile.Head head, String name, int partitions, int replicas) {
     SpaceSpec old = head.spec();
     // The writes that waited belong to the run after the backup's, in the copy too.
     long firstVersion = head.version() + (Layout.decode(old.layout()).inRuns() ? 1 : 0);
@@ -120,7 +125,7 @@ public final class Restore {
                     firstVersion,
                     head.jar(),
                     old.layout(),
-                    old.rulesPausedByName())))
+                    old.rulesPausedByName(), replicas)))
         .thenApply(reply -> ((ControlReply.Deployed) reply).spec())
         .exceptionallyCompose(failure -> failedFuture(certain(failure)));
   }

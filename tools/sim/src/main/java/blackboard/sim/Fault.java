@@ -33,5 +33,7 @@ enum Fault {
   /** A node leaves the map, a new machine joins, and then the old one starts again. */
   RETURN,
   /** Another space is created and dropped. */
-  PASSING_SPACE
+  PASSING_SPACE,
+/** A space goes from three replicas to five, or back. */
+REPLICATE
 }

@@ -15,6 +15,7 @@ import static blackboard.sim.Fault.RETURN;
 import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 
+import static blackboard.sim.Fault.REPLICATE;
 import blackboard.sim.Simulation.Plan;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,8 +50,7 @@ enum Focus {
                   JOIN,
                   DRAIN,
                   LOSE_NODE,
-                  RETURN,
-                  POWER_CUT,
+                  RETURN, REPLICATE, POWER_CUT,
                   POWER_CUT_ALL,
                   PASSING_SPACE,
                   CRASH_MID_STEP));

@@ -172,7 +172,8 @@ final class Nemesis {
       case DRAIN -> operator.drain(node);
       case LOSE_NODE -> lose(node);
       case RETURN -> replaceAndReturn(node);
-      case PASSING_SPACE -> operator.passThroughASpace();
+      case REPLICATE -> operator.replicate(dice.chance(0.7) ? 5 : 3);
+case PASSING_SPACE -> operator.passThroughASpace();
     }
   }
 
@@ -186,7 +187,8 @@ final class Nemesis {
       case JOIN -> mayJoin();
       case DRAIN -> isReplicated() && !node.isAskingForId() && operator.canSpare(node, leastNodes);
       case LOSE_NODE, RETURN -> maySpoil(node) && operator.canSpare(node, 3);
-      case PASSING_SPACE -> isReplicated();
+      case REPLICATE -> cluster.staying().size() >= 5;
+case PASSING_SPACE -> isReplicated();
       default -> true;
     };
   }

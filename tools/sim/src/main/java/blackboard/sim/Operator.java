@@ -4,6 +4,7 @@ import static blackboard.sim.Timeline.SECONDS;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import blackboard.wire.space.SpaceSpec;
 import blackboard.check.workload.RelayProgram;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
@@ -165,4 +166,12 @@ final class Operator {
                     .thenCompose(_ ->
                         clients.change(new ControlRequest.DropSpace(dice.nextLong(), spec.id())))));
   }
+
+/** Asks once for every space to have so many replicas. Nodes or spaces may have gone meanwhile. */
+void replicate(int replicas) {
+  for (SpaceSpec spec : cluster.liveMap().map(ClusterMap::specs).orElse(List.of())) {
+    var change = new ControlRequest.Replicate(world.dice().nextLong(), spec.id(), replicas);
+    var _ = clients.operator().control(change).thenRun(() -> world.coverage().count("control: a space asked for " + replicas + " replicas"));
+  }
+}
 }

@@ -44,6 +44,9 @@ public final class LoadCommand implements Runnable {
   @Option(names = "--partitions", paramLabel = "N", description = "Default: to suit the cluster.")
   private @Nullable Integer partitions;
 
+@Option(names = "--replicas", paramLabel = "N", description = "3, or 5 to outlive any two nodes. Default: 3.")
+private @Nullable Integer replicas;
+
   @Option(
       names = "--tiers",
       negatable = true,
@@ -81,6 +84,12 @@ public final class LoadCommand implements Runnable {
             ? Deployment.DEFAULT
             : Deployment.withPartitions(
                 Flags.within("--partitions", partitions, 1, ControlRequest.MAX_PARTITIONS));
+if (replicas != null) {
+  if (replicas != 3 && replicas != 5) {
+    throw new BadInputException("--replicas must be 3 or 5, and not " + replicas);
+  }
+  deployment = deployment.withReplicas(replicas);
+}
     Share share = share();
     if (!Files.isDirectory(scratch)) {
       throw new BadInputException("--scratch must name a folder, and " + scratch + " is none");

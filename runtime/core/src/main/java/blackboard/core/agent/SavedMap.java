@@ -24,7 +24,7 @@ public final class SavedMap {
 
   private static ClusterMap decode(byte[] bytes) {
     var in = new Input(bytes);
-    return Codec.of(StoredMap.class).read(in).with(StoredMap.rollAfter(in));
+    return Codec.of(StoredMap.class).read(in).withRest(in);
   }
 
   static void write(Storage storage, ClusterMap map, Runnable done) {

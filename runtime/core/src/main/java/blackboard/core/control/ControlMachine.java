@@ -58,7 +58,7 @@ public final class ControlMachine implements Machine {
   public void apply(byte[] entry) {
     state =
         switch (ENTRIES.decode(entry)) {
-          case Founded(StoredMap map) -> ControlState.founded(map.with(Roll.EMPTY));
+          case Founded(StoredMap map) -> ControlState.founded(map.with(StoredMap.Additions.NONE));
           case Changed change -> Objects.requireNonNull(state, "the first entry").apply(change);
         };
   }
@@ -119,11 +119,11 @@ public final class ControlMachine implements Machine {
     var out = new Output();
     var head = new Head(StoredMap.of(frozen.map()), frozen.history(), List.of(), frozen.receipts());
     Codec.of(Head.class).write(head, out);
-    Codec.of(Roll.class).write(frozen.map().roll(), out);
+    Codec.of(StoredMap.Additions.class).write(new StoredMap.Additions(frozen.map().roll(), frozen.map().replications()), out);
     return new Pieces(out.toArray(), frozen.jars());
   }
 
-  /** An image's first piece, up to the roll. It lists no jars. */
+  /** An image's first piece, up to the additions to the map. It lists no jars. */
   record Head(StoredMap map, List<SpaceSpec> history, List<Jar> jars, List<Receipt> receipts) {}
 
   private record Pieces(byte[] first, List<Jar> jars) implements Image {
@@ -150,7 +150,7 @@ public final class ControlMachine implements Machine {
         if (rest == null) {
           var in = new Input(piece);
           Head head = Codec.of(Head.class).read(in);
-          ClusterMap map = head.map().with(StoredMap.rollAfter(in));
+          ClusterMap map = head.map().withRest(in);
           rest = new ControlState(map, head.history(), List.of(), head.receipts());
         } else {
           jars.add(Codec.of(Jar.class).decode(piece));

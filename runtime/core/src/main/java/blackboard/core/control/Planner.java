@@ -1,5 +1,6 @@
 package blackboard.core.control;
 
+import blackboard.wire.control.ClusterMap;
 import blackboard.core.control.Tally.Share;
 import blackboard.core.limits.Tuning;
 import blackboard.wire.Group;
@@ -40,8 +41,8 @@ final class Planner {
   private final Loads loads;
   private final IntPredicate isDead;
   private final int movesPerNode;
-  private final int replicasWanted;
-  private final int controlReplicasWanted;
+  private final ClusterMap map;
+private final Map<Integer, Integer> replicasWanted = new TreeMap<>();
   private final boolean oneFailureDomain;
   private final Map<String, Member> onePerZone = new TreeMap<>();
 
@@ -51,8 +52,7 @@ final class Planner {
     tally = new Tally(draft, loads);
     room = new Room(tally, loads);
     movesPerNode = tuning.movesPerNode();
-    replicasWanted = Spread.replicasWanted(draft.map());
-    controlReplicasWanted = Spread.controlReplicasWanted(draft.map());
+    map = draft.map();
     tally.takers().forEach(share -> onePerZone.put(share.member.profile().zone(), share.member));
     oneFailureDomain =
         tally.takers().stream()
@@ -93,7 +93,7 @@ for (Group group : tally.groups()) { widen(group); }
     if (held || !tally.canChange(placement)) {
       return;
     }
-    int wanted = group.equals(Group.CONTROL) ? controlReplicasWanted : replicasWanted;
+    int wanted = replicasWanted.computeIfAbsent(group.space(), space -> Spread.replicasWanted(map, space));
     int size = placement.replicas().size();
     // A move under way is turned only if it waits for a node that is not coming back.
     int unwanted = first(placement, this::isLost);

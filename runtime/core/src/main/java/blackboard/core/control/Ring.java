@@ -40,7 +40,7 @@ private final ClusterMap map;
   private final List<Member> nodes;
   private final int replicas;
 
-  Ring(ClusterMap map) {
+  Ring(ClusterMap map, int replicasWanted) {
     this.map = map;
     var zones = new TreeMap<String, TreeMap<String, List<Member>>>();
     for (Member member : map.members()) {
@@ -52,7 +52,7 @@ private final ClusterMap map;
       }
     }
     nodes = interleave(zones.values().stream().map(hosts -> interleave(hosts.values())).toList());
-    replicas = Math.min(nodes.size(), Spread.replicasWanted(map));
+    replicas = Math.min(nodes.size(), replicasWanted);
   }
 
   /** Merges lists so that each one's members are spaced evenly, whatever its length. */

@@ -1,5 +1,6 @@
 package blackboard.core.control;
 
+import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.Member;
 import java.util.List;
@@ -7,8 +8,8 @@ import java.util.function.Function;
 
 /** How many replicas a group should have, and how well a set of nodes keeps them apart. */
 public final class Spread {
-  private static final int REPLICAS = 3;
-  private static final int LARGE_CONTROL_GROUP = 5;
+  
+  
   private static final int LARGE_CLUSTER = 7;
 
   private Spread() {}
@@ -18,15 +19,20 @@ public final class Spread {
   }
 
   /** A node that is down counts, so that a failure never lowers the number. */
-  public static int replicasWanted(ClusterMap map) {
-    return Math.min(REPLICAS, staying(map));
-  }
+  public static int replicasWanted(ClusterMap map, int space) {
+  int staying = staying(map);
+  int asked = space == Group.CONTROL.space() ? controlReplicas(map, staying) : map.replicasOf(space);
+  // Four replicas outlive no more failures than three.
+  return staying >= asked ? asked : Math.min(ClusterMap.USUAL_REPLICAS, staying);
+}
 
-  static int controlReplicasWanted(ClusterMap map) {
-    return staying(map) >= LARGE_CLUSTER ? LARGE_CONTROL_GROUP : replicasWanted(map);
-  }
+/** It outlives as many failures as any space does. */
+private static int controlReplicas(ClusterMap map, int staying) {
+  boolean most = staying >= LARGE_CLUSTER || map.replications().stream().anyMatch(it -> it.replicas() > ClusterMap.USUAL_REPLICAS);
+  return most ? ClusterMap.MOST_REPLICAS : ClusterMap.USUAL_REPLICAS;
+}
 
-  private static int staying(ClusterMap map) {
+  static int staying(ClusterMap map) {
     return (int) map.members().stream().filter(member -> !member.draining()).count();
   }
 
@@ -37,7 +43,7 @@ public final class Spread {
 
   /** The least overlap that any node in the candidate's zone can have. */
   static int zoneOverlap(List<Member> others, Member candidate) {
-    return (LARGE_CONTROL_GROUP + 1) * sharing(others, candidate, Member.Profile::zone);
+    return (ClusterMap.MOST_REPLICAS + 1) * sharing(others, candidate, Member.Profile::zone);
   }
 
   private static int sharing(

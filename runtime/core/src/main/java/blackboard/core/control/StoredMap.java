@@ -9,8 +9,8 @@ import blackboard.wire.control.Roll;
 import java.util.List;
 
 /**
- * A map without its {@link Roll}, as 0.1.0 and 0.2.0 stored it. What is stored today starts with
- * the same bytes, and the roll follows.
+ * A map without its {@link Additions}, as 0.1.0 and 0.2.0 stored it. What is stored today starts with
+ * the same bytes, and those follow.
  */
 public record StoredMap(
     long cluster,
@@ -31,12 +31,17 @@ public record StoredMap(
         map.lastSpace());
   }
 
-  /** Reads what follows a stored map, which ends the input. */
-  public static Roll rollAfter(Input in) {
-    return in.hasRemaining() ? Codec.of(Roll.class).readAll(in) : Roll.EMPTY;
-  }
+  /** The fields of a map that 0.2.0 did not have. */
+record Additions(Roll roll, List<ClusterMap.Replication> replications) {
+  static final Additions NONE = new Additions(Roll.EMPTY, List.of());
+}
 
-  public ClusterMap with(Roll roll) {
-    return new ClusterMap(cluster, version, term, members, control, spaces, lastSpace, roll);
+/** Completes it with what follows it, which ends the input. */
+public ClusterMap withRest(Input in) {
+  return with(in.hasRemaining() ? Codec.of(Additions.class).readAll(in) : Additions.NONE);
+}
+
+  ClusterMap with(Additions additions) {
+    return new ClusterMap(cluster, version, term, members, control, spaces, lastSpace, additions.roll(), additions.replications());
   }
 }

@@ -2,6 +2,7 @@ package blackboard.core.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.wire.control.ControlReply;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import blackboard.wire.control.ClusterMap;
@@ -91,6 +92,27 @@ void twoNodesShareUnderAQuarterOnceAClusterHasGrown(int from, int to) {
   assertEvenAndSettled(cluster);
   assertThat(mostStoppedByTwo(cluster)).isLessThan(12);
   assertThat(cluster.staysStill(120)).isTrue();
+}
+
+@Test
+void fiveReplicasNeedFiveNodesAndComeBackWithThem() {
+  var cluster = new PaperCluster(4);
+  assertThat(cluster.ask(withReplicas(cluster, 5))).isInstanceOf(ControlReply.Refused.class);
+  cluster.grow(7);
+  assertThat(cluster.ask(withReplicas(cluster, 4))).isInstanceOf(ControlReply.Refused.class);
+  cluster.ask(withReplicas(cluster, 5));
+  assertThat(count(cluster, Placement::replicas).values()).containsOnly(10);
+
+  drain(cluster, 5, 7);
+  cluster.pass(90);
+  assertEvenAndSettled(cluster);
+  cluster.grow(5);
+  cluster.pass(90);
+  assertThat(count(cluster, Placement::replicas).values()).containsOnly(14);
+}
+
+private static ControlRequest withReplicas(PaperCluster cluster, int replicas) {
+  return new ControlRequest.CreateSpace(cluster.token(), "s", 14, false, 0, new byte[] {1}, new byte[0], List.of(), replicas);
 }
 
 @Test

@@ -67,8 +67,7 @@ record StatusReport(
   record SpaceLine(
       String name,
       int revision,
-      int partitions,
-      long healthyPartitions,
+      int partitions, int replicas, long healthyPartitions,
       @Nullable Long failedTasks) {
     String failures() {
       if (failedTasks == null) {
@@ -101,8 +100,7 @@ record StatusReport(
           new SpaceLine(
               space.spec().name(),
               space.spec().revision(),
-              space.partitions().size(),
-              healthy,
+              space.partitions().size(), found.map().replicasOf(space.spec().id()), healthy,
               failedTasks(found, space.spec().id())));
     }
     long moves = found.groups().stream().filter(group -> !group.placement().settled()).count();
@@ -206,12 +204,12 @@ record StatusReport(
     out.println();
     for (SpaceLine space : spaces) {
       out.printf(
-          "space %s: revision %d, %d of %d partitions healthy%s%n",
+          "space %s: revision %d, %d of %d partitions healthy%s%s%n",
           space.name(),
           space.revision(),
           space.healthyPartitions(),
           space.partitions(),
-          space.failures());
+          space.replicas() == ClusterMap.USUAL_REPLICAS ? "" : "; asks for " + space.replicas() + " replicas", space.failures());
     }
     problems.stream().limit(PROBLEMS_SHOWN).forEach(out::println);
     if (problems.size() > PROBLEMS_SHOWN) {

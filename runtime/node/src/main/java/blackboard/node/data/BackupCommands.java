@@ -1,5 +1,6 @@
 package blackboard.node.data;
 
+import blackboard.wire.control.ClusterMap;
 import blackboard.client.Backup;
 import blackboard.client.Blackboard;
 import blackboard.client.Restore;
@@ -62,6 +63,9 @@ public final class BackupCommands {
         description = "Default: the count that it had.")
     private @Nullable Integer partitions;
 
+@Option(names = "--replicas", paramLabel = "N", description = "3, or 5 to outlive any two nodes. Default: 3.")
+private int replicas = ClusterMap.USUAL_REPLICAS;
+
     @Parameters(paramLabel = "FILE", description = "From 'blackboard backup'.")
     private Path file;
 
@@ -71,7 +75,7 @@ public final class BackupCommands {
     public Integer call() throws IOException {
       try (Blackboard connection = cluster.connect()) {
         OptionalInt count = partitions == null ? OptionalInt.empty() : OptionalInt.of(partitions);
-        return report(command, Restore.from(file, connection, name, count));
+        return report(command, Restore.from(file, connection, name, count, replicas));
       }
     }
   }

@@ -1,5 +1,6 @@
 package blackboard.node.http;
 
+import blackboard.wire.control.ClusterMap;
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
 import blackboard.client.SpaceInfo;
@@ -42,7 +43,8 @@ record SpaceAdmin(Blackboard cluster, Executor mayBlock) {
         call.number("partitions", 1, ControlRequest.MAX_PARTITIONS).stream()
             .mapToInt(Math::toIntExact)
             .findFirst();
-    var options = new Deployment(partitions, call.flag("traced"));
+    OptionalInt replicas = call.number("replicas", ClusterMap.USUAL_REPLICAS, ClusterMap.MOST_REPLICAS).stream().mapToInt(Math::toIntExact).findFirst();
+var options = new Deployment(partitions, call.flag("traced"), replicas);
     return revise(() -> cluster.deploy(call.path("space"), jar(call), options));
   }
 

@@ -18,6 +18,7 @@ import java.util.function.BiConsumer;
  * @param members in the order of their ids
  * @param spaces in the order of their ids
  * @param lastSpace the highest space id so far, dropped ones included
+ * @param replications of the spaces that have asked for a number
  */
 public record ClusterMap(
     long cluster,
@@ -27,7 +28,15 @@ public record ClusterMap(
     Placement control,
     List<Space> spaces,
     int lastSpace,
-    Roll roll) {
+    Roll roll, List<Replication> replications) {
+/** The replicas of each partition, unless its space asks for more. */
+public static final int USUAL_REPLICAS = 3;
+
+public static final int MOST_REPLICAS = 5;
+
+/** How many replicas a space asks for. */
+public record Replication(int space, int replicas) {}
+
   /** A space, with the placement of each of its partitions. */
   public record Space(SpaceSpec spec, List<Placement> partitions) {}
 
@@ -61,7 +70,12 @@ public record ClusterMap(
     return Optional.empty();
   }
 
-  public Optional<Placement> placement(Group group) {
+  /** The replicas that a space's partitions should have, given enough nodes. */
+public int replicasOf(int space) {
+  return replications.stream().filter(it -> it.space() == space).mapToInt(Replication::replicas).findFirst().orElse(USUAL_REPLICAS);
+}
+
+public Optional<Placement> placement(Group group) {
     if (group.equals(Group.CONTROL)) {
       return Optional.of(control);
     }
@@ -98,6 +112,7 @@ public record ClusterMap(
     int nextLast = lastSpace;
     Placement nextControl = control;
     Roll nextRoll = roll;
+List<Replication> nextReplications = new ArrayList<>(replications);
     List<Member> nextMembers = new ArrayList<>(members);
     TreeMap<Integer, Space> nextSpaces = new TreeMap<>();
     for (Space space : spaces) {
@@ -122,7 +137,14 @@ public record ClusterMap(
         }
         case MapDelta.ReviseSpace(SpaceSpec spec) ->
             nextSpaces.computeIfPresent(spec.id(), (_, old) -> new Space(spec, old.partitions()));
-        case MapDelta.DropSpace(int space) -> nextSpaces.remove(space);
+        case MapDelta.DropSpace(int space) -> {
+  nextSpaces.remove(space);
+  nextReplications.removeIf(it -> it.space() == space);
+}
+case MapDelta.Replicate(Replication replication) -> {
+  nextReplications.removeIf(it -> it.space() == replication.space());
+  nextReplications.add(replication);
+}
         case MapDelta.Place(Group group, Placement placement) -> {
           if (group.equals(Group.CONTROL)) {
             nextControl = placement;
@@ -148,8 +170,7 @@ public record ClusterMap(
         Collections.unmodifiableList(nextMembers),
         nextControl,
         List.copyOf(nextSpaces.values()),
-        nextLast,
-        nextRoll);
+        nextLast, nextRoll, List.copyOf(nextReplications));
   }
 
   /** As {@link Collections#binarySearch}, by id. */

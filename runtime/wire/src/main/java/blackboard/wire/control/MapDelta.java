@@ -32,4 +32,6 @@ public record MapDelta(long version, List<Edit> edits) {
   public record Expel(int node, boolean atOnce) implements Edit {}
 
   public record KeepRemains(Roll.Remains remains) implements Edit {}
+
+public record Replicate(ClusterMap.Replication replication) implements Edit {}
 }
