@@ -33,12 +33,12 @@ final class LeaderBalance {
 
   private final Tally tally;
   private final Loads loads;
-  private final Slowness slowness;
+  
 
   LeaderBalance(Tally tally, Loads loads) {
     this.tally = tally;
     this.loads = loads;
-    slowness = new Slowness(tally, loads);
+    
   }
 
   /** Passes leadership among the replicas that groups already have, which copies no data. */
@@ -90,7 +90,7 @@ final class LeaderBalance {
       if (passesThrough(step.before(), node) || node == heavy) {
         continue;
       }
-      long work = slowness.workAt(step.group(), node.id());
+      long work = loads.work(step.group());
       if (node.weightWith(work) < limit(heavy)) {
         return step;
       }
