@@ -179,7 +179,15 @@ public final class Blackboard implements AutoCloseable {
       int partitions = options.partitions().orElse(0);
       return revise(token ->
           new ControlRequest.CreateSpace(
-              token, name, partitions, options.traced(), 0, jar, layout, List.of(), options.replicas().orElse(ClusterMap.USUAL_REPLICAS)));
+              token,
+              name,
+              partitions,
+              options.traced(),
+              0,
+              jar,
+              layout,
+              List.of(),
+              options.replicas().orElse(ClusterMap.USUAL_REPLICAS)));
     }
     SpaceSpec old = existing.get();
     if (options.partitions().orElse(old.partitions()) != old.partitions()) {
@@ -189,14 +197,16 @@ public final class Blackboard implements AutoCloseable {
               .formatted(name, old.partitions()));
     }
     if (options.traced() && !old.traced()) {
-      throw new Refused(Reason.INVALID, name + " exists, and only a new space can be traced"); }
-// A program that is refused changes nothing, and nor does a number of replicas that is.
-if (options.replicas().isPresent()) {
-  check(jar, Layout.decode(old.layout()));
-  int replicas = options.replicas().getAsInt();
-  Futures.await(client.change(token -> new ControlRequest.Replicate(token, old.id(), replicas)));
-}
-return upgrade(old, jar);
+      throw new Refused(Reason.INVALID, name + " exists, and only a new space can be traced");
+    }
+    // A program that is refused changes nothing, and nor does a number of replicas that is.
+    if (options.replicas().isPresent()) {
+      check(jar, Layout.decode(old.layout()));
+      int replicas = options.replicas().getAsInt();
+      Futures.await(
+          client.change(token -> new ControlRequest.Replicate(token, old.id(), replicas)));
+    }
+    return upgrade(old, jar);
   }
 
   private SpaceInfo upgrade(SpaceSpec old, byte[] jar) {

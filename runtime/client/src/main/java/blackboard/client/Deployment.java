@@ -7,16 +7,21 @@ import java.util.OptionalInt;
  *
  * @param partitions empty for a count that suits the cluster
  * @param traced whether each task's inputs and outputs are recorded
- * @param replicas 3, or 5 to outlive any two nodes; empty for 3 in a new space, and no change in an old one
+ * @param replicas 3, or 5 to outlive any two nodes; empty for 3 in a new space, and no change in an
+ *     old one
  */
 public record Deployment(OptionalInt partitions, boolean traced, OptionalInt replicas) {
   public static final Deployment DEFAULT = new Deployment(OptionalInt.empty(), false);
 
-  public Deployment(OptionalInt partitions, boolean traced) { this(partitions, traced, OptionalInt.empty()); }
+  public Deployment(OptionalInt partitions, boolean traced) {
+    this(partitions, traced, OptionalInt.empty());
+  }
 
-public Deployment withReplicas(int count) { return new Deployment(partitions, traced, OptionalInt.of(count)); }
+  public Deployment withReplicas(int count) {
+    return new Deployment(partitions, traced, OptionalInt.of(count));
+  }
 
-public static Deployment withPartitions(int partitions) {
+  public static Deployment withPartitions(int partitions) {
     return new Deployment(OptionalInt.of(partitions), false);
   }
 }

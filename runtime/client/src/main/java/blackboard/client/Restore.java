@@ -4,12 +4,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
-import blackboard.wire.control.ClusterMap;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
+import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.space.Content;
@@ -65,12 +65,15 @@ public final class Restore {
    * @param partitions empty for the count that it had
    */
   public static Backup.Summary from(
-      Path file, Blackboard cluster, Optional<String> name, OptionalInt partitions) throws IOException {
-return from(file, cluster, name, partitions, ClusterMap.USUAL_REPLICAS);
-}
+      Path file, Blackboard cluster, Optional<String> name, OptionalInt partitions)
+      throws IOException {
+    return from(file, cluster, name, partitions, ClusterMap.USUAL_REPLICAS);
+  }
 
-/** The same with 3 or 5 replicas of each partition. A backup does not say how many there were. */
-public static Backup.Summary from(Path file, Blackboard cluster, Optional<String> name, OptionalInt partitions, int replicas) throws IOException {
+  /** The same with 3 or 5 replicas of each partition. A backup does not say how many there were. */
+  public static Backup.Summary from(
+      Path file, Blackboard cluster, Optional<String> name, OptionalInt partitions, int replicas)
+      throws IOException {
     try (InputStream in = Files.newInputStream(file)) {
       var reader = new BackupFile.Reader(in, file.toString());
       return Futures.await(from(cluster.client(), reader, name, partitions, replicas));
@@ -86,18 +89,32 @@ public static Backup.Summary from(Path file, Blackboard cluster, Optional<String
   @Internal
   public static CompletableFuture<Backup.Summary> from(
       Client client, InputStream in, Optional<String> name, OptionalInt partitions) {
-    return from(client, new BackupFile.Reader(in, "the backup"), name, partitions, ClusterMap.USUAL_REPLICAS);
+    return from(
+        client,
+        new BackupFile.Reader(in, "the backup"),
+        name,
+        partitions,
+        ClusterMap.USUAL_REPLICAS);
   }
 
   private static CompletableFuture<Backup.Summary> from(
-      Client client, BackupFile.Reader file, Optional<String> name, OptionalInt partitions, int replicas) {
+      Client client,
+      BackupFile.Reader file,
+      Optional<String> name,
+      OptionalInt partitions,
+      int replicas) {
     if (partitions.orElse(1) < 1) {
       return failedFuture(new Refused(Reason.INVALID, "a space needs at least one partition"));
     }
     return supplyAsync(file::head, client.background)
         .thenCompose(head -> {
           var nothing = new Backup.Summary(name.orElse(head.spec().name()), head.version(), 0, 0);
-          return start(client, head, nothing.space(), partitions.orElse(head.spec().partitions()), replicas)
+          return start(
+                  client,
+                  head,
+                  nothing.space(),
+                  partitions.orElse(head.spec().partitions()),
+                  replicas)
               .thenCompose(spec ->
                   Attendance.during(
                       client,
@@ -125,7 +142,8 @@ public static Backup.Summary from(Path file, Blackboard cluster, Optional<String
                     firstVersion,
                     head.jar(),
                     old.layout(),
-                    old.rulesPausedByName(), replicas)))
+                    old.rulesPausedByName(),
+                    replicas)))
         .thenApply(reply -> ((ControlReply.Deployed) reply).spec())
         .exceptionallyCompose(failure -> failedFuture(certain(failure)));
   }

@@ -208,7 +208,8 @@ class RouterTest {
     var placement = new Placement(1, List.of(1, 2, 3), List.of(), 1, List.of());
     List<ClusterMap.Space> spaces =
         specs.stream().map(spec -> new ClusterMap.Space(spec, List.of(placement))).toList();
-    return new ClusterMap(1, version, 1, members, placement, spaces, specs.size(), Roll.EMPTY, List.of());
+    return new ClusterMap(
+        1, version, 1, members, placement, spaces, specs.size(), Roll.EMPTY, List.of());
   }
 
   static final class Notes implements Program {

@@ -34,6 +34,6 @@ enum Fault {
   RETURN,
   /** Another space is created and dropped. */
   PASSING_SPACE,
-/** A space goes from three replicas to five, or back. */
-REPLICATE
+  /** A space goes from three replicas to five, or back. */
+  REPLICATE
 }

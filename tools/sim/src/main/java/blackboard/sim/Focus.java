@@ -11,11 +11,11 @@ import static blackboard.sim.Fault.OLD_DISK;
 import static blackboard.sim.Fault.PASSING_SPACE;
 import static blackboard.sim.Fault.POWER_CUT;
 import static blackboard.sim.Fault.POWER_CUT_ALL;
+import static blackboard.sim.Fault.REPLICATE;
 import static blackboard.sim.Fault.RETURN;
 import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 
-import static blackboard.sim.Fault.REPLICATE;
 import blackboard.sim.Simulation.Plan;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,7 +50,9 @@ enum Focus {
                   JOIN,
                   DRAIN,
                   LOSE_NODE,
-                  RETURN, REPLICATE, POWER_CUT,
+                  RETURN,
+                  REPLICATE,
+                  POWER_CUT,
                   POWER_CUT_ALL,
                   PASSING_SPACE,
                   CRASH_MID_STEP));

@@ -173,7 +173,7 @@ final class Nemesis {
       case LOSE_NODE -> lose(node);
       case RETURN -> replaceAndReturn(node);
       case REPLICATE -> operator.replicate(dice.chance(0.7) ? 5 : 3);
-case PASSING_SPACE -> operator.passThroughASpace();
+      case PASSING_SPACE -> operator.passThroughASpace();
     }
   }
 
@@ -188,7 +188,7 @@ case PASSING_SPACE -> operator.passThroughASpace();
       case DRAIN -> isReplicated() && !node.isAskingForId() && operator.canSpare(node, leastNodes);
       case LOSE_NODE, RETURN -> maySpoil(node) && operator.canSpare(node, 3);
       case REPLICATE -> cluster.staying().size() >= 5;
-case PASSING_SPACE -> isReplicated();
+      case PASSING_SPACE -> isReplicated();
       default -> true;
     };
   }

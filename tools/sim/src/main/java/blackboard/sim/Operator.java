@@ -4,7 +4,6 @@ import static blackboard.sim.Timeline.SECONDS;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import blackboard.wire.space.SpaceSpec;
 import blackboard.check.workload.RelayProgram;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
@@ -16,6 +15,7 @@ import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.NodeStatus;
+import blackboard.wire.space.SpaceSpec;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -167,11 +167,18 @@ final class Operator {
                         clients.change(new ControlRequest.DropSpace(dice.nextLong(), spec.id())))));
   }
 
-/** Asks once for every space to have so many replicas. Nodes or spaces may have gone meanwhile. */
-void replicate(int replicas) {
-  for (SpaceSpec spec : cluster.liveMap().map(ClusterMap::specs).orElse(List.of())) {
-    var change = new ControlRequest.Replicate(world.dice().nextLong(), spec.id(), replicas);
-    var _ = clients.operator().control(change).thenRun(() -> world.coverage().count("control: a space asked for " + replicas + " replicas"));
+  /**
+   * Asks once for every space to have so many replicas. Nodes or spaces may have gone meanwhile.
+   */
+  void replicate(int replicas) {
+    for (SpaceSpec spec : cluster.liveMap().map(ClusterMap::specs).orElse(List.of())) {
+      var change = new ControlRequest.Replicate(world.dice().nextLong(), spec.id(), replicas);
+      var _ =
+          clients
+              .operator()
+              .control(change)
+              .thenRun(() ->
+                  world.coverage().count("control: a space asked for " + replicas + " replicas"));
+    }
   }
-}
 }

@@ -46,7 +46,8 @@ class FailoverTest {
       // A disk that hung is trusted again later each time.
       do {
         script.runFor(15 * SECONDS);
-      } while (!script.leader(script.partition(0)).equals(victim) && script.world.timeline().nanos() < 3600 * SECONDS);
+      } while (!script.leader(script.partition(0)).equals(victim)
+          && script.world.timeline().nanos() < 3600 * SECONDS);
     }
   }
 

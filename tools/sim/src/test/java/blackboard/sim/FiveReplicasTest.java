@@ -36,7 +36,8 @@ class FiveReplicasTest {
   }
 
   private void replicate(int replicas) {
-    script.await(script.clients.change(new ControlRequest.Replicate(replicas, script.spec.id(), replicas)));
+    script.await(
+        script.clients.change(new ControlRequest.Replicate(replicas, script.spec.id(), replicas)));
     script.runFor(20 * SECONDS);
     script.rest();
     for (int partition = 0; partition < 6; partition++) {

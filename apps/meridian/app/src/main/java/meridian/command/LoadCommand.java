@@ -44,8 +44,11 @@ public final class LoadCommand implements Runnable {
   @Option(names = "--partitions", paramLabel = "N", description = "Default: to suit the cluster.")
   private @Nullable Integer partitions;
 
-@Option(names = "--replicas", paramLabel = "N", description = "3, or 5 to outlive any two nodes. Default: 3.")
-private @Nullable Integer replicas;
+  @Option(
+      names = "--replicas",
+      paramLabel = "N",
+      description = "3, or 5 to outlive any two nodes. Default: 3.")
+  private @Nullable Integer replicas;
 
   @Option(
       names = "--tiers",
@@ -84,12 +87,12 @@ private @Nullable Integer replicas;
             ? Deployment.DEFAULT
             : Deployment.withPartitions(
                 Flags.within("--partitions", partitions, 1, ControlRequest.MAX_PARTITIONS));
-if (replicas != null) {
-  if (replicas != 3 && replicas != 5) {
-    throw new BadInputException("--replicas must be 3 or 5, and not " + replicas);
-  }
-  deployment = deployment.withReplicas(replicas);
-}
+    if (replicas != null) {
+      if (replicas != 3 && replicas != 5) {
+        throw new BadInputException("--replicas must be 3 or 5, and not " + replicas);
+      }
+      deployment = deployment.withReplicas(replicas);
+    }
     Share share = share();
     if (!Files.isDirectory(scratch)) {
       throw new BadInputException("--scratch must name a folder, and " + scratch + " is none");

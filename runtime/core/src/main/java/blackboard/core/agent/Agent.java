@@ -343,6 +343,11 @@ public final class Agent implements Owner {
   }
 
   @Override
+  public boolean sharesMachine(int node) {
+    return map().member(node).filter(it -> it.profile().host().equals(config.host())).isPresent();
+  }
+
+  @Override
   public boolean isLargeCluster() {
     return config.tuning().isLarge(map());
   }

@@ -205,7 +205,8 @@ public final class Enrolment {
   private ClusterMap alone(long cluster, long version, int id, List<Placement.Founder> founders) {
     var only = new Member(id, profile(config, storage), 1, true, false);
     var control = new Placement(1, List.of(id), List.of(), 0, founders);
-    return new ClusterMap(cluster, version, 0, List.of(only), control, List.of(), 0, Roll.EMPTY, List.of());
+    return new ClusterMap(
+        cluster, version, 0, List.of(only), control, List.of(), 0, Roll.EMPTY, List.of());
   }
 
   private void askSeed() {

@@ -48,12 +48,12 @@ public final class Changes {
         yield done(draft);
       }
       case ControlRequest.Replicate(long _, int space, int replicas) -> {
-  spec(draft.map(), space);
-  checkReplicas(replicas, draft.map());
-  draft.edit(new MapDelta.Replicate(new ClusterMap.Replication(space, replicas)));
-  yield done(draft);
-}
-case ControlRequest.RetireSpace retire -> retire(retire.space(), draft);
+        spec(draft.map(), space);
+        checkReplicas(replicas, draft.map());
+        draft.edit(new MapDelta.Replicate(new ClusterMap.Replication(space, replicas)));
+        yield done(draft);
+      }
+      case ControlRequest.RetireSpace retire -> retire(retire.space(), draft);
       case ControlRequest.Remove(long token, List<Integer> nodes, boolean atOnce) -> {
         Outcome drained = drain(new ControlRequest.Drain(token, nodes, true), draft);
         nodes.forEach(node -> draft.edit(new MapDelta.Expel(node, atOnce)));
@@ -91,8 +91,8 @@ case ControlRequest.RetireSpace retire -> retire(retire.space(), draft);
     requireFree(map, create.name());
     Jar jar = jar(create.jar());
     checkReplicas(create.replicas(), map);
-Ring ring = new Ring(map, create.replicas());
-if (ring.size() < Math.min(2, Spread.staying(map))) {
+    Ring ring = new Ring(map, create.replicas());
+    if (ring.size() < Math.min(2, Spread.staying(map))) {
       throw new Refusal(Why.NOT_YET, "too few nodes are up to place a space; see cluster status");
     }
     int partitions = create.partitions() > 0 ? create.partitions() : ring.defaultPartitions();
@@ -108,19 +108,24 @@ if (ring.size() < Math.min(2, Spread.staying(map))) {
             create.layout(),
             create.pausedRules());
     draft.edit(new MapDelta.AddSpace(new ClusterMap.Space(spec, ring.place(partitions))));
-    if (create.replicas() != ClusterMap.USUAL_REPLICAS) { draft.edit(new MapDelta.Replicate(new ClusterMap.Replication(spec.id(), create.replicas()))); }
-return new Outcome(new ControlReply.Deployed(spec, draft.version()), Optional.of(jar));
+    if (create.replicas() != ClusterMap.USUAL_REPLICAS) {
+      draft.edit(new MapDelta.Replicate(new ClusterMap.Replication(spec.id(), create.replicas())));
+    }
+    return new Outcome(new ControlReply.Deployed(spec, draft.version()), Optional.of(jar));
   }
 
   private static void checkReplicas(int replicas, ClusterMap map) throws Refusal {
-  if (replicas != ClusterMap.USUAL_REPLICAS && replicas != ClusterMap.MOST_REPLICAS) {
-    throw new Refusal(Why.INVALID, "a space has 3 or 5 replicas, not " + replicas);
-  } else if (replicas == ClusterMap.MOST_REPLICAS && Spread.staying(map) < replicas) {
-    throw new Refusal(Why.INVALID, "5 replicas need 5 nodes, and this cluster has %d; add nodes first".formatted(Spread.staying(map)));
+    if (replicas != ClusterMap.USUAL_REPLICAS && replicas != ClusterMap.MOST_REPLICAS) {
+      throw new Refusal(Why.INVALID, "a space has 3 or 5 replicas, not " + replicas);
+    } else if (replicas == ClusterMap.MOST_REPLICAS && Spread.staying(map) < replicas) {
+      throw new Refusal(
+          Why.INVALID,
+          "5 replicas need 5 nodes, and this cluster has %d; add nodes first"
+              .formatted(Spread.staying(map)));
+    }
   }
-}
 
-private static void requireFree(ClusterMap map, String name) throws Refusal {
+  private static void requireFree(ClusterMap map, String name) throws Refusal {
     if (map.space(name).isPresent()) {
       throw new Refusal(Why.CONFLICT, "space " + name + " already exists");
     } else if (map.roll().remains(name).isPresent()) {

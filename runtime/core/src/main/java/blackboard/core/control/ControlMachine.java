@@ -16,7 +16,6 @@ import blackboard.wire.codec.Input;
 import blackboard.wire.codec.Output;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply;
-import blackboard.wire.control.Roll;
 import blackboard.wire.space.SpaceSpec;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -119,7 +118,8 @@ public final class ControlMachine implements Machine {
     var out = new Output();
     var head = new Head(StoredMap.of(frozen.map()), frozen.history(), List.of(), frozen.receipts());
     Codec.of(Head.class).write(head, out);
-    Codec.of(StoredMap.Additions.class).write(new StoredMap.Additions(frozen.map().roll(), frozen.map().replications()), out);
+    Codec.of(StoredMap.Additions.class)
+        .write(new StoredMap.Additions(frozen.map().roll(), frozen.map().replications()), out);
     return new Pieces(out.toArray(), frozen.jars());
   }
 

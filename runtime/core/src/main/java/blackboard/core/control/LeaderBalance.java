@@ -33,12 +33,10 @@ final class LeaderBalance {
 
   private final Tally tally;
   private final Loads loads;
-  
 
   LeaderBalance(Tally tally, Loads loads) {
     this.tally = tally;
     this.loads = loads;
-    
   }
 
   /** Passes leadership among the replicas that groups already have, which copies no data. */

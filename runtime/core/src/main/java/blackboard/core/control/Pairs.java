@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * How many of a space's partitions each two nodes share, and so would stop by failing together. Groups of
- * five outlive any two nodes, and are not counted.
+ * How many of a space's partitions each two nodes share, and so would stop by failing together.
+ * Groups of five outlive any two nodes, and are not counted.
  */
 final class Pairs {
   private record Pair(int low, int high) {
@@ -44,7 +44,8 @@ final class Pairs {
 
   /** Whether one node may take another's place among these replicas. */
   boolean allows(List<Integer> replicas, int from, int to) {
-    return replicas.size() != 3 || replicas.stream().allMatch(other -> other == from || of(other, to) < limit);
+    return replicas.size() != 3
+        || replicas.stream().allMatch(other -> other == from || of(other, to) < limit);
   }
 
   private int of(int one, int other) {

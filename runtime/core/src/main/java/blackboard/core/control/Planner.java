@@ -1,9 +1,9 @@
 package blackboard.core.control;
 
-import blackboard.wire.control.ClusterMap;
 import blackboard.core.control.Tally.Share;
 import blackboard.core.limits.Tuning;
 import blackboard.wire.Group;
+import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.Placement;
 import java.util.ArrayList;
@@ -20,9 +20,9 @@ import java.util.stream.Stream;
 /**
  * One round of deciding which replicas should move. Safety comes first: replicas on dead or
  * draining nodes, missing ones, and ones that share a zone or a host needlessly. Then it relieves
- * nodes that are short of room, parts two nodes that share too many partitions, evens out the number of replicas on each node, and last the
- * leaders. A group makes one move at a time and a node takes part in only a few, so a large change
- * takes many rounds.
+ * nodes that are short of room, parts two nodes that share too many partitions, evens out the
+ * number of replicas on each node, and last the leaders. A group makes one move at a time and a
+ * node takes part in only a few, so a large change takes many rounds.
  *
  * <p>It only edits the map. Each group's own leader carries a move out, so a move outlives any
  * node.
@@ -42,7 +42,7 @@ final class Planner {
   private final IntPredicate isDead;
   private final int movesPerNode;
   private final ClusterMap map;
-private final Map<Integer, Integer> replicasWanted = new TreeMap<>();
+  private final Map<Integer, Integer> replicasWanted = new TreeMap<>();
   private final boolean oneFailureDomain;
   private final Map<String, Member> onePerZone = new TreeMap<>();
 
@@ -72,7 +72,9 @@ private final Map<Integer, Integer> replicasWanted = new TreeMap<>();
         separate(group);
       }
       room.relieve(this::mayReplace);
-for (Group group : tally.groups()) { widen(group); }
+      for (Group group : tally.groups()) {
+        widen(group);
+      }
       evenOutReplicas();
       var leaders = new LeaderBalance(tally, loads);
       leaders.handOver();
@@ -93,7 +95,8 @@ for (Group group : tally.groups()) { widen(group); }
     if (held || !tally.canChange(placement)) {
       return;
     }
-    int wanted = replicasWanted.computeIfAbsent(group.space(), space -> Spread.replicasWanted(map, space));
+    int wanted =
+        replicasWanted.computeIfAbsent(group.space(), space -> Spread.replicasWanted(map, space));
     int size = placement.replicas().size();
     // A move under way is turned only if it waits for a node that is not coming back.
     int unwanted = first(placement, this::isLost);
@@ -150,8 +153,8 @@ for (Group group : tally.groups()) { widen(group); }
 
   /**
    * The node that should join a group in place of another: the furthest from the rest, then the
-   * least crowded, then one that does not share too much with them, then the one with fewest replicas, then one that already shares groups with
-   * them. Empty if it must wait its turn.
+   * least crowded, then one that does not share too much with them, then the one with fewest
+   * replicas, then one that already shares groups with them. Empty if it must wait its turn.
    */
   private Optional<Share> bestNewcomer(Group group, int replaced, List<Share> candidates) {
     Placement placement = tally.placement(group);
@@ -161,7 +164,8 @@ for (Group group : tally.groups()) { widen(group); }
         .min(
             Comparator.<Share>comparingInt(share -> Spread.overlap(others, share.member))
                 .thenComparingDouble(share -> room.crowding(group, share))
-.thenComparing(share -> !tally.pairs(group).allows(placement.replicas(), replaced, share.id()))
+                .thenComparing(
+                    share -> !tally.pairs(group).allows(placement.replicas(), replaced, share.id()))
                 .thenComparingInt(share -> share.partitions.size())
                 .thenComparing(share -> share.moves >= movesPerNode)
                 .thenComparing(share -> !partners.contains(share.id()))
@@ -226,24 +230,33 @@ for (Group group : tally.groups()) { widen(group); }
   }
 
   private boolean mayBalance(Group group, Share from, Share to) {
-  return mayReplace(group, from, to) && tally.pairs(group).allows(tally.placement(group).replicas(), from.id(), to.id());
-}
+    return mayReplace(group, from, to)
+        && tally.pairs(group).allows(tally.placement(group).replicas(), from.id(), to.id());
+  }
 
-/** Moves a replica off a node that shares too many partitions with another of the group's. */
-private void widen(Group group) {
-  Placement placement = tally.placement(group);
-  List<Share> crowded = placement.replicas().reversed().stream().filter(node -> tally.pairs(group).isOver(placement.replicas(), node))
-.filter(node -> node != placement.leader() || loads.work(group) == 0).map(tally::share).sorted(Comparator.comparingInt(share -> -share.partitions.size())).toList();
-  for (Share from : crowded) {
-    Optional<Share> to = outsiders(placement).filter(share -> mayBalance(group, from, share)).min(Comparator.comparingInt(share -> share.partitions.size()));
-    if (to.isPresent()) {
-      tally.replace(group, from.id(), to.get().id());
-      return;
+  /** Moves a replica off a node that shares too many partitions with another of the group's. */
+  private void widen(Group group) {
+    Placement placement = tally.placement(group);
+    List<Share> crowded =
+        placement.replicas().reversed().stream()
+            .filter(node -> tally.pairs(group).isOver(placement.replicas(), node))
+            .filter(node -> node != placement.leader() || loads.work(group) == 0)
+            .map(tally::share)
+            .sorted(Comparator.comparingInt(share -> -share.partitions.size()))
+            .toList();
+    for (Share from : crowded) {
+      Optional<Share> to =
+          outsiders(placement)
+              .filter(share -> mayBalance(group, from, share))
+              .min(Comparator.comparingInt(share -> share.partitions.size()));
+      if (to.isPresent()) {
+        tally.replace(group, from.id(), to.get().id());
+        return;
+      }
     }
   }
-}
 
-private void evenOutReplicas() {
+  private void evenOutReplicas() {
     List<Share> bySize = new ArrayList<>(tally.takers());
     boolean moved = true;
     while (moved) {

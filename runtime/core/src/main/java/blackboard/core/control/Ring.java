@@ -1,6 +1,5 @@
 package blackboard.core.control;
 
-import java.util.EnumSet;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.Placement;
@@ -8,14 +7,16 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.TreeMap;
 
 /**
- * Places a new space. The nodes stand in a ring in which neighbours differ in zone and host, and each partition takes a few that are close together. So every node gets an equal share of replicas and of
- * leaders, and has few partners: groups on the same nodes share frames, and several failures at once rarely
- * meet in one group (Cidon et al., "Copysets"). Only where two nodes would then share a quarter of the
- * partitions does it choose a wider {@link Shape}.
+ * Places a new space. The nodes stand in a ring in which neighbours differ in zone and host, and
+ * each partition takes a few that are close together. So every node gets an equal share of replicas
+ * and of leaders, and has few partners: groups on the same nodes share frames, and several failures
+ * at once rarely meet in one group (Cidon et al., "Copysets"). Only where two nodes would then
+ * share a quarter of the partitions does it choose a wider {@link Shape}.
  */
 final class Ring {
   private static final int MIN_DEFAULT_PARTITIONS = 12;
@@ -25,18 +26,20 @@ final class Ring {
   private static final int MANY_PARTITIONS = 256;
 
   /** Where a partition's followers stand, the fewest partners first. */
-private enum Shape {
-  /** Next along, in sets that do not overlap if the ring divides evenly. A node has two partners. */
-  TILES,
-  /** The leader's next two: four partners. */
-  NEIGHBOURS,
-  /** Its first and third, so that no two nodes meet in two sets: six partners. */
-  APART,
-  /** Those two in turn, for a ring so short that the third along is also close behind. */
-  MIXED
-}
+  private enum Shape {
+    /**
+     * Next along, in sets that do not overlap if the ring divides evenly. A node has two partners.
+     */
+    TILES,
+    /** The leader's next two: four partners. */
+    NEIGHBOURS,
+    /** Its first and third, so that no two nodes meet in two sets: six partners. */
+    APART,
+    /** Those two in turn, for a ring so short that the third along is also close behind. */
+    MIXED
+  }
 
-private final ClusterMap map;
+  private final ClusterMap map;
   private final List<Member> nodes;
   private final int replicas;
 
@@ -84,52 +87,55 @@ private final ClusterMap map;
 
   /** Goes on round the ring from where the spaces before this one left off. */
   List<Placement> place(int partitions) {
-  // A small space starts from the shape of a usual one, so that the two share their sets.
-  Shape usual = narrowest(DEFAULT_PARTITIONS_PER_NODE * size(), Shape.TILES);
-  return place(partitions, narrowest(partitions, usual));
-}
+    // A small space starts from the shape of a usual one, so that the two share their sets.
+    Shape usual = narrowest(DEFAULT_PARTITIONS_PER_NODE * size(), Shape.TILES);
+    return place(partitions, narrowest(partitions, usual));
+  }
 
-private Shape narrowest(int partitions, Shape least) {
-  Shape best = least;
-  int leastExcess = Integer.MAX_VALUE;
-  for (Shape shape : EnumSet.range(least, Shape.MIXED)) {
-    var pairs = new Pairs(partitions, size());
-    place(partitions, shape).forEach(each -> pairs.count(each.replicas(), 1));
-    if (pairs.excess() == 0) {
-      return shape;
-    } else if (pairs.excess() < leastExcess) {
-      leastExcess = pairs.excess();
-      best = shape;
+  private Shape narrowest(int partitions, Shape least) {
+    Shape best = least;
+    int leastExcess = Integer.MAX_VALUE;
+    for (Shape shape : EnumSet.range(least, Shape.MIXED)) {
+      var pairs = new Pairs(partitions, size());
+      place(partitions, shape).forEach(each -> pairs.count(each.replicas(), 1));
+      if (pairs.excess() == 0) {
+        return shape;
+      } else if (pairs.excess() < leastExcess) {
+        leastExcess = pairs.excess();
+        best = shape;
+      }
     }
+    return best;
   }
-  return best;
-}
 
-private List<Placement> place(int partitions, Shape shape) {
-  int earlier = map.spaces().stream().mapToInt(space -> space.partitions().size()).sum();
-  List<Placement> placements = new ArrayList<>();
-  for (int i = 0; i < partitions; i++) {
-    placements.add(i < 2 * size() ? placement((earlier + i) % size(), i >= size(), shape) : placements.get(i - 2 * size()));
+  private List<Placement> place(int partitions, Shape shape) {
+    int earlier = map.spaces().stream().mapToInt(space -> space.partitions().size()).sum();
+    List<Placement> placements = new ArrayList<>();
+    for (int i = 0; i < partitions; i++) {
+      placements.add(
+          i < 2 * size()
+              ? placement((earlier + i) % size(), i >= size(), shape)
+              : placements.get(i - 2 * size()));
+    }
+    return placements;
   }
-  return placements;
-}
 
-private Placement placement(int turn, boolean secondLap, Shape shape) {
-  int start = turn * replicas % size();
-  // Where the sets tile the ring exactly they come round again, each time with the next leader.
-  int lead = size() % replicas == 0 ? turn * replicas / size() : 0;
-  List<Member> set;
-  if (shape == Shape.TILES) {
-    set = setFrom(start, false);
-    Collections.rotate(set, -lead);
-  } else {
-    set = setFrom(start + lead, shape == Shape.APART || (shape == Shape.MIXED && secondLap));
-  }
-  // Followers stand for election in this order, so no one of them inherits all that a node led.
-  if (secondLap) {
-    Collections.reverse(set.subList(1, set.size()));
-  }
-  return new Placement(
+  private Placement placement(int turn, boolean secondLap, Shape shape) {
+    int start = turn * replicas % size();
+    // Where the sets tile the ring exactly they come round again, each time with the next leader.
+    int lead = size() % replicas == 0 ? turn * replicas / size() : 0;
+    List<Member> set;
+    if (shape == Shape.TILES) {
+      set = setFrom(start, false);
+      Collections.rotate(set, -lead);
+    } else {
+      set = setFrom(start + lead, shape == Shape.APART || (shape == Shape.MIXED && secondLap));
+    }
+    // Followers stand for election in this order, so no one of them inherits all that a node led.
+    if (secondLap) {
+      Collections.reverse(set.subList(1, set.size()));
+    }
+    return new Placement(
         1,
         set.stream().map(Member::id).toList(),
         List.of(),

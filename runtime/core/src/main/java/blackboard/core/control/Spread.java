@@ -8,8 +8,7 @@ import java.util.function.Function;
 
 /** How many replicas a group should have, and how well a set of nodes keeps them apart. */
 public final class Spread {
-  
-  
+
   private static final int LARGE_CLUSTER = 7;
 
   private Spread() {}
@@ -20,17 +19,21 @@ public final class Spread {
 
   /** A node that is down counts, so that a failure never lowers the number. */
   public static int replicasWanted(ClusterMap map, int space) {
-  int staying = staying(map);
-  int asked = space == Group.CONTROL.space() ? controlReplicas(map, staying) : map.replicasOf(space);
-  // Four replicas outlive no more failures than three.
-  return staying >= asked ? asked : Math.min(ClusterMap.USUAL_REPLICAS, staying);
-}
+    int staying = staying(map);
+    int asked =
+        space == Group.CONTROL.space() ? controlReplicas(map, staying) : map.replicasOf(space);
+    // Four replicas outlive no more failures than three.
+    return staying >= asked ? asked : Math.min(ClusterMap.USUAL_REPLICAS, staying);
+  }
 
-/** It outlives as many failures as any space does. */
-private static int controlReplicas(ClusterMap map, int staying) {
-  boolean most = staying >= LARGE_CLUSTER || map.replications().stream().anyMatch(it -> it.replicas() > ClusterMap.USUAL_REPLICAS);
-  return most ? ClusterMap.MOST_REPLICAS : ClusterMap.USUAL_REPLICAS;
-}
+  /** It outlives as many failures as any space does. */
+  private static int controlReplicas(ClusterMap map, int staying) {
+    boolean most =
+        staying >= LARGE_CLUSTER
+            || map.replications().stream()
+                .anyMatch(it -> it.replicas() > ClusterMap.USUAL_REPLICAS);
+    return most ? ClusterMap.MOST_REPLICAS : ClusterMap.USUAL_REPLICAS;
+  }
 
   static int staying(ClusterMap map) {
     return (int) map.members().stream().filter(member -> !member.draining()).count();

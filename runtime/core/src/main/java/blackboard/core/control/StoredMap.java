@@ -9,8 +9,8 @@ import blackboard.wire.control.Roll;
 import java.util.List;
 
 /**
- * A map without its {@link Additions}, as 0.1.0 and 0.2.0 stored it. What is stored today starts with
- * the same bytes, and those follow.
+ * A map without its {@link Additions}, as 0.1.0 and 0.2.0 stored it. What is stored today starts
+ * with the same bytes, and those follow.
  */
 public record StoredMap(
     long cluster,
@@ -32,16 +32,25 @@ public record StoredMap(
   }
 
   /** The fields of a map that 0.2.0 did not have. */
-record Additions(Roll roll, List<ClusterMap.Replication> replications) {
-  static final Additions NONE = new Additions(Roll.EMPTY, List.of());
-}
+  record Additions(Roll roll, List<ClusterMap.Replication> replications) {
+    static final Additions NONE = new Additions(Roll.EMPTY, List.of());
+  }
 
-/** Completes it with what follows it, which ends the input. */
-public ClusterMap withRest(Input in) {
-  return with(in.hasRemaining() ? Codec.of(Additions.class).readAll(in) : Additions.NONE);
-}
+  /** Completes it with what follows it, which ends the input. */
+  public ClusterMap withRest(Input in) {
+    return with(in.hasRemaining() ? Codec.of(Additions.class).readAll(in) : Additions.NONE);
+  }
 
   ClusterMap with(Additions additions) {
-    return new ClusterMap(cluster, version, term, members, control, spaces, lastSpace, additions.roll(), additions.replications());
+    return new ClusterMap(
+        cluster,
+        version,
+        term,
+        members,
+        control,
+        spaces,
+        lastSpace,
+        additions.roll(),
+        additions.replications());
   }
 }

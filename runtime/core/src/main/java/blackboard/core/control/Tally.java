@@ -78,7 +78,7 @@ final class Tally {
   private final Map<Group, Long> sizes;
   private final Map<Integer, Share> shares = new HashMap<>();
   private final List<Share> takers = new ArrayList<>();
-private final Map<Integer, Pairs> pairsBySpace = new HashMap<>();
+  private final Map<Integer, Pairs> pairsBySpace = new HashMap<>();
   private final TreeMap<Group, Placement> placements = new TreeMap<>();
 
   Tally(Draft draft, Loads loads) {
@@ -96,8 +96,13 @@ private final Map<Integer, Pairs> pairsBySpace = new HashMap<>();
       }
     }
     pairsBySpace.put(Group.CONTROL.space(), new Pairs(1, takers.size()));
-draft.map().spaces().forEach(space -> pairsBySpace.put(space.spec().id(), new Pairs(space.partitions().size(), takers.size())));
-draft.map().forEachGroup(placements::put);
+    draft
+        .map()
+        .spaces()
+        .forEach(space ->
+            pairsBySpace.put(
+                space.spec().id(), new Pairs(space.partitions().size(), takers.size())));
+    draft.map().forEachGroup(placements::put);
     placements.forEach((group, placement) -> count(group, placement, 1));
   }
 
@@ -118,7 +123,7 @@ draft.map().forEachGroup(placements::put);
       }
     }
     pairs(group).count(placement.replicas(), sign);
-share(placement.leader()).leads += sign;
+    share(placement.leader()).leads += sign;
     share(placement.leader()).work += (long) sign * loads.work(group);
   }
 
@@ -138,9 +143,11 @@ share(placement.leader()).leads += sign;
   }
 
   /** Those of the group's space. */
-Pairs pairs(Group group) { return Objects.requireNonNull(pairsBySpace.get(group.space())); }
+  Pairs pairs(Group group) {
+    return Objects.requireNonNull(pairsBySpace.get(group.space()));
+  }
 
-Share share(int node) {
+  Share share(int node) {
     return Objects.requireNonNull(shares.get(node), "a holder that is not a member");
   }
 

@@ -85,10 +85,18 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
       }
     }
     Map<Integer, Integer> wanted = new TreeMap<>();
-wanted.put(Group.CONTROL.space(), Math.min(ClusterMap.USUAL_REPLICAS, Spread.replicasWanted(map, Group.CONTROL.space())));
+    wanted.put(
+        Group.CONTROL.space(),
+        Math.min(ClusterMap.USUAL_REPLICAS, Spread.replicasWanted(map, Group.CONTROL.space())));
     List<GroupHealth> groups = new ArrayList<>();
     map.forEachGroup((group, placement) ->
-        groups.add(judge(group, placement, replicas.getOrDefault(group, new TreeMap<>()), wanted.computeIfAbsent(group.space(), space -> Spread.replicasWanted(map, space)))));
+        groups.add(
+            judge(
+                group,
+                placement,
+                replicas.getOrDefault(group, new TreeMap<>()),
+                wanted.computeIfAbsent(
+                    group.space(), space -> Spread.replicasWanted(map, space)))));
     return new Health(map, nodes, groups);
   }
 

@@ -255,7 +255,7 @@ final class Link implements Network.Receiver {
   }
 
   private int patienceMillis() {
-    return rhythm.patienceMillis(heardPromiseMillis, hiccups);
+    return rhythm.patienceMillis(node, heardPromiseMillis, hiccups);
   }
 
   private void setDeaf(boolean nowDeaf) {

@@ -28,6 +28,11 @@ public interface Peers {
   /** Where a node listens, as {@code host:port}. */
   Optional<String> address(int node);
 
+  /** Whether a node runs on the same machine as this one. */
+  default boolean sharesMachine(int node) {
+    return false;
+  }
+
   /** The ids of all nodes. */
   default List<Integer> nodes() {
     return List.of();

@@ -33,7 +33,7 @@ final class Rhythm {
         Math.clamp((nanos - lastTickNanos) / 1_000_000 - beatMillis(), 0, Integer.MAX_VALUE);
     lastTickNanos = nanos;
     own.pass(beatMillis());
-    // Whatever holds this node up may be holding up those on the same machine.
+
     if (lateMillis <= HostTimings.MOST_PATIENCE_MILLIS) {
       own.note(lateMillis);
     }
@@ -50,8 +50,13 @@ final class Rhythm {
   }
 
   /** The silence after which a peer is given up, if it promised its next beat within so long. */
-  int patienceMillis(int promisedMillis, Hiccups theirs) {
-    int earned = promisedMillis + 2 * Math.max(own.longestMillis(), theirs.longestMillis());
+  int patienceMillis(int node, int promisedMillis, Hiccups theirs) {
+    int lateMillis = theirs.longestMillis();
+    // Whatever holds this node up may be holding up those on the same machine.
+    if (own.longestMillis() > lateMillis && peers.sharesMachine(node)) {
+      lateMillis = own.longestMillis();
+    }
+    int earned = promisedMillis + 2 * lateMillis;
     return Math.max(limits.silentBeats() * promisedMillis, Math.min(earned, mostPatienceMillis()));
   }
 

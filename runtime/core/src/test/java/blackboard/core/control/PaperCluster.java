@@ -62,7 +62,8 @@ public final class PaperCluster implements Leadership {
     this.zoneOf = zoneOf;
     var first = new Member(1, profile(1), 1, true, false);
     var control = new Placement(1, List.of(1), List.of(), 0, List.of(new Placement.Founder(1, 1)));
-    var genesis = new ClusterMap(CLUSTER, 1, 0, List.of(first), control, List.of(), 0, Roll.EMPTY, List.of());
+    var genesis =
+        new ClusterMap(CLUSTER, 1, 0, List.of(first), control, List.of(), 0, Roll.EMPTY, List.of());
     machine = new ControlMachine(TUNING, () -> nanos, Optional.of(genesis));
     machine.lead(this);
     grow(nodes);

@@ -2,10 +2,8 @@ package blackboard.core.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import blackboard.wire.control.ControlReply;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.Placement;
@@ -18,6 +16,8 @@ import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PlacementTest {
   private static Map<Integer, Integer> count(
@@ -46,7 +46,8 @@ class PlacementTest {
   }
 
   @Test
-  void newSpacesAreEvenWithoutAnyMoveAndShareTheirSets() { var cluster = new PaperCluster(13);
+  void newSpacesAreEvenWithoutAnyMoveAndShareTheirSets() {
+    var cluster = new PaperCluster(13);
     for (int partitions : new int[] {1, 3, 0, 12, 5}) {
       cluster.create("s" + partitions, partitions);
       cluster.pass(10);
@@ -58,64 +59,75 @@ class PlacementTest {
   }
 
   /** The most partitions that the loss of two nodes would stop. */
-private static long mostStoppedByTwo(PaperCluster cluster) {
-  List<Integer> nodes = cluster.map().members().stream().map(Member::id).toList();
-  List<Placement> partitions = cluster.partitions();
-  long most = 0;
-  for (int one : nodes) {
-    for (int other : nodes.subList(0, nodes.indexOf(one))) {
-      most = Math.max(most, partitions.stream().filter(p -> p.holds(one) && p.holds(other)).count());
+  private static long mostStoppedByTwo(PaperCluster cluster) {
+    List<Integer> nodes = cluster.map().members().stream().map(Member::id).toList();
+    List<Placement> partitions = cluster.partitions();
+    long most = 0;
+    for (int one : nodes) {
+      for (int other : nodes.subList(0, nodes.indexOf(one))) {
+        most =
+            Math.max(most, partitions.stream().filter(p -> p.holds(one) && p.holds(other)).count());
+      }
     }
+    return most;
   }
-  return most;
-}
 
-@ParameterizedTest
-@CsvSource({"5, 20, 6", "6, 24, 6", "7, 28, 4", "8, 32, 4", "9, 36, 8", "12, 48, 8", "12, 12, 2", "15, 60, 12"})
-void twoNodesShareFewOfANewSpacesPartitions(int nodes, int partitions, int most) {
-  var cluster = new PaperCluster(nodes);
-  cluster.create("s", partitions);
-  assertThat(cluster.staysStill(60)).isTrue();
-  assertEvenAndSettled(cluster);
-  assertThat(mostStoppedByTwo(cluster)).isEqualTo(most);
-}
-
-@ParameterizedTest
-@CsvSource({"3, 7", "3, 9", "3, 12", "6, 12", "5, 8"})
-void twoNodesShareUnderAQuarterOnceAClusterHasGrown(int from, int to) {
-  var cluster = new PaperCluster(from);
-  cluster.create("s", 48);
-  for (int nodes = from + 1; nodes <= to; nodes++) {
-    cluster.grow(nodes);
+  @ParameterizedTest
+  @CsvSource({
+    "5, 20, 6",
+    "6, 24, 6",
+    "7, 28, 4",
+    "8, 32, 4",
+    "9, 36, 8",
+    "12, 48, 8",
+    "12, 12, 2",
+    "15, 60, 12"
+  })
+  void twoNodesShareFewOfANewSpacesPartitions(int nodes, int partitions, int most) {
+    var cluster = new PaperCluster(nodes);
+    cluster.create("s", partitions);
+    assertThat(cluster.staysStill(60)).isTrue();
+    assertEvenAndSettled(cluster);
+    assertThat(mostStoppedByTwo(cluster)).isEqualTo(most);
   }
-  cluster.pass(120);
-  assertEvenAndSettled(cluster);
-  assertThat(mostStoppedByTwo(cluster)).isLessThan(12);
-  assertThat(cluster.staysStill(120)).isTrue();
-}
 
-@Test
-void fiveReplicasNeedFiveNodesAndComeBackWithThem() {
-  var cluster = new PaperCluster(4);
-  assertThat(cluster.ask(withReplicas(cluster, 5))).isInstanceOf(ControlReply.Refused.class);
-  cluster.grow(7);
-  assertThat(cluster.ask(withReplicas(cluster, 4))).isInstanceOf(ControlReply.Refused.class);
-  cluster.ask(withReplicas(cluster, 5));
-  assertThat(count(cluster, Placement::replicas).values()).containsOnly(10);
+  @ParameterizedTest
+  @CsvSource({"3, 7", "3, 9", "3, 12", "6, 12", "5, 8"})
+  void twoNodesShareUnderAQuarterOnceAClusterHasGrown(int from, int to) {
+    var cluster = new PaperCluster(from);
+    cluster.create("s", 48);
+    for (int nodes = from + 1; nodes <= to; nodes++) {
+      cluster.grow(nodes);
+    }
+    cluster.pass(120);
+    assertEvenAndSettled(cluster);
+    assertThat(mostStoppedByTwo(cluster)).isLessThan(12);
+    assertThat(cluster.staysStill(120)).isTrue();
+  }
 
-  drain(cluster, 5, 7);
-  cluster.pass(90);
-  assertEvenAndSettled(cluster);
-  cluster.grow(5);
-  cluster.pass(90);
-  assertThat(count(cluster, Placement::replicas).values()).containsOnly(14);
-}
+  @Test
+  void fiveReplicasNeedFiveNodesAndComeBackWithThem() {
+    var cluster = new PaperCluster(4);
+    assertThat(cluster.ask(withReplicas(cluster, 5))).isInstanceOf(ControlReply.Refused.class);
+    cluster.grow(7);
+    assertThat(cluster.ask(withReplicas(cluster, 4))).isInstanceOf(ControlReply.Refused.class);
+    cluster.ask(withReplicas(cluster, 5));
+    assertThat(count(cluster, Placement::replicas).values()).containsOnly(10);
 
-private static ControlRequest withReplicas(PaperCluster cluster, int replicas) {
-  return new ControlRequest.CreateSpace(cluster.token(), "s", 14, false, 0, new byte[] {1}, new byte[0], List.of(), replicas);
-}
+    drain(cluster, 5, 7);
+    cluster.pass(90);
+    assertEvenAndSettled(cluster);
+    cluster.grow(5);
+    cluster.pass(90);
+    assertThat(count(cluster, Placement::replicas).values()).containsOnly(14);
+  }
 
-@Test
+  private static ControlRequest withReplicas(PaperCluster cluster, int replicas) {
+    return new ControlRequest.CreateSpace(
+        cluster.token(), "s", 14, false, 0, new byte[] {1}, new byte[0], List.of(), replicas);
+  }
+
+  @Test
   void oneNodeGrowsToThreeReplicas() {
     var cluster = new PaperCluster(1);
     cluster.create("s", 0);

@@ -67,7 +67,9 @@ record StatusReport(
   record SpaceLine(
       String name,
       int revision,
-      int partitions, int replicas, long healthyPartitions,
+      int partitions,
+      int replicas,
+      long healthyPartitions,
       @Nullable Long failedTasks) {
     String failures() {
       if (failedTasks == null) {
@@ -100,7 +102,9 @@ record StatusReport(
           new SpaceLine(
               space.spec().name(),
               space.spec().revision(),
-              space.partitions().size(), found.map().replicasOf(space.spec().id()), healthy,
+              space.partitions().size(),
+              found.map().replicasOf(space.spec().id()),
+              healthy,
               failedTasks(found, space.spec().id())));
     }
     long moves = found.groups().stream().filter(group -> !group.placement().settled()).count();
@@ -209,7 +213,10 @@ record StatusReport(
           space.revision(),
           space.healthyPartitions(),
           space.partitions(),
-          space.replicas() == ClusterMap.USUAL_REPLICAS ? "" : "; asks for " + space.replicas() + " replicas", space.failures());
+          space.replicas() == ClusterMap.USUAL_REPLICAS
+              ? ""
+              : "; asks for " + space.replicas() + " replicas",
+          space.failures());
     }
     problems.stream().limit(PROBLEMS_SHOWN).forEach(out::println);
     if (problems.size() > PROBLEMS_SHOWN) {

@@ -1,11 +1,11 @@
 package blackboard.node.data;
 
-import blackboard.wire.control.ClusterMap;
 import blackboard.client.Backup;
 import blackboard.client.Blackboard;
 import blackboard.client.Restore;
 import blackboard.node.command.ClusterOption;
 import blackboard.node.command.SpaceOption;
+import blackboard.wire.control.ClusterMap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -63,8 +63,11 @@ public final class BackupCommands {
         description = "Default: the count that it had.")
     private @Nullable Integer partitions;
 
-@Option(names = "--replicas", paramLabel = "N", description = "3, or 5 to outlive any two nodes. Default: 3.")
-private int replicas = ClusterMap.USUAL_REPLICAS;
+    @Option(
+        names = "--replicas",
+        paramLabel = "N",
+        description = "3, or 5 to outlive any two nodes. Default: 3.")
+    private int replicas = ClusterMap.USUAL_REPLICAS;
 
     @Parameters(paramLabel = "FILE", description = "From 'blackboard backup'.")
     private Path file;

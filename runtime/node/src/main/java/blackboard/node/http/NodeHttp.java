@@ -135,7 +135,10 @@ public final class NodeHttp implements AutoCloseable {
         .post(SPACE + "/parked/{task}/discard", inSpace(to -> TupleVerbs.unpark(to, true)))
         .get("/v1/spaces", admin::list)
         .get(SPACE, inSpace(to -> to.reply(Documents.program(to.space())).now()))
-        .put(SPACE, Takes.parameters("partitions", "replicas", "traced", "source").andBody(), admin::deploy)
+        .put(
+            SPACE,
+            Takes.parameters("partitions", "replicas", "traced", "source").andBody(),
+            admin::deploy)
         .delete(SPACE, admin::drop)
         .post(SPACE + "/rollback", Takes.parameters("revision"), admin::rollback)
         .post(SPACE + "/rules/{rule}/pause", call -> admin.pause(call, true))

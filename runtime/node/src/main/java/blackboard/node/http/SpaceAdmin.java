@@ -1,6 +1,5 @@
 package blackboard.node.http;
 
-import blackboard.wire.control.ClusterMap;
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
 import blackboard.client.SpaceInfo;
@@ -10,6 +9,7 @@ import blackboard.program.ProgramJar;
 import blackboard.web.Call;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
+import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -43,8 +43,11 @@ record SpaceAdmin(Blackboard cluster, Executor mayBlock) {
         call.number("partitions", 1, ControlRequest.MAX_PARTITIONS).stream()
             .mapToInt(Math::toIntExact)
             .findFirst();
-    OptionalInt replicas = call.number("replicas", ClusterMap.USUAL_REPLICAS, ClusterMap.MOST_REPLICAS).stream().mapToInt(Math::toIntExact).findFirst();
-var options = new Deployment(partitions, call.flag("traced"), replicas);
+    OptionalInt replicas =
+        call.number("replicas", ClusterMap.USUAL_REPLICAS, ClusterMap.MOST_REPLICAS).stream()
+            .mapToInt(Math::toIntExact)
+            .findFirst();
+    var options = new Deployment(partitions, call.flag("traced"), replicas);
     return revise(() -> cluster.deploy(call.path("space"), jar(call), options));
   }
 

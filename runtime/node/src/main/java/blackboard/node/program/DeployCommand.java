@@ -33,8 +33,11 @@ public final class DeployCommand implements Runnable {
       description = "For a new space. Default: a count that suits the cluster.")
   private @Nullable Integer partitions;
 
-@Option(names = "--replicas", paramLabel = "N", description = "3, or 5 to outlive any two nodes. Default: 3, or what the space has.")
-private @Nullable Integer replicas;
+  @Option(
+      names = "--replicas",
+      paramLabel = "N",
+      description = "3, or 5 to outlive any two nodes. Default: 3, or what the space has.")
+  private @Nullable Integer replicas;
 
   @Option(
       names = "--trace",
@@ -49,7 +52,14 @@ private @Nullable Integer replicas;
     byte[] jar = ProgramJar.read(program);
     var count = partitions == null ? OptionalInt.empty() : OptionalInt.of(partitions);
     try (Blackboard connection = cluster.connect()) {
-      SpaceInfo spec = connection.deploy(space.name(), jar, new Deployment(count, traced, replicas == null ? OptionalInt.empty() : OptionalInt.of(replicas)));
+      SpaceInfo spec =
+          connection.deploy(
+              space.name(),
+              jar,
+              new Deployment(
+                  count,
+                  traced,
+                  replicas == null ? OptionalInt.empty() : OptionalInt.of(replicas)));
       System.out.printf(
           "%s runs revision %d on %d partitions%n",
           space.name(), spec.revision(), spec.partitions());

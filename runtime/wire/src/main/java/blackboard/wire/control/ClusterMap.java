@@ -28,14 +28,15 @@ public record ClusterMap(
     Placement control,
     List<Space> spaces,
     int lastSpace,
-    Roll roll, List<Replication> replications) {
-/** The replicas of each partition, unless its space asks for more. */
-public static final int USUAL_REPLICAS = 3;
+    Roll roll,
+    List<Replication> replications) {
+  /** The replicas of each partition, unless its space asks for more. */
+  public static final int USUAL_REPLICAS = 3;
 
-public static final int MOST_REPLICAS = 5;
+  public static final int MOST_REPLICAS = 5;
 
-/** How many replicas a space asks for. */
-public record Replication(int space, int replicas) {}
+  /** How many replicas a space asks for. */
+  public record Replication(int space, int replicas) {}
 
   /** A space, with the placement of each of its partitions. */
   public record Space(SpaceSpec spec, List<Placement> partitions) {}
@@ -71,11 +72,15 @@ public record Replication(int space, int replicas) {}
   }
 
   /** The replicas that a space's partitions should have, given enough nodes. */
-public int replicasOf(int space) {
-  return replications.stream().filter(it -> it.space() == space).mapToInt(Replication::replicas).findFirst().orElse(USUAL_REPLICAS);
-}
+  public int replicasOf(int space) {
+    return replications.stream()
+        .filter(it -> it.space() == space)
+        .mapToInt(Replication::replicas)
+        .findFirst()
+        .orElse(USUAL_REPLICAS);
+  }
 
-public Optional<Placement> placement(Group group) {
+  public Optional<Placement> placement(Group group) {
     if (group.equals(Group.CONTROL)) {
       return Optional.of(control);
     }
@@ -112,7 +117,7 @@ public Optional<Placement> placement(Group group) {
     int nextLast = lastSpace;
     Placement nextControl = control;
     Roll nextRoll = roll;
-List<Replication> nextReplications = new ArrayList<>(replications);
+    List<Replication> nextReplications = new ArrayList<>(replications);
     List<Member> nextMembers = new ArrayList<>(members);
     TreeMap<Integer, Space> nextSpaces = new TreeMap<>();
     for (Space space : spaces) {
@@ -138,13 +143,13 @@ List<Replication> nextReplications = new ArrayList<>(replications);
         case MapDelta.ReviseSpace(SpaceSpec spec) ->
             nextSpaces.computeIfPresent(spec.id(), (_, old) -> new Space(spec, old.partitions()));
         case MapDelta.DropSpace(int space) -> {
-  nextSpaces.remove(space);
-  nextReplications.removeIf(it -> it.space() == space);
-}
-case MapDelta.Replicate(Replication replication) -> {
-  nextReplications.removeIf(it -> it.space() == replication.space());
-  nextReplications.add(replication);
-}
+          nextSpaces.remove(space);
+          nextReplications.removeIf(it -> it.space() == space);
+        }
+        case MapDelta.Replicate(Replication replication) -> {
+          nextReplications.removeIf(it -> it.space() == replication.space());
+          nextReplications.add(replication);
+        }
         case MapDelta.Place(Group group, Placement placement) -> {
           if (group.equals(Group.CONTROL)) {
             nextControl = placement;
@@ -170,7 +175,9 @@ case MapDelta.Replicate(Replication replication) -> {
         Collections.unmodifiableList(nextMembers),
         nextControl,
         List.copyOf(nextSpaces.values()),
-        nextLast, nextRoll, List.copyOf(nextReplications));
+        nextLast,
+        nextRoll,
+        List.copyOf(nextReplications));
   }
 
   /** As {@link Collections#binarySearch}, by id. */

@@ -43,17 +43,31 @@ public sealed interface ControlRequest {
       long firstVersion,
       byte[] jar,
       byte[] layout,
-      List<String> pausedRules, int replicas) implements Change {
-/** With the usual number of replicas. */
-public CreateSpace(
-      long token,
-      String name,
-      int partitions,
-      boolean traced,
-      long firstVersion,
-      byte[] jar,
-      byte[] layout,
-      List<String> pausedRules) { this(token, name, partitions, traced, firstVersion, jar, layout, pausedRules, ClusterMap.USUAL_REPLICAS); } }
+      List<String> pausedRules,
+      int replicas)
+      implements Change {
+    /** With the usual number of replicas. */
+    public CreateSpace(
+        long token,
+        String name,
+        int partitions,
+        boolean traced,
+        long firstVersion,
+        byte[] jar,
+        byte[] layout,
+        List<String> pausedRules) {
+      this(
+          token,
+          name,
+          partitions,
+          traced,
+          firstVersion,
+          jar,
+          layout,
+          pausedRules,
+          ClusterMap.USUAL_REPLICAS);
+    }
+  }
 
   /**
    * Makes the space's next revision: an upgrade, or a rollback to a jar from its history. Gets
@@ -64,10 +78,13 @@ public CreateSpace(
   record UpgradeSpace(long token, int space, int revision, byte[] jar, byte[] layout)
       implements Change {}
 
-  /** Has a space grow or shrink to so many replicas of each partition. Gets {@link ControlReply.Done}. */
-record Replicate(long token, int space, int replicas) implements Change {}
+  /**
+   * Has a space grow or shrink to so many replicas of each partition. Gets {@link
+   * ControlReply.Done}.
+   */
+  record Replicate(long token, int space, int replicas) implements Change {}
 
-/** Pauses or resumes a rule, in a new revision. Gets {@link ControlReply.Deployed}. */
+  /** Pauses or resumes a rule, in a new revision. Gets {@link ControlReply.Deployed}. */
   record PauseRule(long token, int space, String rule, boolean paused) implements Change {}
 
   /**

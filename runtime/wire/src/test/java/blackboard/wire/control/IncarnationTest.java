@@ -16,7 +16,8 @@ class IncarnationTest {
           new Placement(1, List.of(1), List.of(), 1, List.of()),
           List.of(),
           0,
-          Roll.EMPTY, List.of());
+          Roll.EMPTY,
+          List.of());
 
   private final Incarnation four = new Incarnation(4, 0, "d", List.of(44L), 10);
 
