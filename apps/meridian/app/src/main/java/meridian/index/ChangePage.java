@@ -1,10 +1,13 @@
 package meridian.index;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import meridian.graph.TrafficRow;
 import meridian.rules.Shape;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Some of the edges whose weight is not the loaded one, as the rows that would make it so.
@@ -15,21 +18,23 @@ public record ChangePage(List<TrafficRow> rows, OptionalLong next) {
   private static final int MAX_CELLS = 2000;
 
   /** Reads whole cells from {@code firstCell} on, until it has enough rows. */
-  static ChangePage read(Tables tables, long root, long firstCell, int enough) {
-    Reader reader = new Reader(tables, firstCell, enough);
+  static ChangePage read(Tables tables, @Nullable Far far, long root, long firstCell, int enough) {
+    Reader reader = new Reader(tables, far, firstCell, enough);
     reader.visit(root);
     return new ChangePage(reader.rows, reader.next);
   }
 
   private static final class Reader {
     final Tables tables;
+    final @Nullable Far far;
     final long firstCell;
     final int enough;
     final List<TrafficRow> rows = new ArrayList<>();
     OptionalLong next = OptionalLong.empty();
     int cellCount;
 
-    Reader(Tables tables, long firstCell, int enough) {
+    Reader(Tables tables, @Nullable Far far, long firstCell, int enough) {
+      this.far = far;
       this.tables = tables;
       this.firstCell = firstCell;
       this.enough = enough;
@@ -39,8 +44,16 @@ public record ChangePage(List<TrafficRow> rows, OptionalLong next) {
       if (cell < firstCell || next.isPresent()) {
         return;
       }
+      if (isElsewhere(cell)) {
+        var errand = new Errand.Listing(cell, firstCell, enough - rows.size());
+        ChangePage page = ((Errand.Listed) Objects.requireNonNull(far).ask(cell, errand)).page();
+        rows.addAll(page.rows);
+        next = OptionalLong.of(page.next.orElse(cell + 1));
+        return;
+      }
       Shape shape = tables.shape(cell);
-      tables.prefetchCells(shape.children().cells());
+      tables.prefetchCells(
+          Arrays.stream(shape.children().cells()).filter(child -> !isElsewhere(child)).toArray());
       for (long child : shape.children().cells()) {
         visit(child);
       }
@@ -50,6 +63,10 @@ public record ChangePage(List<TrafficRow> rows, OptionalLong next) {
           next = OptionalLong.of(cell + 1);
         }
       }
+    }
+
+    boolean isElsewhere(long cell) {
+      return far != null && far.isServed(cell);
     }
 
     void note(long from, long to, int weight, int loaded) {

@@ -16,6 +16,8 @@ public sealed interface Errand {
   /** The vertices along a route, and their labels in the input file; none if there is no route. */
   record Trail(long[] vertices, long[] labels) implements Finding {}
 
+  record Listed(ChangePage page) implements Finding {}
+
   record Verdicts(List<Verdict> rows) implements Finding {}
 
   /**
@@ -35,5 +37,25 @@ public sealed interface Errand {
   record Passage(long cell, int from, int to, long time) implements Errand {}
 
   /** The {@link Verdicts} on rows of traffic, whose vertices are known. */
-  record Judgement(long map, long[] from, long[] to, boolean measured) implements Errand {}
+  record Judgement(long map, long[] from, long[] to, boolean measured) implements Errand {
+    private static final int MANY_ROWS = 2000;
+
+    @Override
+    public boolean isLong() {
+      return from.length > MANY_ROWS;
+    }
+  }
+
+  /** What is {@link Listed} of the changed edges under a cell, from another cell on. */
+  record Listing(long cell, long firstCell, int enough) implements Errand {
+    @Override
+    public boolean isLong() {
+      return true;
+    }
+  }
+
+  /** Whether it may take milliseconds. */
+  default boolean isLong() {
+    return false;
+  }
 }

@@ -117,6 +117,10 @@ public final class RoadIndex {
 
   /** Does what another region's service has asked for. */
   public Errand.Finding run(Errand errand) {
+    Far far = far();
+    if (far != null && errand.isLong()) {
+      far.beforeWaiting();
+    }
     return Errands.run(errand, tables);
   }
 
@@ -281,7 +285,7 @@ public final class RoadIndex {
    * @param start empty at first, then the last page's {@code next}
    */
   public ChangePage changes(OptionalLong start, int most) {
-    return ChangePage.read(tables, catalog.root(), start.orElse(0), most);
+    return ChangePage.read(tables, far(), catalog.root(), start.orElse(0), most);
   }
 
   /** The tuple that adds an origin, or replaces the one of that name. */

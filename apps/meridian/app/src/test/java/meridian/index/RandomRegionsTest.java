@@ -107,5 +107,6 @@ class RandomRegionsTest {
       space.runInStages();
     }
     trial.check(index);
+    trial.checkChanges(index);
   }
 }

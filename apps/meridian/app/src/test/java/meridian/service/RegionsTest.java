@@ -85,6 +85,16 @@ class RegionsTest {
     }
   }
 
+  private static List<JsonNode> changes(ServiceClient service) {
+    List<JsonNode> rows = new ArrayList<>();
+    for (String page = "/v1/traffic"; !page.isEmpty(); ) {
+      JsonNode reply = service.get(page);
+      reply.path("rows").forEach(rows::add);
+      page = reply.path("next").asString("");
+    }
+    return rows;
+  }
+
   private static List<JsonNode> times(JsonNode batch) {
     return batch.path("routes").valueStream().map(route -> route.path("time")).toList();
   }
@@ -105,6 +115,7 @@ class RegionsTest {
       awaitPeers(services);
 
       compare(whole, services);
+      assertThat(changes(client(services.getLast()))).isNotEmpty().isEqualTo(changes(whole));
       for (Shell.Served each : services) {
         assertThat(metric(each.url(), "meridian_forwarded_lookups")).isGreaterThan(50);
         assertThat(metric(each.url(), "meridian_cache_bytes"))
