@@ -241,6 +241,38 @@ paths:
                   run: { $ref: "#/components/schemas/Whole" }
                   roads: { type: array, items: { type: array, items: { type: [string, number] } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/regions:
+    get:
+      operationId: regions
+      summary: The regions and their services; none if this service holds the whole map.
+      parameters:
+        - { name: at, in: query, description: List only the region that is best for this place., schema: { $ref: "#/components/schemas/Place" } }
+      responses:
+        "200":
+          description: The regions, in order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [regions]
+                properties:
+                  regions:
+                    type: array
+                    items:
+                      type: object
+                      required: [region, services]
+                      properties:
+                        region: { type: integer, minimum: 1 }
+                        bounds: { description: "West, south, east and north, if there are coordinates.", type: array, items: { type: number } }
+                        services:
+                          type: array
+                          items:
+                            type: object
+                            required: [url, up]
+                            properties:
+                              url: { type: string }
+                              up: { type: boolean }
+        default: { $ref: "#/components/responses/Error" }
   /v1/status:
     get:
       operationId: status
@@ -261,6 +293,8 @@ paths:
                   bounds: { description: "West, south, east and north.", type: array, items: { type: number } }
                   map: { type: boolean, description: Whether the graph came from OpenStreetMap. }
                   warm: { type: boolean }
+                  region: { type: string, description: "I/N, if it holds one region." }
+                  warning: { type: string, description: "What to do, if the cache cannot hold its share." }
                   pid: { $ref: "#/components/schemas/Whole" }
                   cpu_seconds: { type: number }
         default: { $ref: "#/components/responses/Error" }
