@@ -20,6 +20,7 @@ features two at a time, and asked what each assumes that the other can break.
 | Order at a key, a lost partition | Writes that waited behind a stalled task filled the queue, until their healthy partition refused every call. They now have half a queue of their own. | `LostMajorityTest` |
 | Tiers, stages | A later tier opened its first stages together, so a count saw 8 of 40 outputs of the stage below. | `StagesInTiersTest` |
 | A resumed load, a loader that is only slow | Both went on, so one could write loaded cells or trial weights into the map that the other had begun to serve. | `RivalLoadersTest` |
+| Pins, a full heap | The pins' account kept the newest version to weigh others against, uncharged. So after a count, takes freed nothing until the next version closed, and a full node stayed full. A heap histogram showed it. | `FullHeapTest` |
 | Partial cuts, large clusters and drains | Three stalls; see [detours](round-a-cut-link.md#large-clusters). | `PartialCutTest`, `--focus cuts` |
 
 Reading the changes to tests found three that had become weaker, though every one still passed:
@@ -57,4 +58,4 @@ to five partitions, and released again. None of 960 routes was wrong, no traffic
 - That restoring a partition's state could empty a live one. It runs only from a local checkpoint, before anything is served.
 - That a follower with a full heap no longer pushed back. Its test failed because of the crowded heap above.
 
-The later readings, mostly of newer code, found four of these faults, so no whole reading has yet come up empty.
+The later readings, mostly of newer code, found five of these faults, so no whole reading has yet come up empty.

@@ -104,6 +104,12 @@ final class Pins {
     }
   }
 
+  /** For when no version is kept: the newest holds on to all that was taken since it closed. */
+  void forgetNewest() {
+    newest = null;
+    weighed = null;
+  }
+
   /** Ends the pins whose time is up, and those for which there is no room. */
   void trim(long nowNanos) {
     if (byHolder.isEmpty()) {

@@ -131,6 +131,9 @@ public final class Snapshots {
       recent.pollFirstEntry();
     }
     pins.trim(now);
+    if (recent.isEmpty() && pins.isEmpty()) {
+      pins.forgetNewest();
+    }
   }
 
   /**
