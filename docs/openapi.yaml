@@ -30,6 +30,7 @@ paths:
       summary: Creates or upgrades a space from a jar or one source file.
       parameters:
         - { $ref: "#/components/parameters/partitions" }
+        - { $ref: "#/components/parameters/replicas" }
         - { $ref: "#/components/parameters/traced" }
         - { $ref: "#/components/parameters/source" }
       requestBody: { required: true, content: { application/octet-stream: {} } }
@@ -396,6 +397,7 @@ components:
     max_tasks: { name: max_tasks, in: query, schema: { type: integer, minimum: 1, maximum: 100000, default: 100 } }
     lease_ms: { name: lease_ms, in: query, schema: { type: integer, minimum: 1, maximum: 604800000, default: 30000 } }
     partitions: { name: partitions, in: query, schema: { type: integer, minimum: 1, maximum: 16384 } }
+    replicas: { name: replicas, in: query, schema: { type: integer, enum: [3, 5] } }
     traced: { name: traced, in: query, schema: { type: boolean, default: false } }
     source: { name: source, in: query, schema: { type: string, examples: [Bank.java] } }
     revision: { name: revision, in: query, schema: { type: integer, minimum: 1 } }

@@ -134,8 +134,9 @@ final class Gate {
     }
     int leader = replica.raft.leader();
     if (leader != 0 && !inquiries.isEmpty()) {
-      inquiries.keySet().stream()
-          .filter(call -> !inquiries.get(call).equals(leader))
+      inquiries.entrySet().stream()
+          .filter(inquiry -> inquiry.getValue() != leader)
+          .map(Map.Entry::getKey)
           .toList()
           .forEach(call -> endInquiry(call, leader));
     }
