@@ -66,7 +66,7 @@ final class Dense {
     for (boolean row : stale) {
       count += row ? 1 : 0;
     }
-    return count * STALE_SHARE >= size;
+    return count * STALE_SHARE >= stale.length;
   }
 
   Dense(Worksheet sheet, Room room) {
