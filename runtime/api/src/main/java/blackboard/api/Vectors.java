@@ -30,14 +30,22 @@ public final class Vectors {
       Registers.minPlus(into, at, count, rows, starts, addends, terms);
       return;
     }
+    // With its sign flipped, a sum of up to 32 bits compares as it should.
+    int[] least = new int[count];
+    for (int j = 0; j < count; j++) {
+      least[j] = into[at + j] ^ Integer.MIN_VALUE;
+    }
+    int[] row = new int[count];
     for (int k = 0; k < terms; k++) {
-      // With its sign flipped, a sum of up to 32 bits compares as it should.
+      // The compiler makes vectors of a loop only if all its arrays have the same index.
+      System.arraycopy(rows, starts[k], row, 0, count);
       int addend = addends[k] ^ Integer.MIN_VALUE;
-      int start = starts[k];
       for (int j = 0; j < count; j++) {
-        int least = Math.min(into[at + j] ^ Integer.MIN_VALUE, addend + rows[start + j]);
-        into[at + j] = least ^ Integer.MIN_VALUE;
+        least[j] = Math.min(least[j], addend + row[j]);
       }
+    }
+    for (int j = 0; j < count; j++) {
+      into[at + j] = least[j] ^ Integer.MIN_VALUE;
     }
   }
 

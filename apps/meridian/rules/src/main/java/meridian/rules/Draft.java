@@ -18,6 +18,8 @@ public final class Draft {
   /** For each lifted vertex, the cells that keep the edges which need it so. */
   private final Map<Long, List<Long>> lifted = new TreeMap<>();
 
+  private long maxTriangles = Order.MAX_TRIANGLES;
+
   private record Ends(long low, long high) {
     static Ends of(long one, long other) {
       return new Ends(Math.min(one, other), Math.max(one, other));
@@ -50,6 +52,9 @@ public final class Draft {
 
   static Draft of(Shape shape, int[] weights) {
     Draft draft = new Draft(shape.site());
+    if (!shape.open()) {
+      draft.maxTriangles = Order.MAX_TRIANGLES_ONCE_CLOSED;
+    }
     long[] names = shape.vertices();
     Shape.Edges edges = shape.edges();
     for (int low = 0; low < names.length; low++) {
@@ -144,7 +149,7 @@ public final class Draft {
   Built build() {
     Numbering numbering = new Numbering(names());
     Shape.Children provisional = numbering.children();
-    Order order = new Order(numbering.own, numbering.real, numbering.names.length);
+    Order order = new Order(numbering.own, numbering.real, numbering.names.length, maxTriangles);
     boolean open = !order.find(numbering.ends(pairs.values()), provisional, site.widestBoundary());
     if (!open) {
       numbering.reorder(order.ranks());

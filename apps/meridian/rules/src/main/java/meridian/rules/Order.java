@@ -13,8 +13,11 @@ final class Order {
   /** At 16 bytes each when times are wide, this many arcs fill half of the largest tuple. */
   private static final long MAX_ARCS = 1 << 20;
 
-  /** About 50 ms of work for {@link Dense}. */
-  private static final long MAX_TRIANGLES = 400_000_000;
+  /** About 30 ms of work for {@link Dense}. */
+  static final long MAX_TRIANGLES = 150_000_000;
+
+  /** A closed cell that new edges widen may grow to this, since opening it slows lookups. */
+  static final long MAX_TRIANGLES_ONCE_CLOSED = 500_000_000;
 
   /** A clique may have this many entries for each edge or entry that it stands for. */
   private static final long MAX_GROWTH = 64;
@@ -25,12 +28,14 @@ final class Order {
   private final int own;
   private final int real;
   private final int size;
+  private final long maxTriangles;
   private final int[] ranks;
 
   /** Each own vertex's neighbours; once it is eliminated, those that it had then. */
   private final BitSet[] neighbours;
 
-  Order(int own, int real, int size) {
+  Order(int own, int real, int size, long maxTriangles) {
+    this.maxTriangles = maxTriangles;
     this.own = own;
     this.real = real;
     this.size = size;
@@ -97,7 +102,7 @@ final class Order {
       long degree = around.cardinality();
       arcs += degree;
       triangles += degree * degree / 2;
-      if (arcs > MAX_ARCS || triangles > MAX_TRIANGLES) {
+      if (arcs > MAX_ARCS || triangles > maxTriangles) {
         return false;
       }
       ranks[next] = rank;

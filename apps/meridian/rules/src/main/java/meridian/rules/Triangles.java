@@ -16,13 +16,22 @@ final class Triangles {
 
   private final Worksheet sheet;
   private final Shape shape;
+  private final Shape.Arcs arcs;
   private final Room room;
+  private final int own;
   private final int size;
 
-  /** The time from v to a later w is at {@code rowAt[v] + 2 * w}, and the time back follows it. */
-  private final int[] rowAt;
+  /** Each vertex has this many words of {@link #isHead}. */
+  private final int words;
 
-  private final int[] times;
+  /** A bit for each head of each vertex; a boundary vertex has an arc to every later one. */
+  private final long[] isHead;
+
+  /** The first arc of each such word, so that counting bits gives the arc to any head. */
+  private final int[] firstArc;
+
+  private final int[] up;
+  private final int[] down;
 
   static boolean suits(Shape shape) {
     return shape.children().cells().length == 0 && shape.vertices().length <= MAX_VERTICES;
@@ -32,14 +41,40 @@ final class Triangles {
     this.sheet = sheet;
     this.room = room;
     shape = sheet.shape;
+    arcs = shape.arcs();
+    own = shape.own();
     size = shape.vertices().length;
-    rowAt = new int[size];
-    int end = 0;
-    for (int v = 0; v < size; v++) {
-      rowAt[v] = end - 2 * v;
-      end += 2 * (size - v);
+    words = Math.ceilDiv(size, Long.SIZE);
+    isHead = new long[size * words];
+    firstArc = new int[size * words];
+    int count = numberArcs();
+    up = room.filled(count, NEVER);
+    down = room.filled(count, NEVER);
+  }
+
+  private int numberArcs() {
+    int[] heads = arcs.heads();
+    for (int v = 0; v < own; v++) {
+      for (int j = arcs.headAt()[v], end = j + arcs.count(v); j != end; j++) {
+        isHead[v * words + (heads[j] >> 6)] |= 1L << heads[j];
+      }
     }
-    times = room.filled(end, NEVER);
+    for (int v = own; v < size; v++) {
+      for (int head = v + 1; head < size; head++) {
+        isHead[v * words + (head >> 6)] |= 1L << head;
+      }
+    }
+    int count = 0;
+    for (int word = 0; word < isHead.length; word++) {
+      firstArc[word] = count;
+      count += Long.bitCount(isHead[word]);
+    }
+    return count;
+  }
+
+  private int arc(int vertex, int head) {
+    int word = vertex * words + (head >> 6);
+    return firstArc[word] + Long.bitCount(isHead[word] & ((1L << head) - 1));
   }
 
   /** Returns whether it could. */
@@ -47,11 +82,8 @@ final class Triangles {
     if (!enterEdges()) {
       return false;
     }
-    int[] up = room.filled(shape.arcCount(), 0);
-    int[] down = room.filled(shape.arcCount(), 0);
-    Shape.Arcs arcs = shape.arcs();
-    for (int v = 0; v < shape.own(); v++) {
-      eliminate(rowAt[v], arcs.heads(), arcs.headAt()[v], arcs.count(v), up, down, arcs.start()[v]);
+    for (int v = 0; v < own; v++) {
+      eliminate(arcs.heads(), arcs.headAt()[v], arcs.start()[v], arcs.count(v));
     }
     return sheet.adopt(up, down, clique(), NEVER);
   }
@@ -63,47 +95,41 @@ final class Triangles {
     int seen = 0;
     for (int v = 0; v < size; v++) {
       for (int p = start[v], end = start[v + 1]; p != end; p++) {
-        int at = rowAt[v] + 2 * heads[p];
+        int arc = arc(v, heads[p]);
         int there = edges[2 * p];
         int back = edges[2 * p + 1];
-        times[at] = there & NEVER;
-        times[at + 1] = back & NEVER;
+        up[arc] = there & NEVER;
+        down[arc] = back & NEVER;
         seen |= (there + 1) | (back + 1);
       }
     }
     return seen >>> 29 == 0;
   }
 
-  /** Notes a vertex's arcs, which are final, and offers it as the middle between their heads. */
-  private void eliminate(
-      int row, int[] heads, int firstHead, int count, int[] up, int[] down, int firstArc) {
-    int[] all = times;
-    for (int j = 0; j < count; j++) {
-      int head = 2 * heads[firstHead + j];
-      int toHead = all[row + head];
-      int fromHead = all[row + head + 1];
-      up[firstArc + j] = toHead;
-      down[firstArc + j] = fromHead;
-      for (int i = 0; i < j; i++) {
-        int at = rowAt[heads[firstHead + i]] + head;
-        int there = Math.min(all[at], down[firstArc + i] + toHead);
-        int back = Math.min(all[at + 1], fromHead + up[firstArc + i]);
-        all[at] = there;
-        all[at + 1] = back;
-      }
+  /** Offers a vertex, whose arcs are final, as the middle between each two of its heads. */
+  private void eliminate(int[] heads, int firstHead, int first, int count) {
+    // One loop for all the pairs, since the end of each loop is a branch that cannot be foreseen.
+    for (int i = 0, j = 1; j < count; ) {
+      int arc = arc(heads[firstHead + i], heads[firstHead + j]);
+      int there = Math.min(up[arc], down[first + i] + up[first + j]);
+      int back = Math.min(down[arc], down[first + j] + up[first + i]);
+      up[arc] = there;
+      down[arc] = back;
+      int goesOn = (i + 1 - j) >> 31;
+      i = (i + 1) & goesOn;
+      j += 1 + goesOn;
     }
   }
 
   private int[] clique() {
-    int own = shape.own();
     int columns = shape.real() - own;
     int[] clique = room.filled(shape.cliqueSize(), NEVER);
+    int arc = shape.arcCount();
     for (int low = 0; low < columns; low++) {
-      int row = rowAt[own + low] + 2 * own;
-      for (int high = low + 1; high < size - own; high++) {
-        clique[high * columns + low] = times[row + 2 * high + 1];
+      for (int high = low + 1; high < size - own; high++, arc++) {
+        clique[high * columns + low] = down[arc];
         if (high < columns) {
-          clique[low * columns + high] = times[row + 2 * high];
+          clique[low * columns + high] = up[arc];
         }
       }
     }

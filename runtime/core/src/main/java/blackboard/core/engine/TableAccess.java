@@ -186,7 +186,7 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
 
   @SuppressWarnings("NullableOptional") // Unchanged, removed and stored are three cases.
   private @Nullable Optional<ParcelView> changeOf(long row) {
-    return changes == null && !hasOnlyChange ? null : changeMap().get(row);
+    return (changes == null && !hasOnlyChange) ? null : changeMap().get(row);
   }
 
   @Override
@@ -236,7 +236,7 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
   public boolean exists() {
     // A row with arrays is not decoded for this, since the task may want it in place.
     boolean asStored = !staysDecoded && changes == null && !hasOnlyChange && !valueKnown;
-    return asStored && attempt.decodedRows.get(type, high, low) == null
+    return (asStored && attempt.decodedRows.get(type, high, low) == null)
         ? store.contains(tree(), high, low, 0)
         : value() != null;
   }
