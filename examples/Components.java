@@ -35,7 +35,7 @@ public class Components implements Program {
             known.put(new Neighbour(edge.one(), edge.other()));
             member.set(member.orElse(new Member(edge.one(), edge.one())));
             out.emit(invitations, new Invitation(edge.other(), member.get().component()));
-            out.emit(edges, new Edge(edge.other(), edge.one()));
+            out.emit(edges, new Edge(/* one= */ edge.other(), /* other= */ edge.one()));
           }
         });
 

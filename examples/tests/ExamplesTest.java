@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.TreeMap;
@@ -131,7 +132,7 @@ class ExamplesTest {
     }
   }
 
-  private static long root(TreeMap<Long, Long> parents, long vertex) {
+  private static long root(Map<Long, Long> parents, long vertex) {
     long parent = parents.computeIfAbsent(vertex, _ -> vertex);
     return parent == vertex ? vertex : root(parents, parent);
   }

@@ -122,7 +122,7 @@ class CrowdsTest {
       if (restock == 15) {
         failOver();
       }
-      long left = 1 + random.nextInt(2000);
+      long left = 1L + random.nextInt(2000);
       LOOKS.set(0);
       write(List.of(new Stock(1, left)));
       int before = waiting.size();
@@ -234,7 +234,7 @@ class CrowdsTest {
   }
 
   private long amount() {
-    return 1 + random.nextInt(1000);
+    return 1L + random.nextInt(1000);
   }
 
   private void write(List<? extends Record> tuples) {

@@ -86,7 +86,7 @@ class KeyOrderTest {
     int perStep = 10;
     for (int step = 0; step < steps; step++) {
       var tuples = new ArrayList<Record>();
-      for (long number = step * perStep; number < (step + 1) * perStep; number++) {
+      for (long number = (long) step * perStep; number < (step + 1L) * perStep; number++) {
         for (long key = 0; key < keys; key++) {
           tuples.add(
               number % 4 == 3

@@ -247,19 +247,37 @@ public final class Engine {
   }
 
   private void run(Task task) {
-    if (task.lane != null && !agenda.isEnabled(task)) {
-      agenda.postpone(task);
-    } else if (!lanes.admits(task)) {
-      runner.nameKeys(task);
-    } else if (!attempt(task, null)) {
+    if (!lanes.isEmpty() && !hasTurn(task)) {
+      return;
+    }
+    Runner.Outcome outcome = runner.run(task, null);
+    boolean nobodyWaits =
+        outcome == Runner.Outcome.SETTLED && task.lane == null && task.wokenBy == null;
+    if (!nobodyWaits && !note(task, outcome, null)) {
       lanes.keep(task);
       rounds.add(task);
     }
   }
 
-  /** Tries a task whose turn it is; false if it needs a round, or another one. */
-  private boolean attempt(Task task, @Nullable Round round) {
-    Runner.Outcome outcome = runner.run(task, round);
+  private boolean hasTurn(Task task) {
+    if (task.lane != null && !agenda.isEnabled(task)) {
+      agenda.postpone(task);
+      return false;
+    }
+    boolean admitted = lanes.admits(task);
+    if (!admitted) {
+      runner.nameKeys(task);
+    }
+    return admitted;
+  }
+
+  /** Tries a task whose turn it is in a round; false if it needs another. */
+  private boolean attempt(Task task, Round round) {
+    return note(task, runner.run(task, round), round);
+  }
+
+  /** Tells those behind a task how it fared; false if it needs a round. */
+  private boolean note(Task task, Runner.Outcome outcome, @Nullable Round round) {
     if (task.wokenBy != null && outcome.givesUpPlace()) {
       crowds.settled(task, task.wokenBy, round != null);
     }

@@ -165,7 +165,7 @@ final class Reservations {
             ? Map.of()
             : STORED_SPANS.decode(asked).spans().stream().collect(groupingBy(Letter.Span::spot));
     for (Wanted wanted : keys) {
-      long roomBytes = Letter.Grant.MAX_BYTES - out.size();
+      int roomBytes = Letter.Grant.MAX_BYTES - out.size();
       boolean fits =
           wanted.most() == Wanted.SOME
               ? lendSome(

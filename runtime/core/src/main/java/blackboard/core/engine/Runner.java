@@ -103,34 +103,43 @@ final class Runner {
     } finally {
       attempt.budget.end();
     }
-    if (round != null && !attempt.misses.isEmpty()) {
+    if (step != Step.FIRED
+        || attempt.heldBack
+        || (round != null && !attempt.misses.isEmpty())
+        || !throttle.admits(attempt, round != null)) {
+      return putOff(attempt, step);
+    }
+    matcher.committingSince = task.since();
+    commit(attempt, round);
+    matcher.committingSince = Long.MAX_VALUE;
+    return Outcome.SETTLED;
+  }
+
+  /** For an attempt that does not commit. It is kept apart so that the usual path stays short. */
+  private Outcome putOff(Attempt attempt, Step step) {
+    Task task = attempt.task;
+    if (!attempt.misses.isEmpty()) {
       attempt.misses.moveTo(task);
       return Outcome.NEEDS_ROUND;
     }
-    switch (step) {
-      case STALE -> {}
+    return switch (step) {
+      case STALE -> Outcome.SETTLED;
       case RESERVE -> {
         task.keys = attempt.needs.toList();
-        return Outcome.NEEDS_ROUND;
+        yield Outcome.NEEDS_ROUND;
       }
       case BLOCKED -> {
         tally.blocked(task);
         crowds.block(task, attempt.binding.trigger(), attempt.needs, this::storeDecodedRows);
+        yield Outcome.SETTLED;
       }
       case FIRED -> {
         if (attempt.heldBack) {
           throttle.holdWide(attempt);
-          return held(attempt);
         }
-        if (!throttle.admits(attempt, round != null)) {
-          return held(attempt);
-        }
-        matcher.committingSince = task.since();
-        commit(attempt, round);
-        matcher.committingSince = Long.MAX_VALUE;
+        yield held(attempt);
       }
-    }
-    return Outcome.SETTLED;
+    };
   }
 
   /** Learns which rows a task will miss, though its turn has not come. Nothing else is kept. */
@@ -245,8 +254,18 @@ final class Runner {
     if (!attempt.fire(trigger)) {
       return Step.BLOCKED;
     }
-    for (int i = 0; round != null && round.isPartial && i < attempt.tableCount(); i++) {
-      // A removal needs the row that it removes, and an older program the fields that it keeps.
+    if (round != null && round.isPartial) {
+      checkChangedRows(attempt);
+    }
+    for (TupleType narrowed : plan.narrowedBags) {
+      CarriedFields.carry(attempt, narrowed, triggerBytes(attempt));
+    }
+    return Step.FIRED;
+  }
+
+  /** A removal needs the row that it removes, and an older program the fields that it keeps. */
+  private static void checkChangedRows(Attempt attempt) {
+    for (int i = 0; i < attempt.tableCount(); i++) {
       attempt
           .table(i)
           .forEachChange((table, row, parcel) -> {
@@ -255,10 +274,6 @@ final class Runner {
             }
           });
     }
-    for (TupleType narrowed : plan.narrowedBags) {
-      CarriedFields.carry(attempt, narrowed, triggerBytes(attempt));
-    }
-    return Step.FIRED;
   }
 
   private byte[] triggerBytes(Attempt attempt) {
