@@ -101,6 +101,10 @@ final class Agreement {
         : awaitingHeld.computeIfAbsent(run, _ -> new CompletableFuture<>());
   }
 
+  synchronized long oldestRun() {
+    return held.firstKey();
+  }
+
   synchronized long newestRun() {
     return held.lastKey();
   }

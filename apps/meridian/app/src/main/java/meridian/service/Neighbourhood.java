@@ -102,18 +102,18 @@ final class Neighbourhood implements Territory.Neighbours {
 
   /** On the network's thread, ten times a second. */
   void tick() {
-    if (listed) {
-      peers.forEach(Peer::tick);
-    }
+    peers.forEach(peer -> peer.tick(listed));
     review();
   }
 
   /** Of several services of one region, each asker keeps to one, and askers differ. */
   private void review() {
+    long oldest = runs.oldestRun();
     var best = new @Nullable Peer[region.count()];
     for (Peer peer : peers) {
       Peer other = best[peer.outpost.region()];
-      if (peer.isUp() && (other == null || liking(peer) > liking(other))) {
+      // One that is a second behind may be cut off from the cluster, and would keep all waiting.
+      if (peer.hasReached(oldest) && (other == null || liking(peer) > liking(other))) {
         best[peer.outpost.region()] = peer;
       }
     }

@@ -67,6 +67,10 @@ final class Peer implements Network.Receiver {
     return up ? 0 : network.nanos() - upNanos;
   }
 
+  boolean hasReached(long run) {
+    return !runs.isEmpty() && runs.getLast() >= run;
+  }
+
   boolean hasShown(long run) {
     return runs.contains(run);
   }
@@ -115,9 +119,9 @@ final class Peer implements Network.Receiver {
   }
 
   /** Connects, and notices silence. Call it ten times a second. */
-  void tick() {
+  void tick(boolean mayConnect) {
     long now = network.nanos();
-    if (connection == null && !closed) {
+    if (connection == null && mayConnect && !closed) {
       heardNanos = now;
       connection = network.connect(outpost.address(), this);
       connection.send(Talk.CODEC.encode(new Talk.Hello(Talk.VERSION, ownToken, outpost.token())));

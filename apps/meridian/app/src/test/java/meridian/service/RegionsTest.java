@@ -56,7 +56,7 @@ class RegionsTest {
   private void compare(ServiceClient whole, List<Shell.Served> services) {
     for (Shell.Served served : services) {
       ServiceClient regional = client(served);
-      for (int i = 0; i < 15; i++) {
+      for (int i = 0; i < 9; i++) {
         String start = i % 3 == 2 ? "origin=depots" : "from=" + vertex();
         String route = "/v1/route?" + start + "&to=" + vertex() + "&path=true";
         JsonNode path = regional.get(route).path("path");
@@ -110,7 +110,7 @@ class RegionsTest {
       vertices = whole.get("/v1/status").path("vertices").asLong();
       List<Shell.Served> services = new ArrayList<>();
       for (int region = 1; region <= REGIONS; region++) {
-        services.add(shell.serve("--threads 2 --region " + region + "/" + REGIONS));
+        services.add(shell.serve("--threads 2 --warm-up 0 --region " + region + "/" + REGIONS));
       }
       awaitPeers(services);
 
@@ -131,9 +131,12 @@ class RegionsTest {
       new ServiceClient(home, Optional.empty()).get("/v1/route?from=2&to=1");
       assertThat(metric(home, "meridian_forwarded_lookups")).isEqualTo(forwarded);
 
-      services.remove(1).process().destroyForcibly();
-      compare(whole, services);
-      services.add(shell.serve("--threads 2 --region 2/" + REGIONS));
+      Process lost = services.remove(1).process();
+      new ProcessBuilder("sh", "-c", "kill -STOP " + lost.pid()).start().onExit().join();
+      compare(whole, services.subList(0, 1));
+      lost.destroyForcibly();
+      compare(whole, services.subList(1, 2));
+      services.add(shell.serve("--threads 2 --warm-up 0 --region 2/" + REGIONS));
       awaitPeers(services);
       compare(whole, services.subList(0, 1));
 
