@@ -62,6 +62,7 @@ public final class Mirror implements AutoCloseable {
   private final TreeMap<Long, List<CompletableFuture<MirrorView>>> waiters = new TreeMap<>();
   private volatile @Nullable MirrorView latest;
   private volatile @Nullable Refused ended;
+  private final OldViews oldViews = new OldViews();
   private final Object publishing = new Object();
   private Consumer<MirrorView> viewListener = _ -> {};
   private volatile BiPredicate<Class<?>, Long> passing = (_, _) -> false;
@@ -141,6 +142,15 @@ public final class Mirror implements AutoCloseable {
       listener.accept(latest());
       viewListener = listener;
     }
+  }
+
+  /**
+   * From now on a view keeps the rows that have changed since only for this long after the next is
+   * published, or while it is {@link MirrorView#hold held}. Later reads of them are misses. Where
+   * many rows change and views are used briefly, this spares the collector most of its work.
+   */
+  public void releaseViewsAfter(Duration grace) {
+    oldViews.releaseAfter(grace);
   }
 
   /**
@@ -312,12 +322,14 @@ public final class Mirror implements AutoCloseable {
   }
 
   private void publish(MirrorView view) {
+    MirrorView old = Objects.requireNonNull(latest);
     synchronized (publishing) {
       viewListener.accept(view);
       latest = view;
     }
     trouble = "";
     release();
+    if (old.version() < view.version()) oldViews.superseded(old, open.client.network.nanos());
   }
 
   private void stumble(Throwable failure, Runnable again) {

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The cache holds the newest rows of each key, marked with the versions that they are right for.
  * Rows that it has replaced hang off the {@link Epoch} in which they were last right, and epochs
- * point only to later ones, so old rows live exactly as long as somebody holds an old view.
+ * point only to later ones, so old rows live as long as somebody holds an old view, or until {@link
+ * OldViews} releases it.
  */
 final class MirrorTable {
   /** In a crowded mirror, a key that changes is fetched again only if it was read this lately. */
@@ -42,6 +43,9 @@ final class MirrorTable {
     private @Nullable List<List<Stride.Names>> changes;
 
     private volatile @Nullable Epoch next;
+
+    /** Whether it has ended and no longer knows what changed after it. */
+    private boolean released;
 
     Epoch(long version) {
       this.version = version;
@@ -273,13 +277,21 @@ final class MirrorTable {
     while (last.changes != null && !differs(last.changes, key))
       last = Objects.requireNonNull(last.next);
     KeyRows<Object> held = cache.get(key);
-    if (last.changes != null) {
+    if (last.changes != null || last.released) {
       rows.throughVersion = last.version;
       last.replaced.put(key, rows);
       // Outdated rows still mark the key as one to keep warm, but must not displace newer ones.
       if (held != null) return;
     }
     put(rows, held);
+  }
+
+  /** Drops what an ended epoch holds. What its view reads later stays only as long as the view. */
+  synchronized void release(Epoch epoch) {
+    epoch.released = true;
+    epoch.changes = null;
+    epoch.next = null;
+    epoch.replaced.clear();
   }
 
   private void put(KeyRows<Object> rows, @Nullable KeyRows<Object> held) {

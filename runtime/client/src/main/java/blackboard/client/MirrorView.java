@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -46,9 +47,10 @@ public final class MirrorView {
   private final MirrorView hasty;
   private final ViewPin pin;
   private final Map<Class<?>, Object> shared;
+  private final AtomicInteger holders;
 
   MirrorView(Mirror mirror, Reply.Version version, MirrorTable.Epoch[] epochs) {
-    this(mirror, version, epochs, true, new ConcurrentHashMap<>());
+    this(mirror, version, epochs, true, new ConcurrentHashMap<>(), new AtomicInteger());
   }
 
   private MirrorView(
@@ -56,14 +58,16 @@ public final class MirrorView {
       Reply.Version version,
       MirrorTable.Epoch[] epochs,
       boolean mayWait,
-      Map<Class<?>, Object> shared) {
+      Map<Class<?>, Object> shared,
+      AtomicInteger holders) {
+    this.holders = holders;
     this.mirror = mirror;
     this.version = version;
     this.epochs = epochs;
     this.mayWait = mayWait;
     this.shared = shared;
     this.pin = new ViewPin(mirror.space, version.version());
-    this.hasty = mayWait ? new MirrorView(mirror, version, epochs, false, shared) : this;
+    this.hasty = mayWait ? new MirrorView(mirror, version, epochs, false, shared, holders) : this;
   }
 
   /** In a space that works in runs, the run that it ends. */
@@ -142,9 +146,10 @@ public final class MirrorView {
     try {
       return completedFuture(body.apply(hasty));
     } catch (Miss _) {
-      var patient = mayWait ? this : new MirrorView(mirror, version, epochs, true, shared);
-      return CompletableFuture.supplyAsync(
-          () -> patient.computeWaiting(body), Thread::startVirtualThread);
+      var patient = mayWait ? this : new MirrorView(mirror, version, epochs, true, shared, holders);
+      return hold(
+          CompletableFuture.supplyAsync(
+              () -> patient.computeWaiting(body), Thread::startVirtualThread));
     } catch (RuntimeException e) {
       return failedFuture(e);
     }
@@ -158,12 +163,37 @@ public final class MirrorView {
     if (!mayWait) throw new Miss();
   }
 
+  /** Keeps this view from being {@link Mirror#releaseViewsAfter released} until some work ends. */
+  public <T> CompletableFuture<T> hold(CompletableFuture<T> work) {
+    holders.incrementAndGet();
+    var _ = work.whenComplete((_, _) -> holders.decrementAndGet());
+    return work;
+  }
+
+  private <T> T holding(Function<MirrorView, T> body) {
+    holders.incrementAndGet();
+    try {
+      return body.apply(this);
+    } finally {
+      holders.decrementAndGet();
+    }
+  }
+
+  boolean isHeld() {
+    return holders.get() > 0;
+  }
+
+  void release() {
+    for (int i = 0; i < epochs.length; i++) mirror.tables[i].release(epochs[i]);
+    shared.clear();
+  }
+
   private <T> T computeWaiting(Function<MirrorView, T> body) {
     MirrorView view = this;
     for (int restarts = 0; ; restarts++) {
       try {
         MirrorView read = view;
-        return restarts == 0 ? body.apply(read) : read.pin.during(() -> body.apply(read));
+        return restarts == 0 ? body.apply(read) : read.pin.during(() -> read.holding(body));
       } catch (Refused e) {
         if (e.reason() != Reason.EXPIRED || restarts == MAX_RESTARTS) throw e;
         view =

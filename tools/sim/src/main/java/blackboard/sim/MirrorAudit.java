@@ -87,6 +87,9 @@ final class MirrorAudit {
             stop();
           } else {
             Mirror mirror = opened.orElseThrow();
+            if (dice.nextBoolean()) {
+              mirror.releaseViewsAfter(Duration.ofMillis(dice.nextInt(300)));
+            }
             follow(mirror, mirror.latest());
             askForFresh(mirror);
           }

@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -133,6 +134,24 @@ class PushedChangesTest {
           reads.add(Codec.of(Request.class).decode((byte[]) call[1]));
           machine.read((Caller) call[0], (byte[]) call[1]);
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReleasedViewFetchesItsOldRowsAgainAndAHeldOneKeepsThem(boolean held) {
+    var scene = new Scene(3, true);
+    scene.mirror.releaseViewsAfter(Duration.ZERO);
+    MirrorView old = scene.mirror.latest();
+    var work = old.hold(new CompletableFuture<Boolean>());
+    if (!held) work.complete(true);
+    model[0][0] = 7;
+    var _ = scene.script.space.write(List.of(new Put(0, 0, 7)));
+    scene.reader.await(scene.mirror.atLeast(old.version() + 1, LONG));
+
+    var rows = old.load(Shelf.class, 0);
+    assertThat(rows.isDone()).isEqualTo(held);
+    assertThat(scene.reader.await(rows).iterator().next().slots()).containsOnly(0);
+    scene.assertCurrentWithoutAMiss();
   }
 
   @ParameterizedTest

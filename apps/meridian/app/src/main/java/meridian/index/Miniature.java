@@ -1,5 +1,6 @@
 package meridian.index;
 
+import blackboard.wire.space.PartitionTable;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -7,7 +8,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import meridian.cut.Overview;
+import meridian.graph.Columns;
 import meridian.graph.EdgeList;
+import meridian.graph.GraphParts;
+import meridian.graph.Pace;
+import meridian.graph.StoredParts;
 import meridian.rules.Catalog;
 import meridian.rules.Clique;
 import meridian.rules.IdPage;
@@ -17,7 +23,6 @@ import meridian.rules.Shape;
 import meridian.rules.Times;
 import meridian.rules.Weights;
 import org.jspecify.annotations.Nullable;
-import blackboard.wire.space.PartitionTable; import meridian.cut.Overview; import meridian.graph.Columns; import meridian.graph.GraphParts; import meridian.graph.Pace; import meridian.graph.StoredParts; 
 
 /**
  * A small grid whose upper cells are open, to rehearse on. A road map has no open cell until new
@@ -41,7 +46,8 @@ public final class Miniature implements Tables {
         edges.add(vertex + 1, vertex, 10 + vertex % 5);
       }
     }
-    GraphParts parts = StoredParts.of(edges.toGraph(SIDE * SIDE), SIZES.blockSize(), Columns.TEMPORARY);
+    GraphParts parts =
+        StoredParts.of(edges.toGraph(SIDE * SIDE), SIZES.blockSize(), Columns.TEMPORARY);
     Depot depot =
         new Depot() {
           @Override
@@ -51,7 +57,10 @@ public final class Miniature implements Tables {
         };
     var plan =
         new Assembly.Plan(
-            new Overview(parts, new Pace(_ -> {}, "", 0)), SIZES, new PartitionTable(PartitionTable.ONE_TIER, 1), Share.ALL);
+            new Overview(parts, new Pace(_ -> {}, "", 0)),
+            SIZES,
+            new PartitionTable(PartitionTable.ONE_TIER, 1),
+            Share.ALL);
     var register = new Register(parts, List.of(), 0, Columns.TEMPORARY);
     Catalog catalog = new Assembly(plan, register, depot, _ -> {}).build(0).orElseThrow();
     nodes = new Nodes(this, catalog);
@@ -91,7 +100,8 @@ public final class Miniature implements Tables {
 
   @Override
   public Times clique(long cell, long child) {
-    return ((Clique) Objects.requireNonNull(rows.get(new Place(Clique.class, cell, child)))).times();
+    return ((Clique) Objects.requireNonNull(rows.get(new Place(Clique.class, cell, child))))
+        .times();
   }
 
   @Override

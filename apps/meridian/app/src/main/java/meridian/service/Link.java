@@ -44,6 +44,10 @@ final class Link implements AutoCloseable {
   private static final int USUAL_WAIT_MILLIS = 15_000;
   private static final int LONGEST_WAIT_MILLIS = 600_000;
   private static final Duration POLL = Duration.ofMillis(200);
+
+  /** Longer than any lookup takes that neither waits for a row nor is a long job. */
+  private static final Duration VIEW_GRACE = Duration.ofMillis(200);
+
   private static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
 
   /** All that belongs to one space. A write keeps to the one whose names it has used. */
@@ -139,6 +143,9 @@ final class Link implements AutoCloseable {
         Mirror mirror = space.mirror(options.cacheBytes(), RoadIndex.TABLES);
         if (regions != null) {
           regions.join(space, mirror);
+        } else {
+          // A region's service answers from older views, until the others have caught up.
+          mirror.releaseViewsAfter(VIEW_GRACE);
         }
         open =
             new Open(

@@ -22,9 +22,10 @@ final class LongJobs implements AutoCloseable {
       Executors.newFixedThreadPool(2, Thread.ofPlatform().daemon().name("long-job").factory());
 
   <T> CompletableFuture<T> run(Call call, MirrorView view, Function<MirrorView, T> body) {
-    return call.reserve(JOB_BYTES, PATIENCE)
-        .thenComposeAsync(_ -> view.compute(body), threads)
-        .whenComplete((_, _) -> call.charge().close());
+    return view.hold(
+        call.reserve(JOB_BYTES, PATIENCE)
+            .thenComposeAsync(_ -> view.compute(body), threads)
+            .whenComplete((_, _) -> call.charge().close()));
   }
 
   @Override

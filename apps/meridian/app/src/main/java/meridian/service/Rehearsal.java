@@ -21,13 +21,13 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import javax.net.SocketFactory;
 import meridian.graph.TrafficCsv;
 import meridian.graph.TrafficRow;
-import java.util.concurrent.atomic.AtomicBoolean;
 import meridian.index.Miniature;
 import meridian.index.RoadIndex;
 
@@ -96,10 +96,14 @@ final class Rehearsal {
     }
     try (var searchers = new Searchers(1)) {
       var miniature = new Miniature();
-      for (int i = 0; i < OPEN_SEARCHES && lookupsLeft.get() > 0 && hasTime() && wanted.getAsBoolean(); i++) {
+      for (int i = 0;
+          i < OPEN_SEARCHES && lookupsLeft.get() > 0 && hasTime() && wanted.getAsBoolean();
+          i++) {
         var first = new AtomicBoolean(true);
         searchers
-            .run(link.latest(), (_, _) -> miniature.anyRoute(ThreadLocalRandom.current(), first.getAndSet(false)))
+            .run(
+                link.latest(),
+                (_, _) -> miniature.anyRoute(ThreadLocalRandom.current(), first.getAndSet(false)))
             .join();
       }
     } catch (RuntimeException _) {

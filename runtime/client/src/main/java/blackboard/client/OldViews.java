@@ -1,0 +1,32 @@
+package blackboard.client;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets go of the rows that only a mirror's old views need. Left to the collector they would outlive
+ * their use by far: each view leads to the next, so one dead view in the old generation keeps all
+ * later ones, and every row that they replaced, until the next old collection.
+ */
+final class OldViews {
+  private record Old(MirrorView view, long sinceNanos) {}
+
+  private final ArrayDeque<Old> views = new ArrayDeque<>();
+  private @Nullable Duration grace;
+
+  synchronized void releaseAfter(Duration newGrace) {
+    grace = newGrace;
+  }
+
+  /** Notes that a view is no longer the latest. A held view needs the later ones too. */
+  synchronized void superseded(MirrorView view, long nanos) {
+    if (grace == null) return;
+    views.add(new Old(view, nanos));
+    while (!views.isEmpty()
+        && nanos - views.getFirst().sinceNanos >= grace.toNanos()
+        && !views.getFirst().view.isHeld()) {
+      views.remove().view.release();
+    }
+  }
+}
