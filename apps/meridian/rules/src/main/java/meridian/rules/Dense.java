@@ -58,7 +58,7 @@ final class Dense {
   static boolean suits(Shape shape, boolean[] stale) {
     long size = stale.length;
     if (shape.children().cells().length == 0
-        || (long) size * size
+        || size * size
             > MAX_SPREAD * (2L * shape.arcCount() + shape.cliqueSize()) + SMALL_ELEMENTS) {
       return false;
     }
