@@ -143,10 +143,10 @@ final class Link implements AutoCloseable {
         Mirror mirror = space.mirror(options.cacheBytes(), RoadIndex.TABLES);
         if (regions != null) {
           regions.join(space, mirror);
-        } else {
-          // A region's service answers from older views, until the others have caught up.
-          mirror.releaseViewsAfter(VIEW_GRACE);
         }
+        // A region's service also answers the others from older views.
+        long keptNanos = regions == null ? 0 : Agreement.PATIENCE_NANOS + Agreement.KEEP_NANOS;
+        mirror.releaseViewsAfter(VIEW_GRACE.plusNanos(keptNanos));
         open =
             new Open(
                 space, mirror, new Backlog(System::nanoTime, options.maxLag()), new EdgeBudget());
