@@ -3,6 +3,7 @@ package blackboard.client;
 import blackboard.wire.space.Key;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The keys of one table that a mirror holds only in passing, oldest first. Its table's lock guards
@@ -10,25 +11,25 @@ import java.util.Map;
  */
 final class Guests {
   private final Map<Key, Long> weights = new LinkedHashMap<>();
-  private volatile long bytes;
+  private final AtomicLong bytes = new AtomicLong();
 
   long bytes() {
-    return bytes;
+    return bytes.get();
   }
 
   /** Adds a key, or weighs it again. */
   void put(Key key, long weightBytes) {
     Long old = weights.put(key, weightBytes);
-    bytes = bytes + weightBytes - (old == null ? 0 : old);
+    bytes.addAndGet(weightBytes - (old == null ? 0 : old));
   }
 
   boolean contains(Key key) {
-    return bytes > 0 && weights.containsKey(key);
+    return !weights.isEmpty() && weights.containsKey(key);
   }
 
   void remove(Key key) {
-    Long old = bytes == 0 ? null : weights.remove(key);
-    if (old != null) bytes = bytes - old;
+    Long old = weights.remove(key);
+    if (old != null) bytes.addAndGet(-old);
   }
 
   Key[] keys() {
