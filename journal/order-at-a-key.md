@@ -32,6 +32,11 @@ partitions. Now a round that is spread over many keys takes those that are free,
 million accounts p99 fell from over 2 s to 0.4 s. A busy lane ends at its first lost key, so it queues up to its own partition, and
 tries at all the higher ones at once.
 
+With the data in memory, three more pairs gave 132 / 83, 100 / 85 and 91 / 82, and 105 / 114, 113 / 118 and 120 / 108 on one account.
+Tiny tasks did not change beyond the noise. Against the commit before the lanes, in turn on two such machines, `bench relay --hops 20`
+averaged 4.5 against 4.6 million tasks a second over six runs each, and `bench hot --hops 15` 2.6 against 2.6 over eighteen. Against
+0.2.0, warm runs of relay were level, and a fresh cluster's first run was 3 to 15% slower; we did not find which change does that.
+
 ## What order had to give up
 
 The first version kept a held task's place always, and four tests failed.
