@@ -1,5 +1,7 @@
 # Noticing failure without heartbeats in every group
 
+The beat and the rules of patience below have since [been replaced](a-quarter-of-a-second.md).
+
 ## Problem
 
 Writes must resume within 2 s of a node's death, yet a JVM that is starved for a moment must not set

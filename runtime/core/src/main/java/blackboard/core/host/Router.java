@@ -29,8 +29,11 @@ final class Router {
   private final Function<Group, @Nullable Replica> replicas;
   private final Map<Group, Integer> hints = new HashMap<>();
 
-/** How often a group's leader was not found. Posts then try other replicas first, since a move can leave it far down the list. */
-private final Map<Group, Integer> misses = new HashMap<>();
+  /**
+   * How often a group's leader was not found. Posts then try other replicas first, since a move can
+   * leave it far down the list.
+   */
+  private final Map<Group, Integer> misses = new HashMap<>();
 
   Router(
       int self,
@@ -66,7 +69,10 @@ private final Map<Group, Integer> misses = new HashMap<>();
     if (post.origin() != self) {
       dispatch(post.origin(), new Hint(post.to(), leader));
     }
-    int next = leader != 0 ? leader : otherReplica(post.to(), post.hops() + misses.getOrDefault(post.to(), 0));
+    int next =
+        leader != 0
+            ? leader
+            : otherReplica(post.to(), post.hops() + misses.getOrDefault(post.to(), 0));
     if (next != 0 && post.hops() < MAX_HOPS) {
       Post onward = post.onward();
       // Only the first hop is relayed, so that a post can get round a link that is cut.
@@ -111,11 +117,12 @@ private final Map<Group, Integer> misses = new HashMap<>();
   }
 
   void learn(Group group, int leader) {
-if (leader != 0) {
-  misses.remove(group);
-} else if (misses.merge(group, 1, (count, _) -> (count + 1) % MAX_HINTS) == 1 && misses.size() > MAX_HINTS) {
-  misses.clear();
-}
+    if (leader != 0) {
+      misses.remove(group);
+    } else if (misses.merge(group, 1, (count, _) -> (count + 1) % MAX_HINTS) == 1
+        && misses.size() > MAX_HINTS) {
+      misses.clear();
+    }
     if (leader == 0 || leader == self) {
       hints.remove(group);
     } else if (hints.put(group, leader) == null && hints.size() > MAX_HINTS) {
