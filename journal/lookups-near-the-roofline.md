@@ -5,7 +5,7 @@
 In 0.2.0 a lookup cost the service 93 µs, against a floor near 20. The service held 10 GB for an index of 2.6, needed 20 to 45 s to
 start, and had some seconds in every minute with a p99 above 20 ms. [the-cost-of-a-lookup.md](the-cost-of-a-lookup.md) is the entry before this one.
 
-**The outcome:** the search takes about 30% less time, and the service holds 5.2 GB and listens after 9 to 15 s. A lookup is still
+**The outcome:** the search takes about 30% less time, and the service holds 5.2 to 5.6 GB and listens after 9 to 15 s. A lookup is still
 well over three times its floor.
 
 All figures are from virtual machines of 8 cores (AMD EPYC, AVX-512) that also ran one node and the driver, with 50 million edges unless
@@ -27,6 +27,8 @@ One thread on a real mirror, with the main job's mix and paths. Each row adds to
 | fetch both ends' three lowest cells in step | 27.6 | 26.5 | 38.2 | Not kept. |
 | touch a leaf before unpacking through it | 25.7 | 24.7 | 40.0 | a path in town, 103 to 85 |
 
+In a service, touching and vectors together took the HTTP threads from 1.33 cores to 1.16 (one run, side by side).
+
 - **No flat copies.** They would have added 2 GB. The records' own arrays can be touched just as well, and labels stay longs, so there is
   one search for every size of time.
 - **Fetching in step was the wrong guess.** We counted seven dependent misses from a cell's name to its numbers, and expected 8 µs from
@@ -35,8 +37,8 @@ One thread on a real mirror, with the main job's mix and paths. Each row adds to
 - The mirror's own open table (`RowsByKey`) saves two misses a read. Its gain was within the noise of separate processes.
 - A lookup that is asked twice takes 11.5 µs the second time, and 39 the first. So memory is still two thirds of the search.
 
-On New York, `Survey -Dlookups=300000` took 20 to 30 µs before. It takes 11 to 22 with `--add-modules jdk.incubator.vector`, at the median a
-quarter less than the run just before it.
+On New York, `Survey -Dlookups=300000` took 19 to 30 µs before. It takes 11 to 22 with `--add-modules jdk.incubator.vector`; in seven pairs of runs, a
+third less at the median.
 
 ## Threads
 
@@ -67,7 +69,7 @@ keeps all later ones, dead or not, and they grow old in turn. So every replaced 
 
 The flag alone looked as good, so 9dd19f4f took the code out again. Then two of three services fell into a state that feeds itself: nothing
 dies young, so young collections come every 60 ms, so a view is old within a second. They spent 1.6 cores collecting and held 7 GB. The
-code is back. The room now also grows with the rate of garbage.
+code is back, and no run with it has done so. The room now also grows with the rate of garbage.
 
 Generational Shenandoah fell seconds behind at a load that ZGC nearly held. G1 saved no time in the HTTP threads.
 
@@ -88,10 +90,10 @@ We found two causes, and cannot say that they are all.
   was a third to a half of every p99, so these machines cannot show a p99.9 of 15 ms.
 
 **New edges.** 800 long fast ones in 35 s opened no cell, and the worst second's p99 was 32 ms. 100 short and 2 long a second, with a burst, gave 23.
-At about 1,200 a cell opened, and two seconds had 411 and 321 ms: the JVM's log shows the searches being discarded. The rehearsal now searches a
-small grid with open cells (`Miniature`). On 10 million edges, with 120 long edges a second, the opening then gave 158 and 78 ms and went back to 22; without, it
-gave 340 and never recovered (one run each). The callers of the search are still discarded. Some thousands of such edges overload the service either way.
-The first batch of 16 to 40 long edges also cost one second of 70 to 220 ms.
+At about 1,200 a cell opened, and two seconds had 411 and 321 ms. **That is not mended.** The JVM's log shows the searches being discarded, and all
+their callers up to the handler. We had the rehearsal search a small grid with open cells (adce4b31). The callers were discarded all the same, and the second of
+the opening had 518 and 794 ms with it against 141 and 311 without, on 10 million edges; under a heavier load, 158 and 880 against 305 and 340. It is gone again.
+The first batch of 16 to 40 long edges also costs one second of 50 to 220 ms, in which the machine is often out of idle cores. Some thousands overload the service.
 
 ## The start
 
@@ -123,16 +125,18 @@ was as before, with every checked answer exact.
 
 ## What is left
 
-Shares of the HTTP threads' time at 15,000 lookups and 10,000 updates a second, and the same in µs at the 70 that a lookup took on a calmer host:
+The HTTP threads took 77 to 110 µs a lookup on these machines, with the traffic that they also take in; we have no figure from a quiet one. Their shares
+at 15,000 lookups and 10,000 updates a second, by `perf`:
 
-| | Share | µs | Floor |
-|---|--:|--:|--:|
-| sweeps and search | 34% | 24 | 8 |
-| the kernel | 27% | 19 | 8.5 |
-| finding rows in the mirror | 13% | 9 | 0 |
-| Netty, routing and JSON | 20% | 14 | 2 |
-| paths | 6% | 4 | 2 |
+| | Share | Floor, µs |
+|---|--:|--:|
+| sweeps and search | 29% | 8 |
+| the kernel | 28% | 8.5 |
+| finding rows in the mirror | 15% | 0 |
+| Netty, routing and JSON | 16% | 2 |
+| paths | 5% | 2 |
+| the collector's barriers, and the rest | 7% | 0 |
 
-That leaves out the collector's barriers, which were a ninth more in this run, as it was one of the two that collected without pause.
+At 40,000 updates a second the mirror took another 0.33 cores and the collector 0.5, with 5.4 GB resident.
 Each row read is still about 400 ns, and only a table of cells by number with direct references to their arrays would cut that. Shapes are
 32-bit numbers in the heap, 1.2 GB of the 2.9.

@@ -21,14 +21,12 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import javax.net.SocketFactory;
 import meridian.graph.TrafficCsv;
 import meridian.graph.TrafficRow;
-import meridian.index.Miniature;
 import meridian.index.RoadIndex;
 
 /**
@@ -41,7 +39,6 @@ final class Rehearsal {
   private static final Duration LAST_PART = Duration.ofSeconds(4);
 
   private static final int REPLY_MILLIS = 5000;
-  private static final int OPEN_SEARCHES = 10_000;
   private static final int LOOKUPS_PER_ROUND = 100;
   private static final int LOOKUPS_PER_FRESH_ONE = 2000;
   private static final int ROUNDS_PER_STATUS = 10;
@@ -77,7 +74,6 @@ final class Rehearsal {
       for (int i = 0; i < threads; i++) {
         callers.execute(() -> call(wanted));
       }
-      callers.execute(() -> searchOpenCells(wanted));
     }
   }
 
@@ -87,28 +83,6 @@ final class Rehearsal {
     Arrays.fill(runs, 1);
     return CompletableFuture.supplyAsync(
         () -> new Saved(runs), CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS));
-  }
-
-  /** Takes the way of a long search too, on threads of its own, which no metric counts. */
-  private void searchOpenCells(BooleanSupplier wanted) {
-    if (lookupsLeft.get() < OPEN_SEARCHES) {
-      return;
-    }
-    try (var searchers = new Searchers(1)) {
-      var miniature = new Miniature();
-      for (int i = 0;
-          i < OPEN_SEARCHES && lookupsLeft.get() > 0 && hasTime() && wanted.getAsBoolean();
-          i++) {
-        var first = new AtomicBoolean(true);
-        searchers
-            .run(
-                link.latest(),
-                (_, _) -> miniature.anyRoute(ThreadLocalRandom.current(), first.getAndSet(false)))
-            .join();
-      }
-    } catch (RuntimeException _) {
-      // The service works without it.
-    }
   }
 
   private void call(BooleanSupplier wanted) {
