@@ -132,7 +132,8 @@ final class Assembly {
     CellTree cut =
         CellTree.of(dissection.of(excerpt.graph(), excerpt.members()), plan.sizes(), plot);
     CellTree cells = dealer.deal(cut, plot);
-    return save(builder(excerpt, cells), cells, parent, List.of());
+    var builder = new Builder(excerpt, cells, register, plan.sizes().widestBoundary());
+    return save(builder, cells, parent, List.of());
   }
 
   private Optional<Finished> buildTop(Territory territory, Plot plot, long parent, Rim rim) {
@@ -145,10 +146,10 @@ final class Assembly {
     Excerpt excerpt = Excerpt.of(overview, Territory.of(overview.parts(), natives), rim);
     var cell =
         new CellTree(dealer.rootOf(plot), IntStream.range(0, natives.length).toArray(), List.of());
-    Builder builder = builder(excerpt, cell);
+    var builder = new Builder(excerpt, cell, register, plan.sizes().widestTopBoundary(plan.vertexCount()));
     Rim wider = excerpt.addedTo(rim);
     List<Plot> plots = plot.divide(cuts.lower().stream().mapToInt(Territory::size).toArray());
-    List<Optional<Finished>> built =
+    List<Optional<Finished>> lower =
         crew.each(
             IntStream.range(0, plots.size()).boxed().toList(),
             i -> build(cuts.lower().get(i), plots.get(i), cell.cell(), wider));
@@ -157,9 +158,15 @@ final class Assembly {
     }
     List<Finished> children =
         IntStream.range(0, plots.size())
-            .mapToObj(i -> built.get(i).orElseGet(() -> await(plots.get(i))))
+            .mapToObj(i -> lower.get(i).orElseGet(() -> await(plots.get(i))))
             .toList();
-    return Optional.of(save(builder, cell, parent, children));
+    Finished built = save(builder, cell, parent, children);
+    if (built.outline().open()) {
+      progress.accept(
+          "a cell over %,d vertices stays open, with %,d in its cuts and %,d around it; lookups across it will be slow"
+              .formatted(territory.size(), natives.length, built.outline().boundary().length));
+    }
+    return Optional.of(built);
   }
 
   private Cuts cut(Territory territory, int level) {
@@ -184,10 +191,6 @@ final class Assembly {
             .flatMapToInt(IntStream::of)
             .toArray(),
         sides.stream().flatMap(side -> side.lower().stream()).toList());
-  }
-
-  private Builder builder(Excerpt excerpt, CellTree cells) {
-    return new Builder(excerpt, cells, register, plan.sizes().widestBoundary());
   }
 
   private Finished save(Builder builder, CellTree cells, long parent, List<Finished> below) {

@@ -19,7 +19,7 @@ record CellTree(long cell, int[] natives, List<CellTree> children) {
    * How large cells are.
    *
    * @param leaf the most vertices under a cell of level 0
-   * @param growth how many times as many each level above may have
+   * @param growth how many times as many each level above may have, but for the top ones
    * @param widestBoundary the most boundary vertices for which a cell makes a clique
    */
   record Sizes(int leaf, int growth, int widestBoundary) {
@@ -38,7 +38,17 @@ record CellTree(long cell, int[] natives, List<CellTree> children) {
 
     /** The most vertices under a cell. */
     long room(int level) {
-      return level == 0 ? leaf : room(level - 1) * growth;
+      return level == 0 ? leaf : room(level - 1) * growthTo(level);
+    }
+
+    /** The widest cuts get a cell each, or their cells would be too much for one task, and open. */
+    private int growthTo(int level) {
+      return level <= REGION_LEVEL + 1 ? growth : Math.min(growth, level == REGION_LEVEL + 2 ? 3 : 2);
+    }
+
+    /** The top of a large graph is worth longer tasks, since all far lookups cross it. */
+    int widestTopBoundary(int allVertices) {
+      return allVertices > room(REGION_LEVEL + 2) ? widestBoundary * 9 / 4 : widestBoundary;
     }
 
     int blockSize() {

@@ -19,6 +19,15 @@ final class Order {
   /** A closed cell that new edges widen may grow to this, since opening it slows lookups. */
   static final long MAX_TRIANGLES_ONCE_CLOSED = 500_000_000;
 
+  /** A cell that may have a wider boundary is one of the few at the top of a large graph. */
+  private static final int USUAL_WIDEST_BOUNDARY = 1000;
+
+  /** The limits of such a cell. Its tuples still fit when times are wide. */
+  private static final long MAX_TOP_ARCS = 1_500_000;
+
+  private static final long MAX_TOP_ENTRIES = 4_000_000;
+  private static final long MAX_TOP_TRIANGLES = 1_500_000_000;
+
   /** A clique may have this many entries for each edge or entry that it stands for. */
   private static final long MAX_GROWTH = 64;
 
@@ -49,7 +58,8 @@ final class Order {
    * @param ends the two ends of each edge, one after the other
    */
   boolean find(int[] ends, Shape.Children children, int widestBoundary) {
-    if (!isWorthTrying(ends.length, children, widestBoundary)) {
+    boolean top = widestBoundary > USUAL_WIDEST_BOUNDARY;
+    if (!isWorthTrying(ends.length, children, widestBoundary, top ? MAX_TOP_ENTRIES : MAX_ARCS)) {
       return false;
     }
     Arrays.setAll(neighbours, _ -> new BitSet(size));
@@ -64,10 +74,10 @@ final class Order {
           .forEach(clique::set);
       connect(clique);
     }
-    return eliminate();
+    return top ? eliminate(MAX_TOP_ARCS, MAX_TOP_TRIANGLES) : eliminate(MAX_ARCS, maxTriangles);
   }
 
-  private boolean isWorthTrying(long inputs, Shape.Children children, int widestBoundary) {
+  private boolean isWorthTrying(long inputs, Shape.Children children, int widestBoundary, long mostEntries) {
     for (int c = 0; c < children.cells().length; c++) {
       if (children.open()[c]) {
         return false;
@@ -77,7 +87,7 @@ final class Order {
     long boundary = (long) real - own;
     return size <= MAX_VERTICES
         && boundary <= widestBoundary
-        && boundary * (size - own) <= MAX_ARCS
+        && boundary * (size - own) <= mostEntries
         && (boundary <= SMALL_BOUNDARY || boundary * boundary <= MAX_GROWTH * inputs);
   }
 
@@ -88,7 +98,7 @@ final class Order {
     }
   }
 
-  private boolean eliminate() {
+  private boolean eliminate(long mostArcs, long mostTriangles) {
     // Ties go to the vertex with the shortest chain beneath it, so that a change reaches few rows.
     int[] depths = new int[own];
     int[] scores = new int[own];
@@ -102,7 +112,7 @@ final class Order {
       long degree = around.cardinality();
       arcs += degree;
       triangles += degree * degree / 2;
-      if (arcs > MAX_ARCS || triangles > maxTriangles) {
+      if (arcs > mostArcs || triangles > mostTriangles) {
         return false;
       }
       ranks[next] = rank;
