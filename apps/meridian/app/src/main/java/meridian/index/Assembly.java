@@ -146,7 +146,8 @@ final class Assembly {
     Excerpt excerpt = Excerpt.of(overview, Territory.of(overview.parts(), natives), rim);
     var cell =
         new CellTree(dealer.rootOf(plot), IntStream.range(0, natives.length).toArray(), List.of());
-    var builder = new Builder(excerpt, cell, register, plan.sizes().widestTopBoundary(plan.vertexCount()));
+    var builder =
+        new Builder(excerpt, cell, register, plan.sizes().widestTopBoundary(plan.vertexCount()));
     Rim wider = excerpt.addedTo(rim);
     List<Plot> plots = plot.divide(cuts.lower().stream().mapToInt(Territory::size).toArray());
     List<Optional<Finished>> lower =

@@ -43,7 +43,9 @@ record CellTree(long cell, int[] natives, List<CellTree> children) {
 
     /** The widest cuts get a cell each, or their cells would be too much for one task, and open. */
     private int growthTo(int level) {
-      return level <= REGION_LEVEL + 1 ? growth : Math.min(growth, level == REGION_LEVEL + 2 ? 3 : 2);
+      return level <= REGION_LEVEL + 1
+          ? growth
+          : Math.min(growth, level == REGION_LEVEL + 2 ? 3 : 2);
     }
 
     /** The top of a large graph is worth longer tasks, since all far lookups cross it. */

@@ -77,7 +77,8 @@ final class Order {
     return top ? eliminate(MAX_TOP_ARCS, MAX_TOP_TRIANGLES) : eliminate(MAX_ARCS, maxTriangles);
   }
 
-  private boolean isWorthTrying(long inputs, Shape.Children children, int widestBoundary, long mostEntries) {
+  private boolean isWorthTrying(
+      long inputs, Shape.Children children, int widestBoundary, long mostEntries) {
     for (int c = 0; c < children.cells().length; c++) {
       if (children.open()[c]) {
         return false;
