@@ -23,6 +23,12 @@ public final class JvmFlags {
 
   private static final long MIN_HEAP_BYTES = 41L << 20;
 
+  /**
+   * A heap that may be four times this starts with it, which is young generation enough for any
+   * program, and beyond that follows its data closely. A smaller one would lose speed that way.
+   */
+  private static final long AMPLE_HEAP_BYTES = 2560L << 20;
+
   private static final Pattern MAX_HEAP = Pattern.compile("-Xmx(\\d{1,15})([kKmMgGtT]?)");
 
   private JvmFlags() {}
@@ -105,26 +111,29 @@ public final class JvmFlags {
 
   /** ZGC pauses less, but its heap gets no huge pages on a stock Linux, and tasks run slower. */
   private static List<String> large(long heapBytes) {
+    boolean tight = heapBytes >= 4 * AMPLE_HEAP_BYTES;
     return List.of(
         "-XX:+UseG1GC",
         "-XX:MaxGCPauseMillis=20",
-        "-Xms" + megabytes(Math.min(heapBytes / 4, 1L << 30)),
+        "-Xms" + megabytes(tight ? AMPLE_HEAP_BYTES : Math.min(heapBytes / 4, 1L << 30)),
         "-Xmx" + megabytes(heapBytes),
         // Rewritten rows outlive a collection. A larger young generation makes long pauses after a
         // quiet spell, and a smaller one makes many that are hardly shorter.
         "-XX:+UnlockExperimentalVMOptions",
-        "-XX:G1NewSizePercent=20",
+        "-XX:G1NewSizePercent=" + (tight ? 15 : 20),
         "-XX:MaxNewSize=" + megabytes(Math.min(heapBytes / 2, 2L << 30)),
         // Left to itself, G1 lets garbage reach the level at which the node calls its heap full.
         "-XX:-G1UseAdaptiveIHOP",
         "-XX:InitiatingHeapOccupancyPercent=60",
         // Garbage must not grow the heap: a pause that copies into untouched pages is ten times as
-        // long, which G1 would answer by growing it further. Touched pages are kept.
-        "-XX:GCTimeRatio=4",
-        "-XX:G1ExpandByPercentOfAvailable=3",
+        // long, which G1 would answer by growing it further.
+        // Only a tight heap gives touched pages back, such as those that a load needed.
+        "-XX:GCTimeRatio=" + (tight ? 2 : 4),
+        "-XX:G1ExpandByPercentOfAvailable=" + (tight ? 1 : 3),
         // Marking counts garbage as live, so at its threshold the heap must not look too small.
-        "-XX:MinHeapFreeRatio=30",
-        "-XX:MaxHeapFreeRatio=100");
+        "-XX:MinHeapFreeRatio=" + (tight ? 15 : 30),
+        "-XX:MaxHeapFreeRatio=" + (tight ? 25 : 100),
+"-XX:TrimNativeHeapInterval=" + (tight ? 20_000 : 0));
   }
 
   private static String megabytes(long bytes) {
