@@ -133,7 +133,7 @@ public final class JvmFlags {
         // Marking counts garbage as live, so at its threshold the heap must not look too small.
         "-XX:MinHeapFreeRatio=" + (tight ? 15 : 30),
         "-XX:MaxHeapFreeRatio=" + (tight ? 25 : 100),
-"-XX:TrimNativeHeapInterval=" + (tight ? 20_000 : 0));
+        "-XX:TrimNativeHeapInterval=" + (tight ? 20_000 : 0));
   }
 
   private static String megabytes(long bytes) {

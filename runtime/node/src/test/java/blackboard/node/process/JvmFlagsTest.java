@@ -12,7 +12,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class JvmFlagsTest {
   @ParameterizedTest
-  @CsvSource({"65536, -Xmx500m", "65536, -Xmx8g -Xmx131072K", "500, -Xmx67108864", "65536, -Xmx12g"})
+  @CsvSource({
+    "65536, -Xmx500m",
+    "65536, -Xmx8g -Xmx131072K",
+    "500, -Xmx67108864",
+    "65536, -Xmx12g"
+  })
   void aJvmStartsQuietlyWithASmallerHeapOfTheUsersChoice(long memoryMib, String options)
       throws IOException {
     var command = new ArrayList<String>();
