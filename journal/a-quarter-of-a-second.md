@@ -45,7 +45,8 @@ Six nodes on one machine of 8 cores had a worst freshness of 799 and a worst ack
 that machine is overloaded with or without a pause (freshness p50 of a second); the worst acknowledgement was 651 against 1,352
 before. In both runs there was one election before any pause. In the one that was traced, a cold node missed its beats while the graph was loaded.
 
-In the simulator, the slowest run after 3 of 100 nodes die at once takes 0.9 s, where it took over 1 s.
+In the simulator, the slowest run after 3 of 100 nodes die at once takes 0.9 s, where it took over 1 s. That is one history:
+unrelated changes move it between 0.8 and 1.2 s. Asking silent channels again sooner, and calling a beat overdue sooner, gained nothing.
 
 On three nodes that share 8 cores, the medians of six alternating runs before and after were 4.0 and 3.9 million tasks a second for relay,
 64,000 and 65,000 transfers for bank, and 1,050 and 1,020 hops for a lone token. Single runs of one build differ by 40% and more.

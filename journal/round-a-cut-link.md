@@ -37,3 +37,9 @@ node that reached both sides had no link to the far one. Each fix uncovered the 
 | A replica that may not stand for election stops holding posts. A leaving node repeats its load report, which a late copy of an older one had undone. | 0 of 4,000 |
 
 These numbers are from the simulator alone.
+
+## On real machines
+
+Twelve virtual machines of 4 cores ran the main job at 40,000 updates a second, with five cut off from six and the twelfth reaching all.
+The cut began during the warm-up. In the 20 s that were measured no request failed, none of 300 checked answers was wrong, and the
+freshness p99 was 479 ms, against 326 without a cut.

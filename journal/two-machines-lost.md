@@ -30,6 +30,9 @@ The cure for runs is **five replicas**, which a space may ask for, also while it
 a space's spec is stored by position in older folders and backups. Four replicas outlive no more than three, so a space falls back to
 three while fewer than five nodes remain.
 
+With five, on the same machines, the usual freshness p99 was about 530 ms against 350. Pausing two neighbours at once made the worst
+freshness 1,073 ms and the worst acknowledgement 614; no request failed, and none of 300 checked answers was wrong.
+
 The price of the overlapping shapes: a space whose partitions do not go evenly round the ring may cause a few moves of empty replicas.
 
 ## What the storms found
