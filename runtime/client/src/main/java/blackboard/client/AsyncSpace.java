@@ -196,6 +196,16 @@ public final class AsyncSpace {
     return typed(types -> write(types.batch(tuples)));
   }
 
+  /** A write that is refused as {@code INVALID} wherever the space has passed this revision. */
+  public CompletableFuture<Saved> writeUpTo(int lastRevision, List<? extends Record> tuples) {
+    return typed(types -> {
+      if (lastRevision < 1) throw new IllegalArgumentException("revisions count from 1");
+      Batch batch = types.batch(tuples);
+      batch.lastRevision = lastRevision;
+      return write(batch);
+    });
+  }
+
   private CompletableFuture<Saved> write(Batch batch) {
     long bytes = batch.bytes();
     long before = client.pendingBytes.getAndAdd(bytes);

@@ -1,5 +1,6 @@
 package blackboard.client;
 
+import blackboard.wire.space.Request;
 import blackboard.wire.space.Tuple;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,6 +33,8 @@ final class Batch {
 
   /** Each partition's pieces, in order. */
   final Map<Integer, List<Piece>> pieces = new TreeMap<>();
+
+  int lastRevision = Request.Write.UNFENCED;
 
   private final @Nullable Piece[] filling;
   private final List<Piece> pieceOfTuple = new ArrayList<>();

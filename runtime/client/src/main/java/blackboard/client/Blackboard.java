@@ -268,12 +268,25 @@ public final class Blackboard implements AutoCloseable {
   }
 
   /**
+   * Makes a revision that changes nothing else. Once this returns, no {@link AsyncSpace#writeUpTo}
+   * with an earlier revision can apply any more, however long its writer was held up.
+   */
+  public SpaceInfo fence(SpaceInfo space) {
+    return revise(token -> new ControlRequest.Revise(token, space.id()));
+  }
+
+  /**
    * Deletes a space and all its tuples, and returns once no node can serve it. If too many of its
    * nodes do not answer, this ends as {@link BlackboardException.Unknown}, and the name stays taken
    * until it is dropped again.
    */
   public void drop(String name) {
     Futures.await(Dropping.of(client, name, false));
+  }
+
+  /** As {@link #drop}, but refused if the space has had another revision since it was seen. */
+  public void dropIfUnchanged(SpaceInfo seen) {
+    Futures.await(Dropping.ifUnchanged(client, seen));
   }
 
   /** As {@link #drop}, on the caller's word that the nodes which do not answer are stopped. */

@@ -49,11 +49,21 @@ public final class Dropping {
         .thenCompose(map -> dropping.finish(map, force));
   }
 
+  /** Drops just the space that the caller has seen, unless that has had another revision since. */
+  public static CompletableFuture<ClusterMap> ifUnchanged(Client client, SpaceInfo seen) {
+    var dropping = new Dropping(client, seen.name());
+    return dropping.retire(seen.id(), seen.revision()).thenCompose(map -> dropping.finish(map, false));
+  }
+
   private CompletableFuture<ClusterMap> retire(ClusterMap map) {
-    if (map.roll().remains(name).isPresent()) return completedFuture(map);
-    int space = Client.specIn(map, name).id();
+    return map.roll().remains(name).isPresent()
+        ? completedFuture(map)
+        : retire(Client.specIn(map, name).id(), Integer.MAX_VALUE);
+  }
+
+  private CompletableFuture<ClusterMap> retire(int space, int lastRevision) {
     return client
-        .change(token -> new ControlRequest.RetireSpace(token, space))
+        .change(token -> new ControlRequest.RetireSpace(token, space, lastRevision))
         .thenCompose(_ -> client.currentMap());
   }
 

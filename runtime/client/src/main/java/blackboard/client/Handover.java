@@ -10,7 +10,8 @@ import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
 import blackboard.wire.space.Timings;
-import blackboard.wire.space.Tuple;
+import blackboard.wire.space.Found;
+import blackboard.wire.space.Position;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -75,9 +76,10 @@ record Handover(AsyncSpace space, int type, Taking.Outcome outcome, boolean keye
     if (keyed || indexes.isEmpty()) return completedFuture(true);
     Function<RequestId, Request.Change> change;
     if (taken().leases().isEmpty()) {
-      List<Tuple> tuples =
-          indexes.stream().map(i -> new Tuple(type, taken().tuples().get(i))).toList();
-      change = id -> new Request.GiveBack(id, tuples);
+      List<Position> places = outcome.delivered().places();
+      List<Found> tuples =
+          indexes.stream().map(i -> new Found(places.get(i), taken().tuples().get(i))).toList();
+      change = id -> new Request.GiveBack(id, type, tuples);
     } else {
       List<Lease> leases = indexes.stream().map(taken().leases()::get).toList();
       change = id -> new Request.Renew(id, leases, 0);

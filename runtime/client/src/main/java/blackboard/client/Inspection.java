@@ -72,16 +72,21 @@ final class Inspection {
   }
 
   private Parked.Task describe(Types types, int partition, Reply.ParkedTask task) {
-    Types.Binding binding = types.bind(task.type());
     var id =
         new Tokens.ParkedTask(partitions.space, partition, task.type(), task.trigger().position());
-    var decoded = Decoding.one(binding, Record.class, task.trigger().bytes());
-    Record trigger =
-        decoded.refused().isEmpty()
-            ? decoded.tuples().getFirst()
-            : new Parked.Unreadable(decoded.error());
+    String type = types.nameOf(task.type());
     return new Parked.Task(
-        Tokens.write(id), partition, task.rule(), binding.type().name(), trigger, task.error());
+        Tokens.write(id), partition, task.rule(), type, trigger(types, task), task.error());
+  }
+
+  private static Record trigger(Types types, Reply.ParkedTask task) {
+    if (types.schema.type(task.type()) == null) {
+      return new Parked.Unreadable("the program has left this type out");
+    }
+    var decoded = Decoding.one(types.bind(task.type()), Record.class, task.trigger().bytes());
+    return decoded.refused().isEmpty()
+        ? decoded.tuples().getFirst()
+        : new Parked.Unreadable(decoded.error());
   }
 
   CompletableFuture<Long> unpark(Types types, Optional<String> id, boolean discard) {
@@ -97,7 +102,8 @@ final class Inspection {
           }
           List<CompletableFuture<Reply.Counted>> calls = new ArrayList<>();
           // A merge parks tuples too, and so may a rule that has gone since.
-          for (TupleType type : types.schema.types().stream().filter(TupleType::isBag).toList()) {
+          for (Layout.Type type : Layout.decode(types.spec.layout()).types()) {
+            if (!type.kind().isBag() || (!discard && types.schema.type(type.id()) == null)) continue;
             for (int p = 0; p < partitions.count; p++)
               calls.add(unpark(p, type.id(), Optional.empty(), discard));
           }

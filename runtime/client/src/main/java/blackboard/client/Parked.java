@@ -16,6 +16,6 @@ public record Parked(long total, List<Task> tasks) {
   public record Task(
       String id, int partition, String rule, String type, Record trigger, String error) {}
 
-  /** Stands for a trigger that the program's record no longer accepts. */
+  /** Stands for a trigger that the program's record no longer accepts, or whose type it lacks. */
   public record Unreadable(String why) {}
 }

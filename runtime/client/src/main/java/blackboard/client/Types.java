@@ -77,10 +77,15 @@ final class Types {
   }
 
   Binding bind(int id) {
+    return bind(named(nameOf(id)).recordClass());
+  }
+
+  /** Also of a type that the program has left out. */
+  String nameOf(int id) {
     if (id < 0 || id >= deployed.types().size()) {
       throw new Refused(Reason.NOT_FOUND, spec.name() + " has no tuple type number " + id);
     }
-    return bind(named(deployed.types().get(id).name()).recordClass());
+    return deployed.types().get(id).name();
   }
 
   private Binding check(Class<?> recordClass) {

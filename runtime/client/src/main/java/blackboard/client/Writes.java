@@ -28,6 +28,7 @@ final class Writes {
   private record Turn(
       List<Tuple> tuples,
       int bytes,
+      int lastRevision,
       @Nullable Function<RequestId, Request.Change> other,
       long queuedMillis,
       long timeoutMillis,
@@ -51,7 +52,7 @@ final class Writes {
         lane(piece.partition)
             .add(
                 new Turn(
-                    piece.tuples, piece.bytes, null, partitions.millis(), timeoutMillis, version));
+                    piece.tuples, piece.bytes, batch.lastRevision, null, partitions.millis(), timeoutMillis, version));
         sent.add(version.thenApply(saved -> piece.version = saved));
         previous = version;
       }
@@ -73,7 +74,7 @@ final class Writes {
                     replay.change(
                         sequence,
                         piece.partition,
-                        id -> new Request.Write(id, piece.tuples),
+                        id -> new Request.Write(id, piece.tuples, batch.lastRevision),
                         Reply.Saved.class,
                         timeoutMillis))
                 .thenApply(saved -> piece.version = saved.version());
@@ -88,7 +89,7 @@ final class Writes {
       int partition, Function<RequestId, Request.Change> change, long timeoutMillis) {
     var version = new CompletableFuture<Long>();
     lane(partition)
-        .add(new Turn(List.of(), 0, change, partitions.millis(), timeoutMillis, version));
+        .add(new Turn(List.of(), 0, Request.Write.UNFENCED, change, partitions.millis(), timeoutMillis, version));
     return version;
   }
 
@@ -158,7 +159,7 @@ final class Writes {
               ? first.tuples()
               : turns.stream().flatMap(turn -> turn.tuples().stream()).toList();
       Function<RequestId, Request.Change> change =
-          first.other() != null ? first.other() : id -> new Request.Write(id, tuples);
+          first.other() != null ? first.other() : id -> new Request.Write(id, tuples, first.lastRevision());
       Futures.when(
           partitions.change(partition, change, Reply.Saved.class, millisLeft(turns.getLast())),
           saved -> {
@@ -206,6 +207,7 @@ final class Writes {
     private static boolean canJoin(Turn first, Turn next) {
       return first.other() == null
           && next.other() == null
+          && first.lastRevision() == next.lastRevision()
           && first.timeoutMillis() == next.timeoutMillis();
     }
   }

@@ -105,6 +105,22 @@ class DroppedSpaceTest {
   }
 
   @Test
+  void aNameNeverHasTheSameVersionTwice() {
+    long last = script.await(script.space.write(note)).versions()[0];
+    assertThat(last).isLessThan(100);
+    for (int life = 0; life < 2; life++) {
+      script.await(Dropping.of(operator, "test", false));
+      script.await(script.clients.create("test", new TreeSum(true), 1, false));
+      AsyncSpace renewed = script.await(operator.space("test"));
+      assertThat(renewed.spec().firstVersion()).isGreaterThan(last);
+      last = script.await(renewed.write(note)).versions()[0];
+      assertThat(last).isGreaterThanOrEqualTo(renewed.spec().firstVersion());
+    }
+    assertThat(script.await(script.clients.create("new", new TreeSum(true), 1, false)).firstVersion())
+        .isZero();
+  }
+
+  @Test
   void aNameIsGoodWithoutTheControlGroupWhileMostNodesAnswer() {
     three.subList(0, 2).forEach(node -> script.cluster.node(node).kill());
     assertThat(script.await(script.await(beside.space("test")).write(note)).versions()).hasSize(1);

@@ -4,6 +4,7 @@ import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
+import blackboard.client.Dropping;
 import blackboard.client.Match;
 import blackboard.sim.GrowingProgram.Bump;
 import blackboard.sim.GrowingProgram.Narrow;
@@ -62,7 +63,7 @@ class MeetingFeaturesTest {
     script.cluster.add();
     script.cluster.add();
     script.rest();
-    script.await(script.clients.change(new ControlRequest.DropSpace(1, script.spec.id())));
+    script.await(Dropping.of(script.clients.operator(), "test", false));
     script.rest();
 
     first.cutPower();

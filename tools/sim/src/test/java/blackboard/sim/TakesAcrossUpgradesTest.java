@@ -11,6 +11,7 @@ import blackboard.client.BlackboardException.Unknown;
 import blackboard.client.Leased;
 import blackboard.client.Match;
 import blackboard.client.Parked;
+import blackboard.wire.space.SpaceSpec;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -58,10 +59,30 @@ class TakesAcrossUpgradesTest {
     }
   }
 
+  record Failing() implements Program {
+    @Override
+    public void define(Rules rules) {
+      var jobs = rules.bag(Plain.Job.class, rules.hashed(Long.class), Plain.Job::queue);
+      rules.rule("work", jobs).fire((_, _) -> {
+        throw new IllegalStateException("broken");
+      });
+    }
+  }
+
+  record Jobless() implements Program {
+    record Other(long key) {}
+
+    @Override
+    public void define(Rules rules) {
+      rules.bag(Other.class, rules.hashed(Long.class), Other::key);
+    }
+  }
+
   private static final Duration MINUTE = Duration.ofMinutes(1);
   private static final Match<Record> ANY = Match.of("Job");
 
   private final Script script = new Script(3, 3, new Plain());
+  private SpaceSpec spec = script.spec;
 
   @Test
   void callsThatWaitThroughAnUpgradeGetTheAddedField() {
@@ -144,6 +165,58 @@ class TakesAcrossUpgradesTest {
     assertThat(script.await(space.count(ANY))).isZero();
   }
 
+  @Test
+  void parkedTuplesOfATypeThatIsLeftOutAreListedAndCanBeDiscarded() {
+    writeAmounts();
+    upgrade(new Failing());
+    script.finish();
+    AsyncSpace space = upgrade(new Jobless());
+
+    List<Parked.Task> tasks = script.await(space.parked(10)).tasks();
+    assertThat(tasks).extracting(Parked.Task::type).containsExactly("Job", "Job", "Job");
+    Optional<String> first = Optional.of(tasks.getFirst().id());
+    assertThat(Depot.failureOf(script, space.unpark(first, false))).hasMessageContaining("left Job out");
+    assertThat(script.await(space.unpark(Optional.empty(), false))).isZero();
+    assertThat(script.await(space.unpark(first, true))).isEqualTo(1);
+    assertThat(script.await(space.unpark(Optional.empty(), true))).isEqualTo(2);
+    assertThat(script.await(space.parked(10)).total()).isZero();
+  }
+
+  @Test
+  void aTupleThatGoesBackToAStricterProgramIsParked() {
+    cancelTakeAcrossUpgradeTo(new Strict());
+
+    assertThat(script.await(script.space.parked(10)).tasks())
+        .extracting(Parked.Task::rule)
+        .containsExactly("a cancelled take");
+    AsyncSpace space = upgrade(new Plain());
+    script.await(space.unpark(Optional.empty(), false));
+    assertThat(script.await(space.take(ANY))).contains(new Plain.Job(1, 0));
+  }
+
+  @Test
+  void aTupleThatGoesBackAfterItsTypeWasLeftOutIsKept() {
+    cancelTakeAcrossUpgradeTo(new Jobless());
+
+    assertThat(script.await(upgrade(new Plain()).take(ANY))).contains(new Plain.Job(1, 0));
+  }
+
+  /** The taker is cut off from when its take has been sent until the program has changed. */
+  private void cancelTakeAcrossUpgradeTo(Program program) {
+    var taker = new SimClients("taker", script.world, script.cluster);
+    AsyncSpace space = script.await(taker.operator().space("test"));
+    script.await(space.write(new Plain.Job(1, 0)));
+    var nodes = List.of(SimNode.addressOf(1), SimNode.addressOf(2), SimNode.addressOf(3));
+    Runnable mend = script.world.network().cut(nodes, List.of("taker"));
+    var take = space.take(ANY.at(1L));
+    script.runFor(SECONDS / 2);
+    assertThat(script.await(script.space.count(ANY))).isZero();
+    take.cancel(false);
+    upgrade(program);
+    mend.run();
+    script.runFor(20 * SECONDS);
+  }
+
   private void writeAmounts() {
     script.await(
         script.space.write(List.of(new Plain.Job(1, 1), new Plain.Job(1, 0), new Plain.Job(1, 2))));
@@ -151,9 +224,9 @@ class TakesAcrossUpgradesTest {
 
   /** Returns the space as another client opens it afterwards. */
   private AsyncSpace upgrade(Program program) {
-    script.await(script.clients.upgrade(script.spec, program));
+    spec = script.await(script.clients.upgrade(spec, program));
     script.runFor(SECONDS);
-    var other = new SimClients("other", script.world, script.cluster);
+    var other = new SimClients("other" + spec.revision(), script.world, script.cluster);
     return script.await(other.operator().space("test"));
   }
 }

@@ -297,11 +297,11 @@ final class Survey extends Interpreter {
 
   @Override
   void fired(Object trigger, long took) {
-    if (!(trigger instanceof Change)) {
+    if (!(trigger instanceof Change change)) {
       comparisons.clear();
       return;
     }
-    int level = Names.level(((Change) trigger).cell());
+    int level = Names.level(change.cell());
     tasks[level]++;
     vertices[level] += shape(((Change) trigger).cell()).vertices().length;
     nanos[level] += took;

@@ -10,6 +10,7 @@ import blackboard.wire.control.MapDelta;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.Placement;
 import blackboard.wire.control.Roll;
+import blackboard.wire.control.SpentVersions;
 import blackboard.wire.space.SpaceSpec;
 import java.util.HexFormat;
 import java.util.List;
@@ -42,7 +43,7 @@ public final class Changes {
       case ControlRequest.PauseRule pause -> pause(pause, draft);
       case ControlRequest.DropSpace drop -> {
         if (draft.map().roll().remains().stream().noneMatch(it -> it.space() == drop.space())) {
-          spec(draft.map(), drop.space());
+          spendVersions(spec(draft.map(), drop.space()), draft);
         }
         draft.edit(new MapDelta.DropSpace(drop.space()));
         yield done(draft);
@@ -53,7 +54,12 @@ public final class Changes {
         draft.edit(new MapDelta.Replicate(new ClusterMap.Replication(space, replicas)));
         yield done(draft);
       }
-      case ControlRequest.RetireSpace retire -> retire(retire.space(), draft);
+      case ControlRequest.RetireSpace retire -> retire(retire, draft);
+      case ControlRequest.Revise(long _, int space) -> {
+        SpaceSpec old = spec(draft.map(), space);
+        yield new Outcome(
+            revise(draft, old, old.program(), old.layout(), old.pausedRules()), Optional.empty());
+      }
       case ControlRequest.Remove(long token, List<Integer> nodes, boolean atOnce) -> {
         Outcome drained = drain(new ControlRequest.Drain(token, nodes, true), draft);
         nodes.forEach(node -> draft.edit(new MapDelta.Expel(node, atOnce)));
@@ -102,7 +108,7 @@ public final class Changes {
             name,
             partitions,
             create.traced(),
-            create.firstVersion(),
+            Math.max(create.firstVersion(), map.roll().spent().end(create.name())),
             1,
             jar.program(),
             create.layout(),
@@ -137,8 +143,20 @@ public final class Changes {
     }
   }
 
-  private static Outcome retire(int space, Draft draft) throws Refusal {
-    String name = spec(draft.map(), space).name();
+  private static void spendVersions(SpaceSpec dropped, Draft draft) {
+    if (!dropped.isRestoring()) {
+      draft.edit(new MapDelta.Spend(SpentVersions.Name.of(dropped)));
+    }
+  }
+
+  private static Outcome retire(ControlRequest.RetireSpace retire, Draft draft) throws Refusal {
+    int space = retire.space();
+    SpaceSpec spec = spec(draft.map(), space);
+    String name = spec.name();
+    if (spec.revision() > retire.lastRevision()) {
+      throw new Refusal(Why.CONFLICT, "space " + name + " has changed meanwhile, so it stays");
+    }
+    spendVersions(spec, draft);
     List<Roll.Holders> holders =
         draft.map().space(space).orElseThrow().partitions().stream()
             .map(at -> new Roll.Holders(at.holders().stream().sorted().toList(), harmless(at)))
@@ -173,6 +191,10 @@ public final class Changes {
     SpaceSpec old = spec(draft.map(), finish.space());
     String name = old.name().replace(SpaceSpec.RESTORING, "");
     refuseIfTaken(name, draft.map());
+    if (old.firstVersion() < draft.map().roll().spent().end(name)) {
+      throw new Refusal(
+          Why.CONFLICT, "a space was dropped meanwhile that may have had the same versions; restore again");
+    }
     return new Outcome(
         revise(draft, old, name, old.program(), old.layout(), old.pausedRules()), Optional.empty());
   }

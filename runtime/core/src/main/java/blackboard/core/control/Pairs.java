@@ -39,7 +39,7 @@ final class Pairs {
 
   /** Whether a node shares too much with another of a group's replicas. */
   boolean isOver(List<Integer> replicas, int node) {
-    return replicas.size() == 3 && replicas.stream().anyMatch(other -> of(other, node) > limit);
+    return replicas.size() == 3 && replicas.stream().anyMatch(peer -> of(node, peer) > limit);
   }
 
   /** Whether one node may take another's place among these replicas. */

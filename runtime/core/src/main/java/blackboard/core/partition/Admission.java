@@ -95,7 +95,7 @@ final class Admission implements Receivers.Doorstep {
     if (write != null && write.row() < ledger.admitBelow()) {
       return write;
     }
-    Row[] chunk = {null};
+    @Nullable Row[] chunk = {null};
     if (context.tier > 0) {
       context.store.scan(
           Trees.INBOX,

@@ -10,7 +10,10 @@ import blackboard.core.engine.Weights;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.room.Surroundings;
 import blackboard.core.store.Row;
+import blackboard.program.Layout;
+import blackboard.program.Schema;
 import blackboard.program.TupleType;
+import blackboard.wire.space.Found;
 import blackboard.wire.space.Lease;
 import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
@@ -21,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -55,12 +59,7 @@ record Changes(
       case Request.Remove remove -> remove(remove, turn);
       case Request.Take take -> take(take, turn);
       case Request.Withdraw _ -> new Reply.Untaken();
-      case Request.GiveBack back -> {
-        refuseIfHeld();
-        List<Parcel> parcels = ownParcels(turn.engine(), back.tuples());
-        needKeys(parcels, turn);
-        yield edit(new Edit.GiveBack(parcels), turn.engine());
-      }
+      case Request.GiveBack back -> giveBack(back, turn);
       case Request.Complete complete -> complete(complete, turn);
       case Request.Renew renew -> renew(renew, turn.engine());
       case Request.Unpark unpark -> unpark(unpark, turn);
@@ -87,6 +86,12 @@ record Changes(
   }
 
   private Reply write(Request.Write write, Turn turn) {
+    int revision = ledger.phase().revision();
+    if (write.lastRevision() != Request.Write.UNFENCED && revision > write.lastRevision()) {
+      throw Refusal.invalid(
+          "the write was for revision %d, and the space is at %d"
+              .formatted(write.lastRevision(), revision));
+    }
     refuseIfHeld();
     Engine engine = turn.engine();
     admit(weight(write.tuples()));
@@ -115,8 +120,7 @@ record Changes(
     List<Parcel> parcels = tuples.stream().map(tuple -> parcel(engine, tuple)).toList();
     for (Parcel parcel : parcels) {
       if (partitionOf(engine, parcel) != context.partition) {
-        throw Refusal.invalid(
-            "a tuple's key does not belong to partition %d".formatted(context.partition));
+        throw notOwn();
       }
     }
     return parcels;
@@ -181,6 +185,7 @@ record Changes(
     var tuples = new ArrayList<byte[]>();
     var granted = new ArrayList<Lease>();
     var deliveries = new ArrayList<Integer>();
+    var places = new ArrayList<Position>();
     for (Row row : rows) {
       var spot = new Spot(type.id(), row.high(), row.low());
       tuples.add(row.bytes());
@@ -188,10 +193,49 @@ record Changes(
         granted.add(leases.grant(spot, row.row(), take.leaseMillis(), take.taker().salt()));
         deliveries.add(leases.deliveries(spot, row.row()) + 1);
       } else {
+        places.add(Search.position(row));
         new Edit.Remove(spot, row.row()).make(context, turn.engine());
       }
     }
-    return new Reply.Delivered(new Reply.Taken(tuples, granted), deliveries);
+    return new Reply.Delivered(new Reply.Taken(tuples, granted), deliveries, places);
+  }
+
+  /** The program may have changed since the take, and is not asked whether it wants them. */
+  private Reply giveBack(Request.GiveBack back, Turn turn) {
+    refuseIfHeld();
+    Schema schema = turn.engine().schema();
+    Layout.Type stored = Search.storedType(schema, back.type());
+    TupleType type = schema.type(back.type());
+    var parcels = new ArrayList<Parcel>();
+    for (Found tuple : back.tuples()) {
+      checkSize(stored.name(), tuple.bytes());
+      if (!isOwn(stored, tuple.position())) {
+        throw notOwn();
+      }
+      Position at =
+          Optional.ofNullable(type)
+              .flatMap(it -> it.placeOf(tuple.bytes()))
+              .filter(it -> isOwn(stored, it))
+              .orElse(tuple.position());
+      parcels.add(new Parcel(back.type(), at.key().high(), at.key().low(), at.row(), tuple.bytes()));
+    }
+    if (type != null) {
+      needKeys(parcels, turn);
+    }
+    return edit(new Edit.GiveBack(parcels), turn.engine());
+  }
+
+  private boolean isOwn(Layout.Type type, Position position) {
+    try {
+      return type.partitionOf(position.key(), context.partitions) == context.partition;
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
+  }
+
+  private Refusal notOwn() {
+    return Refusal.invalid(
+        "a tuple's key does not belong to partition %d".formatted(context.partition));
   }
 
   /** In runs it is saved at once, like a write, so that the run cannot outlast the lease. */
@@ -281,11 +325,17 @@ record Changes(
   private Reply unpark(Request.Unpark unpark, Turn turn) {
     refuseIfHeld();
     Engine engine = turn.engine();
-    TupleType type = Search.type(engine.schema(), unpark.type());
+    Layout.Type type = Search.storedType(engine.schema(), unpark.type());
+    TupleType declared = engine.schema().type(type.id());
     var rows = new ArrayList<Row>();
     context.store.scan(
         Trees.parked(type.id()),
         row -> !unpark.position().map(Search.position(row)::equals).orElse(true) || rows.add(row));
+    if (declared == null && !unpark.drop() && !rows.isEmpty()) {
+      throw Refusal.invalid(
+          "the program has left %s out; deploy one that has it, or discard the task"
+              .formatted(type.name()));
+    }
     turn.need(
         rows.stream()
             .map(row -> new Spot(type.id(), row.high(), row.low()))
@@ -294,8 +344,8 @@ record Changes(
       var spot = new Spot(type.id(), row.high(), row.low());
       if (unpark.drop()) {
         new Edit.Remove(spot, row.row()).make(context, engine);
-      } else {
-        retry(engine, type, spot, row.row());
+      } else if (declared != null) {
+        retry(engine, declared, spot, row.row());
       }
     }
     return new Reply.Counted(rows.size());
@@ -377,13 +427,16 @@ record Changes(
     }
   }
 
+  private static void checkSize(String type, byte[] tuple) {
+    if (tuple.length > Request.MAX_TUPLE_BYTES) {
+      throw Refusal.invalid(
+          "a %s has %d bytes; the limit is %d".formatted(type, tuple.length, Request.MAX_TUPLE_BYTES));
+    }
+  }
+
   private static Parcel parcel(Engine engine, Tuple tuple) {
     TupleType type = Search.type(engine.schema(), tuple.type());
-    if (tuple.bytes().length > Request.MAX_TUPLE_BYTES) {
-      throw Refusal.invalid(
-          "a %s has %d bytes; the limit is %d"
-              .formatted(type.name(), tuple.bytes().length, Request.MAX_TUPLE_BYTES));
-    }
+    checkSize(type.name(), tuple.bytes());
     return UserCode.orElse(
         () -> Parcel.of(type, type.codec().decode(tuple.bytes()), tuple.bytes()),
         error -> {

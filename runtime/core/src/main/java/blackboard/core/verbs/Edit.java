@@ -6,7 +6,9 @@ import blackboard.core.engine.Parcel;
 import blackboard.core.engine.Spot;
 import blackboard.core.engine.Trees;
 import blackboard.core.engine.Tuples;
+import blackboard.core.engine.Failure;
 import blackboard.program.Layout;
+import blackboard.program.TupleType;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.TraceEvent;
 import blackboard.wire.space.Tuple;
@@ -70,7 +72,9 @@ public sealed interface Edit {
             kind == Layout.Kind.BAG
                 ? null
                 : context.store.get(Trees.tuples(it.type()), it.high(), it.low(), it.row());
-        if (newer == null) {
+        if (kind.isBag() && isUnwanted(it, engine)) {
+          park(it, kind, context);
+        } else if (newer == null) {
           addAgain(it, context, engine);
         } else if (kind.isBag()) {
           new Remove(it.spot(), it.row()).make(context, engine);
@@ -78,6 +82,27 @@ public sealed interface Edit {
           addAgain(new Parcel(it.type(), it.high(), it.low(), it.row(), newer), context, engine);
         }
       }
+    }
+
+    /** Whether a program that was deployed since the take refuses a tuple, or keys it otherwise. */
+    private static boolean isUnwanted(Parcel parcel, Engine engine) {
+      TupleType type = engine.schema().type(parcel.type());
+      return type != null
+          && type.placeOf(parcel.bytes()).filter(at -> at.key().equals(parcel.key())).isEmpty();
+    }
+
+    private static void park(Parcel parcel, Layout.Kind kind, Context context) {
+      context.trace(time -> new TraceEvent.Wrote(time, parcel.tuple()));
+      var why = new Failure("a cancelled take", "the program has changed and does not accept it");
+      long row;
+      if (kind == Layout.Kind.BAG) {
+        row = context.newNumber();
+        context.store.put(
+            Trees.parked(parcel.type()), parcel.high(), parcel.low(), row, Tuples.FAILURES.encode(why));
+      } else {
+        row = Tuples.parkAside(context.store, parcel, why, context::newNumber).row();
+      }
+      context.store.put(Trees.tuples(parcel.type()), parcel.high(), parcel.low(), row, parcel.bytes());
     }
 
     private static void addAgain(Parcel parcel, Context context, Engine engine) {

@@ -9,7 +9,7 @@ import blackboard.core.engine.Tuples;
 import blackboard.core.progress.Phase;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
-import blackboard.program.TupleType;
+import blackboard.program.Layout;
 import blackboard.wire.space.Found;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
@@ -59,7 +59,7 @@ public record Inspection(Context context, Engine engine, Phase phase, String wai
   public Reply parked(int most) {
     List<Reply.ParkedTask> tasks = new ArrayList<>();
     long[] bytes = {0};
-    for (TupleType type : engine.schema().types()) {
+    for (Layout.Type type : engine.schema().layout().types()) {
       context.store.scan(
           Trees.parked(type.id()),
           row -> {

@@ -6,6 +6,7 @@ import blackboard.core.engine.Tuples;
 import blackboard.core.engine.UserCode;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
+import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.wire.codec.Defaults;
@@ -86,6 +87,12 @@ public final class Search {
     throw id >= schema.layout().types().size() && id < Schema.MAX_TYPES
         ? new Refusal(Reply.Why.NOT_YET, "this partition does not know tuple type " + id + " yet")
         : Refusal.invalid("the program has no tuple type %d".formatted(id));
+  }
+
+  /** As {@link #type}, but the program may have left it out. */
+  static Layout.Type storedType(Schema schema, int id) {
+    List<Layout.Type> stored = schema.layout().types();
+    return stored.get(id >= 0 && id < stored.size() ? id : type(schema, id).id());
   }
 
   public static Position position(Row row) {

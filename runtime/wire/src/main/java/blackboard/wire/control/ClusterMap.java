@@ -165,7 +165,7 @@ public record ClusterMap(
           }
         }
         case MapDelta.NewTerm(long newTerm) -> nextTerm = newTerm;
-        case MapDelta.Admit _, MapDelta.Expel _, MapDelta.KeepRemains _ -> {}
+        case MapDelta.Admit _, MapDelta.Expel _, MapDelta.KeepRemains _, MapDelta.Spend _ -> {}
       }
     }
     return new ClusterMap(

@@ -90,8 +90,16 @@ public sealed interface ControlRequest {
   /**
    * Deletes a space and all its tuples, but keeps its name taken until a {@link DropSpace} says
    * that no node can serve it any more. Gets {@link ControlReply.Done}.
+   *
+   * @param lastRevision the space stays if it has a later one
    */
-  record RetireSpace(long token, int space) implements Change {}
+  record RetireSpace(long token, int space, int lastRevision) implements Change {}
+
+  /**
+   * Makes a revision that changes nothing, as a fence for writes. Gets {@link
+   * ControlReply.Deployed}.
+   */
+  record Revise(long token, int space) implements Change {}
 
   /**
    * Deletes a space, or the remains of a retired one, and frees its name at once. Gets {@link

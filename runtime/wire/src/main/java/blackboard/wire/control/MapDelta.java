@@ -34,4 +34,6 @@ public record MapDelta(long version, List<Edit> edits) {
   public record KeepRemains(Roll.Remains remains) implements Edit {}
 
   public record Replicate(ClusterMap.Replication replication) implements Edit {}
+
+  public record Spend(SpentVersions.Name name) implements Edit {}
 }

@@ -13,8 +13,8 @@ import java.util.stream.Stream;
  * @param remains of the spaces whose drops are unfinished
  */
 public record Roll(
-    int lastNode, List<Admission> admissions, List<Removal> removals, List<Remains> remains) {
-  public static final Roll EMPTY = new Roll(0, List.of(), List.of(), List.of());
+    int lastNode, List<Admission> admissions, List<Removal> removals, List<Remains> remains, SpentVersions spent) {
+  public static final Roll EMPTY = new Roll(0, List.of(), List.of(), List.of(), SpentVersions.NONE);
 
   /** See {@link Incarnation}. */
   public record Admission(int node, long since) {}
@@ -58,27 +58,29 @@ public record Roll(
     return switch (edit) {
       case MapDelta.Admit(Admission admission) ->
           new Roll(
-              Math.max(lastNode, admission.node()), with(admissions, admission), removals, remains);
+              Math.max(lastNode, admission.node()), with(admissions, admission), removals, remains, spent);
       case MapDelta.RemoveMember(int node) ->
           new Roll(
               Math.max(lastNode, node),
               without(admissions, it -> it.node() == node),
               removals,
-              remains);
+              remains, spent);
       case MapDelta.Expel(int node, boolean atOnce) ->
           withRemovals(with(removalsBut(node), new Removal(node, since(node), atOnce)));
       case MapDelta.PutMember(Member member) when !member.draining() ->
           withRemovals(removalsBut(member.id()));
       case MapDelta.KeepRemains(Remains more) ->
-          new Roll(lastNode, admissions, removals, with(remains, more));
+          new Roll(lastNode, admissions, removals, with(remains, more), spent);
+      case MapDelta.Spend(SpentVersions.Name name) ->
+          new Roll(lastNode, admissions, removals, remains, spent.with(name));
       case MapDelta.DropSpace(int space) ->
-          new Roll(lastNode, admissions, removals, without(remains, it -> it.space() == space));
+          new Roll(lastNode, admissions, removals, without(remains, it -> it.space() == space), spent);
       default -> this;
     };
   }
 
   private Roll withRemovals(List<Removal> next) {
-    return new Roll(lastNode, admissions, next, remains);
+    return new Roll(lastNode, admissions, next, remains, spent);
   }
 
   private List<Removal> removalsBut(int member) {

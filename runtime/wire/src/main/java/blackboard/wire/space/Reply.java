@@ -40,8 +40,13 @@ public sealed interface Reply {
 
   record Counted(long count) implements Reply {}
 
-  /** What a take got and, for each lease, how often its tuple has now been leased. */
-  record Delivered(Taken taken, List<Integer> deliveries) implements Reply {}
+  /**
+   * What a take got.
+   *
+   * @param deliveries for each lease, how often its tuple has now been leased
+   * @param places where each tuple lay, unless they were leased
+   */
+  record Delivered(Taken taken, List<Integer> deliveries, List<Position> places) implements Reply {}
 
   /**
    * The take did not get its turn in time, or its caller left. No copy of it will take anything.

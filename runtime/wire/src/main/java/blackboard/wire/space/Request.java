@@ -13,8 +13,18 @@ public sealed interface Request {
     RequestId id();
   }
 
-  /** Adds tuples to bags and stores rows in tables, all or none. Gets {@link Reply.Saved}. */
-  record Write(RequestId id, List<Tuple> tuples) implements Change {}
+  /**
+   * Adds tuples to bags and stores rows in tables, all or none. Gets {@link Reply.Saved}.
+   *
+   * @param lastRevision unless it is {@link #UNFENCED}, a partition at a later one refuses the write
+   */
+  record Write(RequestId id, List<Tuple> tuples, int lastRevision) implements Change {
+    public static final int UNFENCED = 0;
+
+    public Write(RequestId id, List<Tuple> tuples) {
+      this(id, tuples, UNFENCED);
+    }
+  }
 
   /** Removes a table's row, if it is there. Gets {@link Reply.Saved}. */
   record Remove(RequestId id, int type, Position position) implements Change {}
@@ -52,9 +62,10 @@ public sealed interface Request {
 
   /**
    * Returns taken tuples that reached nobody. Unlike a write, it replaces no row and needs no room.
+   * Each comes with the place that it was taken from, in case the program can no longer find one.
    * Gets {@link Reply.Saved}.
    */
-  record GiveBack(RequestId id, List<Tuple> tuples) implements Change {}
+  record GiveBack(RequestId id, int type, List<Found> tuples) implements Change {}
 
   /** Gets {@link Reply.Saved}, or {@link Reply.Lapsed} if some of the leases no longer stood. */
   record Complete(RequestId id, List<Completion> completions) implements Change {}
