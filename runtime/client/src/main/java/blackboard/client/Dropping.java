@@ -52,7 +52,9 @@ public final class Dropping {
   /** Drops just the space that the caller has seen, unless that has had another revision since. */
   public static CompletableFuture<ClusterMap> ifUnchanged(Client client, SpaceInfo seen) {
     var dropping = new Dropping(client, seen.name());
-    return dropping.retire(seen.id(), seen.revision()).thenCompose(map -> dropping.finish(map, false));
+    return dropping
+        .retire(seen.id(), seen.revision())
+        .thenCompose(map -> dropping.finish(map, false));
   }
 
   private CompletableFuture<ClusterMap> retire(ClusterMap map) {

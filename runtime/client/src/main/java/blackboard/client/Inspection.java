@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.program.Layout;
-import blackboard.program.TupleType;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
@@ -103,7 +102,8 @@ final class Inspection {
           List<CompletableFuture<Reply.Counted>> calls = new ArrayList<>();
           // A merge parks tuples too, and so may a rule that has gone since.
           for (Layout.Type type : Layout.decode(types.spec.layout()).types()) {
-            if (!type.kind().isBag() || (!discard && types.schema.type(type.id()) == null)) continue;
+            if (!type.kind().isBag() || (!discard && types.schema.type(type.id()) == null))
+              continue;
             for (int p = 0; p < partitions.count; p++)
               calls.add(unpark(p, type.id(), Optional.empty(), discard));
           }

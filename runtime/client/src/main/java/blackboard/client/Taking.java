@@ -29,7 +29,8 @@ final class Taking {
   private static final int WAIT = -1;
   private static final int NONE = -2;
   private static final Outcome NOTHING =
-      new Outcome(NONE, new Reply.Delivered(new Reply.Taken(List.of(), List.of()), List.of(), List.of()));
+      new Outcome(
+          NONE, new Reply.Delivered(new Reply.Taken(List.of(), List.of()), List.of(), List.of()));
   private static final int EAGER_MISSES = 4;
   private static final long MAX_PAUSE_MILLIS = 50;
 

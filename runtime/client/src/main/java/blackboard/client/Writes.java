@@ -52,7 +52,13 @@ final class Writes {
         lane(piece.partition)
             .add(
                 new Turn(
-                    piece.tuples, piece.bytes, batch.lastRevision, null, partitions.millis(), timeoutMillis, version));
+                    piece.tuples,
+                    piece.bytes,
+                    batch.lastRevision,
+                    null,
+                    partitions.millis(),
+                    timeoutMillis,
+                    version));
         sent.add(version.thenApply(saved -> piece.version = saved));
         previous = version;
       }
@@ -89,7 +95,15 @@ final class Writes {
       int partition, Function<RequestId, Request.Change> change, long timeoutMillis) {
     var version = new CompletableFuture<Long>();
     lane(partition)
-        .add(new Turn(List.of(), 0, Request.Write.UNFENCED, change, partitions.millis(), timeoutMillis, version));
+        .add(
+            new Turn(
+                List.of(),
+                0,
+                Request.Write.UNFENCED,
+                change,
+                partitions.millis(),
+                timeoutMillis,
+                version));
     return version;
   }
 
@@ -159,7 +173,9 @@ final class Writes {
               ? first.tuples()
               : turns.stream().flatMap(turn -> turn.tuples().stream()).toList();
       Function<RequestId, Request.Change> change =
-          first.other() != null ? first.other() : id -> new Request.Write(id, tuples, first.lastRevision());
+          first.other() != null
+              ? first.other()
+              : id -> new Request.Write(id, tuples, first.lastRevision());
       Futures.when(
           partitions.change(partition, change, Reply.Saved.class, millisLeft(turns.getLast())),
           saved -> {

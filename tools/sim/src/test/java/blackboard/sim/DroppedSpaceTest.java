@@ -116,7 +116,8 @@ class DroppedSpaceTest {
       last = script.await(renewed.write(note)).versions()[0];
       assertThat(last).isGreaterThanOrEqualTo(renewed.spec().firstVersion());
     }
-    assertThat(script.await(script.clients.create("new", new TreeSum(true), 1, false)).firstVersion())
+    assertThat(
+            script.await(script.clients.create("new", new TreeSum(true), 1, false)).firstVersion())
         .isZero();
   }
 

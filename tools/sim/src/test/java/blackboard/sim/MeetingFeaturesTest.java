@@ -9,7 +9,6 @@ import blackboard.client.Match;
 import blackboard.sim.GrowingProgram.Bump;
 import blackboard.sim.GrowingProgram.Narrow;
 import blackboard.sim.GrowingProgram.Wide;
-import blackboard.wire.control.ControlRequest;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;

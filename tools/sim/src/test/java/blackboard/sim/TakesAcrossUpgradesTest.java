@@ -63,9 +63,11 @@ class TakesAcrossUpgradesTest {
     @Override
     public void define(Rules rules) {
       var jobs = rules.bag(Plain.Job.class, rules.hashed(Long.class), Plain.Job::queue);
-      rules.rule("work", jobs).fire((_, _) -> {
-        throw new IllegalStateException("broken");
-      });
+      rules
+          .rule("work", jobs)
+          .fire((_, _) -> {
+            throw new IllegalStateException("broken");
+          });
     }
   }
 
@@ -175,7 +177,8 @@ class TakesAcrossUpgradesTest {
     List<Parked.Task> tasks = script.await(space.parked(10)).tasks();
     assertThat(tasks).extracting(Parked.Task::type).containsExactly("Job", "Job", "Job");
     Optional<String> first = Optional.of(tasks.getFirst().id());
-    assertThat(Depot.failureOf(script, space.unpark(first, false))).hasMessageContaining("left Job out");
+    assertThat(Depot.failureOf(script, space.unpark(first, false)))
+        .hasMessageContaining("left Job out");
     assertThat(script.await(space.unpark(Optional.empty(), false))).isZero();
     assertThat(script.await(space.unpark(first, true))).isEqualTo(1);
     assertThat(script.await(space.unpark(Optional.empty(), true))).isEqualTo(2);

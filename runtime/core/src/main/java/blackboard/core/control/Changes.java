@@ -193,7 +193,8 @@ public final class Changes {
     refuseIfTaken(name, draft.map());
     if (old.firstVersion() < draft.map().roll().spent().end(name)) {
       throw new Refusal(
-          Why.CONFLICT, "a space was dropped meanwhile that may have had the same versions; restore again");
+          Why.CONFLICT,
+          "a space was dropped meanwhile that may have had the same versions; restore again");
     }
     return new Outcome(
         revise(draft, old, name, old.program(), old.layout(), old.pausedRules()), Optional.empty());

@@ -217,7 +217,8 @@ record Changes(
               .flatMap(it -> it.placeOf(tuple.bytes()))
               .filter(it -> isOwn(stored, it))
               .orElse(tuple.position());
-      parcels.add(new Parcel(back.type(), at.key().high(), at.key().low(), at.row(), tuple.bytes()));
+      parcels.add(
+          new Parcel(back.type(), at.key().high(), at.key().low(), at.row(), tuple.bytes()));
     }
     if (type != null) {
       needKeys(parcels, turn);
@@ -430,7 +431,8 @@ record Changes(
   private static void checkSize(String type, byte[] tuple) {
     if (tuple.length > Request.MAX_TUPLE_BYTES) {
       throw Refusal.invalid(
-          "a %s has %d bytes; the limit is %d".formatted(type, tuple.length, Request.MAX_TUPLE_BYTES));
+          "a %s has %d bytes; the limit is %d"
+              .formatted(type, tuple.length, Request.MAX_TUPLE_BYTES));
     }
   }
 

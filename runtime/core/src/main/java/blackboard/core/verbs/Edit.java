@@ -2,11 +2,11 @@ package blackboard.core.verbs;
 
 import blackboard.core.engine.Context;
 import blackboard.core.engine.Engine;
+import blackboard.core.engine.Failure;
 import blackboard.core.engine.Parcel;
 import blackboard.core.engine.Spot;
 import blackboard.core.engine.Trees;
 import blackboard.core.engine.Tuples;
-import blackboard.core.engine.Failure;
 import blackboard.program.Layout;
 import blackboard.program.TupleType;
 import blackboard.wire.codec.Codec;
@@ -98,11 +98,16 @@ public sealed interface Edit {
       if (kind == Layout.Kind.BAG) {
         row = context.newNumber();
         context.store.put(
-            Trees.parked(parcel.type()), parcel.high(), parcel.low(), row, Tuples.FAILURES.encode(why));
+            Trees.parked(parcel.type()),
+            parcel.high(),
+            parcel.low(),
+            row,
+            Tuples.FAILURES.encode(why));
       } else {
         row = Tuples.parkAside(context.store, parcel, why, context::newNumber).row();
       }
-      context.store.put(Trees.tuples(parcel.type()), parcel.high(), parcel.low(), row, parcel.bytes());
+      context.store.put(
+          Trees.tuples(parcel.type()), parcel.high(), parcel.low(), row, parcel.bytes());
     }
 
     private static void addAgain(Parcel parcel, Context context, Engine engine) {

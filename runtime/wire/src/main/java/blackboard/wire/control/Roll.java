@@ -13,7 +13,11 @@ import java.util.stream.Stream;
  * @param remains of the spaces whose drops are unfinished
  */
 public record Roll(
-    int lastNode, List<Admission> admissions, List<Removal> removals, List<Remains> remains, SpentVersions spent) {
+    int lastNode,
+    List<Admission> admissions,
+    List<Removal> removals,
+    List<Remains> remains,
+    SpentVersions spent) {
   public static final Roll EMPTY = new Roll(0, List.of(), List.of(), List.of(), SpentVersions.NONE);
 
   /** See {@link Incarnation}. */
@@ -58,13 +62,18 @@ public record Roll(
     return switch (edit) {
       case MapDelta.Admit(Admission admission) ->
           new Roll(
-              Math.max(lastNode, admission.node()), with(admissions, admission), removals, remains, spent);
+              Math.max(lastNode, admission.node()),
+              with(admissions, admission),
+              removals,
+              remains,
+              spent);
       case MapDelta.RemoveMember(int node) ->
           new Roll(
               Math.max(lastNode, node),
               without(admissions, it -> it.node() == node),
               removals,
-              remains, spent);
+              remains,
+              spent);
       case MapDelta.Expel(int node, boolean atOnce) ->
           withRemovals(with(removalsBut(node), new Removal(node, since(node), atOnce)));
       case MapDelta.PutMember(Member member) when !member.draining() ->
@@ -74,7 +83,8 @@ public record Roll(
       case MapDelta.Spend(SpentVersions.Name name) ->
           new Roll(lastNode, admissions, removals, remains, spent.with(name));
       case MapDelta.DropSpace(int space) ->
-          new Roll(lastNode, admissions, removals, without(remains, it -> it.space() == space), spent);
+          new Roll(
+              lastNode, admissions, removals, without(remains, it -> it.space() == space), spent);
       default -> this;
     };
   }

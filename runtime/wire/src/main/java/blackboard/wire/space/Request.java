@@ -16,7 +16,8 @@ public sealed interface Request {
   /**
    * Adds tuples to bags and stores rows in tables, all or none. Gets {@link Reply.Saved}.
    *
-   * @param lastRevision unless it is {@link #UNFENCED}, a partition at a later one refuses the write
+   * @param lastRevision unless it is {@link #UNFENCED}, a partition at a later one refuses the
+   *     write
    */
   record Write(RequestId id, List<Tuple> tuples, int lastRevision) implements Change {
     public static final int UNFENCED = 0;
