@@ -53,7 +53,7 @@ public final class LoadCommand implements Runnable {
   @Option(
       names = "--tiers",
       negatable = true,
-      description = "Let runs overlap in a new space. Default: with 4 nodes or 16 partitions.")
+      description = "Let runs overlap in a new space. Default: with 16 nodes or 64 partitions.")
   private Optional<Boolean> tiers = Optional.empty();
 
   @Option(

@@ -40,8 +40,8 @@ public final class Loader {
 
   private static final Duration LOOK_INTERVAL = Duration.ofSeconds(1);
 
-  private static final int LEAST_PARTITIONS_FOR_TIERS = 16;
-  private static final int LEAST_NODES_FOR_TIERS = 4;
+  private static final int LEAST_PARTITIONS_FOR_TIERS = 64;
+  private static final int LEAST_NODES_FOR_TIERS = 16;
 
   /**
    * What to load.
@@ -170,7 +170,7 @@ public final class Loader {
     return space;
   }
 
-  /** With fewer partitions, too few would be left for the lower cells. */
+  /** Fewer machines have no idle time for a second run to fill (journal/runs-in-tiers.md). */
   private boolean suitsTiers() {
     return deployment.partitions().isPresent()
         ? deployment.partitions().getAsInt() >= LEAST_PARTITIONS_FOR_TIERS

@@ -11,22 +11,31 @@ import blackboard.api.Tiers;
 public final class TieredMeridian implements Program {
   private static final int LAST_TIER = 2;
 
+  /** With two, each tier takes about as long over a run. */
+  private static final int MIDDLE_STAGES = 2;
+
   /** The tier of the cells of a level. A loader must place them in its stretch of keys. */
   public static int tier(int level) {
-    return Math.min(Names.stageOf(level), LAST_TIER);
+    return Math.min(Math.ceilDiv(Names.stageOf(level), MIDDLE_STAGES), LAST_TIER);
+  }
+
+  /** Each tier counts its stages from 0. */
+  private static int stage(int level) {
+    int tier = tier(level);
+    return tier == 0 ? 0 : Names.stageOf(level) - 1 - (tier - 1) * MIDDLE_STAGES;
   }
 
   @Override
   public void define(Rules rules) {
     // They add up to a power of two, so that no tier ends within a place.
-    Tiers tiers = rules.inTiers(11, 3, 2);
+    Tiers tiers = rules.inTiers(11, 4, 1);
     var numbers = rules.hashed(Long.class);
     var placing =
         new Meridian.Placing(
             tiers.across(Names.KEY_END),
             numbers,
             tiers.in(LAST_TIER, numbers),
-            level -> Names.stageOf(level) - tier(level));
+            TieredMeridian::stage);
     tiers.joinWhile(Meridian.define(rules, placing));
   }
 }

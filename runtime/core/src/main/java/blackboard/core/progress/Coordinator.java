@@ -56,7 +56,8 @@ public final class Coordinator {
 
   public static Coordinator inRuns(
       long firstVersion, int partitions, Standing standing, long nowMillis) {
-    return new Coordinator(new InRuns(firstVersion), partitions, standing, nowMillis);
+    return new Coordinator(
+        new InRuns(firstVersion, standing.tiers(), nowMillis), partitions, standing, nowMillis);
   }
 
   /** Asks for a version with every write acknowledged so far. */

@@ -1,8 +1,6 @@
 package blackboard.core.progress;
 
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
 /**
  * A space that works in runs. A tier admits a run, opens each stage when it has settled, and ends
@@ -15,15 +13,13 @@ import java.util.TreeMap;
  * <i>joint</i> run is admitted, staged and ended by all tiers at once, with no other run open.
  */
 final class InRuns implements Protocol {
-  /** When each run that has not been published was cut. */
-  private final TreeMap<Long, Long> cutMillis = new TreeMap<>();
-
+  private final Spacing spacing;
   private long wantedRun;
-  private long lastRunMillis;
   private long dueMillis = Long.MAX_VALUE;
 
   /** The first run needs no asking, so that a new space has a version to read. */
-  InRuns(long firstVersion) {
+  InRuns(long firstVersion, int tiers, long nowMillis) {
+    spacing = new Spacing(tiers, nowMillis);
     wantedRun = firstVersion;
   }
 
@@ -61,7 +57,7 @@ final class InRuns implements Protocol {
     }
     boolean mayCut =
         reports.getFirst().current() && !next.first().isAdmitted() && isWanted(standing, reports);
-    noteRunsPublished(next, nowMillis);
+    spacing.note(standing, next, nowMillis);
     if (!mayCut) {
       return next;
     }
@@ -122,28 +118,15 @@ final class InRuns implements Protocol {
         : standing;
   }
 
-  /**
-   * Cuts are spread evenly over the length of a run. In a bunch they would only queue at the
-   * slowest tier, and fold less work together.
-   */
   private Standing cut(Standing standing, long nowMillis) {
-    long open = standing.first().closed() - standing.last().closed();
-    if (open >= standing.tiers()) {
+    long earliestMillis = spacing.nextCutMillis(standing);
+    if (nowMillis < earliestMillis) {
+      dueMillis = earliestMillis;
       return standing;
     }
-    Map.Entry<Long, Long> last = cutMillis.lastEntry();
-    if (last != null && nowMillis < last.getValue() + lastRunMillis / standing.tiers()) {
-      dueMillis = last.getValue() + lastRunMillis / standing.tiers();
-      return standing;
-    }
-    cutMillis.put(standing.first().version(), nowMillis);
-    return standing.with(0, standing.first().atStage(0));
-  }
-
-  private void noteRunsPublished(Standing standing, long nowMillis) {
-    while (!cutMillis.isEmpty() && cutMillis.firstKey() <= standing.last().closed()) {
-      lastRunMillis = nowMillis - cutMillis.pollFirstEntry().getValue();
-    }
+    Standing next = standing.with(0, standing.first().atStage(0));
+    spacing.note(standing, next, nowMillis);
+    return next;
   }
 
   @Override

@@ -44,6 +44,21 @@ class TiersTest {
   }
 
   @Test
+  void runsAreCutNoFasterThanTheSlowestLaterTierEndsThem() {
+    talk.hears(quiet(), quiet());
+    talk.nowMillis += 80;
+    assertThat(talk.hears(quiet().withWaitingWrites(), quiet()))
+        .isEqualTo("run 1, stage 0 | before run 1");
+
+    talk.nowMillis += 10;
+    assertThat(talk.hears(quiet().withWaitingWrites(), quiet()))
+        .isEqualTo("before run 2 | run 1, stage 0");
+    talk.nowMillis += 80;
+    assertThat(talk.hears(quiet().withWaitingWrites(), busy()))
+        .isEqualTo("run 2, stage 0 | run 1, stage 0");
+  }
+
+  @Test
   void aWriteToALaterTierMakesTheFirstCutARun() {
     talk.hears(quiet(), quiet());
     assertThat(talk.hears(quiet(), quiet())).isEqualTo("before run 1 | before run 1");
