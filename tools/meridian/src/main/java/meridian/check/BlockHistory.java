@@ -73,7 +73,9 @@ public final class BlockHistory implements History {
     // The longest searches start first, so that none is left to run alone at the end.
     var waiting =
         new ConcurrentLinkedQueue<>(
-            answers.stream().sorted(Comparator.comparingLong(Answer::time).reversed()).toList());
+            answers.stream()
+                .sorted(Comparator.comparingLong(BlockHistory::reach).reversed())
+                .toList());
     var pace = new Pace(progress, "checking", answers.size());
     return IntStream.range(0, MAX_THREADS)
         .parallel()
@@ -86,6 +88,11 @@ public final class BlockHistory implements History {
         })
         .filter(fault -> !fault.isEmpty())
         .toList();
+  }
+
+  /** How far a search goes. To confirm that there is no route it may need all of the graph. */
+  private static long reach(Answer answer) {
+    return answer.time() < 0 ? answer.limit() : answer.time();
   }
 
   private void noteLeaving(Block block) {
