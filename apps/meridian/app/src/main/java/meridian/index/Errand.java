@@ -36,6 +36,9 @@ public sealed interface Errand {
   /** A {@link Trail} with this time between two of a cell's boundary, without its first vertex. */
   record Passage(long cell, int from, int to, long time) implements Errand {}
 
+  /** A {@link Trail} of just these vertices, for their labels. */
+  record Naming(long[] vertices) implements Errand {}
+
   /** The {@link Verdicts} on rows of traffic, whose vertices are known. */
   record Judgement(long map, long[] from, long[] to, boolean measured) implements Errand {
     private static final int MANY_ROWS = 2000;

@@ -51,6 +51,12 @@ final class Unpacking {
         continue;
       }
       if (Names.home(vertex) != home) {
+        if (far != null && far.isServed(Names.home(vertex))) {
+          // An added edge has brought another region's vertex into the top.
+          var named = (Errand.Trail) far.ask(Names.home(vertex), new Errand.Naming(new long[] {vertex}));
+          ids[i] = Copy.id(named.labels()[0]);
+          continue;
+        }
         home = Names.home(vertex);
         homeIds = tables.places(home).ids();
       }
@@ -74,7 +80,10 @@ final class Unpacking {
   }
 
   private Errand.Trail trail() {
-    long[] names = vertices.toArray();
+    return labelled(vertices.toArray(), tables);
+  }
+
+  static Errand.Trail labelled(long[] names, Tables tables) {
     return new Errand.Trail(names, Arrays.stream(names).map(tables::label).toArray());
   }
 

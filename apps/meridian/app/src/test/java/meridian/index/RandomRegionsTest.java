@@ -25,6 +25,7 @@ class RandomRegionsTest {
     private final Trial trial;
     private final Territory territory;
     private final double failing;
+    private boolean watching;
 
     Regional(Interpreter space, Trial trial) {
       this.space = space;
@@ -32,6 +33,24 @@ class RandomRegionsTest {
       int regions = trial.random.nextInt(2, 7);
       territory = new Territory(trial.random.nextInt(regions), regions, this);
       failing = trial.random.nextBoolean() ? 0 : 0.2;
+    }
+
+    /** While all regions are served, a route that ends here must not need the cluster. */
+    void checkRoutesReadOnlyHeldRows(RoadIndex index) {
+      Far far = far(index.catalog());
+      if (failing > 0
+          || index.isMap()
+          || far.plan().subtrees().stream().anyMatch(it -> space.shape(it.root()).open())) {
+        return;
+      }
+      long[] ids = trial.graph.ids();
+      for (int i = 0; i < 40; i++) {
+        long from = ids[trial.random.nextInt(ids.length)];
+        long to = ids[trial.random.nextInt(ids.length)];
+        watching = far.ownerOf(to) == territory.region;
+        var _ = index.route(from, to, true);
+      }
+      watching = false;
     }
 
     @Override
@@ -60,6 +79,9 @@ class RandomRegionsTest {
 
     @Override
     public <R extends Record> @Nullable R get(Class<R> table, long key) {
+      if (watching && territory.isForeign(table, key)) {
+        throw new AssertionError("read another region's " + table.getSimpleName());
+      }
       return space.get(table, key);
     }
 
@@ -100,11 +122,13 @@ class RandomRegionsTest {
   private void run(Trial trial) {
     var space = new Interpreter();
     space.load(trial.graph, List.copyOf(trial.origins.values()), trial.sizes);
-    var index = new RoadIndex(new Regional(space, trial));
+    var region = new Regional(space, trial);
+    var index = new RoadIndex(region);
     for (int run = 0; run < 5; run++) {
       trial.check(index);
       trial.change(index).forEach(space::write);
       space.runInStages();
+      region.checkRoutesReadOnlyHeldRows(index);
     }
     trial.check(index);
     trial.checkChanges(index);
