@@ -1,5 +1,6 @@
 package meridian.index;
 
+import blackboard.client.Blackboard;
 import blackboard.client.Match;
 import blackboard.client.Space;
 import java.util.Arrays;
@@ -32,14 +33,10 @@ final class FirstLoad implements Depot {
   private final Tenure tenure;
   private final Upload uploads;
 
-  FirstLoad(Space space, Share share) {
+  FirstLoad(Blackboard cluster, Space space, Share share) {
     this.space = space;
-    tenure = new Tenure(space, share);
-    uploads =
-        new Upload(tuples -> {
-          tenure.checkIfDue();
-          return space.async().write(tuples);
-        });
+    tenure = new Tenure(cluster, space, share);
+    uploads = new Upload(tenure::write);
   }
 
   void run(Assembly.Plan plan, List<Origin> origins, Columns columns, Consumer<String> progress) {
@@ -52,14 +49,9 @@ final class FirstLoad implements Depot {
     tenure.close();
     if (plan.overview().edgeCount() >= LEAST_EDGES_TO_TRY) {
       progress.accept("trying out the rules");
-      new TrialRuns(plan.overview(), rows -> checkedBatch(rows, register), space).run(TRIAL_RUNS);
+      new TrialRuns(plan.overview(), rows -> TrafficBatch.of(rows, register), uploads, space).run(TRIAL_RUNS);
     }
     tenure.finish(catalog.get());
-  }
-
-  private TrafficBatch checkedBatch(List<TrafficRow> rows, Register register) {
-    tenure.checkIfDue();
-    return TrafficBatch.of(rows, register);
   }
 
   @Override

@@ -6,6 +6,7 @@ import blackboard.client.BlackboardException;
 import blackboard.client.Deployment;
 import blackboard.client.Match;
 import blackboard.client.Space;
+import blackboard.client.SpaceInfo;
 import java.io.File;
 import java.io.IOException;
 import java.net.URISyntaxException;
@@ -112,7 +113,7 @@ public final class Loader {
       MeridianSpace.deployRules(cluster, space.spec());
       Release.run(space, new Headroom(cluster.client(), space.spec()), plan, job, progress);
     } else {
-      new FirstLoad(space, job.share()).run(plan, job.origins(), job.columns(), progress);
+      new FirstLoad(cluster, space, job.share()).run(plan, job.origins(), job.columns(), progress);
     }
     return overview.edgeCount();
   }
@@ -159,9 +160,12 @@ public final class Loader {
       progress.accept("going on with an unfinished load");
       return begun.get();
     }
-    if (cluster.find(name).isPresent()) {
+    Optional<SpaceInfo> unfinished = cluster.find(name);
+    if (unfinished.isPresent()) {
+      // A loader that finishes it after this look makes a revision, and so keeps it.
+      var _ = loadedSpace(false);
       progress.accept("dropping an unfinished load");
-      cluster.drop(name);
+      cluster.dropIfUnchanged(unfinished.get());
     }
     Class<? extends Program> rules =
         tiers.orElseGet(this::suitsTiers) ? TieredMeridian.class : Meridian.class;

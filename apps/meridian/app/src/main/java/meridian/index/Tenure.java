@@ -1,6 +1,13 @@
 package meridian.index;
 
+import blackboard.client.Blackboard;
+import blackboard.client.BlackboardException;
+import blackboard.client.BlackboardException.Reason;
 import blackboard.client.Match;
+import blackboard.client.Saved;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import blackboard.client.Space;
 import java.time.Duration;
 import java.util.Arrays;
@@ -16,12 +23,14 @@ import meridian.rules.IdPage;
  * overlap until weights begin to change. After that a late cell would undo a repair. So the latest
  * first share takes over from any earlier one, and it closes the load to the other shares before it
  * changes a weight.
+ *
+ * <p>Each such change of the label is followed by a fence, which is a new revision of the space. A
+ * loader writes only up to a revision at which it has seen the label allow it. So however long it is
+ * held up, the partitions refuse what it sends too late.
  */
 final class Tenure {
   /** A page of no map, which says what is being loaded for as long as that takes. */
   private static final long LABEL_KEY = -1;
-
-  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
 
   /** The label's row holds the fingerprint in place of ids, and the rest in place of vertices. */
   private record Label(long[] fingerprint, long owner, boolean closed) {
@@ -31,30 +40,33 @@ final class Tenure {
           .map(page -> new Label(page.ids(), page.vertices()[0], page.vertices()[1] != 0));
     }
 
-    void save(Space space) {
-      space.write(new IdPage(LABEL_KEY, fingerprint, new long[] {owner, closed ? 1 : 0}));
+    IdPage row() {
+      return new IdPage(LABEL_KEY, fingerprint, new long[] {owner, closed ? 1 : 0});
     }
   }
 
+  private final Blackboard cluster;
   private final Space space;
   private final Share share;
   private final long loader = UUID.randomUUID().getLeastSignificantBits();
-  private final boolean alone;
-  private long checkedNanos = System.nanoTime();
+  private volatile int permittedRevision;
 
-  Tenure(Space space, Share share) {
+  Tenure(Blackboard cluster, Space space, Share share) {
+    this.cluster = cluster;
     this.space = space;
     this.share = share;
-    Label label = Label.of(space).orElseThrow(Tenure::lost);
-    alone = share.count() == 1 && label.owner == 0;
     if (share.isFirst()) {
-      new Label(label.fingerprint, loader, label.closed).save(space);
+      permittedRevision = revision();
+      Label label = unfinishedLabel();
+      relabel(new Label(label.fingerprint, loader, label.closed));
+    } else {
+      renew();
     }
   }
 
   /** Marks a new space as being for loads with this fingerprint. */
   static void label(Space space, long[] fingerprint) {
-    new Label(fingerprint, 0, false).save(space);
+    space.write(new Label(fingerprint, 0, false).row());
     space.freshVersion();
   }
 
@@ -67,41 +79,86 @@ final class Tenure {
     var _ = ownLabel();
   }
 
-  /** The same, for a loader that may have been held up since it last looked. */
-  synchronized void checkIfDue() {
-    if (System.nanoTime() - checkedNanos > CHECK_INTERVAL.toNanos()) {
-      check();
-    }
+  /** Saves tuples, which may be sent twice, unless this loader has lost its right. */
+  CompletableFuture<Saved> write(List<Record> tuples) {
+    int revision = permittedRevision;
+    return space
+        .async()
+        .writeUpTo(revision, tuples)
+        .exceptionallyComposeAsync(
+            error ->
+                mayBeFenced(error) && renewedAfter(revision)
+                    ? write(tuples)
+                    : CompletableFuture.failedFuture(error),
+            Thread::startVirtualThread);
   }
 
-  /** Returns once the other loaders have had time to notice that they must stop. */
+  /** Returns once no other loader can write. */
   void close() {
-    new Label(ownLabel().fingerprint, loader, true).save(space);
-    long endNanos = System.nanoTime() + (alone ? 0 : 2 * CHECK_INTERVAL.toNanos());
-    while (endNanos - System.nanoTime() > 0) {
-      LockSupport.parkNanos(endNanos - System.nanoTime());
-    }
-    space.freshVersion();
+    relabel(new Label(ownLabel().fingerprint, loader, true));
   }
 
   void finish(Catalog catalog) {
-    check();
-    space.write(catalog);
+    save(catalog);
     space.remove(Match.of(IdPage.class).at(LABEL_KEY));
+    fence();
+  }
+
+  private void relabel(Label label) {
+    save(label.row());
+    fence();
+    renew();
+  }
+
+  private void save(Record tuple) {
+    new Upload(this::write).all(List.of(tuple));
+  }
+
+  private void fence() {
+    cluster.fence(space.spec());
     space.freshVersion();
   }
 
+  private static boolean mayBeFenced(Throwable error) {
+    Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+    return cause instanceof BlackboardException failure && failure.reason() == Reason.INVALID;
+  }
+
+  /** The fence may be one that spares this loader, or an operator's pause of a rule. */
+  private synchronized boolean renewedAfter(int revision) {
+    if (permittedRevision == revision) {
+      renew();
+    }
+    return permittedRevision > revision;
+  }
+
+  /** The revision is read first, so a label that changes after this look fences it. */
+  private synchronized void renew() {
+    int revision = revision();
+    check();
+    permittedRevision = revision;
+  }
+
+  private int revision() {
+    return cluster
+        .find(space.spec().name())
+        .filter(now -> now.id() == space.spec().id())
+        .orElseThrow(Tenure::lost)
+        .revision();
+  }
+
   private Label ownLabel() {
-    long startNanos = System.nanoTime();
-    Label label =
-        Label.of(space)
-            .filter(it -> share.isFirst() ? it.owner == loader : !it.closed)
-            .filter(_ -> space.read(Match.of(Catalog.class).at(Catalog.KEY)).isEmpty())
-            .orElseThrow(Tenure::lost);
-    synchronized (this) {
-      checkedNanos = startNanos;
+    Label label = unfinishedLabel();
+    if (share.isFirst() ? label.owner != loader : label.closed) {
+      throw lost();
     }
     return label;
+  }
+
+  private Label unfinishedLabel() {
+    return Label.of(space)
+        .filter(_ -> space.read(Match.of(Catalog.class).at(Catalog.KEY)).isEmpty())
+        .orElseThrow(Tenure::lost);
   }
 
   private static BadInputException lost() {

@@ -28,10 +28,12 @@ final class TrialRuns {
 
   private final Overview graph;
   private final Function<List<TrafficRow>, TrafficBatch> batches;
+  private final Upload uploads;
   private final Space space;
   private final SplittableRandom random = new SplittableRandom(0);
 
-  TrialRuns(Overview graph, Function<List<TrafficRow>, TrafficBatch> batches, Space space) {
+  TrialRuns(Overview graph, Function<List<TrafficRow>, TrafficBatch> batches, Upload uploads, Space space) {
+ this.uploads = uploads;
     this.graph = graph;
     this.batches = batches;
     this.space = space;
@@ -67,7 +69,7 @@ final class TrialRuns {
   }
 
   private void apply(List<TrafficRow> rows) {
-    new Upload(space.async()::write).all(batches.apply(rows).tuples());
+    uploads.all(batches.apply(rows).tuples());
     space.freshVersion();
   }
 }

@@ -5,6 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.client.Deployment;
 import blackboard.client.Mirror;
+import blackboard.client.Blackboard;
+import blackboard.client.Match;
+import blackboard.client.Space;
+import meridian.rules.Catalog;
+import meridian.rules.IdPage;
 import blackboard.node.Embedded;
 import java.time.Duration;
 import java.util.List;
@@ -39,6 +44,58 @@ class RivalLoadersTest {
         assertThat(index.route(1, 100, false).time()).isEqualTo(2 * 99);
       }
     }
+  }
+
+  @Test
+  void aLateBatchIsRefusedButAShareGoesOnUntilTheLoadIsClosed() {
+    try (Embedded node = Embedded.start()) {
+      Blackboard cluster = node.client();
+      cluster.deploy(SPACE, Meridian.class, Deployment.withPartitions(3));
+      Space space = cluster.space(SPACE, new Meridian());
+      Tenure.label(space, new long[] {1});
+      var suspended = new Tenure(cluster, space, new Share(1, 2));
+      var second = new Tenure(cluster, space, new Share(2, 2));
+      suspended.write(page(1)).join();
+
+      var successor = new Tenure(cluster, space, new Share(1, 2));
+      assertThatThrownBy(suspended.write(page(2))::join).hasMessageContaining("its work over");
+      second.write(page(3)).join();
+      successor.close();
+      assertThatThrownBy(second.write(page(4))::join).hasMessageContaining("its work over");
+      successor.write(page(5)).join();
+
+      assertThat(space.readAll(Match.of(IdPage.class)))
+          .extracting(IdPage::page)
+          .containsExactlyInAnyOrder(-1L, 1L, 3L, 5L);
+    }
+  }
+
+  @Test
+  void aLoaderThatWasHeldUpDoesNotDropWhatAnotherHasFinishedSince() {
+    try (Embedded node = Embedded.start()) {
+      Consumer<String> dying =
+          step -> {
+            if (step.equals(Assembly.BUILDING)) {
+              throw new IllegalStateException("killed");
+            }
+          };
+      assertThatThrownBy(() -> loader(node, dying).load(road(1), List.of(), false))
+          .hasMessageContaining("killed");
+      Consumer<String> heldUp =
+          step -> {
+            if (step.startsWith("dropping")) {
+              loader(node, _ -> {}).load(road(1), List.of(), false);
+            }
+          };
+
+      assertThatThrownBy(() -> loader(node, heldUp).load(road(2), List.of(), false))
+          .hasMessageContaining("so it stays");
+      assertThat(node.client().space(SPACE).count(Match.of(Catalog.class))).isEqualTo(1);
+    }
+  }
+
+  private static List<Record> page(long key) {
+    return List.of(new IdPage(key, new long[0], new long[0]));
   }
 
   private static Loader loader(Embedded node, Consumer<String> progress) {
