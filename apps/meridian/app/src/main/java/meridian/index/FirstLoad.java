@@ -11,7 +11,6 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import meridian.graph.Columns;
 import meridian.graph.Origin;
-import meridian.graph.TrafficRow;
 import meridian.rules.Catalog;
 import meridian.rules.Clique;
 import meridian.rules.Edit;
@@ -49,7 +48,8 @@ final class FirstLoad implements Depot {
     tenure.close();
     if (plan.overview().edgeCount() >= LEAST_EDGES_TO_TRY) {
       progress.accept("trying out the rules");
-      new TrialRuns(plan.overview(), rows -> TrafficBatch.of(rows, register), uploads, space).run(TRIAL_RUNS);
+      new TrialRuns(plan.overview(), rows -> TrafficBatch.of(rows, register), uploads, space)
+          .run(TRIAL_RUNS);
     }
     tenure.finish(catalog.get());
   }

@@ -5,15 +5,13 @@ import blackboard.client.BlackboardException;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.Match;
 import blackboard.client.Saved;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import blackboard.client.Space;
-import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import meridian.graph.BadInputException;
 import meridian.rules.Catalog;
 import meridian.rules.IdPage;
@@ -25,8 +23,8 @@ import meridian.rules.IdPage;
  * changes a weight.
  *
  * <p>Each such change of the label is followed by a fence, which is a new revision of the space. A
- * loader writes only up to a revision at which it has seen the label allow it. So however long it is
- * held up, the partitions refuse what it sends too late.
+ * loader writes only up to a revision at which it has seen the label allow it. So however long it
+ * is held up, the partitions refuse what it sends too late.
  */
 final class Tenure {
   /** A page of no map, which says what is being loaded for as long as that takes. */

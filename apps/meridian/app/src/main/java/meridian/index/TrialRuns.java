@@ -32,8 +32,12 @@ final class TrialRuns {
   private final Space space;
   private final SplittableRandom random = new SplittableRandom(0);
 
-  TrialRuns(Overview graph, Function<List<TrafficRow>, TrafficBatch> batches, Upload uploads, Space space) {
- this.uploads = uploads;
+  TrialRuns(
+      Overview graph,
+      Function<List<TrafficRow>, TrafficBatch> batches,
+      Upload uploads,
+      Space space) {
+    this.uploads = uploads;
     this.graph = graph;
     this.batches = batches;
     this.space = space;

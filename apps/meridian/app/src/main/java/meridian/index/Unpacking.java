@@ -53,7 +53,8 @@ final class Unpacking {
       if (Names.home(vertex) != home) {
         if (far != null && far.isServed(Names.home(vertex))) {
           // An added edge has brought another region's vertex into the top.
-          var named = (Errand.Trail) far.ask(Names.home(vertex), new Errand.Naming(new long[] {vertex}));
+          var named =
+              (Errand.Trail) far.ask(Names.home(vertex), new Errand.Naming(new long[] {vertex}));
           ids[i] = Copy.id(named.labels()[0]);
           continue;
         }

@@ -263,7 +263,8 @@ class LoaderTest {
       new TrialRuns(
               new Overview(parts(road(8)), new Pace(_ -> {}, "", 0)),
               rows -> mirror.latest().compute(view -> RoadIndex.of(view).traffic(rows)).join(),
- new Upload(space.async()::write), space)
+              new Upload(space.async()::write),
+              space)
           .run(2);
       MirrorView tried = mirror.fresh(WAIT).join();
       assertThat(tried.version()).isGreaterThanOrEqualTo(loaded.version() + 2);
