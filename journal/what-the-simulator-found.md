@@ -235,3 +235,33 @@ crash, but a cluster of one node has none.
 The fault was in 0.1.0 as well, and two earlier campaigns of that size and the storage fuzzer had missed it. The index now
 remembers from where its positions rise, and looks at every entry before that (7bf6e6c). `StorageTest` writes such a half copy by hand.
 The lesson is that an invariant kept "in one turn" must also hold for every prefix of that turn's frames.
+
+## Twenty minutes of chaos, before 0.3.0
+
+These ran side by side for 20 minutes, with a fault every 10 s, on three nodes each.
+
+| Run | Faults | Every node killed | Result |
+|---|--:|--:|---|
+| `chaos --workload relay,flood --every 10 --seconds 1200` | 118 | 17 | All five promises held, in 46 rounds. |
+| The same with `--workload bank` | 118 | 17 | All five held, in 69 rounds. |
+| `scripts/main-job-chaos.sh`: 1 million edges, 5,000 updates a second offered at the hub | 110 | 18 | 3,000 answers checked against Dijkstra, none wrong. |
+
+All three shared eight cores with other heavy work, and Meridian fell behind: it took 3,511 updates a second, its worst freshness
+was 45 s, and 0.3% of updates and 16% of lookups failed. In two minutes of the same faults on eight cores of its own, no request
+failed and the worst freshness was 12 s.
+
+## A campaign with every feature in use
+
+Seeds 20,001 to 26,000 all passed at commit 8f62191, in 165 s on 4 threads of a loaded machine.
+[Another entry](where-features-meet.md) lists what the same checkers find in 0.2.0.
+
+| In those seeds | Times |
+|---|--:|
+| An unsynced write was torn | 487,267 |
+| A leader was deposed with work uncommitted | 3,262 |
+| A follower was overtaken by an image | 3,191 |
+| A write ended as unknown | 12,521 |
+| A mirror's view was checked | 75,015 |
+| A program was rolled back | 976 |
+| A backup under load was restored and compared | 1,186 |
+| A node came back after it had left the map | 403 |
