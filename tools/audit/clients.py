@@ -9,40 +9,57 @@ import threading
 import time
 import traceback
 
+import commands
 from loads.bank import Bank
+from loads.cascade import Cascade
 from loads.dials import Dials
 from loads.java import Java
-from loads.jobs import Jobs
+from loads.jobs import Jobs, JobsInRuns
 from loads.monitor import Monitor
 from loads.parcels import Parcels
 from loads.pots import Pots
 from loads.relay import Relay
+from loads.releases import Releases
+from loads.restores import Restores
 from loads.roads import Roads
 from loads.rush import Lookups, Rush
 from loads.shapes import Diners, Rides, Words
+from loads.tickets import Tickets
+from loads.tills import Tills
 from loads.upgrades import Upgrades
 from loads.waits import Shop, Tellers
 from record import Recorder, now
 
-WORKLOADS = [Bank, Dials, Diners, Java, Jobs, Lookups, Monitor, Parcels, Pots, Relay, Rides]
+WORKLOADS = [Bank, Dials, Diners, Jobs, Lookups, Monitor, Parcels, Pots, Relay, Rides]
 WORKLOADS += [Roads, Rush, Shop, Tellers, Upgrades, Words]
+# These need this release, so they wait for it where an earlier one starts the cluster.
+CURRENT = [Cascade, Java, JobsInRuns, Releases, Restores, Tickets, Tills]
+WORKLOADS += CURRENT
 
 
 def run(options):
     """The load ends after its minutes, or on SIGUSR1. The last reads need a working cluster."""
     options.record.mkdir(parents=True)
     forks = multiprocessing.get_context("fork")
-    ready, stop = forks.Barrier(len(WORKLOADS) + 1), forks.Event()
+    late = [] if commands.is_current(options) else CURRENT
+    ready, stop = forks.Barrier(len(WORKLOADS) - len(late) + 1), forks.Event()
+    late_ready = forks.Barrier(len(late) + 1)
     told = []
     signal.signal(signal.SIGUSR1, lambda *_: told.append(True))
-    processes = [
-        forks.Process(target=work, args=(kind, options, ready, stop), daemon=True)
-        for kind in WORKLOADS
-    ]
-    for process in processes:
-        process.start()
-    ready.wait()
-    (options.record / "started").touch()
+    processes = []
+
+    def start(kinds, barrier, mark):
+        for kind in kinds:
+            arguments = kind, options, barrier, stop
+            processes.append(forks.Process(target=work, args=arguments, daemon=True))
+            processes[-1].start()
+        barrier.wait()
+        (options.record / mark).touch()
+
+    start([kind for kind in WORKLOADS if kind not in late], ready, "started")
+    while not commands.is_current(options):
+        time.sleep(0.1)
+    start(late, late_ready, "all-started")
     print(f"The clients are running, with seed {options.seed}.", flush=True)
     end = now() + options.minutes * 60
     while now() < end and not told:

@@ -10,6 +10,15 @@ exec "$JAVA_HOME/bin/java" -Xms64m -XX:+UseSerialGC --enable-native-access=ALL-U
 """
 
 
+def is_current(options):
+    """Whether the cluster runs this release yet."""
+    return options.release == HOME or (options.record / "upgraded").exists()
+
+
+def installed(options, command):
+    return (HOME if is_current(options) else options.release) / command
+
+
 def line(command, *arguments):
     return [str(HOME / command), *map(str, arguments)]
 

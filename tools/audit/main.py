@@ -11,6 +11,7 @@ import clients
 import commands
 import report
 from local import whole
+from local.cluster import PORTS, SPACES
 
 
 def comma_list(text):
@@ -39,7 +40,7 @@ def parse():
 
     parser = argparse.ArgumentParser(prog="audit/run", description=__doc__, parents=[load])
     parser.add_argument("--keep", type=Path, metavar="DIR", help="work here, and keep the record")
-    parser.add_argument("--port", type=int, help="the first of 22 ports; default: free ones")
+    parser.add_argument("--port", type=int, help=f"the first of {PORTS} ports; default: free ones")
     parser.add_argument("--faults", type=comma_list, help="only these, by name")
     parser.add_argument("--power", action="store_true", help="add power cuts; needs root")
     parser.set_defaults(run=whole.run)
@@ -49,7 +50,7 @@ def parse():
     part.add_argument("record", type=Path, help="a new folder")
     part.add_argument("--cluster", required=True, help="host:port,... of any nodes")
     part.add_argument("--http", required=True, type=comma_list, help="the nodes' URLs")
-    for flag, space in ("--meridian", "audit-roads"), ("--rush", "audit-rush"):
+    for flag, space in SPACES.items():
         urls = f"URLs of 'meridian serve --space {space}'"
         part.add_argument(flag, required=True, type=comma_list, help=urls)
     part.set_defaults(run=clients.run)

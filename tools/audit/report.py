@@ -5,7 +5,7 @@ from functools import partial
 
 import record as records
 from checks import bank, chains, dials, jobs, operations, outages, parcels, pots, rates, relay
-from checks import replies, roads, rush, shapes, waits
+from checks import cascade, releases, replies, restores, roads, rush, shapes, tickets, tills, waits
 
 SHOWN = 5
 
@@ -13,7 +13,8 @@ SHOWN = 5
 def checkers(folder):
     """Each takes a record and gives some verdicts."""
     plain = bank, relay, dials, parcels, jobs, shapes, waits, pots, chains, outages, replies
-    graphs = [partial(module.check, folder=folder) for module in (roads, rush)]
+    plain += cascade, restores, tickets, tills
+    graphs = [partial(module.check, folder=folder) for module in (roads, rush, releases)]
     return (
         [module.check for module in plain]
         + graphs

@@ -1,16 +1,20 @@
 """Each checker accepts a real record, and rejects that record with one thing changed.
 
 sample-record.zip holds the record of `audit/run --minutes 0 --edges 3000 --rate 100
---rush-edges 10000 --faults kill_majority,kill_one,lose_two,add_and_drain,fill_heap --keep DIR`.
+--rush-edges 10000 --faults kill_majority,kill_one,lose_two,add_and_drain,fill_heap,cut_pairs,
+drained_returns --keep DIR`.
+To keep the test quick, it lacks most of the reads that are judged one by one.
 Make it again if the record's form changes.
 """
 
 import gc
+import multiprocessing
 import pickle
 import tempfile
 import unittest
 import zipfile
 from collections import defaultdict
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import record as records
@@ -18,6 +22,7 @@ import report
 from checks.verdict import answered, ids, received, scanned, sent
 
 DOCTORS = []
+WORKERS = 4
 
 
 def breaks(promise):
@@ -417,6 +422,78 @@ def a_full_heap_drops_a_row(record):
     record["heap.full"][0]["count"] = record["heap.full"][0]["saved"] - 1
 
 
+@breaks("partial-cut")
+def runs_stop_in_a_partial_cut(record):
+    record["pot.scan"] = []
+
+
+@breaks("departed")
+def a_new_node_gets_a_departed_id(record):
+    numbers = record["returned"][0]["ids"]
+    numbers[-1] = numbers[0]
+
+
+@breaks("run-lease-once")
+def a_job_in_runs_is_done_twice(record):
+    done = record["run-job.done"][0]["tuples"]
+    done.append(done[0])
+
+
+@breaks("run-lease-alone")
+def a_run_outlasts_a_completed_lease(record):
+    for event in record["run-job.complete"]:
+        event["status"] = 404
+
+
+@breaks("tiers")
+def the_last_tier_is_read_at_an_older_run(record):
+    max(record["cascade.scan"][-1]["tuples"], key=lambda basin: basin["id"])["sum"] -= 1
+
+
+@breaks("restore-whole")
+def half_a_restored_space_is_counted(record):
+    answered(record["shelf.count"])[0]["got"]["count"] //= 2
+
+
+@breaks("run-take")
+def a_take_gets_a_replaced_row(record):
+    taken = (item for played in record["ticket.round"] for item in played["taken"])
+    next(item for item in taken if "value" in item)["value"] -= 1
+
+
+@breaks("hang-up")
+def a_taker_that_left_consumes_a_tuple(record):
+    for played in record["ticket.left"]:
+        played["taken"].pop()
+
+
+@breaks("key-order")
+def a_younger_trigger_fires_first(record):
+    first, second, *_ = (slip for slip in scanned(record["till.slips"]) if slip["till"] == 0)
+    first["place"], second["place"] = second["place"], first["place"]
+
+
+@breaks("watch-remote")
+def a_watch_skips_a_remote_change(record):
+    with_tuples(record["gauge.watch"])[0]["got"]["tuples"].pop()
+
+
+@breaks("release-exact")
+def the_new_map_answers_before_its_release(record):
+    release = record["map.release"][0]
+    release["before"] = release["after"] = 2**62
+
+
+@breaks("release-fresh")
+def runs_begin_again_after_a_release(record):
+    [r for r in answered(record["map.route"]) if "stale" not in r["ask"]][-1]["got"]["run"] = 1
+
+
+@breaks("release-traffic")
+def a_release_forgets_a_live_weight(record):
+    record["map.changes"][0]["got"]["rows"].pop()
+
+
 class Copy(dict):
     """A record that unpacks each op's events only when they are wanted."""
 
@@ -453,9 +530,14 @@ class CheckersTest(unittest.TestCase):
             self.assertEqual([], [v.name for v in check(defaultdict(list)) if v.kept])
 
     def test_each_doctored_record_is_rejected(self):
-        for promise, doctor in DOCTORS:
-            with self.subTest(doctor.__name__):
-                record = Copy(self.pickles)
-                doctor(record)
-                (verdict,) = (v for v in self.checkers[promise](record) if v.name == promise)
-                self.assertTrue(verdict.violations)
+        with ProcessPoolExecutor(WORKERS, multiprocessing.get_context("fork")) as pool:
+            caught = list(pool.map(is_rejected, range(len(DOCTORS))))
+        self.assertEqual([], [d.__name__ for (_, d), found in zip(DOCTORS, caught) if not found])
+
+
+def is_rejected(number):
+    promise, doctor = DOCTORS[number]
+    record = Copy(CheckersTest.pickles)
+    doctor(record)
+    (verdict,) = (v for v in CheckersTest.checkers[promise](record) if v.name == promise)
+    return bool(verdict.violations)

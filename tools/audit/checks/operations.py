@@ -10,7 +10,7 @@ STATUS_SECONDS = 5
 def check(record):
     if not record["fault"]:
         return []
-    checks = [recovery, minority, two_lost, status, refusals, placements]
+    checks = [recovery, minority, two_lost, status, refusals, placements, partial_cuts, departed]
     checks += [full_heap] if any(fault["name"] == "fill_heap" for fault in record["fault"]) else []
     return [each(record) for each in checks]
 
@@ -35,6 +35,29 @@ def minority(record):
             verdict.require(inside, f"no {op} succeeded during {window}")
             verdict.saw("writes", len(inside))
     verdict.saw("losses", len(record["one.lost"]))
+    return verdict
+
+
+def partial_cuts(record):
+    verdict = Verdict("partial-cut", "while every partition has a majority, writes and runs go on")
+    for window in record["partial.cut"]:
+        for op in "dial.set", "bank.transfer", "bank.scan", "pot.scan", "road.traffic":
+            inside = [
+                c for c in record[op] if window["begin"] < c["begin"] < c["end"] < window["end"]
+            ]
+            verdict.require(inside, f"no {op} succeeded during {window}")
+            verdict.saw("calls", len(inside))
+    return verdict
+
+
+def departed(record):
+    verdict = Verdict("departed", "a drained node returns as a new one, and a removed one leaves")
+    for seen in record["returned"]:
+        verdict.require(len({*seen["ids"]}) == len(seen["ids"]), f"an id was used again: {seen}")
+        verdict.saw("drained", 1)
+    for seen in record["removed.returned"]:
+        verdict.require(seen["exit"] == 0, f"it did not leave: {seen}")
+        verdict.saw("removed", 1)
     return verdict
 
 

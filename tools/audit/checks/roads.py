@@ -13,18 +13,9 @@ BYTES_A_WORKER, ANSWERS_A_WORKER, MOST_WORKERS = 4 << 20, 5000, 8
 
 
 def check(record, folder):
-    answers = answered(record["road.route"] + record["road.table"] + record["road.reach"])
-    rows = [
-        (run, [row])
-        for event in answered(record["road.traffic"])
-        for run, row in zip(event["got"]["runs"], event["rows"])
-        if run is not None
-    ]
-    origins = [(e["got"]["run"], e["sent"]) for e in answered(record["road.origin"])]
+    answers, rows, origins = history(record, "road")
     exact = Verdict("route-exact", "an answer, path included, is exact for the run that it names")
-    # The sorts are stable, so one edge's rows stay in the order in which they were sent.
-    by_run = (sorted(each, key=lambda change: change[0]) for each in (rows, origins))
-    exactness(exact, folder, *by_run, answers)
+    exactness(exact, folder, by_run(rows), by_run(origins), answers)
     exact.saw("unreachable", sum(answer["got"].get("reachable") is False for answer in answers))
     exact.saw("tables and reach sets", sum(answer["op"] != "road.route" for answer in answers))
     for reach in record["road.reach"]:
@@ -34,14 +25,36 @@ def check(record, folder):
         exact.saw("later pages", len(reach.get("runs", [0])) - 1)
 
     fresh = Verdict("route-fresh", "a lookup covers all acknowledged writes, or its min_run")
-    saved = [(e["end"], run) for e in answered(record["road.traffic"]) for run in e["got"]["runs"]]
-    saved += [(e["end"], e["got"]["run"]) for e in answered(record["road.origin"])]
-    freshness(fresh, saved, answers)
+    freshness(fresh, acknowledged(record, "road"), answers)
     fresh.saw("with min_run", sum("min_run" in answer["ask"] for answer in answers))
     for asked in record["road.dropped"]:
         fresh.require(asked["status"] != 200, f"a removed origin was answered: {asked}")
     fresh.saw("of removed origins", len(record["road.dropped"]))
     return [exact, fresh, traffic(record, folder, rows)]
+
+
+def history(record, prefix):
+    """The answers, and the rows and origins with their runs."""
+    answers = answered(a for op in ("route", "table", "reach") for a in record[f"{prefix}.{op}"])
+    rows = [
+        (run, [row])
+        for event in answered(record[f"{prefix}.traffic"])
+        for run, row in zip(event["got"]["runs"], event["rows"])
+        if run is not None
+    ]
+    origins = [(e["got"]["run"], e["sent"]) for e in answered(record[f"{prefix}.origin"])]
+    return answers, rows, origins
+
+
+def by_run(changes):
+    """The sort is stable, so one edge's rows stay in the order in which they were sent."""
+    return sorted(changes, key=lambda change: change[0])
+
+
+def acknowledged(record, prefix):
+    traffic, origins = answered(record[f"{prefix}.traffic"]), answered(record[f"{prefix}.origin"])
+    saved = [(event["end"], run) for event in traffic for run in event["got"]["runs"]]
+    return saved + [(event["end"], event["got"]["run"]) for event in origins]
 
 
 def exactness(verdict, folder, rows, origins, answers):
@@ -54,7 +67,7 @@ def exactness(verdict, folder, rows, origins, answers):
     plain_end = signal.signal, (signal.SIGTERM, signal.SIG_DFL)
     with multiprocessing.get_context("fork").Pool(workers, *plain_end) as pool:
         for mistakes in pool.starmap(mistakes_in, shares):
-            verdict.violations += mistakes
+            verdict.violations += [mistake for _, mistake in mistakes]
         pool.close()
         pool.join()
     routes = [answer for answer in answers if answer["op"].endswith(".route")]
@@ -80,10 +93,14 @@ def judge_all(graph, rows, origins, answers):
         while origins and origins[0][0] <= got["run"]:
             graph.origins |= parse_origins(origins.popleft()[1].splitlines())
         if mistake := judges[answer["op"].partition(".")[2]](graph, answer["ask"], got):
-            yield f"{answer['path']} at {answer['end']:.3f}, run {got['run']}: {mistake}"
+            where = f"{answer['path']} at {answer['end']:.3f}, run {got['run']}"
+            server = answer["tries"][-1]["server"] if "tries" in answer else "the rush"
+            yield got["run"], f"{where}, from {server}: {mistake}"
 
 
 def judge_route(graph, ask, got):
+    if "error" in got:
+        return f"it got {got}"
     sources, limit = graph.origins[ask["origin"]] if "origin" in ask else ([ask["from"]], None)
     # Searching no further than the answer saves time, and a longer true time then shows as None.
     bound = min((each for each in (limit, got["time"]) if each is not None), default=None)

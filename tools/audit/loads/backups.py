@@ -13,7 +13,8 @@ class Backups:
         load = self.load
         begin, file = now(), load.options.record / f"{load.name}-{len(self.taken)}.backup"
         space = "--space", f"audit-{load.name}"
-        done = commands.attempt("blackboard", "backup", *self.cluster, *space, file)
+        command = commands.installed(load.options, "blackboard")
+        done = commands.attempt(command, "backup", *self.cluster, *space, file)
         load.recorder.add("backup", exit=done.returncode, file=file.exists(), said=done.stderr)
         if done.returncode == 0:
             self.taken.append((begin, file))

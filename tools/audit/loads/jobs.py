@@ -9,7 +9,7 @@ LEASE_MS = 1000
 
 
 class Jobs(SpaceLoad):
-    name = "jobs"
+    name, prefix = "jobs", "job"
     program = "examples/Jobs.java"
 
     def steps(self):
@@ -17,11 +17,13 @@ class Jobs(SpaceLoad):
 
     def add(self):
         ids = [next(self.ids) for _ in range(3)]
-        self.write("job.add", "Job", [{"id": n, "batch": f"b{n % 3}", "text": "é"} for n in ids])
+        self.write(
+            f"{self.prefix}.add", "Job", [{"id": n, "batch": f"b{n % 3}", "text": "é"} for n in ids]
+        )
 
     def work(self, habits=("finish",) * 12 + ("dawdle", "renew", "release", "vanish")):
         path = f"{self.space}/tuples/Job/lease?lease_ms={LEASE_MS}&wait_ms=300"
-        got = self.caller.keyed("job.lease", "POST", path, lease_ms=LEASE_MS)["got"]
+        got = self.caller.keyed(f"{self.prefix}.lease", "POST", path, lease_ms=LEASE_MS)["got"]
         if not got["tuples"]:
             return
         job, lease, habit = got["tuples"][0], got["lease"], random.choice(habits)
@@ -29,7 +31,7 @@ class Jobs(SpaceLoad):
         def settle(verb, query="", sent=None, **notes):
             path = f"{self.space}/leases/{lease}/{verb}{query}"
             notes |= {"job": job["id"], "lease": lease, "answers": (200, 404)}
-            return self.caller.call(f"job.{verb}", "POST", path, sent, **notes)
+            return self.caller.call(f"{self.prefix}.{verb}", "POST", path, sent, **notes)
 
         if habit == "release":
             settle("release")
@@ -50,12 +52,19 @@ class Jobs(SpaceLoad):
 
         def emptied():
             self.work(["finish"])
-            return self.get("job.count", "Done/count")["got"]["count"] >= added
+            return self.get(f"{self.prefix}.count", "Done/count")["got"]["count"] >= added
 
         try:
             until(emptied, "the last job's result")
-            self.settle("job.await")
+            self.settle(f"{self.prefix}.await")
         finally:
-            self.scan("job.done", "Done")
-            self.scan("job.progress", "Progress")
-            self.scan("job.left", "Job")
+            self.scan(f"{self.prefix}.done", "Done")
+            self.scan(f"{self.prefix}.progress", "Progress")
+            self.scan(f"{self.prefix}.left", "Job")
+
+
+class JobsInRuns(Jobs):
+    name, prefix = "run-jobs", "run-job"
+
+    def source(self):
+        return super().source().replace("(Rules rules) {", "(Rules rules) { rules.inRuns();")

@@ -16,9 +16,18 @@ HEADER = "origin,vertex,limit\n"
 
 
 class Roads:
+    prefix = "road"
+
     def __init__(self, options, recorder):
-        self.options = options
-        self.caller = Caller(options.meridian, recorder)
+        self.options, self.recorder = options, recorder
+        self.caller = Caller(self.services(), recorder)
+        self.live = {}
+
+    def services(self):
+        return self.options.meridian
+
+    def op(self, name):
+        return f"{self.prefix}.{name}"
 
     def prepare(self):
         folder = self.options.record
@@ -36,10 +45,10 @@ class Roads:
 
     def steps(self):
         steps = [(partial(self.traffic, edges), 0.25) for edges in self.edges]
-        for server in self.options.meridian:
+        for server in self.services():
             steps += [(partial(self.look, server, stale), 0.15) for stale in (True, False)]
         steps += [(self.move_origin, 2), (self.drop_origin, 3), (self.malformed, 3)]
-        return steps + [(self.wide_look, 1), (self.paged_look, 1)]
+        return steps + [(self.wide_look, 1), (self.paged_look, 1), (self.batched_look, 1)]
 
     def vertices(self, count):
         return random.sample(range(1, self.graph.vertices + 1), count)
@@ -51,12 +60,21 @@ class Roads:
         rows = [[*edge, self.weight(edge)] for edge in chosen]
         if random.random() < 0.1:
             rows.insert(random.randrange(len(rows)), [1, self.graph.vertices + 7, 5])
-        saved = self.caller.keyed("road.traffic", "POST", "/v1/traffic", as_csv(rows), rows=rows)
+        body, meant = as_csv(rows), [self.meant(*row) for row in rows]
+        saved = self.caller.keyed(self.op("traffic"), "POST", "/v1/traffic", body, rows=meant)
         run = max(filter(None, saved["got"]["runs"]))
         # The ends of an edge that has just changed are where a late answer differs most.
         ask = {"from": rows[-1][0], "to": rows[-1][1], "path": "true"}
         ask |= random.choice([{}, {}, {"min_run": run}, {"min_run": run, "stale": "ok"}])
-        self.caller.call("road.route", "GET", f"/v1/route?{urlencode(ask)}", ask=ask)
+        self.caller.call(self.op("route"), "GET", f"/v1/route?{urlencode(ask)}", ask=ask)
+
+    def meant(self, tail, head, weight):
+        """For the checker, "open" is the last row that was no closure."""
+        if weight == "open":
+            weight = self.live.get((tail, head), "reset")
+        elif weight != "closed":
+            self.live[tail, head] = weight
+        return [tail, head, weight]
 
     def weight(self, edge):
         usual = self.loaded.get(edge, 200_000)
@@ -66,19 +84,19 @@ class Roads:
     def malformed(self):
         tail, head = random.choice(self.edges[0])
         body = f"{tail},{head},1\n{tail},oops\n"
-        self.caller.call("road.malformed", "POST", "/v1/traffic", body, answers=(200, 400))
+        self.caller.call(self.op("malformed"), "POST", "/v1/traffic", body, answers=(200, 400))
 
     def move_origin(self):
         limit = random.choice(["", 300_000, 900_000])
         rows = [f"{MOVING},{vertex},{limit}\n" for vertex in self.vertices(random.choice([1, 5]))]
-        self.caller.keyed("road.origin", "POST", "/v1/origins", HEADER + "".join(rows))
+        self.caller.keyed(self.op("origin"), "POST", "/v1/origins", HEADER + "".join(rows))
 
     def drop_origin(self):
         name, (vertex,) = f"brief-{uuid.uuid4().hex}", self.vertices(1)
-        self.caller.keyed("road.origin", "POST", "/v1/origins", f"{HEADER}{name},{vertex},\n")
-        self.caller.keyed("road.drop", "DELETE", f"/v1/origins/{name}")
+        self.caller.keyed(self.op("origin"), "POST", "/v1/origins", f"{HEADER}{name},{vertex},\n")
+        self.caller.keyed(self.op("drop"), "DELETE", f"/v1/origins/{name}")
         path = f"/v1/route?origin={name}&to={vertex}"
-        self.caller.call("road.dropped", "GET", path, answers=(200, 404))
+        self.caller.call(self.op("dropped"), "GET", path, answers=(200, 404))
 
     def origin(self):
         return random.choice([MOVING, "depots", "capital", random.choice(list(self.graph.origins))])
@@ -91,18 +109,29 @@ class Roads:
             # A run from before the origin was first added would rightly not know it.
             ask["origin"] = "depots"
         path = f"/v1/route?{urlencode(ask)}"
-        self.caller.once("road.route", "GET", path, server=server, timeout=3, ask=ask)
+        self.caller.once(self.op("route"), "GET", path, server=server, timeout=3, ask=ask)
 
     def wide_look(self):
         starts, ends = (",".join(map(str, self.vertices(count))) for count in (2, 5))
-        self.caller.call("road.table", "GET", f"/v1/table?from={starts}&to={ends}", ask={})
+        self.caller.call(self.op("table"), "GET", f"/v1/table?from={starts}&to={ends}", ask={})
         ask = {"origin": random.choice([MOVING, random.choice(list(self.graph.origins))])}
         path = f"/v1/reach?page_size=100000&{urlencode(ask)}"
-        self.caller.call("road.reach", "GET", path, ask=ask)
+        self.caller.call(self.op("reach"), "GET", path, ask=ask)
+
+    def batched_look(self):
+        """Records each lookup of a batch as an answer of its own."""
+        if not commands.is_current(self.options):
+            return
+        asks = [dict(zip(("from", "to"), self.vertices(2)), path=True) for _ in range(4)]
+        asks.append({"origin": MOVING, "to": self.vertices(1)[0]})
+        batch = self.caller.once(self.op("batch"), "POST", "/v1/routes", asks)
+        for ask, got in zip(asks, batch["got"]["routes"]) if batch["status"] == 200 else []:
+            got, tries = {"run": batch["got"]["run"]} | got, batch["tries"]
+            self.caller.note(self.op("route"), f"/v1/routes {ask}", None, got, tries, (), ask=ask)
 
     def paged_look(self):
         """Records a reach set's pages, which all come from one service, as one answer."""
-        server, ask, pages = random.choice(self.options.meridian), {"origin": "capital"}, []
+        server, ask, pages = random.choice(self.services()), {"origin": "capital"}, []
         path = first = f"/v1/reach?page_size={self.graph.vertices // 3}&origin=capital"
         while path:
             tried, got = self.caller.send(server, "GET", path, None, None, timeout=3)
@@ -113,11 +142,11 @@ class Roads:
         whole = {key: [n for _, got in pages for n in got[key]] for key in ("vertices", "times")}
         runs, tries = [got["run"] for _, got in pages], [tried for tried, _ in pages]
         whole["run"] = runs[0]
-        self.caller.note("road.reach", first, None, whole, tries, (200,), ask=ask, runs=runs)
+        self.caller.note(self.op("reach"), first, None, whole, tries, (200,), ask=ask, runs=runs)
 
     def finish(self):
         self.wide_look()
-        list_changes(self.caller, "road")
+        list_changes(self.caller, self.prefix)
 
 
 def load_graph(options, caller, space, folder, size, *flags):
@@ -126,7 +155,17 @@ def load_graph(options, caller, space, folder, size, *flags):
     files = folder / "graph.gr", "--coords", folder / "graph.co"
     files += "--origins", folder / "origins.csv"
     where = "--cluster", options.cluster, "--space", space, *flags
-    commands.output(options.release / "meridian", "load", *where, "--replace", *files)
+    drop_space(options, caller, space)
+    commands.output(commands.installed(options, "meridian"), "load", *where, *files)
+    await_caches(caller)
+
+
+def drop_space(options, caller, space):
+    nodes = Caller(options.http, caller.recorder)
+    nodes.call("drop", "DELETE", f"/v1/spaces/{space}", answers=(200, 404), timeout=60)
+
+
+def await_caches(caller):
     for server in caller.servers:
         ready = partial(caller.once, "ready", "GET", "/ready", server=server)
         until(lambda: ready()["status"] == 200, f"a warm cache at {server}")

@@ -25,9 +25,11 @@ class SpaceLoad:
 
     def prepare(self):
         self.drop(self.space)
-        source = HOME / self.program
-        path = f"{self.space}?partitions={PARTITIONS}&source={source.name}"
-        self.caller.call("deploy", "PUT", path, source.read_text(), timeout=120)
+        path = f"{self.space}?partitions={PARTITIONS}&source={(HOME / self.program).name}"
+        self.caller.call("deploy", "PUT", path, self.source(), timeout=120)
+
+    def source(self):
+        return (HOME / self.program).read_text()
 
     def drop(self, space):
         self.caller.call("drop", "DELETE", space, answers=(200, 404), timeout=60)

@@ -15,7 +15,10 @@ from record import now
 
 NODES = 5
 SLOTS = NODES + 1
-SERVICES = {f"{graph}-{n}": f"audit-{graph}" for n in (1, 2) for graph in ("roads", "rush")}
+SPACES = {"--meridian": "audit-roads", "--rush": "audit-rush", "--maps": "audit-maps"}
+SERVICES = {f"{graph}-{n}": f"audit-{graph}" for n in (1, 2, 3) for graph in ("roads", "maps")}
+SERVICES |= {"rush-1": "audit-rush", "rush-2": "audit-rush"}
+REGIONS = {f"{graph}-{n}": f"{n}/2" for n in (1, 2) for graph in ("roads", "maps")}
 PORTS = 3 * SLOTS + len(SERVICES)
 JAVA_OPTIONS = "-Xms128m -Xmx{}m -XX:ActiveProcessorCount={}"
 LEAST_HEAP_MB, EDGES_A_MB = 700, 4000
@@ -65,6 +68,8 @@ class Cluster:
     def serve(self, name):
         where = "--cluster", self.addresses, "--space", SERVICES[name]
         where += "--port", self.service_ports[name]
+        if name in REGIONS and self.release == commands.HOME:
+            where += "--region", REGIONS[name]
         self.launch(name, self.release / "meridian", "serve", *where)
 
     def service_url(self, name):
@@ -75,7 +80,7 @@ class Cluster:
         caller.call("ready", "GET", "/ready")
 
     def launch(self, name, *words):
-        heap = LEAST_HEAP_MB if name.startswith("roads") else self.heap_mb
+        heap = LEAST_HEAP_MB if name.startswith(("roads", "maps")) else self.heap_mb
         cores = 8 if name.startswith("rush") else 4
         environment = os.environ | {"BLACKBOARD_JAVA_OPTS": JAVA_OPTIONS.format(heap, cores)}
         with open(self.folder / f"{name}.log", "a") as log:
@@ -134,8 +139,8 @@ class Cluster:
         shutil.rmtree(self.data(slot))
 
     def status(self, timeout=30):
-        words = "blackboard", "cluster", "status", "--json", "--cluster", self.addresses
-        done = commands.attempt(*words, timeout=timeout)
+        words = "cluster", "status", "--json", "--cluster", self.addresses
+        done = commands.attempt(self.release / "blackboard", *words, timeout=timeout)
         return json.loads(done.stdout or "{}") or {"healthy": None, "problems": [done.stderr]}
 
     def numbers(self):

@@ -139,8 +139,8 @@ class Faults:
         self.network.heal()
 
     def split(self):
-        slots, services = self.shuffled(), list(SERVICES)
-        self.network.cut(between(slots[:2] + services[:2], slots[2:] + services[2:]))
+        slots, services = self.shuffled(), self.random.sample(list(SERVICES), len(SERVICES))
+        self.network.cut(between(slots[:2] + services[:4], slots[2:] + services[4:]))
         time.sleep(SHORT_SECONDS)
         self.network.heal()
 
@@ -270,8 +270,10 @@ class Faults:
         self.start(self.shuffled())
         self.cluster.await_healthy()
         time.sleep(SHORT_SECONDS)
+        self.cluster.kill(*SERVICES)
         for name in SERVICES:
-            self.restart_service(name)
+            self.cluster.serve(name)
+        (self.cluster.folder / "record" / "upgraded").touch()
 
     def kill_service(self):
         self.restart_service(self.random.choice(list(SERVICES)))
@@ -327,7 +329,9 @@ class Faults:
         caller.call("deploy", "PUT", f"{space}?source=Loads.java", source, timeout=60)
         end, saved, got = now() + MOVE_SECONDS, 0, None
         while now() < end and (got or {}).get("error") != "full":
-            loads = [{"id": saved + n, "text": "x" * LOAD_BYTES} for n in range(8)]
+            # A write of several rows that is saved in part is unknown, and never refused.
+            size = 1 if "no room" in str(got) else 8
+            loads = [{"id": saved + n, "text": "x" * LOAD_BYTES} for n in range(size)]
             tried, got = caller.send(
                 caller.pick(None), "POST", f"{space}/tuples/Load", loads, None, 30
             )

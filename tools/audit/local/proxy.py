@@ -20,10 +20,10 @@ class Network:
         """processes() gives the pid of each running process that can be cut off, by its name."""
         self.processes, self.pipes = processes, []
 
-    def cut(self, pairs):
-        """From now on nothing passes from the first of a pair to the second."""
+    def cut(self, pairs, delay=None):
+        """From now on nothing passes from the first of a pair to the second, or only late."""
         for pipe in self.pipes:
-            pipe.send((self.processes(), frozenset(pairs)))
+            pipe.send((self.processes(), frozenset(pairs), delay))
         for pipe in self.pipes:
             pipe.recv()
 
@@ -45,7 +45,7 @@ class Network:
 
 class Proxy:
     def __init__(self):
-        self.pids, self.cuts = {}, frozenset()
+        self.pids, self.cuts, self.delay = {}, frozenset(), None
         self.search = threading.Lock()
         self.owners, self.searched_at = {}, 0
 
@@ -56,7 +56,7 @@ class Proxy:
 
         spawn(accept)
         while True:
-            self.pids, self.cuts = orders.recv()
+            self.pids, self.cuts, self.delay = orders.recv()
             orders.send("done")
 
     def carry(self, near, target, real_port):
@@ -91,6 +91,8 @@ class Proxy:
 
     def hold(self, direction):
         while self.cuts and direction() in self.cuts:
+            if delay := self.delay:
+                return time.sleep(delay)
             time.sleep(0.02)
 
     def owner(self, accepted):

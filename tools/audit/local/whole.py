@@ -15,8 +15,8 @@ from pathlib import Path
 import commands
 import report
 from checks.replies import SLIP
-from local import faults
-from local.cluster import PORTS, SERVICES, Cluster, heap_mb
+from local import faults, partial
+from local.cluster import PORTS, SERVICES, SPACES, Cluster, heap_mb
 from local.disk import Disk
 from local.proxy import LOOPBACK
 from record import Recorder, now
@@ -25,7 +25,7 @@ CALM_SECONDS = 30
 
 
 def run(options):
-    known = faults.NAMES + (faults.DISK_NAMES if options.power else [])
+    known = faults.NAMES + partial.NAMES + (faults.DISK_NAMES if options.power else [])
     known += faults.SMALL_HEAP_NAMES if heap_mb(options) <= faults.SMALL_HEAP_MB else []
     options.faults = options.faults or known
     if unknown := set(options.faults) - set(known):
@@ -62,7 +62,7 @@ def exercise(options, folder, cleanup):
     clients = start_clients(options, cluster, cleanup)
     # The record's folder is the clients' to make; the open file follows the rename.
     (folder / "faults.jsonl").rename(folder / "record" / "faults.jsonl")
-    inject(options, cluster, recorder)
+    inject(options, cluster, recorder, clients)
     say("Reading the final state")
     clients.send_signal(signal.SIGUSR1)
     clients.wait()
@@ -76,26 +76,30 @@ def start_clients(options, cluster, cleanup):
     record = cluster.folder / "record"
     words = "audit/run", "clients", record, "--cluster", cluster.addresses, "--minutes", "inf"
     words += "--http", ",".join(f"http://{address}" for address in cluster.http.values())
-    for flag, space in ("--meridian", "audit-roads"), ("--rush", "audit-rush"):
+    for flag, space in SPACES.items():
         names = [name for name in SERVICES if SERVICES[name] == space]
         words += flag, ",".join(map(cluster.service_url, names))
     words += "--seed", options.seed, "--edges", options.edges, "--rate", options.rate
     words += "--rush-edges", options.rush_edges, "--release", options.release
     clients = subprocess.Popen(commands.line(*words), stdout=sys.stderr, start_new_session=True)
     cleanup.callback(kill_group, clients)
-    while not (record / "started").exists():
-        if clients.poll() is not None:
-            raise RuntimeError("the clients could not start")
-        time.sleep(0.1)
+    await_mark(clients, record / "started")
     return clients
 
 
-def inject(options, cluster, recorder):
+def await_mark(clients, file):
+    while not file.exists():
+        if clients.poll() is not None:
+            raise RuntimeError("the clients could not start")
+        time.sleep(0.1)
+
+
+def inject(options, cluster, recorder, clients):
     """Deals every fault once, however long that takes, and goes on while there is time."""
     end, dealer = now() + options.minutes * 60, random.Random(options.seed)
     calm = min(CALM_SECONDS, 5 + options.minutes * 5)
     time.sleep(calm)
-    begin, injector = now(), faults.Faults(cluster, recorder, options.seed)
+    begin, injector = now(), partial.Faults(cluster, recorder, options.seed)
     # Copying the disks for later has paused each node in turn.
     recorder.add("disturbance", begin=begin, end=now())
     names = options.faults
@@ -108,6 +112,7 @@ def inject(options, cluster, recorder):
             undone = now()
             cluster.await_healthy()
             cluster.await_http()
+            await_mark(clients, cluster.folder / "record" / "all-started")
             say(f"{name}: {undone - begin:.0f} s, and healthy {now() - undone:.0f} s later")
         except (OSError, RuntimeError, subprocess.TimeoutExpired) as error:
             trouble = repr(error)

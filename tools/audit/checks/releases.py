@@ -1,0 +1,38 @@
+"""Every run's answers are exact for one map, and each release switches the map at one run."""
+
+from checks import roads
+from checks.verdict import Verdict
+from loads.releases import MAPS
+
+
+def check(record, folder):
+    exact = Verdict("release-exact", "a release switches at one run, with traffic and origins")
+    fresh = Verdict("release-fresh", "runs keep rising through a release, and lookups stay fresh")
+    kept = Verdict("release-traffic", "through a release, rows apply once and in order")
+    answers, rows, origins = roads.history(record, "map")
+    if answers:
+        answers.sort(key=lambda answer: answer["got"]["run"])
+        changes = roads.by_run(rows), roads.by_run(origins)
+        wrong = [dict(roads.mistakes_in(folder / name, *changes, answers)) for name in MAPS]
+        releases = record["map.release"]
+        switches(exact, sorted({answer["got"]["run"] for answer in answers}), wrong, releases)
+        exact.saw("answers", len(answers))
+        exact.saw("releases", len(releases))
+        exact.note("attempts killed or failed", sum(len(r["attempts"]) - 1 for r in releases))
+        roads.freshness(fresh, roads.acknowledged(record, "map"), answers)
+        for asked in record["map.dropped"]:
+            fresh.require(asked["status"] != 200, f"a removed origin was answered: {asked}")
+        roads.final_state(kept, folder / MAPS[len(releases) % 2], rows, record, "map")
+    return [exact, fresh, kept]
+
+
+def switches(verdict, runs, wrong, releases):
+    """Keeps each map for as long as its answers, and the release's own times, allow."""
+    done = 0
+    for run in runs:
+        while done < len(releases) and run >= releases[done]["after"]:
+            done += 1
+        if run in wrong[done % 2] and done < len(releases) and run > releases[done]["before"]:
+            done += run not in wrong[(done + 1) % 2]
+        verdict.require(run not in wrong[done % 2], f"map {done}: {wrong[done % 2].get(run)}")
+        verdict.saw("runs that tell the maps apart", run in wrong[(done + 1) % 2])

@@ -1,0 +1,75 @@
+"""Meridian under traffic, while two maps of the same roads replace each other."""
+
+import random
+import shutil
+
+import commands
+from graph import Graph
+from loads.roads import WRITERS, Roads, await_caches, drop_space
+from loads.space import until
+
+MAPS = "map-0", "map-1"
+
+
+class Releases(Roads):
+    prefix = "map"
+
+    def services(self):
+        return self.options.maps
+
+    def prepare(self):
+        self.folders = first, second = [self.options.record / name for name in MAPS]
+        size = "--edges", self.options.edges, "--updates", 1, "--lookups", 1
+        commands.output("meridian", "generate", "--out", first, "--seed", self.options.seed, *size)
+        shutil.copytree(first, second)
+        for folder in self.folders:
+            reweigh(folder / "graph.gr")
+        drop_space(self.options, self.caller, "audit-maps")
+        self.shown = 0
+        tiers = "--tiers" if self.options.seed % 2 else "--no-tiers"
+        commands.output(*self.load(), tiers, "--origins", first / "origins.csv")
+        await_caches(self.caller)
+        with Graph(first) as self.graph:
+            self.loaded = self.graph.weights("edges")
+        self.edges = [list(self.loaded)[writer::WRITERS] for writer in range(WRITERS)]
+        self.move_origin()
+
+    def load(self):
+        folder, space = self.folders[self.shown], ("--space", "audit-maps")
+        files = folder / "graph.gr", "--coords", folder / "graph.co"
+        return "meridian", "load", "--cluster", self.options.cluster, *space, *files
+
+    def steps(self):
+        return super().steps() + [(self.release, 8)]
+
+    def weight(self, edge):
+        """Live weights are odd, and loaded ones even, so that it is plain which must be kept."""
+        weight = random.choice([super().weight(edge)] * 9 + ["open"])
+        return weight if isinstance(weight, str) else weight | 1
+
+    def release(self):
+        """Some attempts are killed. The same map is tried until one succeeds."""
+        before, attempts = self.run(), []
+        self.shown = 1 - self.shown
+
+        def succeeds():
+            patience = random.choice([random.uniform(1, 5), 120, 120])
+            done = commands.attempt(*self.load(), "--replace", timeout=patience)
+            attempts.append([done.returncode, done.stderr[-300:]])
+            return done.returncode == 0
+
+        until(succeeds, "a release")
+        self.recorder.add("map.release", before=before, after=self.run(), attempts=attempts)
+
+    def run(self):
+        ask = {"origin": "capital", "to": 1}
+        asked = self.caller.call("map.route", "GET", "/v1/route?origin=capital&to=1", ask=ask)
+        return asked["got"]["run"]
+
+
+def reweigh(file):
+    lines = [line.split() for line in file.read_text().splitlines()]
+    for words in lines:
+        if words[:1] == ["a"]:
+            words[3] = str(2 * int(int(words[3]) * random.uniform(0.4, 0.7)))
+    file.write_text("".join(" ".join(words) + "\n" for words in lines))

@@ -1,0 +1,87 @@
+"""Faults that leave something half there: links, slow nodes, services, and nodes that had left."""
+
+import subprocess
+import time
+
+from local import faults
+from local.cluster import SERVICES
+from local.faults import LONG_SECONDS, SHORT_SECONDS, between
+
+NAMES = ["cut_pairs", "slow_one", "pause_service", "cut_service"]
+NAMES += ["drained_returns", "removed_returns"]
+CUT_SECONDS, DELAY_SECONDS = 15, 0.15
+
+
+class Faults(faults.Faults):
+    def cut_pairs(self):
+        """Two nodes cannot reach two others, and the fifth reaches all."""
+        slots = self.shuffled()
+        self.network.cut(between(slots[:2], slots[2:4]))
+        self.hold("partial.cut", CUT_SECONDS)
+        self.network.heal()
+
+    def slow_one(self):
+        victim, *others = self.shuffled()
+        self.network.cut(between([victim], [*others, *SERVICES]), DELAY_SECONDS)
+        self.hold("one.lost", LONG_SECONDS)
+        self.network.heal()
+
+    def pause_service(self):
+        victims = self.one_service_each()
+        for name in victims:
+            self.cluster.pause(name)
+        time.sleep(SHORT_SECONDS)
+        for name in victims:
+            self.cluster.resume(name)
+
+    def cut_service(self):
+        """They lose the cluster, and still hear their clients and the other regions."""
+        self.network.cut(between(self.one_service_each(), self.cluster.members))
+        time.sleep(LONG_SECONDS)
+        self.network.heal()
+
+    def one_service_each(self):
+        return [f"{graph}-{self.random.choice([1, 2])}" for graph in ("roads", "maps", "rush")]
+
+    def depart(self, verb):
+        """The newest node dies and leaves the map, and a new machine joins. Its disk is kept."""
+        cluster, numbers = self.cluster, self.cluster.numbers()
+        victim = max(numbers, key=numbers.get)
+        cluster.kill(victim)
+        self.hold("one.lost", SHORT_SECONDS)
+        self.must_succeed(verb, numbers[victim])
+        joiner = self.enlist()
+        cluster.members.remove(victim)
+        self.start([joiner])
+        cluster.await_healthy()
+        self.copy_disk(joiner)
+        return victim, numbers[victim]
+
+    def must_succeed(self, *words):
+        if (done := self.cluster.operate(*words)).returncode:
+            raise RuntimeError(f"{words} failed: {done.stderr}")
+
+    def drained_returns(self):
+        cluster = self.cluster
+        victim, old_number = self.depart("drain")
+        self.start([self.enlist()])
+        numbers = cluster.numbers()
+        self.recorder.add("returned", ids=[old_number, *numbers.values()])
+        self.must_succeed("drain", numbers[victim])
+        cluster.note_witnesses()
+        cluster.running.pop(victim).wait(timeout=180)
+        cluster.members.remove(victim)
+        cluster.wipe(victim)
+
+    def removed_returns(self):
+        cluster = self.cluster
+        victim, _ = self.depart("remove")
+        self.start([victim])
+        try:
+            code = cluster.running[victim].wait(timeout=60)
+            del cluster.running[victim]
+        except subprocess.TimeoutExpired:
+            code = None
+            cluster.kill(victim)
+        self.recorder.add("removed.returned", exit=code)
+        cluster.wipe(victim)
