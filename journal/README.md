@@ -8,60 +8,102 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [What deploy checks, and how](checking-programs.md)
 - [Stopping a rule that loops](stopping-a-looping-rule.md)
 - [One codec for tuples, messages and disk records](record-codec.md)
+- [The triggers at a key fire oldest first](order-at-a-key.md)
+- [Work follows the change, not the crowd](following-the-change.md)
+- [Judging a changed key on the stored tuples](judging-keys-on-stored-tuples.md)
 
 ## Partitions
 
 - [A log entry is the difference between two frozen states](entries-are-differences.md)
 - [Patching large rows by the amounts added to them](patching-rows.md)
 - [Tasks with keys on several partitions reserve them in rounds](reserving-in-rounds.md)
-- [The end of a run is found with hashed channel counts](finding-the-end.md)
+- [A round returns every change, not its net effect](returning-lent-rows.md)
 - [A partition slows its rhythm as its fan-out grows](pacing-by-fan-out.md)
 - [What a tiny task costs, and where relay and hot stop](cost-of-a-tiny-task.md)
-- [Three ways in which a node wrongly stayed full](a-full-heap-that-was-not.md)
-- [Snapshots: the state on leaving a version, plus late chunks](snapshots-without-stopping.md)
 
-## Replication and nodes
+## Runs and versions
+
+- [The end of a run is found with hashed channel counts](finding-the-end.md)
+- [Snapshots: the state on leaving a version, plus late chunks](snapshots-without-stopping.md)
+- [Progress as a protocol of its own, and a version's count of parked tasks](what-a-version-says-of-itself.md)
+
+## Replication and failover
 
 - [Writing our own Raft](our-own-raft.md)
 - [Replicas that may have forgotten](the-restart-rule.md)
-- [Noticing failure without heartbeats in every group](liveness-by-pairs-of-nodes.md)
+- [One log for all groups, and a witness outside it](one-log-and-a-witness.md)
+- [A file says how far the log was synced](damage-or-a-torn-tail.md)
 - [Running partitions beside one loop thread](machines-as-actors.md)
 - [A lone hop is a sync and its wake-ups](a-lone-hop.md)
-- [One log for all groups, and a witness outside it](one-log-and-a-witness.md)
-- [Which JVM a node gets](jvm-flags.md)
-- [Flat memory and disk, and a node that comes back](flat-memory-and-disk.md)
+- [Noticing failure without heartbeats in every group](liveness-by-pairs-of-nodes.md)
+- [Noticing a silent node in a quarter of a second](a-quarter-of-a-second.md)
+- [Moving work off a node that limps](a-node-that-limps.md)
+- [A partial cut: detours for posts and calls](round-a-cut-link.md)
 
-## Clusters and clients
+## Memory and overload
+
+- [One account of bytes, and back-pressure on rules](memory-account.md)
+- [Bounding what readers take](bounding-readers.md)
+- [A flood of connections](a-flood-of-connections.md)
+- [Three ways in which a node wrongly stayed full](a-full-heap-that-was-not.md)
+- [Flat memory and disk, and a node that comes back](flat-memory-and-disk.md)
+- [Which JVM a node gets](jvm-flags.md)
+
+## Clusters
 
 - [The control group says where; each group's leader does the moving](moves-belong-to-the-group.md)
+- [A member is an id and the version that admitted it](who-is-a-member.md)
 - [Placing by size, without fighting the other balances](placing-by-size.md)
+- [What the loss of two machines stops](two-machines-lost.md)
 - [Why a joining node slowed everything, and it was not the disk](a-node-that-joins.md)
 - [What broke on the way to 1,000 nodes](a-thousand-nodes.md)
 - [What broke on thirty machines, and why Meridian gained nothing from 64](thirty-machines.md)
 - [Meridian on 4, 16 and 64 machines: twice a step, not three times](meridian-on-many-machines.md)
-- [Retrying calls safely, in order, without piling up](retrying-calls-safely.md)
-- [Searching by a field without holding up tasks](searching-by-field.md)
-- [Why a command takes a third of a second](starting-a-command.md)
-- [Reading large rows in nanoseconds, at one version](mirroring-tables.md)
 
-## Meridian
+## Clients
+
+- [Retrying calls safely, in order, without piling up](retrying-calls-safely.md)
+- [Takes and leases that lose nothing](takes-that-lose-nothing.md)
+- [Searching by a field without holding up tasks](searching-by-field.md)
+- [A restore that is whole or absent](restoring-whole.md)
+- [Reading large rows in nanoseconds, at one version](mirroring-tables.md)
+- [Pushing changes to mirrors](pushing-changes.md)
+- [Why a command takes a third of a second](starting-a-command.md)
+
+## Meridian's index and maps
 
 - [A task per vertex, or per cell](task-per-vertex-or-per-cell.md)
 - [A contraction hierarchy, computed cell by cell, in place of an overlay](hierarchy-or-overlay.md)
 - [Cutting 17 million vertices in under a minute](finding-cuts.md)
-- [A generated country that does not flatter the index](generated-roads.md)
+- [An index that absorbs new edges, and heals](healing-the-index.md)
+- [The graph that a car sees](the-graph-a-car-sees.md)
+- [Releasing a map without a pause](releasing-a-map.md)
+- [Loading a graph that nobody holds](loading-in-regions.md)
+- [Services that hold one region](regional-services.md)
+
+## Meridian's speed
+
 - [What limited the main job, one thing after another](main-job-bottlenecks.md)
 - [Full load from the first second](the-first-minute.md)
 - [The cost of a lookup](the-cost-of-a-lookup.md)
+- [Lookups near the roofline](lookups-near-the-roofline.md)
+- [The cost of an update](the-cost-of-an-update.md)
 
-## Checking and measuring
+## Measuring
 
 - [The baseline](baseline.md)
 - [How the main job is measured](measuring-the-main-job.md)
+- [A generated country that does not flatter the index](generated-roads.md)
+
+## Checking
+
 - [One simulator for the real nodes, and checkers that also judge real processes](the-simulator.md)
 - [What the simulator and the chaos runs found](what-the-simulator-found.md)
+- [Simulating the places where two features meet](where-features-meet.md)
 - [Tests that pass on a fast machine and on a slow one](tests-that-pass-every-time.md)
+- [Keeping the tools out of the product](tools-apart.md)
 - [A check from outside](outside-check.md)
 - [Trying the product as a new user](as-a-new-user.md)
 - [Reading the code against what it relies on, and feeding it nonsense](reading-against-the-documentation.md)
 - [Reviewing the whole tree, and the changes of 0.2.0](reviewing-the-whole-tree.md)
+- [Reading the fixes against each other](reading-the-fixes.md)

@@ -2,7 +2,7 @@
 
 The simulator and the fault campaigns drive well-behaved clients, small tuples and equal nodes. They
 cannot find a wrong belief about a library, or an input that nobody thought to send. So the finished
-code was read once more by someone who had not written it, and each decoder was given bad bytes.
+code was read once more by a model that had not written it, and each decoder was given bad bytes.
 
 ## What was read
 

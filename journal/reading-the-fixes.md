@@ -2,8 +2,8 @@
 
 ## The problem
 
-Some 15,000 lines that fixed the faults of 0.2.0 were written in a hurry, each part by someone who knew only that part.
-The simulator passed, but it judges only what somebody thought to ask. So a reader who had written none of it took the
+Some 15,000 lines that fixed the faults of 0.2.0 were written quickly, each part with little knowledge of the others.
+The simulator passed, but it judges only what it is told to ask. So a model that had written none of it took the
 features two at a time, and asked what each assumes that the other can break.
 
 ## What was found

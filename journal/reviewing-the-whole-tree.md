@@ -1,6 +1,6 @@
 # Reviewing the whole tree, and the changes of 0.2.0
 
-Earlier reviews picked the risky parts. For 0.2.0 someone who had not written the code read the main sources of every
+Earlier reviews picked the risky parts. For 0.2.0 a model that had not written the code read the main sources of every
 module, the launchers, the pages' scripts and the outside check's checkers. They then read each change to the Java main
 sources since 0.1.0, and every line that was removed from a test.
 
