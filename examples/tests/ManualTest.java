@@ -1,3 +1,5 @@
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.partitioningBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.client.Deployment;
@@ -35,18 +37,25 @@ class ManualTest {
   }
 
   @Test
-  void theModelsSnippetsMakeOneProgram() throws IOException {
+  void theModelsSnippetsMakeOneProgramAndTiersAnother() throws IOException {
+    var isTiered =
+        snippets("model.md", "java").stream()
+            .collect(partitioningBy(code -> code.contains("inTiers"), joining()));
+    assertThat(ruleNames(isTiered.get(false)))
+        .containsExactly("deposit", "withdraw", "lapse", "recompute", "count", "expire Lapsed");
+    assertThat(ruleNames(isTiered.get(true))).containsExactly("add up");
+  }
+
+  private List<String> ruleNames(String definition) throws IOException {
     String program =
         """
         import blackboard.api.*;
         import java.time.Duration;
         public class Model implements Program { public void define(Rules rules) { %s } }
         """
-            .formatted(String.join("", snippets("model.md", "java")));
+            .formatted(definition);
     byte[] jar = ProgramJar.read(Files.writeString(folder.resolve("Model.java"), program));
-    assertThat(Programs.load(jar, null).rules())
-        .extracting(RuleDef::name)
-        .containsExactly("deposit", "withdraw", "lapse", "recompute", "count", "expire Lapsed");
+    return Programs.load(jar, null).rules().stream().map(RuleDef::name).toList();
   }
 
   @Test
