@@ -53,7 +53,6 @@ and 0.8 to 1.4 s from then on. So short runs on these machines measure the compi
 |---|---|---|---|
 | no tiers | 1,237 / 1,770 | 1,417 / 1,966; 1,327 / 2,327 | 2,277 / 3,899, 5.8% refused |
 | tiers of 11, 3 and 2 parts, cuts spaced by a third of a run | 1,352 / 2,605 | 1,819 / 2,654; 1,688 / 2,376 | 2,490 / 3,146, 4.8% refused |
-FINAL64
 
 ## What remains, by the profile
 
