@@ -184,3 +184,30 @@ into it in the last run, and got 503.
 
 Not covered: a clock that runs fast, `cluster remove` of two nodes, and more than 80 nodes. The limits on the time of
 recovery from one death are not judged here.
+
+## The last runs for 0.2.0
+
+Both ran commit 7bf6e6c with `--rate 40000`: 40,000 updates a second, 5,000 more at a hub of 200,000 edges, and 50,000
+lookups. The other workloads ran beside it. No answer was wrong and nothing was lost.
+
+| | One machine, with `--power` | Separate machines |
+|---|---|---|
+| Nodes | 5, sharing 16 AMD EPYC cores with the clients | 7 virtual machines of 8 cores, and 4 for services and clients, with TLS through tunnels |
+| Edges | 10 million | 20 million |
+| Faults | each of the 26 kinds once | 32, below |
+| Seconds of load; of them at the whole rate | 838; 183 | 607; 428 |
+| Seconds between faults; of them at the whole rate | 43; 19 | 49; 49 |
+| Updates, all replayed | 29.1 million | 24.4 million |
+| Lookups; of them compared with Dijkstra | 41.6 million; 20,450 | 30.0 million; 15,210 |
+| Calls recorded, of all workloads | 440,463 | 465,887 |
+| Verdicts kept | **47 of 49** | 43 of 43; the other six need the check's own faults |
+
+Two verdicts were broken on the one machine:
+
+- `monitoring`: a restarting node answered one `/health` with 503, just as it began to serve. `NodeCommandTest` now covers that moment.
+- `rush-rate`: other work kept the load average near 90. With less beside it, the commit before (104f1d7, which differs only in how the log is
+  trimmed) kept all 49 verdicts, and the whole rate in all 42 seconds between faults.
+
+The separate machines had 12 power losses (5 of one node, 3 of several, 3 of all, 1 of a service), 6 cuts (2 of them one way),
+2 pauses, 2 wipes, 2 old disks and 2 drains, and one each of a kill, damaged files, a slow disk, a full disk, a lossy link and a clock
+set a day ahead. Both drained machines joined again as new nodes, and programs were upgraded 124 times.
