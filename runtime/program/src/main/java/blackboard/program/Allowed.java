@@ -17,7 +17,7 @@ final class Allowed {
               | \\w*Collection | \\w*List | \\w*Set | \\w*Queue | \\w*Deque | Stack
               | (Abstract|Sorted|Navigable|Sequenced|Hash|LinkedHash|Tree|Enum)?Map
               | \\w*Iterator | Spliterators? | \\w*SummaryStatistics | \\w*Exception
-              | StringJoiner | StringTokenizer | HexFormat | Base64 | Locale | UUID
+              | StringJoiner | StringTokenizer | HexFormat | Base64 | Locale | UUID | Currency
               | RandomAccess | Random | SplittableRandom | random/RandomGenerator | concurrent/TimeUnit
               | function/\\w+ | stream/\\w+ | regex/\\w+ | zip/CRC32C? )
           | java/math/\\w+ | java/time/(format/|temporal/)?(?!Clock|InstantSource)\\w+
@@ -31,6 +31,7 @@ final class Allowed {
       Pattern.compile(
           """
           java/lang/System\\.arraycopy
+          | java/net/(URI\\.(?!toURL).* | URISyntaxException\\..* | URL(De|En)coder\\.\\w+)
           | java/lang/Class\\.(getName|getSimpleName|isInstance|cast|desiredAssertionStatus)
           """,
           Pattern.COMMENTS);

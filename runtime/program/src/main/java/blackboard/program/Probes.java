@@ -5,12 +5,19 @@ import java.lang.reflect.Array;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.Set;
+import java.util.UUID;
 import java.util.function.ToLongFunction;
 
 /**
@@ -54,10 +61,16 @@ final class Probes {
     int number = 1 + random.nextInt(random.nextBoolean() ? 100 : 1_000_000);
     var plain =
         Shapes.boxed((Class<?>) (type instanceof ParameterizedType p ? p.getRawType() : type));
-    if (depth > MAX_DEPTH) {
+    if (depth > MAX_DEPTH || (depth == MAX_DEPTH && (plain == Set.class || plain == Map.class))) {
       return Defaults.of(plain).orElseThrow();
     } else if (type instanceof ParameterizedType generic) {
       Object element = sample(generic.getActualTypeArguments()[0], number, depth + 1);
+      if (plain == Set.class) {
+        return Set.of(element);
+      } else if (plain == Map.class) {
+        return Map.of(
+            element, sample(generic.getActualTypeArguments()[1], random.nextLong(), depth + 1));
+      }
       return plain == List.class ? List.of(element) : Optional.of(element);
     } else if (plain.isRecord()) {
       RecordComponent[] fields = plain.getRecordComponents();
@@ -93,6 +106,11 @@ final class Probes {
       case Double _ -> Double.valueOf(number / 8.0);
       case OptionalInt _ -> OptionalInt.of(number);
       case OptionalLong _ -> OptionalLong.of(number);
+      case Instant _ -> Instant.ofEpochMilli(number * 1_234_567L);
+      case LocalDate _ -> LocalDate.ofEpochDay(number % 30_000);
+      case Duration _ -> Duration.ofMillis(number * 1_001L);
+      case BigDecimal _ -> BigDecimal.valueOf(number, 2);
+      case UUID _ -> new UUID(random.nextLong(), random.nextLong());
       default -> "Probe " + number;
     };
   }

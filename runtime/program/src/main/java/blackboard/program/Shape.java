@@ -77,6 +77,15 @@ final class Shape {
       case "OptionalInt", "OptionalLong" -> {
         if (in.bool()) in.unsigned();
       }
+      case "java.time.Instant", "java.time.Duration" -> {
+        in.unsigned();
+        in.unsigned();
+      }
+      case "java.math.BigDecimal" -> {
+        in.unsigned();
+        in.skip(in.count());
+      }
+      case "java.util.UUID" -> in.skip(2 * Long.BYTES);
       default -> in.unsigned();
     }
   }
@@ -132,7 +141,13 @@ final class Shape {
       String name = name();
       Shape shape;
       if (accept("<")) {
-        shape = around(name.equals("List") ? Kind.LIST : Kind.OPTIONAL, type());
+        Shape content = type();
+        if (accept(", ")) {
+          // A map is stored as a list of records, each of a key and a value.
+          content = around(Kind.RECORD, content);
+          content.parts.add(type());
+        }
+        shape = around(name.equals("Optional") ? Kind.OPTIONAL : Kind.LIST, content);
         accept(">");
       } else if (accept("(")) {
         shape = compound(name);

@@ -6,19 +6,31 @@ import java.lang.invoke.MethodType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.UUID;
 import java.util.regex.Pattern;
 
 /** Facts about the Java types of tuples and keys. */
 final class Shapes {
   private static final Pattern CONSTANTS = Pattern.compile("[^(),]+");
+
+  /** A program may well have a record of its own called Duration. */
+  private static final Set<Class<?>> NAMED_IN_FULL =
+      Set.of(Instant.class, LocalDate.class, Duration.class, BigDecimal.class, UUID.class);
+
+  private static final Set<Class<?>> COLLECTIONS = Set.of(List.class, Set.class, Map.class);
 
   private Shapes() {}
 
@@ -34,14 +46,18 @@ final class Shapes {
   private static String describe(Type type, Set<Type> seen) {
     Codec.ofType(type); // Refuses what cannot be stored, naming the field.
     if (type instanceof ParameterizedType generic) {
-      return describeName(generic.getRawType())
-          + "<"
-          + describe(generic.getActualTypeArguments()[0], seen)
-          + ">";
+      var arguments = new StringJoiner(", ", describeName(generic.getRawType()) + "<", ">");
+      for (Type argument : generic.getActualTypeArguments()) {
+        arguments.add(describe(argument, seen));
+      }
+      return arguments.toString();
     }
     var plain = (Class<?>) type;
     if (plain.isArray()) {
       return describe(plain.getComponentType(), seen) + "[]";
+    }
+    if (NAMED_IN_FULL.contains(plain)) {
+      return plain.getName();
     }
     boolean compound = plain.isRecord() || plain.isEnum() || plain.isInterface();
     if (!compound || !seen.add(plain)) {
@@ -104,7 +120,7 @@ final class Shapes {
       if (next instanceof ParameterizedType generic) {
         open.add(generic.getRawType());
         open.add(generic.getActualTypeArguments()[0]);
-      } else if (!(next instanceof Class<?> plain) || plain.isArray() || plain == List.class) {
+      } else if (!(next instanceof Class<?> plain) || plain.isArray() || COLLECTIONS.contains(plain)) {
         return false;
       } else if (plain.isRecord()) {
         for (RecordComponent field : plain.getRecordComponents()) {

@@ -126,14 +126,14 @@ class ProgramsTest {
           p.rule("r", jobs).with(p.table(Row.class, p.ranged(9), Row::id).slot()).fire((j, k, o) -> {}); | rule "r": Row is named at the trigger's key
           p.rule("r", jobs).with(p.table(Row.class, p.ranged(9), Row::id, Row::id).slot(Job::id)).fire((j, k, o) -> {}); | rule "r": Row has many rows
           p.bag(Job.class, p.ranged(9), Job::id);             | Job is declared twice
-          p.bag(Bad.class, p.ranged(9), b -> 1L);             | Bad.map: java.util.Map
+          p.bag(Bad.class, p.ranged(9), b -> 1L);             | Bad.map: java.util.TreeMap
           p.ranged(0);                                        | a range of keys must end above 0
           List.of().get(0);                                   | define threw java.lang.
           int x = "text";                                     | incompatible types
           """)
   void mistakesNameTheirLine(String declaration, String reason) {
     String records =
-        "record Job(long id) {} record Row(long id) {} record Bad(Map<Long, Long> map) {}";
+        "record Job(long id) {} record Row(long id) {} record Bad(TreeMap<Long, Long> map) {}";
     assertThatThrownBy(
             () -> Programs.load(Sources.jar(folder, records, Sources.BAG + declaration), null))
         .isInstanceOf(ProgramException.class)

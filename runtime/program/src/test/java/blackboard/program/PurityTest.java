@@ -28,6 +28,7 @@ class PurityTest {
           synchronized (j) { j.id(); }                    | synchronized is for threads
           new java.io.File("x");                          | new File reaches outside
           new java.net.Socket();                          | new Socket reaches outside
+          Function<java.net.URI, ?> f = u -> { try { return u.toURL(); } catch (Exception e) { return e; } }; | URI.toURL reaches outside
           System.out.println(j);                          | System.out reaches outside
           Job.class.getDeclaredFields();                  | is reflection
           new WeakHashMap<Job, Job>();                    | among the JDK classes
@@ -81,6 +82,19 @@ class PurityTest {
     assertThatThrownBy(() -> Programs.load(Sources.rule(folder, members, setup, body), null))
         .hasMessageMatching("P.java:[24]: .*keep it in a table")
         .hasMessageContaining(reason);
+  }
+
+  @Test
+  void addressesAndCurrenciesMayBeParsed() {
+    String body =
+        """
+        String query = java.net.URI.create("shop:/pay?in=%45UR").getRawQuery();
+        String code = java.net.URLDecoder.decode(query, java.nio.charset.StandardCharsets.UTF_8);
+        throw new IllegalStateException(
+            "digits: " + Currency.getInstance(code.substring(3)).getDefaultFractionDigits());
+        """;
+    Schema schema = Programs.load(Sources.rule(folder, "", "", body), null);
+    assertThatThrownBy(() -> Sources.run(schema)).hasMessage("digits: 2");
   }
 
   @Test

@@ -17,6 +17,7 @@ import java.io.InputStream;
 import java.io.StringWriter;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -39,6 +40,7 @@ import tools.jackson.databind.DatabindException;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.KeyDeserializer;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.SequenceWriter;
@@ -98,7 +100,11 @@ public final class TupleJson {
   private static JsonMapper strictMapper() {
     return JsonMapper.builder()
         .annotationIntrospector(new SealedCases())
-        .addModule(new SimpleModule().addDeserializer(String.class, new WholeText()))
+        .addModule(new SimpleModule().addDeserializer(String.class, new WholeText()).addKeyDeserializer(String.class, new WholeName()))
+        .addModule(ValueJson.isoTimes())
+        .withCoercionConfig(
+            BigDecimal.class,
+            decimal -> decimal.setCoercion(CoercionInputShape.String, CoercionAction.TryConvert))
         .enable(
             DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
             DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES,
@@ -124,7 +130,10 @@ public final class TupleJson {
   private static final class WholeText extends StringDeserializer {
     @Override
     public String deserialize(JsonParser parser, DeserializationContext context) {
-      String text = super.deserialize(parser, context);
+      return checked(super.deserialize(parser, context), parser);
+    }
+
+    static String checked(String text, JsonParser parser) {
       for (int i = 0; i < text.length(); i++) {
         if (Character.isSurrogate(text.charAt(i))
             && Character.isBmpCodePoint(text.codePointAt(i++))) {
@@ -132,6 +141,13 @@ public final class TupleJson {
         }
       }
       return text;
+    }
+  }
+
+  private static final class WholeName extends KeyDeserializer {
+    @Override
+    public String deserializeKey(String name, DeserializationContext context) {
+      return WholeText.checked(name, context.getParser());
     }
   }
 
@@ -209,8 +225,9 @@ public final class TupleJson {
 
   /** Reads an object that has an array of tuples under each type's name. */
   public List<Record> tuplesByType(byte[] json) {
-    try {
-      return tuplesByType(mapper.readTree(json));
+    try (JsonParser parser = ValueJson.exact(mapper.createParser(json))) {
+      JsonNode byType = mapper.readTree(parser);
+      return byType == null ? List.of() : tuplesByType(byType);
     } catch (JacksonException e) {
       throw invalid("the JSON" + problem(e));
     }
@@ -229,7 +246,7 @@ public final class TupleJson {
   List<JsonNode> values(byte[] json) {
     ObjectReader reader =
         mapper.readerFor(JsonNode.class).without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
-    try (JsonParser parser = mapper.createParser(json)) {
+    try (JsonParser parser = ValueJson.exact(mapper.createParser(json))) {
       List<JsonNode> values = reader.<JsonNode>readValues(parser).readAll();
       if (values.isEmpty()) throw invalid("expected a JSON array, but got nothing");
       return values.size() == 1 && values.getFirst().isArray()
@@ -250,7 +267,7 @@ public final class TupleJson {
     if (defaults.isEmpty())
       return parser -> programCode(type.name(), () -> reader.readValue(parser));
     return parser -> {
-      var given = (ObjectNode) reader.readTree(parser);
+      var given = (ObjectNode) reader.readTree(ValueJson.exact(parser));
       ObjectNode whole = defaults.deepCopy().setAll(given);
       Record tuple = programCode(type.name(), () -> reader.readValue(whole));
       int known = type.fields().size();
@@ -286,7 +303,7 @@ public final class TupleJson {
   }
 
   /**
-   * A template from text. A string or an enum is written bare, and any other value as JSON.
+   * A template from text. A string, an enum, a time or a UUID is written bare, and any other value as JSON.
    *
    * @param key the key, for a type that computes it
    */
@@ -314,7 +331,7 @@ public final class TupleJson {
     boolean bare =
         wanted == String.class
             || wanted == char.class
-            || (wanted instanceof Class<?> plain && plain.isEnum());
+            || (wanted instanceof Class<?> plain && (plain.isEnum() || ValueJson.isText(plain)));
     String json = bare ? mapper.writeValueAsString(text) : text;
     ObjectReader reader = mapper.readerFor(mapper.constructType(wanted));
     try {
@@ -367,7 +384,7 @@ public final class TupleJson {
               when wrong.getTargetType() != null && wrong.getTargetType().isEnum() ->
               "it must be one of " + Arrays.toString(wrong.getTargetType().getEnumConstants());
           case MismatchedInputException wrong when wrong.getTargetType() != null ->
-              "it must be of type " + wrong.getTargetType().getSimpleName();
+              "it must be of type " + ValueJson.describe(wrong.getTargetType());
           default ->
               said.replaceFirst("(?s)\\s*\\((start marker|for root starting|not recognized).*", "");
         };

@@ -84,6 +84,48 @@ class HttpAndCommandsTest extends OnCluster {
   }
 
   @Test
+  void timesDecimalsIdsSetsAndMapsGoInAndComeOutTheSame() throws Exception {
+    Space billing = deploy(new Billing());
+    String space = url(1, billing);
+    String id = "123e4567-e89b-12d3-a456-426614174000";
+    String bill =
+        "{'id':'" + id + "','at':'2030-01-31T12:00:00.000000001Z','due':'2030-02-28',"
+            + "'grace':'PT1H30M','sum':12345678901234567890.10,'tags':['a','b'],"
+            + "'paid':{'2030-02-01':0.10,'2030-02-02':5},'rate':-0.0,'note':null}";
+    String stored = "{'tuples':[" + bill + "]}";
+    String bills = space + "/tuples/Bill";
+    post(bills, bill.replace("'a','b'", "'b','a'").replace("0.10,'2030", "'0.10','2030")).ok();
+    assertThat(get(bills + "?id=" + id + "&grace=PT90M&tags=%5B%22b%22,%22a%22%5D").ok())
+        .isEqualTo(stored);
+    assertThat(get(bills + "?sum=12345678901234567890.10").ok()).isEqualTo(stored);
+    assertThat(billing.count(Match.of(Billing.Bill.class).where(Billing.Bill::tags, Set.of("b", "a"))))
+        .isEqualTo(1);
+
+    String name = "--space=" + billing.spec().name();
+    run(0, "write", name, "Charge", "{'due':'2030-02-28','items':{'tea':0.10,'bun':0.20}}");
+    run(0, "await", name);
+    assertThat(run(0, "read", name, "Owed", "due=2030-02-28"))
+        .isEqualTo("{'due':'2030-02-28','sum':0.30}");
+
+    for (List<String> mistake :
+        List.of(
+            List.of("'2030-01-31T12:00:00.000000001Z'", "1896091200000", "field at.*such as"),
+            List.of("2030-02-28", "2030-02-30", "field due.*LocalDate"),
+            List.of("2030-02-28", "2030-02-28T23:00:00Z", "field due.*LocalDate"),
+            List.of("'PT1H30M'", "90", "field grace.*PT1H30M"),
+            List.of(id, "7", "field id.*UUID"),
+            List.of("12345678901234567890.10", "'ten'", "field sum.*BigDecimal"),
+            List.of("12345678901234567890.10", "1e999999", "limited to 500"),
+            List.of("'a','b'", "'a',null", "null"),
+            List.of(":5}", ":null}", "null"),
+            List.of("2030-02-01", "soon", "field paid.*LocalDate"))) {
+      Answer answer = post(bills, bill.replace(mistake.get(0), mistake.get(1)));
+      assertThat(answer.status()).as(mistake + answer.body()).isEqualTo(400);
+      assertThat(answer.body()).containsPattern(mistake.get(2));
+    }
+  }
+
+  @Test
   void aBodyWithOneMistakeIsRefusedWithItsPlaceAndWritesNothing() throws Exception {
     String space = url(1, deploy(new Workshop()));
     Map<String, String> mistakes =

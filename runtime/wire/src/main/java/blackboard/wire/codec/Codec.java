@@ -7,7 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Turns values of one type into bytes and back. It covers primitives and their boxes, strings,
- * enums, arrays, lists, optionals, records of these, and sealed interfaces of records. Nothing may
+ * times, decimals, UUIDs, enums, arrays, lists, sets, maps, optionals, records of these, and sealed interfaces of records. Nothing may
  * be null.
  *
  * <p>The bytes hold no names: a record is its fields in order, and a case of an enum or a sealed

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,13 @@ final class Codecs {
       if (generic.getRawType().equals(List.class)) {
         return new ListCodec(part(generic.getActualTypeArguments()[0]));
       }
+      if (generic.getRawType().equals(Set.class)) {
+        return SortedCodec.ofSet(generic.getActualTypeArguments()[0]);
+      }
+      if (generic.getRawType().equals(Map.class)) {
+        Type[] parts = generic.getActualTypeArguments();
+        return SortedCodec.ofMap(parts[0], parts[1]);
+      }
       if (generic.getRawType().equals(Optional.class)) {
         return new OptionalCodec(part(generic.getActualTypeArguments()[0]));
       }
@@ -68,14 +76,19 @@ final class Codecs {
     } else if (type.isSealed() && type.isInterface()) {
       return new SealedCodec(type);
     }
+    var value = ValueCodec.find(type);
+    if (value != null) {
+      return value;
+    }
     throw unsupported(type);
   }
 
   private static IllegalArgumentException unsupported(Type type) {
     return new IllegalArgumentException(
         type.getTypeName()
-            + " cannot be stored; use a primitive, String, enum, array, List, Optional, record or"
-            + " sealed interface of records");
+            + " cannot be stored; use a primitive, String, Instant, LocalDate, Duration,"
+            + " BigDecimal, UUID, enum, array, List, Set, Map, Optional, record or sealed"
+            + " interface of records");
   }
 
   private static final class EnumCodec extends Codec<Object> {
@@ -120,7 +133,7 @@ final class Codecs {
   }
 
   /** Each element takes at least a byte, which lets a reader check the count against its input. */
-  private static final class ListCodec extends Codec<Object> {
+  static final class ListCodec extends Codec<Object> {
     private final Codec<Object> element;
 
     ListCodec(Codec<Object> element) {
@@ -143,16 +156,22 @@ final class Codecs {
       }
     }
 
-    @Override
-    public List<Object> read(Input in) {
+    /** Reads a count of items, and charges it to the input's allowance. */
+    static int count(Input in) {
       int count = in.count();
-      if (count == 0) {
-        return List.of();
-      }
       in.itemsLeft -= count;
       if (in.itemsLeft < 0) {
         throw new MalformedException(
             "a list of " + count + " items is more than one call may have");
+      }
+      return count;
+    }
+
+    @Override
+    public List<Object> read(Input in) {
+      int count = count(in);
+      if (count == 0) {
+        return List.of();
       }
       var list = new ArrayList<>(Math.min(count, 4096));
       for (int i = 0; i < count; i++) {
