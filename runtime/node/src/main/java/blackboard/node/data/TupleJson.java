@@ -101,7 +101,7 @@ public final class TupleJson {
     return JsonMapper.builder()
         .annotationIntrospector(new SealedCases())
         .addModule(new SimpleModule().addDeserializer(String.class, new WholeText()).addKeyDeserializer(String.class, new WholeName()))
-        .addModule(ValueJson.isoTimes())
+        .addModule(ValueJson.strict())
         .withCoercionConfig(
             BigDecimal.class,
             decimal -> decimal.setCoercion(CoercionInputShape.String, CoercionAction.TryConvert))

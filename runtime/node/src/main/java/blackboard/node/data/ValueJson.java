@@ -5,9 +5,11 @@ import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.util.JsonParserDelegate;
@@ -16,7 +18,7 @@ import tools.jackson.databind.deser.std.StdScalarDeserializer;
 import tools.jackson.databind.exc.MismatchedInputException;
 import tools.jackson.databind.module.SimpleModule;
 
-/** Where the library's reading of times and decimals would guess or round. */
+/** Where the library's reading of times, decimals and maps would guess, round or drop. */
 final class ValueJson {
   private static final Map<Class<?>, String> EXAMPLES =
       Map.of(
@@ -29,8 +31,8 @@ final class ValueJson {
   private ValueJson() {}
 
   /** The library would take a number of milliseconds for seconds, and drop a date's time of day. */
-  static SimpleModule isoTimes() {
-    return new SimpleModule("iso times")
+  static SimpleModule strict() {
+    return new SimpleModule("strict values").addAbstractTypeMapping(Map.class, KeysOnce.class)
         .addDeserializer(Instant.class, new Iso<>(Instant.class, Instant::parse))
         .addDeserializer(LocalDate.class, new Iso<>(LocalDate.class, LocalDate::parse))
         .addDeserializer(Duration.class, new Iso<>(Duration.class, Duration::parse));
@@ -63,6 +65,16 @@ final class ValueJson {
         return Double.parseDouble(getString());
       }
     };
+  }
+
+  /** Two names, such as "1" and "01", can spell one key, and the library would keep the last. */
+  @SuppressWarnings("serial") // Java's serialization never sees it.
+  static final class KeysOnce<K, V> extends LinkedHashMap<K, V> {
+    @Override
+    public @Nullable V put(K key, V value) {
+      if (containsKey(key)) throw new IllegalArgumentException("it has the key " + key + " twice");
+      return super.put(key, value);
+    }
   }
 
   private static final class Iso<T> extends StdScalarDeserializer<T> {

@@ -117,6 +117,8 @@ class HttpAndCommandsTest extends OnCluster {
             List.of("12345678901234567890.10", "'ten'", "field sum.*BigDecimal"),
             List.of("12345678901234567890.10", "1e999999", "limited to 500"),
             List.of("'a','b'", "'a',null", "null"),
+            List.of("2030-02-02", "+02030-02-01", "field paid"),
+            List.of("12345678901234567890.10", "-1e99999999999", "1e99999999999"),
             List.of(":5}", ":null}", "null"),
             List.of("2030-02-01", "soon", "field paid.*LocalDate"))) {
       Answer answer = post(bills, bill.replace(mistake.get(0), mistake.get(1)));
