@@ -334,8 +334,8 @@ public final class TupleJson {
             || (wanted instanceof Class<?> plain && (plain.isEnum() || ValueJson.isText(plain)));
     String json = bare ? mapper.writeValueAsString(text) : text;
     ObjectReader reader = mapper.readerFor(mapper.constructType(wanted));
-    try {
-      return programCode(what, () -> Optional.ofNullable(reader.readValue(json)))
+    try (JsonParser parser = ValueJson.exact(mapper.createParser(json))) {
+      return programCode(what, () -> Optional.ofNullable(reader.readValue(parser)))
           .orElseThrow(() -> invalid(what + " cannot be null"));
     } catch (JacksonException e) {
       boolean scalar = wanted instanceof Class<?> plain && plain.isPrimitive();

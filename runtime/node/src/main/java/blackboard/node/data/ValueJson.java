@@ -12,6 +12,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.exc.StreamReadException;
 import tools.jackson.core.util.JsonParserDelegate;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.deser.std.StdScalarDeserializer;
@@ -58,6 +59,15 @@ final class ValueJson {
         return getString().startsWith("-") && getDecimalValue().signum() == 0
             ? NumberTypeFP.DOUBLE64
             : NumberTypeFP.BIG_DECIMAL;
+      }
+
+      @Override
+      public BigDecimal getDecimalValue() {
+        try {
+          return super.getDecimalValue();
+        } catch (NumberFormatException e) {
+          throw new StreamReadException(this, getString() + " is out of range", e);
+        }
       }
 
       @Override

@@ -107,6 +107,10 @@ class HttpAndCommandsTest extends OnCluster {
     assertThat(run(0, "read", name, "Owed", "due=2030-02-28"))
         .isEqualTo("{'due':'2030-02-28','sum':0.30}");
 
+    assertThat(get(bills + "?sum=1e99999999999").status()).isEqualTo(400);
+    assertThat(get(bills + "?sum=1e999").status()).isEqualTo(400);
+    assertThat(get(bills + "?sum=1+2").status()).isEqualTo(400);
+    assertThat(post(space + "/tuples/Owed", "{'due':'2030-02-28','sum':1e99999999999}").status()).isEqualTo(400);
     for (List<String> mistake :
         List.of(
             List.of("'2030-01-31T12:00:00.000000001Z'", "1896091200000", "field at.*such as"),
