@@ -120,7 +120,9 @@ final class Shapes {
       if (next instanceof ParameterizedType generic) {
         open.add(generic.getRawType());
         open.add(generic.getActualTypeArguments()[0]);
-      } else if (!(next instanceof Class<?> plain) || plain.isArray() || COLLECTIONS.contains(plain)) {
+      } else if (!(next instanceof Class<?> plain)
+          || plain.isArray()
+          || COLLECTIONS.contains(plain)) {
         return false;
       } else if (plain.isRecord()) {
         for (RecordComponent field : plain.getRecordComponents()) {

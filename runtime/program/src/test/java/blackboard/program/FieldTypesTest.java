@@ -58,8 +58,15 @@ class FieldTypesTest {
     byte[] bytes = CODEC.encode(ALL);
     assertThat(HexFormat.of().formatHex(bytes))
         .isEqualTo(
-            "0105" + "04" + "01c08faedc03" + "0402ff6a" + "0100000000000000ffffffffffffffff"
-                + "020261610162" + "00" + "0201780001790102010400" + "0100");
+            "0105"
+                + "04"
+                + "01c08faedc03"
+                + "0402ff6a"
+                + "0100000000000000ffffffffffffffff"
+                + "020261610162"
+                + "00"
+                + "0201780001790102010400"
+                + "0100");
     assertThat(CODEC.decode(bytes)).isEqualTo(ALL);
   }
 

@@ -10,6 +10,7 @@ import blackboard.client.Partial;
 import blackboard.program.Budget;
 import blackboard.program.QueryDef;
 import blackboard.program.TupleType;
+import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Defaults;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.io.ByteArrayInputStream;
@@ -100,7 +101,10 @@ public final class TupleJson {
   private static JsonMapper strictMapper() {
     return JsonMapper.builder()
         .annotationIntrospector(new SealedCases())
-        .addModule(new SimpleModule().addDeserializer(String.class, new WholeText()).addKeyDeserializer(String.class, new WholeName()))
+        .addModule(
+            new SimpleModule()
+                .addDeserializer(String.class, new WholeText())
+                .addKeyDeserializer(String.class, new WholeName()))
         .addModule(ValueJson.strict())
         .withCoercionConfig(
             BigDecimal.class,
@@ -303,7 +307,8 @@ public final class TupleJson {
   }
 
   /**
-   * A template from text. A string, an enum, a time or a UUID is written bare, and any other value as JSON.
+   * A template from text. A string, an enum, a time or a UUID is written bare, and any other value
+   * as JSON.
    *
    * @param key the key, for a type that computes it
    */
@@ -335,8 +340,13 @@ public final class TupleJson {
     String json = bare ? mapper.writeValueAsString(text) : text;
     ObjectReader reader = mapper.readerFor(mapper.constructType(wanted));
     try (JsonParser parser = ValueJson.exact(mapper.createParser(json))) {
-      return programCode(what, () -> Optional.ofNullable(reader.readValue(parser)))
-          .orElseThrow(() -> invalid(what + " cannot be null"));
+      Object value =
+          programCode(what, () -> Optional.ofNullable(reader.readValue(parser)))
+              .orElseThrow(() -> invalid(what + " cannot be null"));
+      var _ = Codec.ofType(wanted).encode(value); // Refuses what no tuple could hold.
+      return value;
+    } catch (IllegalArgumentException e) {
+      throw invalid(what + ": " + e.getMessage());
     } catch (JacksonException e) {
       boolean scalar = wanted instanceof Class<?> plain && plain.isPrimitive();
       throw invalid(

@@ -33,7 +33,8 @@ final class ValueJson {
 
   /** The library would take a number of milliseconds for seconds, and drop a date's time of day. */
   static SimpleModule strict() {
-    return new SimpleModule("strict values").addAbstractTypeMapping(Map.class, KeysOnce.class)
+    return new SimpleModule("strict values")
+        .addAbstractTypeMapping(Map.class, KeysOnce.class)
         .addDeserializer(Instant.class, new Iso<>(Instant.class, Instant::parse))
         .addDeserializer(LocalDate.class, new Iso<>(LocalDate.class, LocalDate::parse))
         .addDeserializer(Duration.class, new Iso<>(Duration.class, Duration::parse));

@@ -89,7 +89,9 @@ class HttpAndCommandsTest extends OnCluster {
     String space = url(1, billing);
     String id = "123e4567-e89b-12d3-a456-426614174000";
     String bill =
-        "{'id':'" + id + "','at':'2030-01-31T12:00:00.000000001Z','due':'2030-02-28',"
+        "{'id':'"
+            + id
+            + "','at':'2030-01-31T12:00:00.000000001Z','due':'2030-02-28',"
             + "'grace':'PT1H30M','sum':12345678901234567890.10,'tags':['a','b'],"
             + "'paid':{'2030-02-01':0.10,'2030-02-02':5},'rate':-0.0,'note':null}";
     String stored = "{'tuples':[" + bill + "]}";
@@ -98,7 +100,8 @@ class HttpAndCommandsTest extends OnCluster {
     assertThat(get(bills + "?id=" + id + "&grace=PT90M&tags=%5B%22b%22,%22a%22%5D").ok())
         .isEqualTo(stored);
     assertThat(get(bills + "?sum=12345678901234567890.10").ok()).isEqualTo(stored);
-    assertThat(billing.count(Match.of(Billing.Bill.class).where(Billing.Bill::tags, Set.of("b", "a"))))
+    assertThat(
+            billing.count(Match.of(Billing.Bill.class).where(Billing.Bill::tags, Set.of("b", "a"))))
         .isEqualTo(1);
 
     String name = "--space=" + billing.spec().name();
@@ -110,7 +113,8 @@ class HttpAndCommandsTest extends OnCluster {
     assertThat(get(bills + "?sum=1e99999999999").status()).isEqualTo(400);
     assertThat(get(bills + "?sum=1e999").status()).isEqualTo(400);
     assertThat(get(bills + "?sum=1+2").status()).isEqualTo(400);
-    assertThat(post(space + "/tuples/Owed", "{'due':'2030-02-28','sum':1e99999999999}").status()).isEqualTo(400);
+    assertThat(post(space + "/tuples/Owed", "{'due':'2030-02-28','sum':1e99999999999}").status())
+        .isEqualTo(400);
     for (List<String> mistake :
         List.of(
             List.of("'2030-01-31T12:00:00.000000001Z'", "1896091200000", "field at.*such as"),

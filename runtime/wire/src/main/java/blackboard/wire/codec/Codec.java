@@ -7,8 +7,8 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Turns values of one type into bytes and back. It covers primitives and their boxes, strings,
- * times, decimals, UUIDs, enums, arrays, lists, sets, maps, optionals, records of these, and sealed interfaces of records. Nothing may
- * be null.
+ * times, decimals, UUIDs, enums, arrays, lists, sets, maps, optionals, records of these, and sealed
+ * interfaces of records. Nothing may be null.
  *
  * <p>The bytes hold no names: a record is its fields in order, and a case of an enum or a sealed
  * interface is its index. Integers take as few bytes as they need, except in a record that holds an

@@ -35,6 +35,8 @@ public final class Defaults {
     } else if (type.isEnum() && type.getEnumConstants().length > 0) {
       return Optional.of(type.getEnumConstants()[0]);
     }
-    return Optional.<Codec<Object>>ofNullable(PlainCodec.find(type)).or(() -> Optional.ofNullable(ValueCodec.find(type))).map(codec -> codec.read(new Input(new byte[16])));
+    return Optional.<Codec<Object>>ofNullable(PlainCodec.find(type))
+        .or(() -> Optional.ofNullable(ValueCodec.find(type)))
+        .map(codec -> codec.read(new Input(new byte[16])));
   }
 }
