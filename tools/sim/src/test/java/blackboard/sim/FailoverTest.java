@@ -28,13 +28,8 @@ class FailoverTest {
     Script script = new Script(4, 4, new TreeSum(false), Limits.forHeap(64 << 20));
     for (int round = 0; round < 8; round++) {
       SimNode victim = script.leader(script.partition(0));
-      for (int i = 0; i < 4; i++) {
-        victim.process().pause();
-        script.runFor((1300 + 200 * i) * MILLIS);
-        victim.process().resume();
-        // With less time between its pauses it would count as limping, and give up the lead.
-        script.runFor(1200 * MILLIS);
-      }
+      // With less time between its pauses it would count as limping, and give up the lead.
+      pauseTimeAfterTime(script, victim, 1200 * MILLIS);
       script.runFor(8 * SECONDS + round * 25L * MILLIS);
       assertThat(script.leader(script.partition(0))).isSameAs(victim);
 
@@ -46,8 +41,37 @@ class FailoverTest {
       // A disk that hung is trusted again later each time.
       do {
         script.runFor(15 * SECONDS);
-      } while (!script.leader(script.partition(0)).equals(victim)
+      } while (silence == Silence.HUNG_DISK
+          && !script.leader(script.partition(0)).equals(victim)
           && script.world.timeline().nanos() < 3600 * SECONDS);
+    }
+  }
+
+  /** Such a node counts as limping, so it need not lead any longer. */
+  @ParameterizedTest
+  @EnumSource
+  void writesResumeWithinTwoSecondsAfterPausesInQuickSuccession(Silence silence) {
+    Script script = new Script(4, 4, new TreeSum(false), Limits.forHeap(64 << 20));
+    for (int round = 0; round < 8; round++) {
+      SimNode victim = script.leader(script.partition(0));
+      pauseTimeAfterTime(script, victim, 500 * MILLIS);
+      script.runFor(8 * SECONDS + round * 25L * MILLIS);
+
+      Runnable mend = strike(script, victim, silence);
+      assertThat(slowestWriteNanos(script)).isLessThan(2 * SECONDS);
+      assertThat(script.leader(script.partition(0))).isNotSameAs(victim);
+      mend.run();
+      script.rest();
+      script.runFor(15 * SECONDS);
+    }
+  }
+
+  private static void pauseTimeAfterTime(Script script, SimNode victim, long gapNanos) {
+    for (int i = 0; i < 4; i++) {
+      victim.process().pause();
+      script.runFor((1300 + 200 * i) * MILLIS);
+      victim.process().resume();
+      script.runFor(gapNanos);
     }
   }
 

@@ -7,6 +7,7 @@ import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.Match;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -98,6 +99,56 @@ class LostMajorityTest {
     down.forEach(id -> script.cluster.node(id).start());
     script.finish();
     assertThat(count(lost)).isEqualTo(2);
+  }
+
+  @Test
+  void tasksBehindThemAtTheirKeyKeepNoKeyOfAnotherPartition() {
+    down.forEach(id -> script.cluster.node(id).kill());
+    for (int i = 0; i < 40; i++) {
+      script.await(
+          script.space.write(
+              new Pair(here, here + 1 + i, lost + i),
+              new Pair(here, there + 1 + i, lost + i),
+              new Pair(here, here, there)));
+      script.runFor(SECONDS / 10);
+    }
+    script.runFor(3 * SECONDS);
+    assertThat(List.of(count(here), count(there))).containsOnly(0L);
+
+    down.forEach(id -> script.cluster.node(id).start());
+    script.finish();
+    assertThat(List.of(count(here), count(there), count(lost))).containsExactly(40L, 40L, 2L);
+  }
+
+  @Test
+  void olderTasksAtTheirKeyGoOn() {
+    down.forEach(id -> script.cluster.node(id).kill());
+    var older = new Pair(here, here, there);
+    script.await(script.space.write(older, older, new Pair(here, here + 1, lost)));
+    script.runFor(3 * SECONDS);
+    assertThat(List.of(count(here), count(there))).containsOnly(2L);
+
+    down.forEach(id -> script.cluster.node(id).start());
+    script.finish();
+    assertThat(count(lost)).isEqualTo(1);
+  }
+
+  @Test
+  void busyKeysGoOnBesideOneWhoseTasksNeedALostPartition() {
+    down.forEach(id -> script.cluster.node(id).kill());
+    var pairs = new ArrayList<Pair>();
+    for (int key = 0; key < 10; key++) {
+      for (long other : List.of(key == 9 ? lost : there, living.get(1), there, living.get(1))) {
+        pairs.add(new Pair(here + key, here + key, other + key));
+      }
+    }
+    script.await(script.space.write(pairs));
+    script.runFor(3 * SECONDS);
+    assertThat(LongStream.range(0, 9).map(key -> count(here + key))).containsOnly(4L);
+
+    down.forEach(id -> script.cluster.node(id).start());
+    script.finish();
+    assertThat(List.of(count(here + 9), count(lost + 9))).containsExactly(4L, 1L);
   }
 
   @Test

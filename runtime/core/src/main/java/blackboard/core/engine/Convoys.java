@@ -2,6 +2,7 @@ package blackboard.core.engine;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,7 @@ import java.util.function.Predicate;
 /**
  * Decides which tasks share a round. A task takes along the followers in its lane that need no
  * other partitions. Taking turns costs a round for each change of partitions, so a busy lane goes
- * whole, to all that it needs.
+ * whole, to all that it needs, unless one of those is silent.
  */
 final class Convoys {
   private static final int TASKS_PER_PARTITION = 4096;
@@ -52,6 +53,9 @@ final class Convoys {
 
   private final Map<Kind, ArrayDeque<Task>> gathering = new LinkedHashMap<>();
   private long count;
+
+  /** Partitions that let a round wait too long, and have granted nothing since. */
+  final Set<Integer> silent = new HashSet<>();
 
   Convoys(int home, Lanes lanes) {
     this.home = home;
@@ -106,7 +110,7 @@ final class Convoys {
       SortedSet<Integer> own = partitionsOf(List.of(head));
       int length = convoy.followers.size();
       SortedSet<Integer> all = length == 0 ? own : partitionsOf(convoy.followers);
-      if (length == 0 || own.containsAll(all)) {
+      if (length == 0 || own.containsAll(all) || isAnySilent(own) || isAnySilent(all)) {
         queue(convoy, own, Manner.ANY);
         continue;
       }
@@ -123,6 +127,18 @@ final class Convoys {
     }
     pooled.forEach(convoy -> queue(convoy, pool, Manner.PATIENT));
     heads.clear();
+  }
+
+  private boolean isAnySilent(Set<Integer> partitions) {
+    return !silent.isEmpty() && partitions.stream().anyMatch(silent::contains);
+  }
+
+  /** Whether a round goes to a partition that the first task of one of its lanes does not need. */
+  boolean isWidened(Load load) {
+    int width = load.kind.partitions.size();
+    return load.kind.manner != Manner.ANY
+        && load.tasks.stream()
+            .anyMatch(task -> lanes.ahead(task) == null && partitionsOf(List.of(task)).size() < width);
   }
 
   private void queue(Convoy convoy, Set<Integer> partitions, Manner manner) {

@@ -309,6 +309,7 @@ public final class Engine {
   public void endBatch() {
     intake.addOpen();
     runner.storeDecodedRows();
+    rounds.callOffOverdue();
     startRounds();
     while (locks.runGranted()) {
       // Rounds that begin with keys of this partition send their next request in this batch.
@@ -332,7 +333,7 @@ public final class Engine {
 
   private void decide(Round round) {
     // Keys lent in an earlier run may lack writes that were admitted since.
-    boolean current = !plan.schema.inRuns() || round.version == version;
+    boolean current = !round.isCalledOff && (!plan.schema.inRuns() || round.version == version);
     long mostBytes = runner.outputBytes() + ROUND_OUTPUT_BYTES;
     wakeCrowds();
     for (Task task : round.tasks) {
@@ -446,6 +447,11 @@ public final class Engine {
 
   public long nextTimerMillis() {
     return agenda.nextTimerMillis();
+  }
+
+  /** When a batch is due to call off a round. */
+  public long nextCallOffMillis() {
+    return rounds.nextCallOffMillis();
   }
 
   public long backlog() {

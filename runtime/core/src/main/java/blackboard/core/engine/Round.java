@@ -34,6 +34,11 @@ final class Round {
 
   int loansAsked;
 
+  /** When it is called off if a partition has not answered, so that none of its tasks runs. */
+  long callOffMillis = Long.MAX_VALUE;
+
+  boolean isCalledOff;
+
   /** Whether any key was granted with only some of its rows. */
   boolean isPartial;
 
@@ -67,6 +72,10 @@ final class Round {
       throw new IllegalStateException("round " + number + " does not need partition " + partition);
     }
     return loan;
+  }
+
+  List<Loan> askedLoans() {
+    return loans.subList(0, loansAsked);
   }
 
   /** Whether it holds a key, with all that one more task could use of it. */

@@ -23,6 +23,9 @@ import java.util.function.Predicate;
  * tells every partition that it had dealings with to forget them, and starts again from the tuples.
  */
 final class Rounds {
+  /** Longer than a failover. Until then, tasks may wait for a partition that they do not need. */
+  private static final long WIDENED_WAIT_MILLIS = 2000;
+
   private final Context context;
   private final Locks locks;
   private final Convoys convoys;
@@ -62,6 +65,9 @@ final class Rounds {
       } else if (round.kind.manner() == Manner.ANY && round.isSpread()) {
         round.triesFrom = 0;
       }
+      if (convoys.isWidened(load)) {
+        round.callOffMillis = context.clockMillis + WIDENED_WAIT_MILLIS;
+      }
       underWay.put(round.kind, round);
       byNumber.put(round.number, round);
       taskCount += round.tasks.size();
@@ -69,12 +75,42 @@ final class Rounds {
     }
   }
 
+  /** Ends the widened rounds that have waited too long, so that their tasks go separate ways. */
+  void callOffOverdue() {
+    if (nextCallOffMillis() > context.clockMillis) {
+      return;
+    }
+    for (Round round : List.copyOf(byNumber.values())) {
+      if (round.callOffMillis <= context.clockMillis) {
+        round.callOffMillis = context.clockMillis + WIDENED_WAIT_MILLIS;
+        for (Loan loan : round.askedLoans()) {
+          if (!loan.isGranted && loan.partition != context.partition) {
+            convoys.silent.add(loan.partition);
+            round.isCalledOff = true;
+          }
+        }
+        if (round.isCalledOff) {
+          decide.accept(round);
+        }
+      }
+    }
+  }
+
+  long nextCallOffMillis() {
+    long next = Long.MAX_VALUE;
+    for (Round round : byNumber.values()) {
+      next = Math.min(next, round.callOffMillis);
+    }
+    return next;
+  }
+
   void granted(int from, Letter.Grant grant) {
     Round round = byNumber.get(grant.round());
     if (round == null) {
-      // An earlier leader asked for it, and our Forget is on its way.
+      // It was called off, or an earlier leader's, and our Release or Forget is on its way.
       return;
     }
+    convoys.silent.remove(from);
     Loan loan = round.loan(from);
     Delta.apply(new Input(grant.rows()), loan.rows);
     round.isPartial |= loan.isPartial();
@@ -84,7 +120,7 @@ final class Rounds {
 
   /** Returns a round's keys with its changes, asking to be woken for those that tasks wait on. */
   void release(Round round, Predicate<Spot> isWaitedOn) {
-    for (Loan loan : round.loans) {
+    for (Loan loan : round.askedLoans()) {
       if (loan.partition != context.partition) {
         List<Spot> wakeFor = loan.most.keySet().stream().filter(isWaitedOn).toList();
         post.send(loan.partition, new Letter.Release(round.number, loan.changes(), wakeFor));

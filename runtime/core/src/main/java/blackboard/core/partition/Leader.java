@@ -369,7 +369,9 @@ final class Leader {
     }
     // A timer that is already due waits for a run or a program, and either will wake the partition.
     long timer = nextTimerMillis();
-    return timer > context.clockMillis ? timer : Long.MAX_VALUE;
+    return Math.min(
+        timer > context.clockMillis ? timer : Long.MAX_VALUE,
+        engine == null ? Long.MAX_VALUE : engine.nextCallOffMillis());
   }
 
   private Loaded loaded() {

@@ -45,16 +45,18 @@ class PlacementTest {
     cluster.ask(new ControlRequest.Drain(cluster.token(), nodes, true));
   }
 
-  @Test
-  void newSpacesAreEvenWithoutAnyMoveAndShareTheirSets() {
-    var cluster = new PaperCluster(13);
+  /** Seven nodes need more sets than nodes, lest two of them share too many partitions. */
+  @ParameterizedTest
+  @CsvSource({"7, 10", "13, 13"})
+  void newSpacesAreEvenWithoutAnyMoveAndShareTheirSets(int nodes, int mostSets) {
+    var cluster = new PaperCluster(nodes);
     for (int partitions : new int[] {1, 3, 0, 12, 5}) {
       cluster.create("s" + partitions, partitions);
       cluster.pass(10);
       assertThat(spread(count(cluster, p -> List.of(p.leader())))).isLessThanOrEqualTo(1);
     }
     assertEvenAndSettled(cluster);
-    assertThat(distinctSets(cluster)).isLessThanOrEqualTo(13);
+    assertThat(distinctSets(cluster)).isLessThanOrEqualTo(mostSets);
     assertThat(cluster.map().control().replicas()).hasSize(5);
   }
 
