@@ -47,6 +47,12 @@ The first version kept a held task's place always, and four tests failed.
 - **A lost partition.** A task behind one that needs it must wait, or a fault would change the answer. The test that tasks on other
   keys go on had given all its triggers one key, and now gives them their own.
 
+That change to the test hid a fault. Run in its old form, it hung on reading a key of a living partition, which no task that needed the
+lost one had named. A busy lane goes to all its partitions, and so did its older tasks; pooled lanes took nine unrelated keys with them.
+Now such a round is called off when a partition has not answered for 2 s, and no round is widened to that partition until it grants
+keys again. Marking the tasks instead was not built: after one slow round, a hot lane's thousands would each have gone alone.
+Three cases of `LostMajorityTest` fail without the call-off. Its cost in throughput was not measured.
+
 `Bag.inOrder()` stays. It is about a *parked* tuple, which cannot fire and which this order therefore passes.
 
 ## The watermark

@@ -369,9 +369,10 @@ final class Leader {
     }
     // A timer that is already due waits for a run or a program, and either will wake the partition.
     long timer = nextTimerMillis();
+    Engine current = currentEngine();
     return Math.min(
         timer > context.clockMillis ? timer : Long.MAX_VALUE,
-        engine == null ? Long.MAX_VALUE : engine.nextCallOffMillis());
+        current == null ? Long.MAX_VALUE : current.nextCallOffMillis());
   }
 
   private Loaded loaded() {
