@@ -138,7 +138,8 @@ final class Convoys {
     int width = load.kind.partitions.size();
     return load.kind.manner != Manner.ANY
         && load.tasks.stream()
-            .anyMatch(task -> lanes.ahead(task) == null && partitionsOf(List.of(task)).size() < width);
+            .anyMatch(
+                task -> lanes.ahead(task) == null && partitionsOf(List.of(task)).size() < width);
   }
 
   private void queue(Convoy convoy, Set<Integer> partitions, Manner manner) {
