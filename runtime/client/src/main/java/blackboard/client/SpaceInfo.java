@@ -7,7 +7,7 @@ import java.util.List;
  * A space at one revision. Every deploy, rollback or pause makes a new revision.
  *
  * @param id differs from that of any earlier space of this name
- * @param firstVersion 0, or the version that a restored space goes on from
+ * @param firstVersion 0, unless it goes on from a backup, or above a dropped space of its name
  * @param revision from 1
  * @param program the SHA-256 of the program's jar, in hex
  * @param layout its tuple types, in the form in which the cluster stores them
@@ -33,6 +33,6 @@ public record SpaceInfo(
         spec.revision(),
         spec.program(),
         spec.layout(),
-        spec.pausedRules());
+        spec.rulesPausedByName());
   }
 }

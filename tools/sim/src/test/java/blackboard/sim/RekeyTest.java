@@ -8,6 +8,7 @@ import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.Client;
 import blackboard.client.Match;
+import blackboard.client.SpaceInfo;
 import blackboard.client.Upgrade;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
@@ -147,6 +148,7 @@ class RekeyTest {
     Client doomed = new SimClients("deploy", script.world, script.cluster).operator();
     var _ = deploying(doomed, Edit.KEY);
     assertThat(script.world.timeline().runUntil(() -> spec().isHeld(), 10 * SECONDS)).isTrue();
+    assertThat(SpaceInfo.of(spec()).pausedRules()).isEmpty();
     doomed.close();
     script.runFor(SECONDS);
 

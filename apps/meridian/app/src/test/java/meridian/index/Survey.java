@@ -303,7 +303,7 @@ final class Survey extends Interpreter {
     }
     int level = Names.level(change.cell());
     tasks[level]++;
-    vertices[level] += shape(((Change) trigger).cell()).vertices().length;
+    vertices[level] += shape(change.cell()).vertices().length;
     nanos[level] += took;
     longestNanos[level] = Math.max(longestNanos[level], took);
     comparisons.forEach(Runnable::run);

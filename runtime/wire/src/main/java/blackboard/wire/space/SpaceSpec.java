@@ -8,7 +8,7 @@ import java.util.List;
  * @param revision from 1
  * @param program the SHA-256 of the program's jar, in hex
  * @param layout the encoded {@code Layout}: the ids and fields of its tuple types
- * @param firstVersion 0, or the version that a restored space goes on from
+ * @param firstVersion 0, unless it goes on from a backup, or above a dropped space of its name
  */
 public record SpaceSpec(
     int id,
