@@ -156,8 +156,8 @@ final class Nemesis {
       case SLOW_LINK ->
           later(world.network().delay(node.address(), dice.spread(20 * MILLIS, 400 * MILLIS)));
       case SLOW_PROCESSOR -> {
-        node.slowDownWorkers((int) dice.spread(2, 50));
-        later(() -> node.slowDownWorkers(1));
+        node.starveOfProcessor((int) dice.spread(2, 50));
+        later(() -> node.starveOfProcessor(1));
       }
       case FAILED_SYNC -> node.disk.failNextSync(true);
       case FULL_HEAP -> {

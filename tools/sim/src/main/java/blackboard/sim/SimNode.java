@@ -44,6 +44,7 @@ final class SimNode {
   private Charge crowding;
   private int diskSlowdown = 1;
   private int workerSlowdown = 1;
+  private int processorStretch = 1;
   private int stepsToLive;
   private Runnable whenStepsRunOut = () -> {};
 
@@ -185,7 +186,7 @@ final class SimNode {
                 () -> heapFull ? Optional.of("its simulated heap is full") : Optional.empty(),
                 () -> 0,
                 () -> 0,
-                () -> new Processor(100 * workerSlowdown, 0),
+                () -> new Processor(100 * processorStretch, 0),
                 new Events()));
     world.network().listen(self, node);
   }
@@ -283,8 +284,15 @@ final class SimNode {
     return () -> crowding.close();
   }
 
+  /** Its work is longer, as a large replay is. The machine is sound, so the node does not limp. */
   void slowDownWorkers(int factor) {
     workerSlowdown = factor;
+  }
+
+  /** Its work takes longer because it waits for a processor, which the node can see. */
+  void starveOfProcessor(int factor) {
+    workerSlowdown = factor;
+    processorStretch = factor;
   }
 
   void slowDownDisk(int factor) {

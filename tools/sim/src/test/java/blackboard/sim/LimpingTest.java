@@ -81,8 +81,8 @@ class LimpingTest {
         yield node::mendDisk;
       }
       case PROCESSOR -> {
-        node.slowDownWorkers(30);
-        yield () -> node.slowDownWorkers(1);
+        node.starveOfProcessor(30);
+        yield () -> node.starveOfProcessor(1);
       }
     };
   }
