@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults that seeds found where two features meet, written out so that they do not need one. */
 class MeetingFeaturesTest {
@@ -53,8 +55,10 @@ class MeetingFeaturesTest {
     assertThat(script.await(script.space.take(PARCELS))).contains(second);
   }
 
-  @Test
-  void aDiskFromWhenTheClusterHadOneNodeDoesNotReviveADroppedSpace() {
+  /** Which disk speed lets the old replica lead before the new map deletes it depends on timing. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20})
+  void aDiskFromWhenTheClusterHadOneNodeDoesNotReviveADroppedSpace(int diskSlowdown) {
     Script script = new Script(1, 2, new Narrow(false));
     SimNode first = script.cluster.node(1);
     script.await(script.space.write(new Narrow.Parcel(1, 1)));
@@ -67,7 +71,7 @@ class MeetingFeaturesTest {
 
     first.cutPower();
     first.disk.restore(copy);
-    first.slowDownDisk(20);
+    first.slowDownDisk(diskSlowdown);
     first.start();
     script
         .world
