@@ -49,19 +49,32 @@ their speed drifts. Every checked answer was exact, but only a dozen were checke
 One run of 200 s in three tiers, at 200,000 on 16 machines, had a second's p99 of 1.3 to 3.1 s for the first 32 s, with 0.16% of the updates refused,
 and 0.8 to 1.4 s from then on. So short runs on these machines measure the compiler as much as the design.
 
-| 64 machines, 50 million edges, 8 regional services | 200,000 a second | 400,000 | 900,000 |
+| 64 machines, 50 million edges, 8 services | 200,000 a second | 400,000 | 900,000 |
 |---|---|---|---|
-| no tiers | 1,237 / 1,770 | 1,417 / 1,966; 1,327 / 2,327 | 2,277 / 3,899, 5.8% refused |
 | tiers of 11, 3 and 2 parts, cuts spaced by a third of a run | 1,352 / 2,605 | 1,819 / 2,654; 1,688 / 2,376 | 2,490 / 3,146, 4.8% refused |
+| the same build, no tiers | 1,237 / 1,770 | 1,417 / 1,966; 1,327 / 2,327, 0.8% refused | 2,277 / 3,899, 5.8% refused |
+| tiers of 11, 4 and 1, cuts spaced by the slowest (ef97c3fb) | 1,098 / 1,655; 1,360 / 3,441 | 1,286 / 3,031, 1.3% refused | 1,950 / 2,900, 0.6% refused |
+| the same build, no tiers | 1,622 / 3,359; 1,434 / 3,097 | 2,146 / 3,228, 2.2% refused | 2,228 / 3,179, 3.7% refused |
+| 0.2.0 | 1,540 / 2,277; 1,057 / 1,401 | 2,040 / 2,753 | 2,572 / 3,506, 17% refused |
+
+The rows are in the order of their runs. The services held a region each, except 0.2.0's. During the last three rows another large cluster was loading and serving, perhaps
+on the same hosts, and two rows without tiers differ by as much as any two others.
+
+So the evidence is weak. With the final spacing, tiers had the lower median in all four pairs, and they refuse far less at 900,000, which is why they are the default
+from 16 nodes. **No gain in the p99 over 0.2.0 is shown at 200,000 or 400,000,** and 0.2.0's last run, at 200,000, was the best of all. The spacing and the shares
+changed together, so neither has a figure of its own.
 
 ## What remains, by the profile
 
-On 64 machines at 400,000 updates a second:
+On 64 machines at 400,000 updates a second, in the first of those rows:
 
 - The median partition finished stage 0 in 30 ms, and the slowest in over 150. Every stage waits for the slowest of its tier, and tiers do not change that.
 - A node sent 3 MB and 3,070 packets a second and was 70% busy. With no traffic it sent 714 packets and was 23% busy. So a third of
   the work is there without any load, and most of the rest is packets, not rules. Fewer partitions helped as much as tiers did on 16 machines.
 - The last tier, with four stages, took 400 ms, and runs queued in front of it.
+
+Slowing the beats between nodes that share no group would cut 315 of a node's packets a second to 63. It was built and left out, because it
+lengthened one failover test's stall past its bound.
 
 The next things to try are a stage that starts for a cell when its own children have ended, with no barrier; one packet for each pair of
 nodes and tick; and machines whose packets cost less.
