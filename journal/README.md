@@ -8,6 +8,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [What deploy checks, and how](checking-programs.md)
 - [Stopping a rule that loops](stopping-a-looping-rule.md)
 - [One codec for tuples, messages and disk records](record-codec.md)
+- [Times, decimals, ids, sets and maps as fields](field-types.md)
 - [The triggers at a key fire oldest first](order-at-a-key.md)
 - [Work follows the change, not the crowd](following-the-change.md)
 - [Judging a changed key on the stored tuples](judging-keys-on-stored-tuples.md)
@@ -20,12 +21,14 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [A round returns every change, not its net effect](returning-lent-rows.md)
 - [A partition slows its rhythm as its fan-out grows](pacing-by-fan-out.md)
 - [What a tiny task costs, and where relay and hot stop](cost-of-a-tiny-task.md)
+- [Writes that share an entry](writes-that-share-an-entry.md)
 
 ## Runs and versions
 
 - [The end of a run is found with hashed channel counts](finding-the-end.md)
 - [Snapshots: the state on leaving a version, plus late chunks](snapshots-without-stopping.md)
 - [Progress as a protocol of its own, and a version's count of parked tasks](what-a-version-says-of-itself.md)
+- [Letting runs overlap](runs-in-tiers.md)
 
 ## Replication and failover
 
@@ -101,9 +104,14 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [What the simulator and the chaos runs found](what-the-simulator-found.md)
 - [Simulating the places where two features meet](where-features-meet.md)
 - [Tests that pass on a fast machine and on a slow one](tests-that-pass-every-time.md)
-- [Keeping the tools out of the product](tools-apart.md)
 - [A check from outside](outside-check.md)
+- [The outside check of 0.3.0](outside-check-of-0.3.md)
 - [Trying the product as a new user](as-a-new-user.md)
 - [Reading the code against what it relies on, and feeding it nonsense](reading-against-the-documentation.md)
 - [Reviewing the whole tree, and the changes of 0.2.0](reviewing-the-whole-tree.md)
 - [Reading the fixes against each other](reading-the-fixes.md)
+
+## The source tree
+
+- [A tree that shows the system](a-tree-that-shows-the-system.md)
+- [Keeping the tools out of the product](tools-apart.md)

@@ -102,7 +102,7 @@ No run has hung since.
 | 39402e0 | One machine, `--power`, 16 cores | 7 minutes at 40,000 | 26 | 35 of 35. |
 | 39402e0 | Separate machines | 20 minutes at 40,000 | 134 | 31 of 31. |
 
-[testing.md](../docs/testing.md#its-last-runs) has the counts of the last two. On the separate machines a fault began about every 9 s,
+On the separate machines a fault began about every 9 s,
 whether or not the cluster had healed. Only a wipe, an old disk, damage or a drain first waited for health, since the
 promises allow one bad disk at a time. After about half of the power losses a node kept its witness. A real reboot loses it,
 but keeping it is the harder test of syncing: the node then trusts its disk at once.
