@@ -8,6 +8,7 @@ import blackboard.core.progress.Crossing;
 import blackboard.core.progress.Ending;
 import blackboard.core.progress.Phase;
 import blackboard.core.progress.Standing;
+import blackboard.core.store.Store;
 import blackboard.wire.codec.Codec;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +16,8 @@ import java.util.function.IntConsumer;
 
 /** A leader's place in the life of its space: its phase, and what it has sent and accepted. */
 public final class Ledger {
+  private static final Codec<Long> VERSIONS = Codec.of(Long.class);
+
   private static final Codec<Long> COUNTS = Codec.of(Long.class);
   private static final long SENT = 0;
   private static final long ACCEPTED = 1;
@@ -145,6 +148,29 @@ public final class Ledger {
 
   public Balance late() {
     return late;
+  }
+
+  public static void noteRegrouping(Store store, long version) {
+    store.put(Trees.META, Trees.META_REGROUPED_IN, 0, 0, VERSIONS.encode(version));
+  }
+
+  /**
+   * Whether a state between runs still shows the last one. Only a new program can have changed it,
+   * by parking the tuples that it cannot read or by regrouping a bag.
+   */
+  public static boolean isAsRunLeftIt(Store store, Phase phase) {
+    return isAsRunLeftIt(store, phase, Past.of(store).parkedBefore());
+  }
+
+  /** The same of the leader's own state. If not, it must ask for a run that all can show. */
+  public boolean isAsRunLeftIt() {
+    return isAsRunLeftIt(context.store, phase, parkedBefore);
+  }
+
+  private static boolean isAsRunLeftIt(Store store, Phase phase, long parkedBefore) {
+    byte[] regrouped = store.get(Trees.META, Trees.META_REGROUPED_IN, 0, 0);
+    return parkedBefore == Tuples.parkedCount(store)
+        && (regrouped == null || VERSIONS.decode(regrouped) != phase.version());
   }
 
   public long parkedBefore() {

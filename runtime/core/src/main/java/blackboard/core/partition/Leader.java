@@ -223,7 +223,8 @@ final class Leader {
     int needed = Math.max(1, ledger.phase().revision());
     if (engineRevision < needed
         && loaded.spec().revision() >= Math.max(needed, Regrouping.leastRevision(context.store))) {
-      Regrouping.prepare(context, loaded.schema(), loaded.spec().revision());
+      Regrouping.prepare(
+          context, loaded.schema(), loaded.spec().revision(), ledger.phase().version());
       var next =
           new Engine(context, senders, room, loaded.schema(), loaded.spec().pausedRules(), calls);
       engine = next;
@@ -288,7 +289,10 @@ final class Leader {
                 || calls.wantsRun()
                 || nextTimerMillis() <= context.clockMillis
                 || (!phase.isAdmitted()
-                    && (nextStage != Report.NO_STAGE || rulePaused || backlog() > 0)));
+                    && (nextStage != Report.NO_STAGE
+                        || rulePaused
+                        || backlog() > 0
+                        || !ledger.isAsRunLeftIt())));
     return new Report(
         true,
         inRuns ? Balance.ZERO : ledger.late(),

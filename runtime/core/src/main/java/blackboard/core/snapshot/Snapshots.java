@@ -1,6 +1,7 @@
 package blackboard.core.snapshot;
 
 import blackboard.core.ledger.EntryHeader;
+import blackboard.core.ledger.Ledger;
 import blackboard.core.machine.Caller;
 import blackboard.core.progress.Phase;
 import blackboard.core.room.Turnover;
@@ -63,8 +64,9 @@ public final class Snapshots {
   /** Notes that the replica has a new state without having seen how it came about. */
   public synchronized void restored(Store frozen, Phase phase, long firstVersion) {
     left = null;
-    if (!phase.isAdmitted() && phase.closed() >= firstVersion) {
-      // Between runs the tuples are just as the last run left them.
+    if (!phase.isAdmitted()
+        && phase.closed() >= firstVersion
+        && Ledger.isAsRunLeftIt(frozen, phase)) {
       add(phase.closed(), frozen, null);
     }
     reach(phase.closed());

@@ -5,6 +5,7 @@ import blackboard.core.engine.Failure;
 import blackboard.core.engine.Parcel;
 import blackboard.core.engine.Trees;
 import blackboard.core.engine.Tuples;
+import blackboard.core.ledger.Ledger;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.program.Layout;
@@ -33,7 +34,7 @@ public record Regrouping(Context context, Schema schema, TupleType type) {
   }
 
   /** To be called before an engine of this program sees the store. */
-  public static void prepare(Context context, Schema schema, int revision) {
+  public static void prepare(Context context, Schema schema, int revision, long version) {
     Store store = context.store;
     // A bag that the program has left out is noted too, since it may come back as the other kind.
     for (Layout.Type stored : schema.layout().types()) {
@@ -45,6 +46,7 @@ public record Regrouping(Context context, Schema schema, TupleType type) {
       } else if (noted != null && type != null && MERGED.decode(noted) != merged) {
         store.put(Trees.META, Trees.META_BAGS, 0, stored.id(), MERGED.encode(merged));
         store.put(Trees.META, Trees.META_REGROUPED, 0, 0, REVISIONS.encode(revision));
+        Ledger.noteRegrouping(store, version);
         new Regrouping(context, schema, type).regroup();
       }
     }

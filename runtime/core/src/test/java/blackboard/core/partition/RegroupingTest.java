@@ -8,6 +8,8 @@ import blackboard.core.engine.Context;
 import blackboard.core.engine.Parcel;
 import blackboard.core.engine.Trees;
 import blackboard.core.engine.Tuples;
+import blackboard.core.ledger.Ledger;
+import blackboard.core.progress.Phase;
 import blackboard.core.store.Store;
 import blackboard.core.verbs.Regrouping;
 import blackboard.program.Schema;
@@ -47,8 +49,8 @@ class RegroupingTest {
   @Test
   void aBagThatComesBackWithoutItsMergeHasNoRowThatAnArrivalCouldOverwrite() {
     add(merged, new Hit(1, 1));
-    Regrouping.prepare(context, Schema.of(new Hits(false, false), merged.layout()), 1);
-    Regrouping.prepare(context, plain, 3);
+    Regrouping.prepare(context, Schema.of(new Hits(false, false), merged.layout()), 1, 0);
+    Regrouping.prepare(context, plain, 3, 0);
     add(plain, new Hit(1, 7));
     add(plain, new Hit(1, 8));
 
@@ -57,10 +59,29 @@ class RegroupingTest {
 
   @Test
   void noEarlierRevisionMaySeeARegroupedStore() {
-    Regrouping.prepare(context, merged, 2);
+    Regrouping.prepare(context, merged, 2, 0);
     assertThat(Regrouping.leastRevision(context.store)).isZero();
-    Regrouping.prepare(context, plain, 3);
-    Regrouping.prepare(context, plain, 4);
+    Regrouping.prepare(context, plain, 3, 0);
+    Regrouping.prepare(context, plain, 4, 0);
     assertThat(Regrouping.leastRevision(context.store)).isEqualTo(3);
+  }
+
+  @Test
+  void aStateThatWasRegroupedBetweenRunsDoesNotStandForTheRunBefore() {
+    Regrouping.prepare(context, merged, 2, 5);
+    assertThat(Ledger.isAsRunLeftIt(context.store, before(5))).isTrue();
+    Regrouping.prepare(context, plain, 3, 5);
+    assertThat(Ledger.isAsRunLeftIt(context.store, before(5))).isFalse();
+    assertThat(Ledger.isAsRunLeftIt(context.store, before(6))).isTrue();
+  }
+
+  @Test
+  void norDoesOneWithATupleThatWasParkedSince() {
+    context.store.put(Trees.parked(plain.type(Hit.class).id()), 1, 0, 1, new byte[0]);
+    assertThat(Ledger.isAsRunLeftIt(context.store, before(5))).isFalse();
+  }
+
+  private static Phase before(long run) {
+    return new Phase(run, Phase.BETWEEN_RUNS, run - 1, 3, false, false);
   }
 }
