@@ -96,6 +96,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 
 - [The baseline](baseline.md)
 - [How the main job is measured](measuring-the-main-job.md)
+- [The figures of 0.3.0, beside those of 0.2.0](figures-of-0.3.0.md)
 - [A generated country that does not flatter the index](generated-roads.md)
 
 ## Checking

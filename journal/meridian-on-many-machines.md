@@ -49,7 +49,7 @@ service's cache. It now waits for the sixth.
 
 ## The result
 
-[The figures](../docs/performance.md#from-4-to-64-machines) are gains of 1.9 and 2.0 under overload, or 2.1 and 2.5 with a longer lag.
+[The figures](figures-of-0.3.0.md#from-4-to-64-machines) are gains of 1.9 and 2.0 under overload, or 2.1 and 2.5 with a longer lag.
 At a freshness of 1 s there is none, and 0.1.0's 561 ms at 50,000 a second on 64 machines was not measured again. The larger clusters' last runs, and all the low rates,
 came after minutes of overload, with millions of replies in every heap. That probably explains 2,408 ms at 200,000 where it had been 1,270.
 

@@ -7,7 +7,7 @@ In 0.1.0 lookups set the main job's ceiling. Each cost the service about 110 µs
 
 **The outcome:** the service's memory fell by a quarter to two fifths, and the grid's tail at 5,000 updates a second by half. Its
 processor time on an idle machine did not fall, and the first second is still the worst. The runs are in
-[performance.md](../docs/performance.md#other-graphs).
+[figures-of-0.3.0.md](figures-of-0.3.0.md#other-graphs).
 
 ## Where the time goes
 
