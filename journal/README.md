@@ -82,6 +82,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [The graph that a car sees](the-graph-a-car-sees.md)
 - [Releasing a map without a pause](releasing-a-map.md)
 - [Loading a graph that nobody holds](loading-in-regions.md)
+- [Two billion edges](two-billion-edges.md)
 - [Services that hold one region](regional-services.md)
 
 ## Meridian's speed

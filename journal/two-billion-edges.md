@@ -41,10 +41,10 @@ was paused for 8 s from about the 22nd second, after the fall had begun. The sam
 
 ## What the profile says, and what it does not
 
-- **Freshness is the chain of top cells.** Even at 1,000 updates a second a run came every 1.6 s, and at 40,000 every 2.8 s. In 8 s at 40,000, no node's workers used more than 0.37 of a core, and
+- **Freshness is the chain of top cells.** Even at 1,000 updates a second a run came every 1.6 s, and at 40,000 every 2.7 s. In 8 s at 40,000, no node's workers used more than 0.37 of a core, and
   no node's loop more than 0.21. So nothing is saturated, and the time goes in steps that wait for each other. All levels from 5 up share the last tier, and each of
   their cells is one task. Which tasks are longest was not measured.
-- **The machines were not steady.** In the same 8 s, nine of the 80 lost more than half a core to their hosts, and status named two nodes as slow. Every stage waits for the slowest.
+- **The machines were not steady.** In the same 8 s, nine of the 80 lost more than half a core to their hosts. Earlier, status had named two nodes as slow. Every stage waits for the slowest.
 - **The collapse is not explained.** Fifteen of sixteen lookups go to the wrong region first, where with four services three of four did, and each link between services carries fewer
   lookups in a packet. One driver's machine also sent everything. Neither was tested by itself.
 
