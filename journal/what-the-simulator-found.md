@@ -265,3 +265,19 @@ Seeds 20,001 to 26,000 all passed at commit 8f62191, in 165 s on 4 threads of a 
 | A program was rolled back | 976 |
 | A backup under load was restored and compared | 1,186 |
 | A node came back after it had left the map | 403 |
+
+## A restarted replica showed a new program's work as the last run
+
+*Four in the 100,000 seeds from 1,000,000, at 57e51c89, after well over 10,000 had passed. A wrong answer.* A replica that starts from a state between two runs
+served it as the run before, since nothing was thought to change tuples between runs. A deploy does: the new program parks what it cannot read, and regroups a bag that gains or loses
+a merge. So the restarted replica had more parked tuples in that run than its peers.
+
+The first guess was a lease, which would only have spoiled a hint. Printing each replica's phase showed a later revision in all four.
+
+| Option | Verdict |
+|---|---|
+| Never serve a run from a restored state | No. After every restart of an idle space, nobody could show its last run. |
+| Put off parking and regrouping until a run is admitted | No. The engine would have to hold tuples that its program cannot read. |
+| Notice the change, serve nothing, and let the leader ask for a run | Chosen. The count of parked tasks at the end of a run was stored already; regrouping notes its version. |
+
+At 4e6057bb the same 100,000 seeds all passed. The four showed only the parking; the regrouping was found by reading, and has a unit test alone.
