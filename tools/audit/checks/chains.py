@@ -14,8 +14,11 @@ def check(record):
             unsaved[key] += number
         for key, number in played["unknown"]:
             may_add[key] |= may_add[key] << number
-        verdict.same(range(played["keys"]), [link[0] for link in played["links"]], "chains")
-        for key, total, falls in played["links"]:
+        # A key whose writes have all been refused has no chain, and so a total of 0.
+        found = [link[0] for link in played["links"]]
+        links = played["links"] + [[key, 0, 0] for key in range(played["keys"]) if key not in found]
+        verdict.same(range(played["keys"]), [link[0] for link in links], "chains")
+        for key, total, falls in links:
             extra = total + unsaved[key] - played["last"] * (played["last"] + 1) // 2
             whole = extra >= 0 and may_add[key] >> extra & 1 and not falls
             verdict.require(whole, f"key {key} to {played['last']}: off by {extra}, {falls} falls")

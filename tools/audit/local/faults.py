@@ -274,6 +274,8 @@ class Faults:
         for name in SERVICES:
             self.cluster.serve(name)
         (self.cluster.folder / "record" / "upgraded").touch()
+        for name in SERVICES:
+            self.cluster.await_ready(name)
 
     def kill_service(self):
         self.restart_service(self.random.choice(list(SERVICES)))
