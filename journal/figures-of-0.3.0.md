@@ -49,7 +49,9 @@ Memory and disk were sampled every 30 s, and performance.md gives the largest. T
 and for 34, 7 and 32 s in 0.3.0's. The run that waited least was 0.3.0's best.
 
 **We expected a cheaper service, and it was dearer:** 8.0 to 9.2 cores at 40,000, against 5.8 and 7.0. At 130,000 it served more lookups than 0.2.0's on a few percent more cores.
-It also [rehearses for less time](lookups-near-the-roofline.md#the-start), so it may still have been compiling. That is a guess, which a run of 10 minutes would test.
+It also [rehearses for less time](lookups-near-the-roofline.md#the-start), so it may still have been compiling.
+One more run, at 06c55996 with seed 13421 and 50,146,173 edges, repeated that rate three times for 25 s. The service took 9.4, 4.9 and 4.9 cores, so the
+extra cost ends within a minute, and a warm service costs what 0.2.0's did over 10 minutes (5.0). It then passed 80,000; performance.md has the delays.
 
 ## What 0.2.0 measured
 
