@@ -51,7 +51,8 @@ final class Watchdog {
   private static final AtomicInteger HOARDERS_STOPPED = new AtomicInteger();
   private static final long MAX_AWAIT_NANOS = 2_000_000_000;
 
-  private static volatile long freeBytesAtLastLook;
+  private static final Object LOOKING = new Object();
+  private static volatile long usedBytesAtLastLook;
 
   private Watchdog() {}
 
@@ -100,12 +101,25 @@ final class Watchdog {
   }
 
   private static void glance() {
-    long freeBytes = Runtime.getRuntime().freeMemory();
-    if (Math.abs(freeBytes - freeBytesAtLastLook) > HEAP_BYTES / 16) {
-      freeBytesAtLastLook = freeBytes;
-      THREADS.forEach(Watched::lookClosely);
+    if (hasHeapMoved()) {
+      // A look can be slow, the first above all, and the other tasks must not fill the heap
+      // meanwhile.
+      synchronized (LOOKING) {
+        if (hasHeapMoved()) {
+          THREADS.forEach(Watched::lookClosely);
+          usedBytesAtLastLook = usedBytes();
+        }
+      }
     }
     Budget.check();
+  }
+
+  private static boolean hasHeapMoved() {
+    return Math.abs(usedBytes() - usedBytesAtLastLook) > HEAP_BYTES / 16;
+  }
+
+  private static long usedBytes() {
+    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
   }
 
   private static void run() {
@@ -214,10 +228,6 @@ final class Watchdog {
       nextWeighing = allocated + allocated / 2;
       System.gc();
       return usedBytes() - leastUsed > HEAP_BYTES / 6;
-    }
-
-    private static long usedBytes() {
-      return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
     }
 
     private void stop(String reason) {
