@@ -39,3 +39,10 @@ reads from one, so a replica could hear a pin twice, and took it for renewed.
 Large jobs ran on two threads, which looked like a bound. But one that misses the cache goes on in a virtual thread, so all 64
 held their arrays at once. Each now reserves its memory first. Requests that wait for the cluster have a bound apart from
 `stale=ok` lookups, and a crowded thread refuses lookups only when they, and not writes, are what fills its rounds.
+
+## Queries that hoarded faster than the first look
+
+`GreedyReadersTest` once lost its node on a loaded machine. Six nodes survived twelve rounds each of sixteen hoarding queries, but of 48 new nodes with heaps of 220 MB on a busy machine, 3 died in the
+first round. On a small heap a task looks at all tasks whenever the heap has moved by a sixteenth. The first look loads the management classes, and only the task that looked waited for it, while the
+others went on filling the heap. That is the reading of the code; it was not traced. Now every task that sees the heap move waits for the look, and the measure is the heap in use, not its free part, which
+stays level while a heap grows. None of 96 new nodes died. The two changes were not tried apart.
