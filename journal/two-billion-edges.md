@@ -38,6 +38,7 @@ was up to 0.9 s late. The seconds just after it had a p99 of 17 to 33 ms.
 
 The last row was run first. It held both rates for 10 s, fell behind in the next 10, and then served about a tenth of them, with 1.5 million requests open. One node
 was paused for 8 s from about the 22nd second, after the fall had begun. The same processes served the other two rows a few minutes later.
+In all, 56% of the updates and 67% of the lookups got no reply or a 429. **Of 292 answers checked against Dijkstra, none was wrong.** Checking took half an hour, over half of it with one search left.
 
 ## What the profile says, and what it does not
 
