@@ -38,3 +38,16 @@ lambdas, so there is no declaration to compare.
 
 The layout only grows. After a rollback it still lists the newer fields, since stored tuples still
 hold their bytes; otherwise a third revision could read them as a different field.
+
+## An order that differs between processes
+
+The JDK shuffles `Set.of`, `Map.copyOf` and their kin with a salt that each process draws. Once fields could be sets, a constructor
+with `Set.copyOf(tags)` and a key made from `String.join(",", tags)` looked natural, and gave one tuple a key for each process. The
+made-up tuples could not show it, since their sets hold one element.
+
+- Refusing these factories would break the commonest way to write a constant. Refusing only iteration needs to know where each set flows.
+- **The loader replaces them** with sets and maps that keep the order given. No released program can have relied on the old order.
+
+An enum's `hashCode` is its identity, and cannot be replaced, since the JDK's own maps call it. Turning each `HashMap` into a linked one
+would change orders that stored keys may depend on. So deploy loads the classes twice, which gives the enums other identities, and compares the keys.
+A body may still meet a `HashSet` of enums in any order. That picks one of several right results, and only the leader runs it.

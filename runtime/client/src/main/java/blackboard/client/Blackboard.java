@@ -217,7 +217,7 @@ public final class Blackboard implements AutoCloseable {
 
   private static Schema check(byte[] jar, @Nullable Layout previous) {
     try {
-      return Programs.load(jar, previous);
+      return Programs.loadToDeploy(jar, previous);
     } catch (ProgramException e) {
       throw new Refused(Reason.INVALID, String.valueOf(e.getMessage()));
     }

@@ -96,11 +96,14 @@ public final class Checks {
         own.orElse(ClassHierarchyResolver.ofClassLoading(Program.class.getClassLoader()));
     var files = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(resolver));
     var classes = new TreeMap<>(code.shells());
-    code.classes().forEach((name, type) -> classes.put(name, rewrite(files, type, code)));
+    var standIns = new StandIns();
+    code.classes().forEach((name, type) -> classes.put(name, rewrite(files, type, code, standIns)));
+    classes.putAll(standIns.classes());
     return classes;
   }
 
-  private static byte[] rewrite(ClassFile files, ClassModel type, ProgramCode code) {
+  private static byte[] rewrite(
+      ClassFile files, ClassModel type, ProgramCode code, StandIns standIns) {
     return files.transformClass(
         type,
         (builder, element) -> {
@@ -111,7 +114,7 @@ public final class Checks {
                 method,
                 (rewritten, part) -> {
                   if (part instanceof CodeModel body) {
-                    rewritten.withCode(to -> rewrite(body, method, code, to));
+                    rewritten.withCode(to -> rewrite(body, method, code, standIns, to));
                   } else {
                     rewritten.with(part);
                   }
@@ -121,7 +124,7 @@ public final class Checks {
   }
 
   private static void rewrite(
-      CodeModel body, MethodModel method, ProgramCode code, CodeBuilder to) {
+      CodeModel body, MethodModel method, ProgramCode code, StandIns standIns, CodeBuilder to) {
     // These come first in the exception table, so they win over the program's own handlers.
     var rethrows = new ArrayList<Label>();
     for (ExceptionCatch handler : body.exceptionHandlers()) {
@@ -148,7 +151,7 @@ public final class Checks {
       if (Watchdog.HEAP_IS_SMALL && mayAllocate(element, code)) {
         to.invokestatic(SELF, "allocating", MTD_void);
       }
-      to.with(element);
+      standIns.write(element, to);
     }
     rethrows.forEach(label -> to.labelBinding(label).athrow());
   }

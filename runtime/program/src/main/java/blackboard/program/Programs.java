@@ -2,6 +2,7 @@ package blackboard.program;
 
 import blackboard.api.Program;
 import java.lang.reflect.InvocationTargetException;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,30 @@ public final class Programs {
    * @throws ProgramException if it cannot be deployed, with the file, line and cause
    */
   public static Schema load(byte[] jar, @Nullable Layout previous) {
-    Class<?> main = LoadedClasses.find(jar).orElseGet(() -> loadClasses(jar));
+    return define(LoadedClasses.find(jar).orElseGet(() -> loadClasses(jar)), previous);
+  }
+
+  /**
+   * Loads a program that is about to be deployed. A second copy of its classes stands for another
+   * process, and must compute the same keys and rows.
+   *
+   * @throws ProgramException as {@link #load} does
+   */
+  public static Schema loadToDeploy(byte[] jar, @Nullable Layout previous) {
+    List<Layout.Type> here = load(jar, null).layout().types();
+    List<Layout.Type> elsewhere = define(loadClasses(jar), null).layout().types();
+    for (Layout.Type type : here) {
+      if (!elsewhere.contains(type)) {
+        throw new ProgramException(
+            type.name()
+                + "'s key or row would differ between processes, as the hashCode of an enum or an"
+                + " array does. Use the enum's name(), or Arrays.hashCode");
+      }
+    }
+    return load(jar, previous);
+  }
+
+  private static Schema define(Class<?> main, @Nullable Layout previous) {
     return start(() -> {
       try {
         var constructor = main.getDeclaredConstructor();

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ProgramsTest {
   @TempDir Path folder;
@@ -53,6 +54,56 @@ class ProgramsTest {
         .returns(
             2000L, rule -> Objects.requireNonNull(rule.waitMillis()).applyAsLong("any trigger"));
     assertThat(ProgramJar.of(Nested.class)).isEqualTo(jar);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Set.of(9, 3, 7, 1, 8, 2, 6, 5)",
+        "Set.of(ALL.toArray())",
+        "Set.copyOf(ALL)",
+        "Optional.of(ALL).map(Set::copyOf).get()",
+        "Map.of(9, 0, 3, 0, 7, 0, 1, 0, 8, 0, 2, 0, 6, 0, 5, 0).keySet()",
+        "Map.ofEntries(ALL.stream().map(n -> Map.entry(n, n)).toArray(Map.Entry[]::new)).keySet()",
+        "Map.copyOf(ALL.stream().collect(Collectors.toUnmodifiableMap(n -> n, n -> n))).keySet()",
+        "ALL.stream().collect(Collectors.toUnmodifiableSet())"
+      })
+  void unmodifiableSetsAndMapsKeepTheOrderGiven(String set) {
+    byte[] jar =
+        Sources.rule(
+            folder,
+            "static final List<Integer> ALL = List.of(9, 3, 7, 1, 8, 2, 6, 5);",
+            "",
+            "throw new IllegalStateException(\"\" + " + set + ");");
+    assertThatThrownBy(() -> Sources.run(Programs.loadToDeploy(jar, null)))
+        .hasMessage("[9, 3, 7, 1, 8, 2, 6, 5]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "Set.of(1, 1) | java.lang.IllegalArgumentException",
+        "Map.of(1, 2, 1, 3) | java.lang.IllegalArgumentException",
+        "Set.of(1, null) | java.lang.NullPointerException",
+        "Map.of(1, null) | java.lang.NullPointerException",
+        "Set.of().add(1) | java.lang.UnsupportedOperationException"
+      })
+  void unmodifiableSetsAndMapsRefuseWhatTheJdksDo(String call, Class<?> thrown) {
+    Schema schema = Programs.load(Sources.rule(folder, "", "", call + ";"), null);
+    assertThatThrownBy(() -> Sources.run(schema)).isInstanceOf(thrown);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t.color().hashCode()", "t.hashCode()", "Objects.hash(new int[0])"})
+  void aKeyFromAnIdentityIsRefused(String key) {
+    byte[] jar =
+        Sources.jar(
+            folder,
+            "enum Color { RED, BLUE } record Tile(Color color) {}",
+            "p.bag(Tile.class, p.hashed(Integer.class), t -> " + key + ");");
+    assertThatThrownBy(() -> Programs.loadToDeploy(jar, null))
+        .hasMessageStartingWith("Tile's key or row would differ between processes");
   }
 
   @Test

@@ -1,0 +1,122 @@
+package blackboard.program;
+
+import static java.lang.constant.ConstantDescs.CD_Object;
+
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDesc;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.constant.DynamicCallSiteDesc;
+import java.lang.constant.MethodHandleDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Turns a program's calls of the JDK's shuffling factories, and its references to them, to {@link
+ * FixedOrder}. They go through a generated class, which has a method for each overload in use.
+ */
+final class StandIns {
+  private static final String BRIDGES = "blackboard/program/Bridges";
+  private static final ClassDesc FIXED_ORDER = ClassDesc.of(FixedOrder.class.getName());
+  private static final Map<String, String> NAMES =
+      Map.of(
+          "java/util/Set.of", "setOf",
+          "java/util/Set.copyOf", "setCopyOf",
+          "java/util/Map.of", "mapOf",
+          "java/util/Map.ofEntries", "mapOfEntries",
+          "java/util/Map.copyOf", "mapCopyOf",
+          "java/util/stream/Collectors.toUnmodifiableSet", "toUnmodifiableSet",
+          "java/util/stream/Collectors.toUnmodifiableMap", "toUnmodifiableMap");
+
+  private final Set<DirectMethodHandleDesc> used = new LinkedHashSet<>();
+
+  /** Writes an element of a method's code, or what replaces it. */
+  void write(CodeElement element, CodeBuilder to) {
+    switch (element) {
+      case InvokeInstruction call when shuffles(Member.of(call.method())) -> {
+        DirectMethodHandleDesc bridge = bridge(Member.of(call.method()));
+        to.invokestatic(bridge.owner(), bridge.methodName(), bridge.invocationType());
+      }
+      case InvokeDynamicInstruction dynamic
+          when Member.usedBy(dynamic).stream().anyMatch(StandIns::shuffles) ->
+          to.invokedynamic(
+              DynamicCallSiteDesc.of(
+                  dynamic.bootstrapMethod(),
+                  dynamic.name().stringValue(),
+                  dynamic.typeSymbol(),
+                  dynamic.bootstrapArgs().stream()
+                      .map(this::replace)
+                      .toArray(ConstantDesc[]::new)));
+      default -> to.with(element);
+    }
+  }
+
+  /** The class that the written code calls, by internal name, if it calls any. */
+  Map<String, byte[]> classes() {
+    if (used.isEmpty()) {
+      return Map.of();
+    }
+    int flags = ClassFile.ACC_PUBLIC | ClassFile.ACC_STATIC;
+    return Map.of(
+        BRIDGES,
+        ClassFile.of()
+            .build(
+                ClassDesc.ofInternalName(BRIDGES),
+                type ->
+                    used.forEach(bridge ->
+                        type.withMethodBody(
+                            bridge.methodName(),
+                            bridge.invocationType(),
+                            flags,
+                            code -> forward(bridge, code)))));
+  }
+
+  private static boolean shuffles(Member member) {
+    return NAMES.containsKey(member.owner() + "." + member.name());
+  }
+
+  private ConstantDesc replace(ConstantDesc constant) {
+    return constant instanceof DirectMethodHandleDesc handle && shuffles(Member.of(handle))
+        ? bridge(Member.of(handle))
+        : constant;
+  }
+
+  private DirectMethodHandleDesc bridge(Member factory) {
+    DirectMethodHandleDesc bridge =
+        MethodHandleDesc.of(
+            DirectMethodHandleDesc.Kind.STATIC,
+            ClassDesc.ofInternalName(BRIDGES),
+            Objects.requireNonNull(NAMES.get(factory.owner() + "." + factory.name())),
+            factory.descriptor());
+    used.add(bridge);
+    return bridge;
+  }
+
+  /** The overloads of {@code of} that take their elements one by one get them packed. */
+  private static void forward(DirectMethodHandleDesc bridge, CodeBuilder code) {
+    MethodTypeDesc type = bridge.invocationType();
+    boolean packs =
+        Set.of("setOf", "mapOf").contains(bridge.methodName())
+            && type.parameterList().stream().noneMatch(ClassDesc::isArray);
+    if (packs) {
+      code.loadConstant(type.parameterCount()).anewarray(CD_Object);
+    }
+    for (int i = 0; i < type.parameterCount(); i++) {
+      if (packs) {
+        code.dup().loadConstant(i).aload(i).aastore();
+      } else {
+        code.aload(i);
+      }
+    }
+    MethodTypeDesc target =
+        packs ? MethodTypeDesc.of(type.returnType(), CD_Object.arrayType()) : type;
+    code.invokestatic(FIXED_ORDER, bridge.methodName(), target).areturn();
+  }
+}
