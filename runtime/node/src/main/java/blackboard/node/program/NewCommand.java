@@ -3,11 +3,16 @@ package blackboard.node.program;
 import blackboard.node.command.CommandException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -17,7 +22,10 @@ import picocli.CommandLine.Parameters;
 public final class NewCommand implements Callable<Integer> {
   private static final List<String> FILES =
       List.of(
-          "pom.xml", "README.md", "src/main/java/app/Shop.java", "src/test/java/app/ShopTest.java");
+          "pom.xml", "README.md", "src/main/java/app/Starter.java", "src/test/java/app/StarterTest.java");
+
+  private static final Pattern WORD = Pattern.compile("[A-Za-z][A-Za-z0-9]*");
+  private static final Pattern STARTER = Pattern.compile("[Ss]tarter");
 
   @Parameters(paramLabel = "DIR", description = "The new project's folder.")
   private Path folder = Path.of("");
@@ -32,9 +40,9 @@ public final class NewCommand implements Callable<Integer> {
     for (String name : FILES) {
       try (InputStream in =
           Objects.requireNonNull(NewCommand.class.getResourceAsStream("/starter/" + name))) {
-        Path file = folder.resolve(name);
+        Path file = folder.resolve(named(name));
         Files.createDirectories(file.toAbsolutePath().getParent());
-        Files.copy(in, file);
+        Files.writeString(file, named(new String(in.readAllBytes(), StandardCharsets.UTF_8)));
       }
     }
     Files.writeString(folder.resolve(".gitignore"), "target/\n");
@@ -47,6 +55,25 @@ public final class NewCommand implements Callable<Integer> {
         "Made %s. With JAVA_HOME=%s, 'mvn package' there tests and builds it.%n",
         folder, System.getProperty("java.home"));
     return 0;
+  }
+
+  /**
+   * Calls the project after its folder. The suffix keeps the class apart from the records and
+   * imports beside it, as in a folder named "order".
+   */
+  private String named(String text) {
+    String name = String.valueOf(folder.toAbsolutePath().normalize().getFileName());
+    List<String> words =
+        WORD.matcher(name).results().map(MatchResult::group).collect(Collectors.toList());
+    if (words.isEmpty()) {
+      words.add("my");
+    }
+    String type =
+        words.stream()
+            .map(word -> Character.toUpperCase(word.charAt(0)) + word.substring(1))
+            .collect(Collectors.joining("", "", "Program"));
+    String artifact = String.join("-", words).toLowerCase(Locale.ROOT);
+    return STARTER.matcher(text).replaceAll(found -> found.group().equals("Starter") ? type : artifact);
   }
 
   private static boolean isEmptyFolder(Path path) throws IOException {

@@ -4,7 +4,7 @@ import blackboard.api.Program;
 import blackboard.api.Rules;
 
 /** Ships each order once there is enough stock for it. */
-public class Shop implements Program {
+public class Starter implements Program {
   public record Stock(String item, long count) {}
 
   public record Order(long id, String item, long count) {}

@@ -2,9 +2,9 @@ package app;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import app.Shop.Order;
-import app.Shop.Shipped;
-import app.Shop.Stock;
+import app.Starter.Order;
+import app.Starter.Shipped;
+import app.Starter.Stock;
 import blackboard.client.Match;
 import blackboard.client.Space;
 import blackboard.node.Embedded;
@@ -12,11 +12,11 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class ShopTest {
+class StarterTest {
   @Test
   void anOrderWaitsForEnoughStock() {
     try (var node = Embedded.start()) {
-      Space shop = node.deploy(new Shop());
+      Space shop = node.deploy(new Starter());
 
       shop.write(new Stock("tea", 1), new Order(7, "tea", 3));
       shop.await(Duration.ofSeconds(10));
