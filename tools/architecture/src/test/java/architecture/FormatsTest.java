@@ -117,8 +117,9 @@ class FormatsTest {
   /** Gives a type's name, and notes its shape and those of its parts. */
   private String describe(Type type) {
     if (type instanceof ParameterizedType generic) {
-      return "%s<%s>"
-          .formatted(describe(generic.getRawType()), describe(generic.getActualTypeArguments()[0]));
+      return Arrays.stream(generic.getActualTypeArguments())
+          .map(this::describe)
+          .collect(joining(", ", describe(generic.getRawType()) + "<", ">"));
     }
     var plain = (Class<?>) type;
     if (plain.isArray()) {

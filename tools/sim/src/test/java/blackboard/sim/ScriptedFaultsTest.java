@@ -51,13 +51,20 @@ class ScriptedFaultsTest {
     assertThat(crashes[0]).isEqualTo(50);
     assertThat(root(script)).isEqualTo(TreeSum.sum(leaves));
     assertThat(script.readAll(Part.class)).isEmpty();
+    long fired = fired(script);
+    assertThat(fired).isGreaterThanOrEqualTo(leaves.size());
     script.cluster.nodes().forEach(SimNode::kill);
     script.cluster.nodes().forEach(SimNode::start);
     script.finish();
-    assertThat(script.await(script.space.stats()))
-        .flatMap(Stats::rules)
-        .allMatch(rule -> rule.fired() == 0);
+    assertThat(fired(script)).isEqualTo(fired);
     assertThat(root(script)).isEqualTo(TreeSum.sum(leaves));
+  }
+
+  private static long fired(Script script) {
+    return script.await(script.space.stats()).stream()
+        .flatMap(partition -> partition.rules().stream())
+        .mapToLong(Stats.RuleStats::fired)
+        .sum();
   }
 
   @Test

@@ -71,7 +71,7 @@ public final class Engine {
     blocked = crowds.blocked;
     reservations = new Reservations(context, schema, locks, post);
     rounds = new Rounds(context, locks, lanes, post, this::decide);
-    tally = new Tally(schema, new Emissions(schema));
+    tally = new Tally(context.store, schema, new Emissions(schema));
     matcher = new Matcher(context, plan, agenda, blocked, crowds, locks, reservations, audience);
     intake = new Intake(plan, matcher);
     throttle = new Throttle(context, plan, post, room, agenda, intake);
@@ -323,6 +323,7 @@ public final class Engine {
     wakeCrowds();
     matcher.storeFresh();
     runner.endBatch();
+    tally.endBatch();
   }
 
   private void startRounds() {

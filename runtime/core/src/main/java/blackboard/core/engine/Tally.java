@@ -1,13 +1,17 @@
 package blackboard.core.engine;
 
+import blackboard.core.store.Store;
 import blackboard.program.RuleDef;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
+import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Reply;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Counts what the rules do, for people to look at. Nothing depends on it. */
@@ -24,6 +28,16 @@ final class Tally {
 
   private record Sample(TupleType type, Object key) {}
 
+  private record Counts(long fired, long retriedInVain) {}
+
+  /** By name, which a rule keeps through upgrades. */
+  private record Saved(Map<String, Counts> rules) {}
+
+  private static final Codec<Saved> SAVED = Codec.of(Saved.class);
+
+  private final Store store;
+  private final Map<String, Counts> saved = new TreeMap<>();
+  private boolean hasFired;
   private final Schema schema;
   final Emissions emissions;
   private final long[] fired;
@@ -33,18 +47,40 @@ final class Tally {
   private int untilSample;
   private int samplesLeft;
 
-  Tally(Schema schema, Emissions emissions) {
+  Tally(Store store, Schema schema, Emissions emissions) {
+    this.store = store;
     this.emissions = emissions;
     this.schema = schema;
     fired = new long[schema.rules().size()];
     retriedInVain = new long[fired.length];
+    byte[] bytes = store.get(Trees.META, Trees.META_TASKS, 0, 0);
+    if (bytes != null) {
+      saved.putAll(SAVED.decode(bytes).rules());
+    }
+    for (RuleDef rule : schema.rules()) {
+      Counts counts = saved.getOrDefault(rule.name(), new Counts(0, 0));
+      fired[rule.index()] = counts.fired();
+      retriedInVain[rule.index()] = counts.retriedInVain();
+    }
   }
 
   void beginBatch() {
     samplesLeft = SAMPLES_PER_BATCH;
   }
 
+  /** The counts commit with their tasks, so the next leader goes on from them. */
+  void endBatch() {
+    if (hasFired) {
+      hasFired = false;
+      for (RuleDef rule : schema.rules()) {
+        saved.put(rule.name(), new Counts(fired[rule.index()], retriedInVain[rule.index()]));
+      }
+      store.put(Trees.META, Trees.META_TASKS, 0, 0, SAVED.encode(new Saved(saved)));
+    }
+  }
+
   void fired(RuleDef rule) {
+    hasFired = true;
     fired[rule.index()]++;
   }
 

@@ -33,7 +33,7 @@ public record SpaceFigures(
   /**
    * One rule.
    *
-   * @param fired tasks since each partition's leader was elected
+   * @param fired the tasks that the partitions that answered have ever committed
    * @param backlog tasks that can fire
    * @param blocked triggers that wait for something
    * @param retriedInVain how often a waiting trigger was tried again and could not fire
@@ -80,7 +80,7 @@ public record SpaceFigures(
   /**
    * One partition. If it did not answer, {@code waitsFor} says why and the figures are zero.
    *
-   * @param firedByRule for the rules that have fired in this term
+   * @param firedByRule for the rules that have fired
    */
   public record PartitionFigures(
       int partition,

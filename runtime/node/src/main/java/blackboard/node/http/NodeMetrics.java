@@ -127,11 +127,11 @@ final class NodeMetrics {
           labels,
           rule.blocked());
     }
-    // A count starts again with its partition's leader, so a sum of them would be no counter.
+    // A partition's counts move with its leader, so a node's sum of them would be no counter.
     for (SpaceFigures.PartitionFigures partition : figures.partitions()) {
       if (!partition.answered()) continue;
       Labels labels = space.add("partition", String.valueOf(partition.partition()));
-      counter("tasks", "Tasks committed under this leader.", labels, partition.fired());
+      counter("tasks", "Tasks that the partition has committed.", labels, partition.fired());
       counter(
           "busy_seconds", "Time that this leader has worked.", labels, partition.busyNanos() / 1e9);
     }

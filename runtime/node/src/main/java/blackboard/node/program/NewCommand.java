@@ -22,7 +22,10 @@ import picocli.CommandLine.Parameters;
 public final class NewCommand implements Callable<Integer> {
   private static final List<String> FILES =
       List.of(
-          "pom.xml", "README.md", "src/main/java/app/Starter.java", "src/test/java/app/StarterTest.java");
+          "pom.xml",
+          "README.md",
+          "src/main/java/app/Starter.java",
+          "src/test/java/app/StarterTest.java");
 
   private static final Pattern WORD = Pattern.compile("[A-Za-z][A-Za-z0-9]*");
   private static final Pattern STARTER = Pattern.compile("[Ss]tarter");
@@ -73,7 +76,9 @@ public final class NewCommand implements Callable<Integer> {
             .map(word -> Character.toUpperCase(word.charAt(0)) + word.substring(1))
             .collect(Collectors.joining("", "", "Program"));
     String artifact = String.join("-", words).toLowerCase(Locale.ROOT);
-    return STARTER.matcher(text).replaceAll(found -> found.group().equals("Starter") ? type : artifact);
+    return STARTER
+        .matcher(text)
+        .replaceAll(found -> found.group().equals("Starter") ? type : artifact);
   }
 
   private static boolean isEmptyFolder(Path path) throws IOException {

@@ -35,8 +35,8 @@ function rate(key, total, scale = 1) {
 }
 
 /**
- * Each rule's tasks a second, or nothing at the first sight. Counts start again with a partition's
- * leader, so only partitions that answered twice in one term are compared.
+ * Each rule's tasks a second, or nothing at the first sight. Only partitions that answered both
+ * times are compared.
  */
 function ruleRates(stats) {
   const last = lastStats;
@@ -46,7 +46,7 @@ function ruleRates(stats) {
   const rates = new Map();
   stats.partitions.forEach((each, i) => {
     const before = last.partitions[i];
-    if (!before?.answered || before.term !== each.term) return;
+    if (!before?.answered) return;
     const earlier = new Map(Object.entries(before.fired_by_rule));
     for (const [rule, fired] of Object.entries(each.fired_by_rule)) {
       const more = Math.max(0, fired - (earlier.get(rule) ?? 0));
