@@ -306,6 +306,10 @@ final class MirrorTable {
     weightBytes.addAndGet(rows.weightBytes - (held == null ? 0 : held.weightBytes));
   }
 
+  synchronized void evict(long[] keys) {
+    for (long key : keys) evict(new Key(key, 0));
+  }
+
   private void evict(Key key) {
     KeyRows<Object> rows = cache.remove(key);
     if (rows == null) return;

@@ -163,6 +163,16 @@ public final class MirrorView {
     if (!mayWait) throw new Miss();
   }
 
+  /** False in the attempt of {@link #compute} that runs on the caller's thread. */
+  public boolean mayWait() {
+    return mayWait;
+  }
+
+  /** Drops keys from the cache, for a reader that keeps what it needs of them in its own form. */
+  public void evict(Class<? extends Record> table, long... keys) {
+    mirror.tables[indexOf(table)].evict(keys);
+  }
+
   /** Keeps this view from being {@link Mirror#releaseViewsAfter released} until some work ends. */
   public <T> CompletableFuture<T> hold(CompletableFuture<T> work) {
     holders.incrementAndGet();

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param next where the next page starts, if there may be one; a page can be empty and still go on
  */
 public record ChangePage(List<TrafficRow> rows, OptionalLong next) {
-  private static final int MAX_CELLS = 2000;
+  /** A page ends after so long, in which cached cells give tens of millions of edges. */
+  private static final long MOST_NANOS = 250_000_000;
 
   /** Reads whole cells from {@code firstCell} on, until it has enough rows. */
   static ChangePage read(Tables tables, @Nullable Far far, long root, long firstCell, int enough) {
@@ -31,7 +32,7 @@ public record ChangePage(List<TrafficRow> rows, OptionalLong next) {
     final int enough;
     final List<TrafficRow> rows = new ArrayList<>();
     OptionalLong next = OptionalLong.empty();
-    int cellCount;
+    final long startNanos = System.nanoTime();
 
     Reader(Tables tables, @Nullable Far far, long firstCell, int enough) {
       this.far = far;
@@ -48,7 +49,8 @@ public record ChangePage(List<TrafficRow> rows, OptionalLong next) {
         var errand = new Errand.Listing(cell, firstCell, enough - rows.size());
         ChangePage page = ((Errand.Listed) Objects.requireNonNull(far).ask(cell, errand)).page();
         rows.addAll(page.rows);
-        next = OptionalLong.of(page.next.orElse(cell + 1));
+        next = page.next;
+        endIfFull(cell);
         return;
       }
       Shape shape = tables.shape(cell);
@@ -59,9 +61,13 @@ public record ChangePage(List<TrafficRow> rows, OptionalLong next) {
       }
       if (next.isEmpty()) {
         EdgeVisitor.visit(shape, tables.weights(cell), this::note);
-        if (++cellCount == MAX_CELLS || rows.size() >= enough) {
-          next = OptionalLong.of(cell + 1);
-        }
+        endIfFull(cell);
+      }
+    }
+
+    void endIfFull(long cell) {
+      if (next.isEmpty() && (rows.size() >= enough || System.nanoTime() - startNanos > MOST_NANOS)) {
+        next = OptionalLong.of(cell + 1);
       }
     }
 

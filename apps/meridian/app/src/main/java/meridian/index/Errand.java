@@ -1,5 +1,6 @@
 package meridian.index;
 
+import meridian.rules.Names;
 import java.util.List;
 
 /**
@@ -7,6 +8,9 @@ import java.util.List;
  * what it finds is far smaller than what it reads.
  */
 public sealed interface Errand {
+  /** A cell of this level has millions of vertices, and a climb through it takes a millisecond. */
+  int WIDE_LEVEL = 6;
+
   /** What an errand found. */
   sealed interface Finding {}
 
@@ -15,6 +19,8 @@ public sealed interface Errand {
 
   /** The vertices along a route, and their labels in the input file; none if there is no route. */
   record Trail(long[] vertices, long[] labels) implements Finding {}
+
+  record Lent(byte[] row) implements Finding {}
 
   record Listed(ChangePage page) implements Finding {}
 
@@ -28,10 +34,20 @@ public sealed interface Errand {
   record Verdict(Segment segment, boolean loaded, double metres) {}
 
   /** The {@link Labels} from a vertex to the boundary of a cell above it. */
-  record Ascent(long vertex, long cell) implements Errand {}
+  record Ascent(long vertex, long cell) implements Errand {
+    @Override
+    public boolean isLong() {
+      return Names.level(cell) >= WIDE_LEVEL;
+    }
+  }
 
   /** The {@link Trail} behind one of those labels, with both its ends. */
-  record Approach(long vertex, long cell, int position) implements Errand {}
+  record Approach(long vertex, long cell, int position) implements Errand {
+    @Override
+    public boolean isLong() {
+      return Names.level(cell) >= WIDE_LEVEL;
+    }
+  }
 
   /** A {@link Trail} with this time between two of a cell's boundary, without its first vertex. */
   record Passage(long cell, int from, int to, long time) implements Errand {}
@@ -51,6 +67,18 @@ public sealed interface Errand {
 
   /** What is {@link Listed} of the changed edges under a cell, from another cell on. */
   record Listing(long cell, long firstCell, int enough) implements Errand {
+    @Override
+    public boolean isLong() {
+      return true;
+    }
+  }
+
+  /** One of a cell's rows, to be {@link Lent} whole. Only cliques have several at a key. */
+  record Loan(int table, long key, long row) implements Errand {
+    static int number(Class<? extends Record> table) {
+      return Territory.CELL_TABLES.indexOf(table);
+    }
+
     @Override
     public boolean isLong() {
       return true;

@@ -1,5 +1,8 @@
 package meridian.index;
 
+import blackboard.wire.codec.Codec;
+import meridian.rules.Clique;
+import meridian.rules.Names;
 import java.util.Arrays;
 import java.util.List;
 import meridian.index.Errand.Approach;
@@ -32,8 +35,18 @@ final class Errands {
       case Errand.Naming(long[] vertices) -> Unpacking.labelled(vertices, tables);
       case Errand.Listing(long cell, long firstCell, int enough) ->
           new Errand.Listed(ChangePage.read(tables, null, cell, firstCell, enough));
+      case Errand.Loan loan -> lend(Territory.CELL_TABLES.get(loan.table()), loan, tables);
       case Judgement judgement -> judge(judgement, tables);
     };
+  }
+
+  private static <R extends Record> Errand.Lent lend(Class<R> table, Errand.Loan loan, Tables tables) {
+    long cell = Names.cellAt(loan.key());
+    Record row =
+        table == Clique.class
+            ? new Clique(cell, loan.row(), tables.clique(cell, loan.row()))
+            : tables.require(table, loan.key());
+    return new Errand.Lent(Codec.of(table).encode(table.cast(row)));
   }
 
   /** With scratch of its own, since the asker may run this itself in the middle of a search. */

@@ -28,19 +28,30 @@ public final class Far {
   private final Catalog catalog;
   private final RegionPlan plan;
   private final long run;
+  private final boolean mayWait;
   private final Runnable beforeWaiting;
 
-  Far(Territory territory, Tables tables, Catalog catalog, long run, Runnable beforeWaiting) {
+  Far(Territory territory, Tables tables, Catalog catalog, long run, boolean mayWait, Runnable beforeWaiting) {
     this.territory = territory;
     this.tables = tables;
     this.catalog = catalog;
     this.plan = territory.plan(tables, catalog);
     this.run = run;
+    this.mayWait = mayWait;
     this.beforeWaiting = beforeWaiting;
   }
 
   public RegionPlan plan() {
     return plan;
+  }
+
+  public Directory directory() {
+    return territory.directory(tables, catalog);
+  }
+
+  /** Whether a region is another's than this service's. */
+  public boolean isForeign(int owner) {
+    return owner != RegionPlan.EVERYONE && owner != territory.region;
   }
 
   /** The region of a vertex, or {@link RegionPlan#EVERYONE}, as also for an unknown one. */
@@ -53,6 +64,10 @@ public final class Far {
     return plan.ownerAt(longitude, latitude);
   }
 
+  public boolean mayWait() {
+    return mayWait;
+  }
+
   /** Leaves a thread that must not wait, to start the request again on one that may. */
   public void beforeWaiting() {
     beforeWaiting.run();
@@ -60,8 +75,7 @@ public final class Far {
 
   /** Whether a cell is of this region or of the top. */
   boolean isHeld(long cell) {
-    int owner = plan.ownerOf(cell);
-    return owner == RegionPlan.EVERYONE || owner == territory.region;
+    return !isForeign(plan.ownerOf(cell));
   }
 
   /** Whether a cell is of another region, whose service is there to ask. */

@@ -79,11 +79,20 @@ record Nodes(Tables tables, Catalog catalog) implements Segment.Finder {
     if (number < 0) {
       return UNKNOWN;
     }
+    Directory directory = tables.directory(catalog);
+    Directory.Page packed = directory == null ? null : directory.page(number);
+    if (packed != null) {
+      int index = indexIn(number, packed.ids(), packed.size(), id);
+      return index < 0 ? UNKNOWN : packed.vertex(index);
+    }
     IdPage page = tables.require(IdPage.class, Catalog.pageKey(catalog.map(), number));
-    long index =
-        page.ids().length == 0
-            ? id - catalog.firstIds()[number]
-            : Arrays.binarySearch(page.ids(), id);
-    return index >= 0 && index < page.vertices().length ? page.vertices()[(int) index] : UNKNOWN;
+    int index = indexIn(number, page.ids(), page.vertices().length, id);
+    return index < 0 ? UNKNOWN : page.vertices()[index];
+  }
+
+  /** Negative if that page lacks the id. */
+  private int indexIn(int page, long[] ids, int size, long id) {
+    long index = ids.length == 0 ? id - catalog.firstIds()[page] : Arrays.binarySearch(ids, id);
+    return index < size ? (int) index : -1;
   }
 }

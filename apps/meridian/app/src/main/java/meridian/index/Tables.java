@@ -30,6 +30,11 @@ interface Tables {
     return null;
   }
 
+  /** Null unless these tables are a regional service's. */
+  default @Nullable Directory directory(Catalog map) {
+    return null;
+  }
+
   /** Hints that these keys will be read soon. */
   void prefetch(Class<? extends Record> table, long[] keys);
 
@@ -81,12 +86,15 @@ interface Tables {
   record Mirrored(MirrorView view) implements Tables {
     @Override
     public <R extends Record> @Nullable R get(Class<R> table, long key) {
-      return view.get(table, key);
+      R lent = view.mayWait() ? Borrowing.row(view, table, key, 0) : null;
+      return lent != null ? lent : view.get(table, key);
     }
 
     @Override
     public Times clique(long cell, long child) {
-      return view.at(Clique.class, Names.key(cell)).find(child).orElseThrow().times();
+      long key = Names.key(cell);
+      Clique lent = view.mayWait() ? Borrowing.row(view, Clique.class, key, child) : null;
+      return (lent != null ? lent : view.at(Clique.class, key).find(child).orElseThrow()).times();
     }
 
     @Override
@@ -104,7 +112,13 @@ interface Tables {
       Territory territory = Territory.of(view).orElse(null);
       return territory == null
           ? null
-          : new Far(territory, this, map, view.version(), view::beforeWaiting);
+          : new Far(territory, this, map, view.version(), view.mayWait(), view::beforeWaiting);
+    }
+
+    @Override
+    public @Nullable Directory directory(Catalog map) {
+      Territory territory = Territory.of(view).orElse(null);
+      return territory == null ? null : territory.directory(this, map);
     }
 
     @Override

@@ -3,7 +3,7 @@ package meridian.index;
 import blackboard.client.MirrorView;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import meridian.rules.Catalog;
@@ -19,26 +19,31 @@ public final class Territory {
   public interface Neighbours {
     boolean isServed(int region);
 
-    /** Never fails. It is empty if no service of that region answered in time at that run. */
+    /**
+     * Empty if no service of that region answered in time at that run. It fails only if that
+     * service is overloaded.
+     */
     CompletableFuture<Optional<Errand.Finding>> ask(int region, long run, Errand errand);
   }
 
   /** For an errand that any run of its map can do. */
   public static final long ANY_RUN = -1;
 
-  private static final int PLANS_KEPT = 3;
-  private static final Set<Class<?>> CELL_TABLES =
-      Set.of(Shape.class, Weights.class, Clique.class, Places.class);
+  private static final int MAPS_KEPT = 3;
+  static final List<Class<? extends Record>> CELL_TABLES =
+      List.of(Shape.class, Weights.class, Clique.class, Places.class);
 
   /** Stands in the views of a mirror that holds everything. */
   private record Attached(Optional<Territory> territory) {}
+
+  private record Charts(RegionPlan plan, Directory directory) {}
 
   private static final Attached NONE = new Attached(Optional.empty());
 
   final int region;
   final int regions;
   final Neighbours neighbours;
-  private final Map<Long, RegionPlan> plansByMap = new ConcurrentHashMap<>();
+  private final Map<Long, Charts> chartsByMap = new ConcurrentHashMap<>();
 
   /** {@code region} counts from 0. */
   public Territory(int region, int regions, Neighbours neighbours) {
@@ -54,12 +59,25 @@ public final class Territory {
 
   /** Whether a mirror's key is that of a cell of another region. */
   public boolean isForeign(Class<?> table, long key) {
-    if (!CELL_TABLES.contains(table)) {
-      return false;
+    return foreignOwner(table, key) != RegionPlan.EVERYONE;
+  }
+
+  /** That region, or else {@link RegionPlan#EVERYONE}. */
+  int foreignOwner(Class<?> table, long key) {
+    if (CELL_TABLES.contains(table)) {
+      for (Charts each : chartsByMap.values()) {
+        int owner = each.plan.ownerOf(Names.cellAt(key));
+        if (owner != RegionPlan.EVERYONE && owner != region) {
+          return owner;
+        }
+      }
     }
-    return plansByMap.values().stream()
-        .map(plan -> plan.ownerOf(Names.cellAt(key)))
-        .anyMatch(owner -> owner != RegionPlan.EVERYONE && owner != region);
+    return RegionPlan.EVERYONE;
+  }
+
+  /** Roughly the heap that it takes beside the mirror. */
+  public long sizeBytes() {
+    return chartsByMap.values().stream().mapToLong(each -> each.directory.sizeBytes()).sum();
   }
 
   static Optional<Territory> of(MirrorView view) {
@@ -67,12 +85,21 @@ public final class Territory {
   }
 
   RegionPlan plan(Tables tables, Catalog catalog) {
-    RegionPlan plan = plansByMap.get(catalog.map());
-    if (plan == null) {
-      plan = new RegionPlan(tables, catalog, regions);
-      plansByMap.keySet().removeIf(map -> map <= catalog.map() - PLANS_KEPT);
-      plansByMap.put(catalog.map(), plan);
+    return charts(tables, catalog).plan;
+  }
+
+  Directory directory(Tables tables, Catalog catalog) {
+    return charts(tables, catalog).directory;
+  }
+
+  private Charts charts(Tables tables, Catalog catalog) {
+    Charts known = chartsByMap.get(catalog.map());
+    if (known != null) {
+      return known;
     }
-    return plan;
+    var plan = new RegionPlan(tables, catalog, regions);
+    chartsByMap.keySet().removeIf(map -> map <= catalog.map() - MAPS_KEPT);
+    return chartsByMap.computeIfAbsent(
+        catalog.map(), _ -> new Charts(plan, new Directory(catalog, plan)));
   }
 }

@@ -1,5 +1,10 @@
 package meridian.index;
 
+import blackboard.client.MirrorView;
+import java.util.function.BooleanSupplier;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import java.util.Optional;
 import blackboard.client.Mirror;
 import com.carrotsearch.hppc.LongArrayDeque;
 import java.util.ArrayDeque;
@@ -23,6 +28,9 @@ final class Warming {
   private static final int PAGES_AT_ONCE = 256;
   private static final int BATCHES_IN_FLIGHT = 8;
 
+  /** A batch of pages takes 8 MiB, and those in flight must be a small part of the cache. */
+  private static final long CACHE_BYTES_PER_BATCH = 512 << 20;
+
   private final Mirror mirror;
   private final Catalog catalog;
   private final long maxBytes;
@@ -35,29 +43,39 @@ final class Warming {
   }
 
   void run() {
-    // A region needs all the ids to pass requests on, but its own cells come first.
-    boolean regional = start(tables -> tables.far(catalog) != null).join();
-    if (!regional || catalog.vertexCount() * Long.BYTES < maxBytes / 4) {
-      pagesWanted.set(0, catalog.firstIds().length);
-      readIds(maxBytes / 2);
+    Optional<Directory> directory =
+        start(tables -> Optional.ofNullable(tables.directory(catalog))).join();
+    int[] allPages = IntStream.range(0, catalog.firstIds().length).toArray();
+    if (directory.isEmpty()) {
+      readIds(allPages, () -> mirror.sizeBytes() < maxBytes / 2, Warming::readIds);
       readCells(false);
-    } else {
-      readCells(true);
-      readIds(maxBytes / 4 * 3);
+      return;
+    }
+    // A region needs all the ids to pass requests on, but its own cells and ids come first.
+    Directory ids = directory.get();
+    readCells(catalog.vertexCount() * Directory.BYTES_PER_VERTEX > maxBytes / 4);
+    for (int[] pages : List.of(pagesWanted.stream().toArray(), allPages)) {
+      readIds(
+          Arrays.stream(pages).filter(page -> ids.page(page) == null).toArray(),
+          () -> mirror.sizeBytes() + ids.sizeBytes() < maxBytes / 4 * 3,
+          (view, keys) -> moveIds(view, keys, ids));
     }
   }
 
-  private void readIds(long untilBytes) {
-    int[] pages = pagesWanted.stream().toArray();
-    for (int first = 0;
-        first < pages.length && mirror.sizeBytes() < untilBytes;
-        first += PAGES_AT_ONCE) {
+  private void readIds(
+      int[] pages, BooleanSupplier hasRoom, BiFunction<MirrorView, long[], ?> reader) {
+    Queue<CompletableFuture<?>> batches = new ArrayDeque<>();
+    for (int first = 0; first < pages.length && hasRoom.getAsBoolean(); first += PAGES_AT_ONCE) {
       long[] keys =
           Arrays.stream(pages, first, Math.min(pages.length, first + PAGES_AT_ONCE))
               .mapToLong(page -> Catalog.pageKey(catalog.map(), page))
               .toArray();
-      start(tables -> readIds(tables, keys)).join();
+      batches.add(mirror.latest().compute(view -> reader.apply(view, keys)));
+      if (batches.size() > Math.min(BATCHES_IN_FLIGHT, maxBytes / CACHE_BYTES_PER_BATCH)) {
+        batches.remove().join();
+      }
     }
+    batches.forEach(CompletableFuture::join);
   }
 
   private void readCells(boolean notingPages) {
@@ -83,9 +101,16 @@ final class Warming {
     return mirror.latest().compute(view -> reader.apply(new Tables.Mirrored(view)));
   }
 
-  private static List<IdPage> readIds(Tables tables, long[] pages) {
-    tables.prefetch(IdPage.class, pages);
-    return Arrays.stream(pages).mapToObj(page -> tables.require(IdPage.class, page)).toList();
+  private static List<IdPage> readIds(MirrorView view, long[] keys) {
+    var tables = new Tables.Mirrored(view);
+    tables.prefetch(IdPage.class, keys);
+    return Arrays.stream(keys).mapToObj(key -> tables.require(IdPage.class, key)).toList();
+  }
+
+  private static Directory moveIds(MirrorView view, long[] keys, Directory directory) {
+    readIds(view, keys).forEach(page -> directory.add((int) page.page(), page));
+    view.evict(IdPage.class, keys);
+    return directory;
   }
 
   /** Reads some cells, and returns those of their children that this service holds. */

@@ -41,6 +41,17 @@ final class Admission {
     return waiting.get();
   }
 
+  /** For a lookup that finds that it must wait. One that need not is never refused for those. */
+  void requireRoomForRows() {
+    requireRoom(forRows);
+  }
+
+  private void requireRoom(Charge charge) {
+    if (charge.bytes() > memory.readersLimitBytes() / 2) {
+      throw HttpError.busy("too many requests are waiting for the cluster; retry soon");
+    }
+  }
+
   <T> CompletableFuture<T> admit(Call call, Supplier<CompletableFuture<T>> request) {
     boolean atOnce = call.query("stale").isPresent() && call.query("min_run").isEmpty();
     Crowding thread = crowding.get();
@@ -50,9 +61,7 @@ final class Admission {
           "this service has more requests than it can answer; retry soon, or run another");
     }
     Charge charge = atOnce ? forRows : forCluster;
-    if (charge.bytes() > memory.readersLimitBytes() / 2) {
-      throw HttpError.busy("too many requests are waiting for the cluster; retry soon");
-    }
+    if (!atOnce) requireRoom(charge);
     CompletableFuture<T> result = request.get();
     if (!result.isDone()) {
       long bytes =

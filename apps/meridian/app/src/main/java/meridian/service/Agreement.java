@@ -15,21 +15,38 @@ import org.jspecify.annotations.Nullable;
 /**
  * The runs that a regional service holds, and the one that it answers at. That is the newest which
  * the other services have too, so no question to them waits, and no answer is older than the last.
- * A run that they are slow to show is used without them. Any thread may call it.
+ * A run that they are slow to show is used without them, unless the cluster has stopped meanwhile:
+ * then they may never get it. Any thread may call it.
  */
 final class Agreement {
-  static final long PATIENCE_NANOS = 200_000_000;
+  static final long PATIENCE_NANOS = 1_000_000_000;
 
-  /** How long a run is held after the next, for services that are still at it. */
+  /** How long a run is held after the next is agreed, for services that are still at it. */
   static final long KEEP_NANOS = 1_000_000_000;
 
-  private record Held(MirrorView view, long sinceNanos) {}
+  private static final class Held {
+    final MirrorView view;
+    final long sinceNanos;
+    final CompletableFuture<Boolean> released;
+
+    /** When a later run was agreed. */
+    long leftNanos;
+
+    Held(MirrorView view, long sinceNanos) {
+      this.view = view;
+      this.sinceNanos = sinceNanos;
+      released = view.hold(new CompletableFuture<>());
+    }
+  }
 
   private final LongSupplier nanos;
   private final TreeMap<Long, Held> held = new TreeMap<>();
   private final TreeMap<Long, CompletableFuture<MirrorView>> awaitingHeld = new TreeMap<>();
   private final TreeMap<Long, CompletableFuture<MirrorView>> awaitingAgreed = new TreeMap<>();
   private volatile @Nullable MirrorView agreed;
+
+  /** The last moment at which the cluster is known to have worked. */
+  private long workedNanos;
 
   Agreement(LongSupplier nanos) {
     this.nanos = nanos;
@@ -38,7 +55,8 @@ final class Agreement {
   void add(MirrorView view) {
     List<CompletableFuture<MirrorView>> due;
     synchronized (this) {
-      held.put(view.version(), new Held(view, nanos.getAsLong()));
+      workedNanos = nanos.getAsLong();
+      held.computeIfAbsent(view.version(), _ -> new Held(view, workedNanos));
       if (agreed == null) {
         agreed = view;
       }
@@ -54,19 +72,34 @@ final class Agreement {
     synchronized (this) {
       long now = nanos.getAsLong();
       for (Held each : held.tailMap(agreed().version(), false).reversed().values()) {
-        if (now - each.sinceNanos > PATIENCE_NANOS || othersHave.test(each.view.version())) {
+        long run = each.view.version();
+        long waited = (awaitingAgreed.floorKey(run) == null ? workedNanos : now) - each.sinceNanos;
+        if (waited > PATIENCE_NANOS || othersHave.test(run)) {
+          held.subMap(agreed().version(), run).values().forEach(left -> left.leftNanos = now);
           agreed = each.view;
           break;
         }
       }
       view = agreed();
       while (held.firstKey() < view.version()
-          && now - held.higherEntry(held.firstKey()).getValue().sinceNanos > KEEP_NANOS) {
-        held.pollFirstEntry();
+          && now - held.firstEntry().getValue().leftNanos > KEEP_NANOS) {
+        held.pollFirstEntry().getValue().released.complete(true);
       }
       due = take(awaitingAgreed, view);
     }
     due.forEach(waiter -> waiter.complete(view));
+  }
+
+  /** Whether it would move on without the others, if it knew that the cluster still works. */
+  synchronized boolean isOverdue() {
+    Map.Entry<Long, Held> next = held.higherEntry(agreed().version());
+    return next != null && nanos.getAsLong() - next.getValue().sinceNanos > PATIENCE_NANOS;
+  }
+
+  synchronized void clusterWorked(long atNanos) {
+    if (atNanos - workedNanos > 0) {
+      workedNanos = atNanos;
+    }
   }
 
   private static List<CompletableFuture<MirrorView>> take(

@@ -1,5 +1,7 @@
 package meridian.service;
 
+import java.util.concurrent.CompletionException;
+import blackboard.web.HttpError;
 import blackboard.client.MirrorView;
 import blackboard.wire.Network;
 import blackboard.wire.codec.MalformedException;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class Answering implements Network.Receiver {
   /** So many are answered on the network's thread in one turn, which saves waking another. */
   private static final int AT_ONCE = 8;
+
+  /** A lookup that has waited so long for a thread is refused, which ends the queue quickly. */
+  private static final long LONGEST_QUEUE_NANOS = 200_000_000;
 
   private static final int MOST_WAITING = 20_000;
   private static final int MOST_UNREAD_BYTES = 32 << 20;
@@ -67,8 +72,10 @@ final class Answering implements Network.Receiver {
         }
         case Talk.Ask ask when held != null && welcome.contains(from) ->
             enqueue(from, ask.number(), () -> find(held, ask));
-        case Talk.Forward lookup when held != null && welcome.contains(from) ->
-            enqueue(from, lookup.number(), () -> answer(held, lookup));
+        case Talk.Forward lookup when held != null && welcome.contains(from) -> {
+          long arrivedNanos = network.nanos();
+          enqueue(from, lookup.number(), () -> answer(held, lookup, arrivedNanos));
+        }
         case Talk.Hello _, Talk.Ask _, Talk.Forward _, Talk.Shown _, Talk.Reply _ -> dismiss(from);
       }
     } catch (MalformedException _) {
@@ -79,7 +86,7 @@ final class Answering implements Network.Receiver {
   private void enqueue(
       Network.Connection from, long number, Supplier<CompletableFuture<Talk.Reply>> work) {
     if (waiting.get() >= MOST_WAITING) {
-      send(from, Talk.CODEC.encode(new Talk.Declined(number)));
+      send(from, Talk.CODEC.encode(new Talk.Busy(number)));
       return;
     }
     waiting.incrementAndGet();
@@ -89,13 +96,19 @@ final class Answering implements Network.Receiver {
     arrived.add(() -> {
       var _ =
           work.get()
-              .exceptionally(_ -> new Talk.Declined(number))
+              .exceptionally(failure -> isBusy(failure) ? new Talk.Busy(number) : new Talk.Declined(number))
               .thenAccept(reply -> {
                 waiting.decrementAndGet();
                 byte[] frame = Talk.CODEC.encode(reply);
                 network.execute(() -> send(from, frame));
               });
     });
+  }
+
+  private static boolean isBusy(Throwable failure) {
+    return failure instanceof CompletionException && failure.getCause() != null
+        ? isBusy(failure.getCause())
+        : failure instanceof HttpError error && error.code().equals("busy");
   }
 
   private void start() {
@@ -118,7 +131,10 @@ final class Answering implements Network.Receiver {
                 : new Talk.Declined(ask.number()));
   }
 
-  private CompletableFuture<Talk.Reply> answer(Agreement held, Talk.Forward asked) {
+  private CompletableFuture<Talk.Reply> answer(Agreement held, Talk.Forward asked, long arrivedNanos) {
+    if (network.nanos() - arrivedNanos > LONGEST_QUEUE_NANOS) {
+      return CompletableFuture.completedFuture(new Talk.Busy(asked.number()));
+    }
     var trip =
         new Lookups.Trip(
             asked.origin().orElse(null),

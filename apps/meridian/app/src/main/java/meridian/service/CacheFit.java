@@ -1,5 +1,6 @@
 package meridian.service;
 
+import meridian.index.Directory;
 import java.util.Optional;
 import meridian.rules.Catalog;
 
@@ -24,7 +25,7 @@ record CacheFit(long cacheBytes, int regions) {
   }
 
   private long share(Catalog map) {
-    long idBytes = Math.min(map.vertexCount() * Long.BYTES, cacheBytes / 4);
+    long idBytes = map.vertexCount() * (regions == 1 ? Long.BYTES : Directory.BYTES_PER_VERTEX);
     return map.edgeCount() * BYTES_PER_EDGE / regions + idBytes;
   }
 

@@ -102,7 +102,7 @@ final class Link implements AutoCloseable {
     cache = memory.open(Use.TUPLES);
     admission = new Admission(memory);
     this.preparation = preparation;
-    searchers = new Searchers(options.threads());
+    searchers = new Searchers(options.threads(), admission);
     Region region = options.region().orElse(null);
     regions = region == null ? null : new Regions(region, options, searchers, this::isWarm);
     cacheFit = new CacheFit(options.cacheBytes(), region == null ? 1 : region.count());
@@ -144,9 +144,7 @@ final class Link implements AutoCloseable {
         if (regions != null) {
           regions.join(space, mirror);
         }
-        // A region's service also answers the others from older views.
-        long keptNanos = regions == null ? 0 : Agreement.PATIENCE_NANOS + Agreement.KEEP_NANOS;
-        mirror.releaseViewsAfter(VIEW_GRACE.plusNanos(keptNanos));
+        mirror.releaseViewsAfter(VIEW_GRACE);
         open =
             new Open(
                 space, mirror, new Backlog(System::nanoTime, options.maxLag()), new EdgeBudget());
@@ -269,7 +267,7 @@ final class Link implements AutoCloseable {
 
   long cachedBytes() {
     Open now = open;
-    return now == null ? 0 : now.mirror().sizeBytes();
+    return now == null ? 0 : now.mirror().sizeBytes() + (regions == null ? 0 : regions.sizeBytes());
   }
 
   long longSearchCount() {
@@ -366,6 +364,7 @@ final class Link implements AutoCloseable {
 
   /** Runs a large read, at the run that it asks for. */
   <T> CompletableFuture<T> longJob(Call call, Function<MirrorView, T> body) {
+    admission.requireRoomForRows();
     return admit(call, () -> view(call).thenCompose(view -> longJobs.run(call, view, body)));
   }
 

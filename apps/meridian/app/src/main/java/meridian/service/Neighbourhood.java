@@ -1,5 +1,6 @@
 package meridian.service;
 
+import meridian.rules.IdPage;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
@@ -27,10 +28,14 @@ final class Neighbourhood implements Territory.Neighbours {
 
   private static final long RELIST_NANOS = Duration.ofSeconds(5).toNanos();
 
+  private static final Duration PROBE_WAIT = Duration.ofSeconds(5);
+
   final Agreement runs = new Agreement(System::nanoTime);
   private final Region region;
   private final Network network;
   private final Space space;
+  private final Mirror mirror;
+  private final Territory territory;
   private final long token = new SecureRandom().nextLong();
   private volatile List<Peer> peers = List.of();
 
@@ -39,6 +44,7 @@ final class Neighbourhood implements Territory.Neighbours {
 
   private volatile boolean listed;
   private long listedNanos = System.nanoTime() - RELIST_NANOS;
+  private CompletableFuture<?> probe = CompletableFuture.completedFuture(true);
   private boolean closed;
 
   /** {@code announce} is told each run that is held here, on the network's thread. */
@@ -46,9 +52,11 @@ final class Neighbourhood implements Territory.Neighbours {
     this.region = region;
     this.network = network;
     this.space = space;
+    this.mirror = mirror;
     chosen = new Peer[region.count()];
-    var territory = new Territory(region.index(), region.count(), this);
-    mirror.holdInPassing(territory::isForeign);
+    territory = new Territory(region.index(), region.count(), this);
+    // Pages of ids that the directory has no room for must not push the region's cells out.
+    mirror.holdInPassing((table, key) -> table == IdPage.class || territory.isForeign(table, key));
     mirror.beforeEachView(view -> {
       territory.attach(view);
       runs.add(view);
@@ -103,6 +111,10 @@ final class Neighbourhood implements Territory.Neighbours {
   /** On the network's thread, ten times a second. */
   void tick() {
     peers.forEach(peer -> peer.tick(listed));
+    if (probe.isDone() && runs.isOverdue()) {
+      long nanos = System.nanoTime();
+      probe = mirror.fresh(PROBE_WAIT).thenRun(() -> runs.clusterWorked(nanos));
+    }
     review();
   }
 
@@ -112,7 +124,7 @@ final class Neighbourhood implements Territory.Neighbours {
     var best = new @Nullable Peer[region.count()];
     for (Peer peer : peers) {
       Peer other = best[peer.outpost.region()];
-      // One that is a second behind may be cut off from the cluster, and would keep all waiting.
+      // One that is seconds behind may be cut off from the cluster, and would keep all waiting.
       if (peer.hasReached(oldest) && (other == null || liking(peer) > liking(other))) {
         best[peer.outpost.region()] = peer;
       }
@@ -137,6 +149,10 @@ final class Neighbourhood implements Territory.Neighbours {
     return hello.version() == Talk.VERSION
         && hello.to() == token
         && peers.stream().anyMatch(peer -> peer.outpost.token() == hello.from());
+  }
+
+  long sizeBytes() {
+    return territory.sizeBytes();
   }
 
   List<Peer> peers() {

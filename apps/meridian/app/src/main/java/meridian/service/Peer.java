@@ -1,5 +1,6 @@
 package meridian.service;
 
+import blackboard.web.HttpError;
 import blackboard.wire.Network;
 import blackboard.wire.codec.MalformedException;
 import java.nio.ByteBuffer;
@@ -19,11 +20,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The connection on which this service asks one other. Every question gets a reply, if only that it
- * is declined. Any thread may ask; the rest is on the network's thread.
+ * is declined, or fails as busy. Any thread may ask; the rest is on the network's thread.
  */
 final class Peer implements Network.Receiver {
-  private static final long SILENCE_NANOS = 500_000_000;
-  private static final long GREETING_NANOS = 5_000_000_000L;
+  /** Silence is counted in ticks, so that a stall of this service is not blamed on the other. */
+  private static final int SILENCE_TICKS = 5;
+
+  private static final int GREETING_TICKS = 50;
   private static final long ANSWER_NANOS = 3_000_000_000L;
 
   /** A packet costs as much as a lookup, so under load lookups wait this long to share one. */
@@ -44,7 +47,7 @@ final class Peer implements Network.Receiver {
   private final Map<Long, Question> open = new LinkedHashMap<>();
   private final ArrayDeque<Long> runs = new ArrayDeque<>();
   private Network.@Nullable Connection connection;
-  private long heardNanos;
+  private int silentTicks;
   private long sentNanos;
   private volatile long upNanos;
   private volatile boolean up;
@@ -122,10 +125,10 @@ final class Peer implements Network.Receiver {
   void tick(boolean mayConnect) {
     long now = network.nanos();
     if (connection == null && mayConnect && !closed) {
-      heardNanos = now;
+      silentTicks = 0;
       connection = network.connect(outpost.address(), this);
       connection.send(Talk.CODEC.encode(new Talk.Hello(Talk.VERSION, ownToken, outpost.token())));
-    } else if (now - heardNanos > (up ? SILENCE_NANOS : GREETING_NANOS)) {
+    } else if (++silentTicks > (up ? SILENCE_TICKS : GREETING_TICKS)) {
       drop();
     }
     List<Question> late =
@@ -139,13 +142,18 @@ final class Peer implements Network.Receiver {
     if (!from.equals(connection)) {
       return;
     }
-    heardNanos = network.nanos();
+    silentTicks = 0;
     try {
       switch (Talk.CODEC.decode(frame)) {
         case Talk.Shown(long run) -> shown(run);
         case Talk.Reply reply -> {
           Question question = open.remove(reply.number());
-          if (question != null) {
+          if (question != null && reply instanceof Talk.Busy) {
+            question.reply.completeExceptionally(
+                HttpError.busy(
+                    "the service of region %d has more requests than it can answer; retry soon, or run another"
+                        .formatted(outpost.region() + 1)));
+          } else if (question != null) {
             question.reply.complete(reply);
           }
         }

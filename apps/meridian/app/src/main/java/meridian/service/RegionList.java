@@ -1,5 +1,6 @@
 package meridian.service;
 
+import meridian.index.Directory;
 import blackboard.client.MirrorView;
 import blackboard.web.Call;
 import blackboard.web.Response;
@@ -41,17 +42,28 @@ final class RegionList {
     }
     int owner = place.map(at -> Regions.ownerOf(at, far)).orElse(RegionPlan.EVERYONE);
     int best = owner == RegionPlan.EVERYONE ? regions.own.index() : owner;
+    List<Directory.Span> spans = place.isEmpty() ? far.directory().spans() : List.of();
     List<Map<String, Object>> all = new ArrayList<>();
     for (int region = 0; region < regions.own.count(); region++) {
       if (place.isEmpty() || region == best) {
         Map<String, Object> one = new LinkedHashMap<>();
         one.put("region", region + 1);
         far.plan().bounds(region).ifPresent(box -> one.put("bounds", Service.degrees(box)));
+        if (!spans.isEmpty()) {
+          one.put("ids", ids(spans, region));
+        }
         one.put("services", services(regions, region));
         all.add(one);
       }
     }
     return Map.of("regions", all);
+  }
+
+  private static List<List<Long>> ids(List<Directory.Span> spans, int region) {
+    return spans.stream()
+        .filter(span -> span.region() == region)
+        .map(span -> List.of(span.first(), span.last()))
+        .toList();
   }
 
   private static List<Served> services(Regions regions, int region) {

@@ -1,5 +1,6 @@
 package meridian.service;
 
+import java.util.Objects;
 import blackboard.client.BlackboardException;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
@@ -33,12 +34,13 @@ final class Regions implements AutoCloseable {
   private static final long TICK_MILLIS = 100;
   private static final long LIST_MILLIS = 200;
 
-  private record Begun(CompletableFuture<Optional<Response>> reply) {}
+  private record Begun(CompletableFuture<Response> reply) {}
 
   private record Joined(Neighbourhood neighbours, Mirror mirror) {}
 
   final Region own;
   final LongAdder forwarded = new LongAdder();
+  final Cover cover;
   private final NioNetwork network;
   private final ExecutorService helpers;
   private final Answering answering;
@@ -56,6 +58,7 @@ final class Regions implements AutoCloseable {
     this.own = own;
     this.isWarm = isWarm;
     this.searchers = searchers;
+    cover = new Cover(searchers);
     boolean anywhere = InetAddress.getByName(options.host()).isAnyLocalAddress();
     host =
         own.advertise().isPresent() || !anywhere
@@ -112,6 +115,11 @@ final class Regions implements AutoCloseable {
 
   Optional<String> url() {
     return url;
+  }
+
+  /** The heap that it takes beside the mirror. */
+  long sizeBytes() {
+    return neighbours().map(Neighbourhood::sizeBytes).orElse(0L);
   }
 
   List<Peer> peers() {
@@ -171,22 +179,36 @@ final class Regions implements AutoCloseable {
     };
   }
 
+  private static int ownerOf(Lookups.Trip trip, Far far) {
+    int owner = ownerOf(trip.to(), far);
+    return owner == RegionPlan.EVERYONE ? ownerOf(trip.from(), far) : owner;
+  }
+
   /** Answers a lookup, here or at the service that is best for it. */
   CompletableFuture<Response> route(Lookups.Trip trip, MirrorView view) {
-    Searchers.Lookup<Response> here = (index, run) -> Lookups.answer(trip, index, run);
     return searchers
-        .run(
-            view,
-            (index, run) -> {
-              var sent = forward(trip, index, run, false);
-              return new Begun(
-                  sent != null
-                      ? sent
-                      : CompletableFuture.completedFuture(Optional.of(here.answer(index, run))));
-            })
-        .thenCompose(Begun::reply)
-        .thenCompose(
-            reply -> reply.map(Response::now).orElseGet(() -> searchers.runAside(view, here)));
+        .run(view, (index, run) -> new Begun(begin(trip, index, run, view)))
+        .thenCompose(Begun::reply);
+  }
+
+  private CompletableFuture<Response> begin(
+      Lookups.Trip trip, RoadIndex index, long run, MirrorView view) {
+    Far far = Objects.requireNonNull(index.far());
+    if (!far.isForeign(ownerOf(trip, far))) {
+      return Lookups.answer(trip, index, run).now();
+    }
+    CompletableFuture<Optional<Response>> sent = forward(trip, index, run, false);
+    if (sent == null) {
+      return cover.answer(trip, view);
+    }
+    // A reply comes on the network's thread, which must not stop to search.
+    return sent.thenCompose(
+        reply ->
+            reply
+                .map(Response::now)
+                .orElseGet(() ->
+                    CompletableFuture.supplyAsync(this::latest, helpers)
+                        .thenCompose(latest -> cover.answer(trip, latest))));
   }
 
   /**
@@ -202,9 +224,7 @@ final class Regions implements AutoCloseable {
     if (far == null || now == null) {
       return null;
     }
-    int owner = ownerOf(trip.to(), far);
-    Peer peer =
-        now.neighbours.serviceOf(owner == RegionPlan.EVERYONE ? ownerOf(trip.from(), far) : owner);
+    Peer peer = now.neighbours.serviceOf(ownerOf(trip, far));
     if (peer == null) {
       return null;
     }

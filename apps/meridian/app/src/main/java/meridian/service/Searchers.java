@@ -21,9 +21,11 @@ final class Searchers implements AutoCloseable {
   }
 
   private final ThreadPoolExecutor threads;
+  private final Admission admission;
 
   /** When all are busy the caller searches after all, so that its {@link Crowding} sees that. */
-  Searchers(int count) {
+  Searchers(int count, Admission admission) {
+    this.admission = admission;
     threads =
         new ThreadPoolExecutor(
             count,
@@ -37,7 +39,7 @@ final class Searchers implements AutoCloseable {
 
   /** Begins on the calling thread, and starts again on one of these if the search is long. */
   <T> CompletableFuture<T> run(MirrorView view, Lookup<T> lookup) {
-    return view.compute(v -> lookup.answer(RoadIndex.brief(v), v.version()))
+    return view.compute(v -> lookup.answer(RoadIndex.brief(admitted(v)), v.version()))
         .exceptionallyCompose(failure ->
             failure instanceof LongSearchException
                     || failure.getCause() instanceof LongSearchException
@@ -51,8 +53,15 @@ final class Searchers implements AutoCloseable {
         .thenComposeAsync(same -> inFull(same, lookup), threads);
   }
 
-  private static <T> CompletableFuture<T> inFull(MirrorView view, Lookup<T> lookup) {
-    return view.compute(v -> lookup.answer(RoadIndex.of(v), v.version()));
+  private <T> CompletableFuture<T> inFull(MirrorView view, Lookup<T> lookup) {
+    return view.compute(v -> lookup.answer(RoadIndex.of(admitted(v)), v.version()));
+  }
+
+  private MirrorView admitted(MirrorView view) {
+    if (view.mayWait()) {
+      admission.requireRoomForRows();
+    }
+    return view;
   }
 
   long count() {

@@ -249,6 +249,10 @@ public final class Service implements AutoCloseable {
           "meridian_forwarded_lookups",
           "Lookups sent on to another region.",
           regions.forwarded.sum());
+      metrics.counter(
+          "meridian_covered_lookups",
+          "Lookups of another region answered here, from fetched rows.",
+          regions.cover.count.sum());
       metrics.gauge(
           "meridian_peers_up",
           "Other regional services that answer.",

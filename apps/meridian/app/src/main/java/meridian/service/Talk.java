@@ -9,7 +9,7 @@ sealed interface Talk {
   Codec<Talk> CODEC = Codec.of(Talk.class);
 
   /** Raised with any change to these frames, or to how regions are drawn. */
-  int VERSION = 1;
+  int VERSION = 2;
 
   /** The asker's first frame, with the tokens under which their space lists them both. */
   record Hello(int version, long from, long to) implements Talk {}
@@ -44,4 +44,7 @@ sealed interface Talk {
 
   /** The asker is to do it itself, and so also meets any error that there is. */
   record Declined(long number) implements Reply {}
+
+  /** The answerer is overloaded. The asker refuses too, since doing it itself costs far more. */
+  record Busy(long number) implements Reply {}
 }

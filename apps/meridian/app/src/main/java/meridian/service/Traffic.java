@@ -118,7 +118,9 @@ final class Traffic {
           Map<String, Object> reply = new LinkedHashMap<>();
           reply.put("run", view.version());
           reply.put("rows", page.rows().stream().map(Traffic::columns).toList());
-          page.next().ifPresent(next -> reply.put("next", "/v1/traffic?start=" + next));
+          // Later pages are at least as fresh as this one, without each waiting for a run.
+          String run = "&stale=ok&min_run=" + view.version();
+          page.next().ifPresent(next -> reply.put("next", "/v1/traffic?start=" + next + run));
           return Response.json(reply);
         });
   }

@@ -74,7 +74,7 @@ class RandomRegionsTest {
 
     @Override
     public Far far(Catalog map) {
-      return new Far(territory, this, map, 0, () -> {});
+      return new Far(territory, this, map, 0, true, () -> {});
     }
 
     @Override
@@ -115,7 +115,9 @@ class RandomRegionsTest {
             throw new AssertionError("seed " + seed, e);
           }
         });
-    assertThat(errands).containsOnlyKeys(Errand.class.getPermittedSubclasses());
+    // Only a mirror borrows rows.
+    assertThat(Errand.class.getPermittedSubclasses())
+        .allMatch(kind -> kind == Errand.Loan.class || errands.containsKey(kind));
     assertThat(errands.values()).allMatch(count -> count > GRAPHS);
   }
 

@@ -1,5 +1,6 @@
 package meridian.service;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.web.Response;
@@ -19,6 +20,44 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class AdmissionTest {
+  @Test
+  void staleLookupsThatWaitForRowsRefuseOnlyOthersThatWouldWait() throws Exception {
+    var admission = new Admission(new Account(30_000));
+    var fetched = new CompletableFuture<Response>();
+    var waiting = new Semaphore(0);
+    Routes routes =
+        new Routes()
+            .get(
+                "/missing",
+                Service.AT_A_RUN,
+                call -> {
+                  CompletableFuture<Response> reply =
+                      admission.admit(
+                          call,
+                          () -> {
+                            admission.requireRoomForRows();
+                            return fetched;
+                          });
+                  waiting.release();
+                  return reply;
+                })
+            .get("/cached", Service.AT_A_RUN, call -> admission.admit(call, Response.json(1)::now));
+    var options = new WebServer.Options("127.0.0.1", 0, 1, 1 << 20, Optional.empty());
+    try (var server = WebServer.start(options, routes);
+        var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      var ignored = HttpResponse.BodyHandlers.discarding();
+      var missing = HttpRequest.newBuilder(URI.create(server.url() + "/missing?stale=ok")).build();
+      var cached = HttpRequest.newBuilder(URI.create(server.url() + "/cached?stale=ok")).build();
+      var first = http.sendAsync(missing, ignored);
+      waiting.acquire();
+      int second = http.send(missing, ignored).statusCode();
+      int third = http.send(cached, ignored).statusCode();
+      fetched.complete(Response.json(1));
+
+      assertThat(List.of(first.join().statusCode(), second, third)).containsExactly(200, 429, 200);
+    }
+  }
+
   @Test
   void writesThatPileUpForTheClusterRefuseOneAnotherButNoStaleLookup() throws Exception {
     var admission = new Admission(new Account(600_000));

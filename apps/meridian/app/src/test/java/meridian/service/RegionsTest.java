@@ -1,5 +1,6 @@
 package meridian.service;
 
+import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -85,6 +86,26 @@ class RegionsTest {
     }
   }
 
+  /** Both ends are positions, and the reply has more of them, so it needs several regions' rows. */
+  private void comparePositions(ServiceClient whole, List<Shell.Served> services) {
+    JsonNode box = whole.get("/v1/status").path("bounds");
+    Supplier<String> position =
+        () ->
+            random.nextDouble(box.get(0).asDouble(), box.get(2).asDouble())
+                + ","
+                + random.nextDouble(box.get(1).asDouble(), box.get(3).asDouble());
+    for (int i = 0; i < 12; i++) {
+      String ends = "?stale=ok&radius=1000000&from=" + position.get() + "&to=" + position.get();
+      ServiceClient regional = client(services.get(i % services.size()));
+      String route = "/v1/route" + ends + "&geometry=true";
+      assertThat(regional.get(route).path("geometry"))
+          .isNotEmpty()
+          .isEqualTo(whole.get(route).path("geometry"));
+      assertThat(regional.get("/v1/table" + ends).path("times"))
+          .isEqualTo(whole.get("/v1/table" + ends).path("times"));
+    }
+  }
+
   private static List<JsonNode> changes(ServiceClient service) {
     List<JsonNode> rows = new ArrayList<>();
     for (String page = "/v1/traffic"; !page.isEmpty(); ) {
@@ -125,6 +146,16 @@ class RegionsTest {
       JsonNode regions = client(services.getFirst()).get("/v1/regions").path("regions");
       assertThat(regions.valueStream().map(one -> one.at("/services/0/url").asString()))
           .containsExactlyElementsOf(services.stream().map(one -> one.url().toString()).toList());
+      for (JsonNode region : regions) {
+        JsonNode span = region.at("/ids/0");
+        long agreeing =
+            random
+                .longs(20, span.get(0).asLong(), span.get(1).asLong() + 1)
+                .mapToObj(id -> client(services.getFirst()).get("/v1/regions?at=" + id))
+                .filter(reply -> reply.at("/regions/0/region").equals(region.path("region")))
+                .count();
+        assertThat(agreeing).isGreaterThan(10);
+      }
       JsonNode best = client(services.getFirst()).get("/v1/regions?at=1").at("/regions/0");
       URI home = URI.create(best.at("/services/0/url").asString());
       double forwarded = metric(home, "meridian_forwarded_lookups");
@@ -144,6 +175,10 @@ class RegionsTest {
       assertThat(cramped.get("/v1/status").path("warning").asString())
           .contains("cannot hold", "--cache-mib", "--region");
       assertThat(shell.run("serve --cluster c --region 4/3").err()).contains("must be I/N");
+
+      awaitPeers(services);
+      shell.cluster.stop();
+      comparePositions(whole, services);
     }
   }
 }
