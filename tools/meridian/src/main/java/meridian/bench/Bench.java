@@ -1,5 +1,6 @@
 package meridian.bench;
 
+import java.util.stream.Stream;
 import blackboard.web.WebServer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -26,6 +27,10 @@ import org.jspecify.annotations.Nullable;
 /** Offers the main job's load to running services, open-loop, and then checks what they said. */
 public final class Bench {
   private static final int LOOKUPS_PER_THREAD = 12_500;
+
+  /** Drivers that share the lookups have machines of their own, and so cores to spare. */
+  private static final int LOOKUPS_PER_THREAD_IN_FLEET = 4200;
+
   private static final int UPDATES_PER_THREAD = 200_000;
 
   /** The rates, a second, for each connection that is opened before the load begins. */
@@ -50,6 +55,8 @@ public final class Bench {
   private @Nullable Held held;
 
   private boolean untouched;
+  private boolean byRegion;
+  private @Nullable Fleet fleet;
 
   private record Held(History history, List<Origin> origins, long run, long edges) {}
 
@@ -71,7 +78,9 @@ public final class Bench {
     Held start = held == null || plan.reset() ? askServices() : held;
     History history = start.history();
     // The first stream may take long to make, and must not take that from the warm-up.
-    var _ = subject.workload().traffic(0);
+    if (plan.updatesPerSecond() > 0) {
+      var _ = subject.workload().traffic(0);
+    }
     List<Origin> origins = start.origins();
     meter.practise();
     if (plan.warmUpSeconds() == 0) {
@@ -79,29 +88,101 @@ public final class Bench {
     }
     // Traffic that repeated an earlier run's, or another driver's, would change nothing.
     long seed = plan.checks() == 0 ? ThreadLocalRandom.current().nextLong() : start.run() * 1000;
-    Shared shared = offer(origins, seed, cluster);
+    Plan own = fleet == null ? plan : plan.ofFirst(fleet.count);
+    Balancer balancer = balancer();
+    if (fleet != null) {
+      fleet.begin(own.lookupsAlone(), byRegion, progress);
+    }
+    var shared = new Shared(own, balancer, services.size(), subject.vertexCount());
+    CompletableFuture<List<Answer>> volleys = startVolleys(shared, origins);
+    offer(shared, origins, seed, cluster, fleet != null);
+    LookupDelays delays = delays();
+    double otherCores = 0;
+    for (Fleet.Result other : fleet == null ? List.<Fleet.Result>of() : fleet.results()) {
+      delays.add(other.delays());
+      other.refusals().forEach(shared.refusals::putIfAbsent);
+      otherCores += other.cores();
+    }
     var traffic = new SentTraffic(shared, trafficLanes);
     long knownRun = plan.checks() == 0 ? Long.MAX_VALUE : traffic.recordInto(history);
     boolean settled = knownRun == Long.MAX_VALUE && showsAll(shared);
     held = settled ? new Held(history, origins, shared.shownRun(), start.edges()) : null;
     List<Answer> answers =
-        shared.samples.answers().stream().filter(answer -> answer.run() <= knownRun).toList();
+        Stream.concat(shared.samples.answers().stream(), volleys.join().stream())
+            .filter(answer -> answer.run() <= knownRun)
+            .toList();
+    if (Samples.needVolleys(subject.vertexCount())) {
+      var unchecked = new Report.Check(0, List.of(), true);
+      Report early = Report.of(start.edges(), shared, traffic, delays, meter, otherCores, unchecked);
+      new ReportPrinter(early, System.err).delays();
+      progress.accept("%,d of the answers to check cross the country".formatted(volleys.join().size()));
+    }
     progress.accept("Checking %,d answers against Dijkstra".formatted(answers.size()));
     var check =
         new Report.Check(answers.size(), history.faults(answers), knownRun == Long.MAX_VALUE);
-    return Report.of(start.edges(), shared, traffic, lookupLanes, meter, check);
+    return Report.of(start.edges(), shared, traffic, delays, meter, otherCores, check);
+  }
+
+  /** Sends a share of the lookups for the first driver of a {@link Fleet}, which reports them. */
+  public static void assist(
+      Subject subject, List<ServiceClient> services, ServiceClient first, Consumer<String> progress)
+      throws InterruptedException {
+    List<Origin> origins = new StartingState(subject, services, progress).origins();
+    var meter = new Meter(List.of(), Optional.empty(), "");
+    Fleet.serve(
+        first,
+        order -> {
+          Clock start = Clock.startingAt(-order.startsInNanos() / 1e9);
+          var bench = new Bench(subject, services, order.plan(), meter, progress);
+          Balancer balancer = bench.byRegion(order.byRegion()).balancer();
+          start.sleepUntil(0);
+          var shared = new Shared(order.plan(), balancer, services.size(), subject.vertexCount());
+          bench.offer(shared, origins, ThreadLocalRandom.current().nextLong(), Optional.empty(), true);
+          return new Fleet.Result(bench.delays().packed(), shared.refusals, meter.usage().driverCores());
+        });
+  }
+
+  private Balancer balancer() {
+    return byRegion ? Balancer.byRegion(services) : Balancer.inTurn(services);
+  }
+
+  private LookupDelays delays() {
+    var all = new LookupDelays(plan.seconds());
+    lookupLanes.forEach(lane -> all.add(lane.delays.packed()));
+    return all;
+  }
+
+  private CompletableFuture<List<Answer>> startVolleys(Shared shared, List<Origin> origins) {
+    if (plan.checks() == 0 || !Samples.needVolleys(subject.vertexCount())) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    var lookups = subject.workload().lookups(origins, ThreadLocalRandom.current().nextLong());
+    return new Volleys(shared, services, lookups, subject.vertexCount()).start();
   }
 
   /** A benchmark to run after this one, which need not ask what traffic this one has left. */
   public Bench next(Plan nextPlan, Meter nextMeter) {
     var next = new Bench(subject, services, nextPlan, nextMeter, progress);
     next.held = held;
+    next.byRegion = byRegion;
     return next;
   }
 
   /** Takes it that every edge has its loaded weight. If not, answers will count as wrong. */
   public Bench untouched(boolean isUntouched) {
     untouched = isUntouched;
+    return this;
+  }
+
+  /** Sends each lookup to the service of the region where it ends, and not to any. */
+  public Bench byRegion(boolean isByRegion) {
+    byRegion = isByRegion;
+    return this;
+  }
+
+  /** Shares the lookups with other drivers. */
+  public Bench leading(@Nullable Fleet others) {
+    fleet = others;
     return this;
   }
 
@@ -116,23 +197,26 @@ public final class Bench {
     try (WebServer standIn = StandIn.start()) {
       var client = new ServiceClient(URI.create(standIn.url()), Optional.empty());
       var idle = new Meter(List.of(), Optional.empty(), "");
-      new Bench(subject, List.of(client), plan.practice(), idle, _ -> {})
-          .offer(origins, 0, Optional.empty());
+      var bench = new Bench(subject, List.of(client), plan.practice(), idle, _ -> {});
+      var shared = new Shared(bench.plan, bench.balancer(), 1, subject.vertexCount());
+      bench.offer(shared, origins, 0, Optional.empty(), false);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private Shared offer(List<Origin> origins, long seed, Optional<LocalCluster> cluster)
+  private void offer(
+      Shared shared, List<Origin> origins, long seed, Optional<LocalCluster> cluster, boolean inFleet)
       throws InterruptedException {
-    int laneCount = (int) Math.ceil(plan.lookupsPerSecond() / LOOKUPS_PER_THREAD);
-    int senders = Math.max(1, (int) Math.ceil(plan.updatesPerSecond() / UPDATES_PER_THREAD));
+    double lookups = shared.plan.lookupsPerSecond();
+    int laneCount =
+        (int) Math.ceil(lookups / (inFleet ? LOOKUPS_PER_THREAD_IN_FLEET : LOOKUPS_PER_THREAD));
+    int senders = (int) Math.ceil(plan.updatesPerSecond() / UPDATES_PER_THREAD);
     EventLoopGroup threads =
         new MultiThreadIoEventLoopGroup(
             laneCount + senders,
             new DefaultThreadFactory("bench", true),
             NioIoHandler.newFactory());
-    var shared = new Shared(plan, services.size(), subject.vertexCount());
     try {
       for (int i = 0; i < senders; i++) {
         EventLoop loop = threads.next();
@@ -154,9 +238,9 @@ public final class Bench {
         var lane =
             new LookupLane(
                 shared,
-                pools(loop, plan.lookupsPerSecond() / laneCount / LOOKUPS_PER_CONNECTION),
+                pools(loop, lookups / laneCount / LOOKUPS_PER_CONNECTION),
                 subject.workload().lookups(origins, seed + i),
-                plan.lookupsPerSecond() / laneCount);
+                lookups / laneCount);
         lookupLanes.add(lane);
         tick(loop, lane::sendDue);
       }
@@ -169,7 +253,6 @@ public final class Bench {
     } finally {
       var _ = threads.shutdownGracefully(0, 5, TimeUnit.SECONDS).await();
     }
-    return shared;
   }
 
   /** On a thread of their own, which the newcomers' handshakes cannot make late. */
@@ -179,18 +262,19 @@ public final class Bench {
             plan.events().stream()
                 .filter(event -> event.kind() == Plan.Event.Kind.FLOOD)
                 .forEach(event ->
-                    new Flood(services, clock, trivialLookup()).run(event.second(), progress)),
+                    new Flood(services, clock, trivialLookup(subject.anyId())).run(event.second(), progress)),
         job -> Thread.ofPlatform().daemon().name("flood").start(job));
   }
 
-  private String trivialLookup() {
-    long vertex = subject.anyId();
+  private static String trivialLookup(long vertex) {
     return "/v1/route?from=" + vertex + "&to=" + vertex + "&stale=ok";
   }
 
   private List<HttpPool> pools(EventLoop loop, double firstConnections) {
     int connections = (int) (firstConnections / services.size());
-    return services.stream().map(service -> new HttpPool(loop, service, connections)).toList();
+    return services.stream()
+        .map(service -> new HttpPool(loop, service, connections, services.size()))
+        .toList();
   }
 
   private void tick(EventLoop loop, Runnable task) {
@@ -203,19 +287,20 @@ public final class Bench {
     for (int i = 0; i < pools.size(); i++) {
       HttpPool pool = pools.get(i);
       Sightings sightings = shared.sightings.get(i);
-      loop.execute(() -> probe(loop, pool, sightings, shared.clock));
+      String target = trivialLookup(shared.balancer.vertexOf(i, subject.anyId()));
+      loop.execute(() -> probe(loop, pool, target, sightings, shared.clock));
     }
   }
 
-  private void probe(EventLoop loop, HttpPool pool, Sightings sightings, Clock clock) {
+  private void probe(EventLoop loop, HttpPool pool, String target, Sightings sightings, Clock clock) {
     pool.get(
-        trivialLookup(),
+        target,
         (status, body) -> {
           if (status == 200) {
             sightings.saw(LookupLane.runOf(body), clock.now());
           }
           if (!loop.isShuttingDown()) {
-            Runnable again = () -> probe(loop, pool, sightings, clock);
+            Runnable again = () -> probe(loop, pool, target, sightings, clock);
             var _ = loop.schedule(again, PROBE_MILLIS, TimeUnit.MILLISECONDS);
           }
         });

@@ -40,6 +40,12 @@ final class HttpPool {
   /** Enough for a lane whose replies all take 20 ms. More would slow a service that is behind. */
   private static final int MAX_CONNECTIONS = 300;
 
+  /**
+   * How often a thread opens a connection, at most. A handshake costs as much as a hundred lookups.
+   * If each that a stall held up opened one, their handshakes would prolong the stall for good.
+   */
+  private static final long CONNECT_EVERY_NANOS = 10_000_000;
+
   private static final int MAX_WAITING = 100_000;
   private static final int MAX_REPLY_BYTES = 64 << 20;
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -57,9 +63,14 @@ final class HttpPool {
   private final ArrayDeque<Connection> idle = new ArrayDeque<>();
   private final List<Connection> connections = new ArrayList<>();
   private final ServiceClient service;
+  private final long connectEveryNanos;
+  private long connectedNanos;
   private int connecting;
 
-  HttpPool(EventLoop loop, ServiceClient service, int firstConnections) {
+  /** {@code pools} is how many of these share the thread. */
+  HttpPool(EventLoop loop, ServiceClient service, int firstConnections, int pools) {
+    connectEveryNanos = service.credentials().isPresent() ? CONNECT_EVERY_NANOS * pools : 0;
+    connectedNanos = System.nanoTime() - connectEveryNanos;
     this.service = service;
     URI url = service.url();
     commonHeaders = commonHeaders(service);
@@ -104,9 +115,16 @@ final class HttpPool {
       listener.replied(NO_REPLY, NOTHING);
     } else {
       waiting.add(request);
-      if (connecting < waiting.size() && connections.size() + connecting < MAX_CONNECTIONS) {
-        connect();
-      }
+      growIfDue();
+    }
+  }
+
+  private void growIfDue() {
+    int count = connections.size() + connecting;
+    boolean due = count == 0 || System.nanoTime() - connectedNanos >= connectEveryNanos;
+    if (due && connecting < waiting.size() && count < MAX_CONNECTIONS) {
+      connectedNanos = System.nanoTime();
+      connect();
     }
   }
 
@@ -120,9 +138,10 @@ final class HttpPool {
             var connection = new Connection(attempt.channel());
             attempt.channel().pipeline().addLast(connection);
             connections.add(connection);
-            connection.becomeFree();
+            connection.greet();
           } else if (!waiting.isEmpty()) {
             waiting.remove().listener().replied(NO_REPLY, NOTHING);
+            growIfDue();
           }
         });
   }
@@ -132,6 +151,7 @@ final class HttpPool {
     while (!waiting.isEmpty() && waiting.getFirst().deadline() < now) {
       waiting.remove().listener().replied(NO_REPLY, NOTHING);
     }
+    growIfDue();
     for (Connection connection : List.copyOf(connections)) {
       if (connection.request != null && connection.request.deadline() < now) {
         var _ = connection.channel.close();
@@ -160,6 +180,20 @@ final class HttpPool {
 
     Connection(Channel channel) {
       this.channel = channel;
+    }
+
+    /** No request is to wait for a handshake, since another connection may be free sooner. */
+    void greet() {
+      SslHandler tls = channel.pipeline().get(SslHandler.class);
+      if (tls == null) {
+        becomeFree();
+      } else {
+        var _ =
+            tls.handshakeFuture()
+                .addListener(shaken -> {
+                  if (shaken.isSuccess()) becomeFree();
+                });
+      }
     }
 
     void start(Request next) {

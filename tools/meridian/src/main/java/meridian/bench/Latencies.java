@@ -1,5 +1,7 @@
 package meridian.bench;
 
+import java.util.Arrays;
+import java.nio.ByteBuffer;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,9 @@ final class Latencies {
     }
   }
 
+  /** The same, to be sent as JSON. */
+  record Packed(byte[] histogram, long failed) {}
+
   private final Histogram micros = new Histogram(2);
   private long failed;
 
@@ -37,6 +42,17 @@ final class Latencies {
   void add(Latencies other) {
     micros.add(other.micros);
     failed += other.failed;
+  }
+
+  void add(Packed other) {
+    micros.add(Histogram.decodeFromByteBuffer(ByteBuffer.wrap(other.histogram), 0));
+    failed += other.failed;
+  }
+
+  Packed packed() {
+    var bytes = ByteBuffer.allocate(micros.getNeededByteBufferCapacity());
+    int length = micros.encodeIntoByteBuffer(bytes);
+    return new Packed(Arrays.copyOf(bytes.array(), length), failed);
   }
 
   Summary summary() {

@@ -24,18 +24,14 @@ final class LookupLane {
   private double due;
   private int turn;
 
-  final Map<Lookup.Kind, Latencies> byKind = new EnumMap<>(Lookup.Kind.class);
-  final Timeline timeline;
-
-  /** How long after it was due each lookup was sent, which is part of its delay. */
-  final Latencies lateness = new Latencies();
+  final LookupDelays delays;
 
   LookupLane(Shared shared, List<HttpPool> services, LookupStream lookups, double perSecond) {
     this.shared = shared;
     this.services = services;
     this.lookups = lookups;
     this.perSecond = perSecond;
-    timeline = new Timeline(shared.plan.seconds());
+    delays = new LookupDelays(shared.plan.seconds());
     due = -shared.plan.warmUpSeconds();
   }
 
@@ -44,7 +40,7 @@ final class LookupLane {
     while (due <= now && due < shared.plan.seconds()) {
       Lookup lookup = lookups.next();
       if (!shared.plan.skipped().contains(lookup.kind())) {
-        lateness.add(shared.clock.now() - due, due < 0 ? 0 : 1);
+        delays.lateness.add(shared.clock.now() - due, due < 0 ? 0 : 1);
         send(lookup, due);
       }
       due += random.nextExponential() / (perSecond * shared.plan.ramp(due));
@@ -63,22 +59,17 @@ final class LookupLane {
       }
       return;
     }
-    int service = nextService();
+    int service = shared.balancer.serviceFor(lookup.to(), turn++);
     services
         .get(service)
         .get(lookup.target(), (status, body) -> replied(lookup, scheduled, service, status, body));
-  }
-
-  private int nextService() {
-    turn = (turn + 1) % services.size();
-    return turn;
   }
 
   /** The wait for the rest of its batch is part of a lookup's delay. */
   private void sendGathered() {
     List<Due> batch = List.copyOf(gathered);
     gathered.clear();
-    int service = nextService();
+    int service = shared.balancer.any(turn++);
     services
         .get(service)
         .post(
@@ -113,10 +104,7 @@ final class LookupLane {
     } else {
       shared.refused(status, body);
     }
-    if (scheduled >= 0) {
-      byKind.computeIfAbsent(lookup.kind(), _ -> new Latencies()).add(delay, 1);
-      timeline.add(scheduled, delay, 1);
-    }
+    delays.add(lookup.kind(), scheduled, delay);
     shared.unanswered.decrement();
   }
 

@@ -58,6 +58,27 @@ public record Plan(
         false);
   }
 
+  /** What the first of several drivers does: all the traffic, and its share of the lookups. */
+  Plan ofFirst(int drivers) {
+    return new Plan(
+        updatesPerSecond,
+        lookupsPerSecond / drivers,
+        lookupsPerRequest,
+        warmUpSeconds,
+        seconds,
+        events,
+        downSeconds,
+        skipped,
+        checks,
+        reset);
+  }
+
+  /** The same lookups, and nothing else. */
+  Plan lookupsAlone() {
+    return new Plan(
+        0, lookupsPerSecond, lookupsPerRequest, warmUpSeconds, seconds, List.of(), 0, skipped, 0, false);
+  }
+
   /** The share of the full rates; they reach it two thirds of the way through the warm-up. */
   double ramp(double second) {
     return second >= 0 ? 1 : Math.clamp(1.5 * (1 + second / warmUpSeconds), 0.05, 1);

@@ -74,24 +74,22 @@ public record Report(
       long edges,
       Shared shared,
       SentTraffic traffic,
-      List<LookupLane> lanes,
+      LookupDelays delays,
       Meter meter,
+      double otherDriversCores,
       Check check) {
     int seconds = shared.plan.seconds();
     Timeline acknowledged = traffic.acknowledgements;
     Timeline fresh = traffic.freshness;
-    var answered = new Timeline(seconds);
-    lanes.forEach(lane -> answered.add(lane.timeline));
-    var lateness = new Latencies();
-    lanes.forEach(lane -> lateness.add(lane.lateness));
+    Timeline answered = delays.timeline;
     Summary freshness = fresh.between(0, seconds);
     Summary acknowledgements = acknowledged.between(0, seconds);
-    Summary origins = sum(lanes, kind -> !kind.isPair());
-    Summary pairs = sum(lanes, Lookup.Kind::isPair);
+    Summary origins = delays.summary(kind -> !kind.isPair());
+    Summary pairs = delays.summary(Lookup.Kind::isPair);
     Map<String, Summary> lookups = new LinkedHashMap<>();
     for (Lookup.Kind kind : Lookup.Kind.values()) {
       lookups.putIfAbsent(kind.isPair() ? "pair" : "origin", kind.isPair() ? pairs : origins);
-      lookups.put(kind.name().toLowerCase(Locale.ROOT), sum(lanes, kind::equals));
+      lookups.put(kind.name().toLowerCase(Locale.ROOT), delays.summary(kind::equals));
     }
     var missed = new ArrayList<String>();
     require(missed, check.wrong().isEmpty(), check.wrong().size() + " wrong answers");
@@ -118,12 +116,12 @@ public record Report(
         acknowledgements,
         applying,
         lookups,
-        lateness.summary(),
+        delays.lateness.summary(),
         check,
         meter.seesCluster() && saved > 0 ? Double.valueOf(usage.tasksPerSecond() / saved) : null,
         meter.seesCluster() ? Double.valueOf(usage.nodeCores() + usage.serviceCores()) : null,
         usage.serviceCores(),
-        usage.driverCores(),
+        usage.driverCores() + otherDriversCores,
         shared.refusals,
         shared.plan.events().stream().map(e -> aftermath(e, shared.plan, fresh, answered)).toList(),
         IntStream.range(0, seconds)
@@ -140,16 +138,6 @@ public record Report(
     if (!kept) {
       missed.add(otherwise);
     }
-  }
-
-  private static Summary sum(List<LookupLane> lanes, Predicate<Lookup.Kind> kinds) {
-    var sum = new Latencies();
-    for (LookupLane lane : lanes) {
-      lane.byKind.entrySet().stream()
-          .filter(entry -> kinds.test(entry.getKey()))
-          .forEach(entry -> sum.add(entry.getValue()));
-    }
-    return sum.summary();
   }
 
   private static Aftermath aftermath(

@@ -42,7 +42,8 @@ public record ReportPrinter(Report report, PrintStream out) {
     out.println();
   }
 
-  public void table() {
+  /** All of the {@link #table} that is known before the answers are checked. */
+  void delays() {
     out.println(
         "milliseconds              count    failed       p50       p99     p99.9     worst");
     row("freshness", report.freshness());
@@ -70,6 +71,10 @@ public record ReportPrinter(Report report, PrintStream out) {
     report
         .refusals()
         .forEach((status, text) -> out.printf("first failure (%d): %s%n", status, text));
+  }
+
+  public void table() {
+    delays();
     out.printf(
         "%,d answers checked against Dijkstra, each at its own run: %d wrong%n",
         report.check().checked(), report.check().wrong().size());
@@ -83,7 +88,7 @@ public record ReportPrinter(Report report, PrintStream out) {
     }
     Double cores = report.cores();
     out.printf(
-        "cores: %s nodes, %.1f services (and %.1f for this driver)%n",
+        "cores: %s nodes, %.1f services (and %.1f for the drivers)%n",
         cores == null ? "unknown for" : "%.1f".formatted(cores - report.serviceCores()),
         report.serviceCores(),
         report.driverCores());

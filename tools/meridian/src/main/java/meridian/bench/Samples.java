@@ -17,6 +17,8 @@ final class Samples {
   /** How many vertices the checks of one far-reaching kind may visit. */
   private static final long SEARCH_BUDGET = 200_000_000;
 
+  private static final int LEAST_FAR = 8;
+
   private record Reply(Lookup lookup, byte[] body) {}
 
   private record Reservoir(AtomicLong offered, AtomicReferenceArray<Reply> kept) {}
@@ -25,19 +27,23 @@ final class Samples {
 
   Samples(int checks, int vertexCount) {
     long share = Math.ceilDiv(checks, 2 * Lookup.Kind.values().length);
-    long far =
-        Math.max(Math.clamp(2 * SEARCH_BUDGET / vertexCount, 2, 8), SEARCH_BUDGET / vertexCount);
+    long far = needVolleys(vertexCount) ? 0 : Math.max(LEAST_FAR, SEARCH_BUDGET / vertexCount);
     for (Lookup.Kind kind : Lookup.Kind.values()) {
       long size =
           switch (kind) {
             case COUNTRY, UNLIMITED_ORIGIN -> Math.min(share, far);
-            case REGION -> Math.min(share, far * 8);
+            case REGION -> Math.min(share, Math.max(far, LEAST_FAR) * 8);
             case TOWN, LIMITED_ORIGIN, ORIGIN_SET -> share;
           };
       for (int withPath = 0; withPath < 2; withPath++) {
         reservoirs.add(new Reservoir(new AtomicLong(), new AtomicReferenceArray<>((int) size)));
       }
     }
+  }
+
+  /** Whether far lookups cost too much to check one by one, and so are left to {@link Volleys}. */
+  static boolean needVolleys(int vertexCount) {
+    return (long) vertexCount * LEAST_FAR > 2 * SEARCH_BUDGET;
   }
 
   @SuppressWarnings("EnumOrdinal")
@@ -55,13 +61,11 @@ final class Samples {
     return reservoirs.stream()
         .flatMap(r -> IntStream.range(0, r.kept().length()).mapToObj(r.kept()::get))
         .filter(Objects::nonNull)
-        .map(Samples::answer)
+        .map(reply -> answer(reply.lookup(), JsonMapper.shared().readTree(reply.body())))
         .toList();
   }
 
-  private static Answer answer(Reply reply) {
-    JsonNode json = JsonMapper.shared().readTree(reply.body());
-    Lookup lookup = reply.lookup();
+  static Answer answer(Lookup lookup, JsonNode json) {
     return new Answer(
         lookup.origin(),
         lookup.from(),

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 /** What the threads of one benchmark have in common. */
 final class Shared {
   final Plan plan;
+  final Balancer balancer;
   final Clock clock;
   final Samples samples;
   final OpenEdges openEdges;
@@ -27,7 +28,8 @@ final class Shared {
   /** The first reply seen with each status other than 200. */
   final Map<Integer, String> refusals = new ConcurrentSkipListMap<>();
 
-  Shared(Plan plan, int serviceCount, int vertexCount) {
+  Shared(Plan plan, Balancer balancer, int serviceCount, int vertexCount) {
+    this.balancer = balancer;
     this.plan = plan;
     samples = new Samples(plan.checks(), vertexCount);
     openEdges = new OpenEdges();

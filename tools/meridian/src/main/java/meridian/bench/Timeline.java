@@ -17,9 +17,13 @@ final class Timeline {
     }
   }
 
-  void add(Timeline other) {
+  List<Latencies.Packed> packed() {
+    return seconds.stream().map(Latencies::packed).toList();
+  }
+
+  void add(List<Latencies.Packed> other) {
     for (int i = 0; i < seconds.size(); i++) {
-      seconds.get(i).add(other.seconds.get(i));
+      seconds.get(i).add(other.get(i));
     }
   }
 

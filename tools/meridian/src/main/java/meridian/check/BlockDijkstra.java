@@ -2,9 +2,6 @@ package meridian.check;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.function.IntFunction;
 import meridian.graph.GraphParts;
 import org.jspecify.annotations.Nullable;
@@ -14,11 +11,10 @@ import org.jspecify.annotations.Nullable;
  * forgets it when it has visited them all, so it holds only the blocks along its front.
  */
 final class BlockDijkstra {
-  private record Entry(long time, int vertex) implements Comparable<Entry> {
-    @Override
-    public int compareTo(Entry other) {
-      return Long.compare(time, other.time);
-    }
+  /** Is shown each vertex once, nearest first. */
+  interface Visitor {
+    /** Returns whether to go on. */
+    boolean visit(int vertex, long time);
   }
 
   private static final class Open {
@@ -37,58 +33,63 @@ final class BlockDijkstra {
 
   private final GraphParts parts;
   private final IntFunction<Inward> blocks;
-  private final Map<Integer, Open> open = new HashMap<>();
+  private final @Nullable Open[] open;
   private final BitSet finished = new BitSet();
-  private final PriorityQueue<Entry> queue = new PriorityQueue<>();
+
+  /** Its items are a block's number in the high half and a vertex of it in the low. */
+  private final TimeQueue queue = new TimeQueue();
 
   BlockDijkstra(GraphParts parts, IntFunction<Inward> blocks) {
     this.parts = parts;
     this.blocks = blocks;
+    open = new Open[parts.blockCount()];
   }
 
-  /** The least time from any of the ascending sources, or -1 if none is within the limit. */
-  long time(int[] sources, int end, long limit) {
-    queue.add(new Entry(0, end));
-    while (!queue.isEmpty() && queue.element().time() <= limit) {
-      Entry next = queue.remove();
-      if (Arrays.binarySearch(sources, next.vertex()) >= 0) {
-        return next.time();
-      }
-      int index = parts.blockOf(next.vertex());
+  /** Visits the vertices that have a route to an end. */
+  void search(int end, Visitor visitor) {
+    queue.add(0, (long) parts.blockOf(end) << 32 | end);
+    while (!queue.isEmpty()) {
+      long item = queue.remove();
+      int index = (int) (item >>> 32);
+      int vertex = (int) item;
       Open block = opened(index);
-      if (block != null && !block.visited.get(next.vertex() - block.edges.first())) {
-        visit(next, block);
+      if (block != null && !block.visited.get(vertex - block.edges.first())) {
+        if (!visitor.visit(vertex, queue.time())) {
+          return;
+        }
+        relax(vertex, queue.time(), index, block);
         if (--block.unvisited == 0) {
-          open.remove(index);
+          open[index] = null;
           finished.set(index);
         }
       }
     }
-    return -1;
   }
 
   private @Nullable Open opened(int index) {
-    return finished.get(index)
-        ? null
-        : open.computeIfAbsent(index, _ -> new Open(blocks.apply(index)));
+    if (open[index] == null && !finished.get(index)) {
+      open[index] = new Open(blocks.apply(index));
+    }
+    return open[index];
   }
 
-  private void visit(Entry entry, Open block) {
+  private void relax(int vertex, long reached, int index, Open block) {
     Inward edges = block.edges;
-    int own = entry.vertex() - edges.first();
+    int own = vertex - edges.first();
     block.visited.set(own);
-    block.times[own] = entry.time();
+    block.times[own] = reached;
     for (int arc = edges.firstArc()[own]; arc < edges.firstArc()[own + 1]; arc++) {
       int tail = edges.tails()[arc];
-      long time = entry.time() + edges.weights()[arc];
-      if (edges.weights()[arc] < 0
-          || (edges.has(tail) && time >= block.times[tail - edges.first()])) {
+      long time = reached + edges.weights()[arc];
+      if (edges.weights()[arc] < 0) {
         continue;
       }
-      if (edges.has(tail)) {
+      if (!edges.has(tail)) {
+        queue.add(time, (long) parts.blockOf(tail) << 32 | tail);
+      } else if (time < block.times[tail - edges.first()]) {
         block.times[tail - edges.first()] = time;
+        queue.add(time, (long) index << 32 | tail);
       }
-      queue.add(new Entry(time, tail));
     }
   }
 }

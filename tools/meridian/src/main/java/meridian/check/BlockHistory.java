@@ -1,5 +1,13 @@
 package meridian.check;
 
+import com.carrotsearch.hppc.IntArrayDeque;
+import com.carrotsearch.hppc.IntHashSet;
+import com.carrotsearch.hppc.IntObjectHashMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.BitSet;
+import java.util.ArrayList;
+import java.util.stream.Collectors;
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -22,6 +30,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BlockHistory implements History {
   private static final int MAX_THREADS = 16;
+  private static final int LARGEST_POCKET = 20_000;
+  private static final int[] NONE = {};
+
+  /** One search checks all the answers that end at one vertex in one run. */
+  private record Goal(long to, long run) {}
+
 
   private final GraphParts parts;
   private final Consumer<String> progress;
@@ -74,6 +88,9 @@ public final class BlockHistory implements History {
     var waiting =
         new ConcurrentLinkedQueue<>(
             answers.stream()
+                .collect(Collectors.groupingBy(answer -> new Goal(answer.to(), answer.run())))
+                .values()
+                .stream()
                 .sorted(Comparator.comparingLong(BlockHistory::reach).reversed())
                 .toList());
     var pace = new Pace(progress, "checking", answers.size());
@@ -81,18 +98,20 @@ public final class BlockHistory implements History {
         .parallel()
         .boxed()
         .flatMap(_ -> Stream.generate(waiting::poll).takeWhile(Objects::nonNull))
-        .map(answer -> {
-          String fault = fault(answer);
-          pace.advance(1);
-          return fault.isEmpty() ? fault : answer.describe() + ": " + fault;
+        .flatMap(group -> {
+          List<String> faults = faultsOfOneGoal(group);
+          pace.advance(group.size());
+          return faults.stream();
         })
-        .filter(fault -> !fault.isEmpty())
         .toList();
   }
 
   /** How far a search goes. To confirm that there is no route it may need all of the graph. */
-  private static long reach(Answer answer) {
-    return answer.time() < 0 ? answer.limit() : answer.time();
+  private static long reach(List<Answer> group) {
+    return group.stream()
+        .mapToLong(answer -> answer.time() < 0 ? answer.limit() : answer.time())
+        .max()
+        .orElse(0);
   }
 
   private void noteLeaving(Block block) {
@@ -108,12 +127,76 @@ public final class BlockHistory implements History {
     }
   }
 
-  private String fault(Answer answer) {
-    int[] sources = Arrays.stream(answer.starts()).mapToInt(parts::vertexOf).sorted().toArray();
-    IntFunction<Inward> blocks = block -> inward(block, answer.run());
-    long time =
-        new BlockDijkstra(parts, blocks).time(sources, parts.vertexOf(answer.to()), answer.limit());
-    return answer.fault(time, path -> pathFault(answer, path, blocks));
+  private List<String> faultsOfOneGoal(List<Answer> group) {
+    long run = group.getFirst().run();
+    IntFunction<Inward> blocks = block -> inward(block, run);
+    long[] times = times(group, blocks);
+    List<String> faults = new ArrayList<>();
+    for (int i = 0; i < times.length; i++) {
+      Answer answer = group.get(i);
+      String fault = answer.fault(times[i], path -> pathFault(answer, path, blocks));
+      if (!fault.isEmpty()) {
+        faults.add(answer.describe() + ": " + fault);
+      }
+    }
+    return faults;
+  }
+
+  /** The right time for each, or -1 if it has no route within its limit. */
+  private long[] times(List<Answer> group, IntFunction<Inward> blocks) {
+    int end = parts.vertexOf(group.getFirst().to());
+    var bySource = new IntObjectHashMap<IntArrayList>();
+    var left = new BitSet();
+    for (int i = 0; i < group.size(); i++) {
+      Answer answer = group.get(i);
+      int[] sources = Arrays.stream(answer.starts()).mapToInt(parts::vertexOf).toArray();
+      if (answer.time() >= 0 || answer.limit() < Long.MAX_VALUE || !isShutIn(sources, end, blocks)) {
+        left.set(i);
+        for (int source : sources) {
+          bySource.putIfAbsent(source, new IntArrayList());
+          bySource.get(source).add(i);
+        }
+      }
+    }
+    long limit = left.stream().mapToLong(i -> group.get(i).limit()).max().orElse(-1);
+    long[] times = new long[group.size()];
+    Arrays.fill(times, -1);
+    new BlockDijkstra(parts, blocks)
+        .search(
+            end,
+            (vertex, time) -> {
+              IntArrayList starting = bySource.get(vertex);
+              for (int i : starting == null ? NONE : starting.toArray()) {
+                times[i] = left.get(i) && time <= group.get(i).limit() ? time : times[i];
+                left.clear(i);
+              }
+              return !left.isEmpty() && time <= limit;
+            });
+    return times;
+  }
+
+  /**
+   * Whether closed roads keep some sources in a small pocket without the end. A search from the end
+   * would have to visit the whole graph to find that out.
+   */
+  private boolean isShutIn(int[] sources, int end, IntFunction<Inward> blocks) {
+    Map<Integer, Block> outward = new HashMap<>();
+    Map<Integer, Inward> inward = new HashMap<>();
+    var seen = IntHashSet.from(sources);
+    var waiting = IntArrayDeque.from(sources);
+    while (!waiting.isEmpty() && seen.size() < LARGEST_POCKET) {
+      int tail = waiting.removeFirst();
+      Block block = outward.computeIfAbsent(parts.blockOf(tail), parts::block);
+      int own = tail - block.first();
+      for (int e = block.firstEdge()[own]; e < block.firstEdge()[own + 1]; e++) {
+        int head = block.heads()[e];
+        Inward into = inward.computeIfAbsent(parts.blockOf(head), blocks::apply);
+        if (into.weights()[into.arc(tail, head)] >= 0 && seen.add(head)) {
+          waiting.addLast(head);
+        }
+      }
+    }
+    return waiting.isEmpty() && !seen.contains(end);
   }
 
   private String pathFault(Answer answer, long[] path, IntFunction<Inward> blocks) {

@@ -16,6 +16,11 @@ public record Lookup(Kind kind, @Nullable Origin origin, long from, long to, boo
     REGION,
     COUNTRY;
 
+    /** Whether it may cross the whole country. */
+    public boolean isFar() {
+      return this == COUNTRY || this == UNLIMITED_ORIGIN;
+    }
+
     public boolean isPair() {
       return this == TOWN || this == REGION || this == COUNTRY;
     }

@@ -1,5 +1,8 @@
 package meridian.tools;
 
+import meridian.bench.Fleet;
+import blackboard.net.Address;
+import java.io.IOException;
 import blackboard.client.Blackboard;
 import java.net.URI;
 import java.nio.file.Files;
@@ -157,6 +160,29 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Wait until then, such as 2027-01-06T07:00:00Z, to start with other drivers.")
   private @Nullable Instant startAt;
 
+  @Option(
+      names = "--by-region",
+      description = "Send each lookup to its region's service, as a load balancer would.")
+  private boolean byRegion;
+
+  @Option(
+      names = "--drivers",
+      paramLabel = "N",
+      description = "Share the lookups with N-1 drivers that --join this one, and report on all.")
+  private int drivers = 1;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      description = "Where they join. Default: ${DEFAULT-VALUE}.")
+  private String listen = "127.0.0.1:7090";
+
+  @Option(
+      names = "--join",
+      paramLabel = "URL",
+      description = "Send lookups as the driver there says, and leave the report to it.")
+  private @Nullable URI first;
+
   @Option(names = "--reset", description = "Undo earlier traffic first.")
   private boolean reset;
 
@@ -172,7 +198,7 @@ public final class BenchCommand implements Callable<Integer> {
   private boolean json;
 
   @Override
-  public Integer call() throws InterruptedException {
+  public Integer call() throws IOException, InterruptedException {
     Optional<LocalCluster> local =
         Optional.ofNullable(cluster.address)
             .map(Path::of)
@@ -185,18 +211,24 @@ public final class BenchCommand implements Callable<Integer> {
     var services = urls.stream().map(url -> new ServiceClient(url, cluster.credentials())).toList();
     services.forEach(service -> service.get("/v1/status"));
     var progress = new Progress();
+    if (first != null) {
+      var leader = new ServiceClient(first, cluster.credentials());
+      Bench.assist(subject(progress, 0), services, leader, progress);
+      return 0;
+    }
     List<Report> reports = new ArrayList<>();
-    try (Blackboard connected = cluster.address == null ? null : cluster.connect()) {
+    try (Fleet fleet = fleet(progress);
+        Blackboard connected = cluster.address == null ? null : cluster.connect()) {
       Supplier<Meter> meter =
           () -> new Meter(services, Optional.ofNullable(connected), cluster.space);
-      Meter first = meter.get();
-      Subject subject = subject(progress);
+      Meter firstMeter = meter.get();
+      Subject subject = subject(progress, Collections.max(rates));
       awaitStart();
       Bench bench = null;
       for (Plan plan : plans) {
         bench =
             bench == null
-                ? new Bench(subject, services, plan, first, progress).untouched(untouched)
+                ? new Bench(subject, services, plan, firstMeter, progress).untouched(untouched).byRegion(byRegion).leading(fleet)
                 : bench.next(plan, meter.get());
         reports.add(bench.run(local));
         print(reports.getLast());
@@ -208,12 +240,26 @@ public final class BenchCommand implements Callable<Integer> {
     return reports.stream().allMatch(Report::passed) ? 0 : MISSED_LIMIT;
   }
 
-  private Subject subject(Progress progress) {
-    long rowBytes = Collections.max(rates) * seconds * 24;
+  private @Nullable Fleet fleet(Progress progress) throws IOException {
+    if (Flags.within("--drivers", drivers, 1, 256) == 1) {
+      return null;
+    }
+    if (rates.size() > 1) {
+      throw new BadInputException("--drivers takes only one --rate");
+    }
+    var fleet = new Fleet(drivers, Address.parse(listen), cluster.credentials());
+    progress.accept("Other drivers join at " + fleet.url());
+    return fleet;
+  }
+
+  private Subject subject(Progress progress, long rate) {
+    long rowBytes = rate * seconds * 24;
     if (graphs.made(file).orElse(null) instanceof CountryParts country) {
-      progress.accept("Drawing stretches of road");
       Subject subject = Subject.of(country, seed, progress);
-      var _ = subject.workload().traffic(0);
+      if (rate > 0) {
+        progress.accept("Drawing stretches of road");
+        var _ = subject.workload().traffic(0);
+      }
       Heap.prepareForGood(country.vertexCount() * 2L + rowBytes);
       return subject;
     }

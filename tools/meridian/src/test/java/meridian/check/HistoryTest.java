@@ -89,7 +89,9 @@ class HistoryTest {
             trip(5, 25, 1, 3),
             trip(4, 20, 1, 2, 3),
             within(20, 20),
-            within(19, -1));
+            within(19, -1),
+            new Answer(null, 2, 3, 4, 10, null),
+            new Answer(null, 2, 3, 5, -1, null));
     assertThat(history.faults(answers)).isEmpty();
   }
 
@@ -105,6 +107,8 @@ class HistoryTest {
             trip(4, 20, 2, 3),
             trip(4, 20),
             trip(4, -1),
+            new Answer(null, 2, 3, 4, -1, null),
+            new Answer(null, 2, 3, 5, 10, null),
             within(19, 20));
     assertThat(history.faults(answers)).hasSameSizeAs(answers);
   }

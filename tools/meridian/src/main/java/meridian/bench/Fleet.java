@@ -1,0 +1,145 @@
+package meridian.bench;
+
+import blackboard.web.HttpError;
+import blackboard.net.Address;
+import blackboard.net.Credentials;
+import blackboard.web.Call;
+import blackboard.web.Response;
+import blackboard.web.Routes;
+import blackboard.web.Takes;
+import blackboard.web.WebServer;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import meridian.graph.BadInputException;
+import meridian.service.ServiceClient;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Drivers on several machines that make one report. The first sends all the traffic, so it alone
+ * can check answers. The others ask it over HTTP for their share of the lookups, and tell it what
+ * they measured.
+ */
+public final class Fleet implements AutoCloseable {
+  private static final int MAX_RESULT_BYTES = 32 << 20;
+  private static final int POLL_MILLIS = 100;
+
+  /** Time for all to hear of a start. */
+  private static final long NOTICE_NANOS = 1_000_000_000;
+
+  private static final int JOIN_SECONDS = 1800;
+  private static final int RESULT_SECONDS = 120;
+
+  /** A driver's share of the lookups. */
+  record Order(Plan plan, boolean byRegion, long startsInNanos) {}
+
+  /** What it measured. */
+  record Result(LookupDelays.Packed delays, Map<Integer, String> refusals, double cores) {}
+
+  private record Start(Plan plan, boolean byRegion, long nanos) {}
+
+  /** Of drivers, with this one. */
+  final int count;
+
+  private final WebServer server;
+  private final Set<String> joined = ConcurrentHashMap.newKeySet();
+  private final Map<String, Result> results = new ConcurrentHashMap<>();
+  private volatile @Nullable Start start;
+
+  /** Listens for the others. */
+  public Fleet(int count, Address address, Optional<Credentials> credentials) throws IOException {
+    this.count = count;
+    Takes driver = Takes.parameters("driver");
+    server =
+        WebServer.start(
+            new WebServer.Options(
+                address.host(),
+                address.port(),
+                1,
+                MAX_RESULT_BYTES,
+                credentials.map(WebServer.Security::of)),
+            new Routes()
+                .get("/v1/order", driver, call -> order(call).now())
+                .post("/v1/result", driver.andBody(), call -> take(call).now()));
+  }
+
+  public String url() {
+    return server.url();
+  }
+
+  private Response order(Call call) {
+    String driver = call.query("driver").orElse("");
+    if (joined.size() < count - 1) {
+      joined.add(driver);
+    }
+    if (!joined.contains(driver)) {
+      throw HttpError.badRequest("all " + count + " drivers have joined already");
+    }
+    Start now = start;
+    return Response.json(
+        now == null ? Map.of() : new Order(now.plan, now.byRegion, now.nanos - System.nanoTime()));
+  }
+
+  private Response take(Call call) {
+    results.put(
+        call.query("driver").orElse(""), JsonMapper.shared().readValue(call.body(), Result.class));
+    return Response.json(Map.of());
+  }
+
+  /** Waits for the others, and returns as they all begin their share. */
+  void begin(Plan share, boolean byRegion, Consumer<String> progress) throws InterruptedException {
+    progress.accept("Waiting for %d more drivers".formatted(count - 1));
+    await(() -> joined.size() == count - 1, JOIN_SECONDS, "joined");
+    start = new Start(share, byRegion, System.nanoTime() + NOTICE_NANOS);
+    Thread.sleep(NOTICE_NANOS / 1_000_000);
+  }
+
+  List<Result> results() throws InterruptedException {
+    await(() -> results.size() == count - 1, RESULT_SECONDS, "reported");
+    return List.copyOf(results.values());
+  }
+
+  private static void await(BooleanSupplier done, int seconds, String what)
+      throws InterruptedException {
+    for (var clock = Clock.startingAt(0); !done.getAsBoolean(); Thread.sleep(POLL_MILLIS)) {
+      if (clock.now() > seconds) {
+        throw new BadInputException("not all drivers had %s after %d s".formatted(what, seconds));
+      }
+    }
+  }
+
+  interface Work {
+    Result run(Order order) throws InterruptedException;
+  }
+
+  /** Does a share for the driver that listens there, or soon will. */
+  static void serve(ServiceClient first, Work work) throws InterruptedException {
+    String driver = "?driver=" + UUID.randomUUID();
+    JsonNode order = JsonMapper.shared().createObjectNode();
+    for (var clock = Clock.startingAt(0); order.isEmpty(); Thread.sleep(POLL_MILLIS)) {
+      try {
+        order = first.get("/v1/order" + driver);
+        clock = Clock.startingAt(0);
+      } catch (BadInputException e) {
+        if (clock.now() > RESULT_SECONDS) {
+          throw e;
+        }
+      }
+    }
+    Result result = work.run(JsonMapper.shared().treeToValue(order, Order.class));
+    first.post("/v1/result" + driver, JsonMapper.shared().writeValueAsString(result));
+  }
+
+  @Override
+  public void close() {
+    server.close();
+  }
+}
