@@ -56,6 +56,7 @@ final class Search {
     boolean promising = true;
     while (promising && !(out.isAtOpenCell() && back.isAtOpenCell())) {
       if (out.cell() == back.cell()) {
+        leaveIfLong(back);
         sweepTogether(out, back);
         promising = out.ascend(best - back.least()) && back.ascend(best - out.least());
       } else {
@@ -63,6 +64,7 @@ final class Search {
             back.isAtOpenCell() || (!out.isAtOpenCell() && out.level() <= back.level());
         Climb next = outFirst ? out : back;
         long room = best - (outFirst ? back : out).least();
+        leaveIfLong(next);
         next.sweep(room);
         promising = next.ascend(room);
         boundByBoundaries(out.top().below(), back.top().below());
@@ -80,6 +82,7 @@ final class Search {
     while (!back.isAtOpenCell()) {
       Climb.Step step = back.top();
       int local = step.shape().local(source);
+      leaveIfLong(back);
       back.sweep(best);
       if (local >= 0 && step.labels()[local] < best) {
         best = step.labels()[local];
@@ -92,6 +95,13 @@ final class Search {
     }
     searchOpenCells(atSource(tables.shape(root), source), _ -> List.of(), back);
     return answer(source, path);
+  }
+
+  /** With no route known yet, nothing cuts the sweep of a wide cell short. */
+  private void leaveIfLong(Climb climb) {
+    if (best == Times.NEVER && climb.top().times().narrow().length > mostWork) {
+      throw new LongSearchException();
+    }
   }
 
   /** The root's labels for a search that starts from a source. */

@@ -1,5 +1,8 @@
 package meridian.service;
 
+import tools.jackson.databind.json.JsonMapper;
+import java.util.concurrent.CompletableFuture;
+import java.net.ServerSocket;
 import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -86,6 +89,34 @@ class RegionsTest {
     }
   }
 
+  /** Speed is not asserted. One driver alone would count half as many lookups. */
+  private static void benchWithTwoDrivers(Shell shell, List<Shell.Served> services)
+      throws IOException {
+    int port;
+    try (var free = new ServerSocket(0)) {
+      port = free.getLocalPort();
+    }
+    String bench =
+        services.stream()
+            .map(each -> each.url().toString())
+            .collect(Collectors.joining(",", "bench graph.gr --coords graph.co --url ", " "));
+    var other =
+        CompletableFuture.supplyAsync(
+            () -> shell.succeed(bench + "--join http://127.0.0.1:" + port), Thread::startVirtualThread);
+    Shell.Result result =
+        shell.run(
+            bench
+                + "--rate 200 --lookups 400 --warm-up 1 --seconds 3 --checks 200 --json --by-region"
+                + " --drivers 2 --listen 127.0.0.1:"
+                + port);
+
+    assertThat(result.exit()).as("%s", result).isIn(0, 3);
+    assertThat(other.join()).isEmpty();
+    JsonNode report = JsonMapper.shared().readTree(result.out());
+    assertThat(report.path("lookups_per_second").asDouble()).isBetween(320.0, 480.0);
+    assertThat(report.at("/check/checked").asInt()).isGreaterThan(50);
+  }
+
   /** Both ends are positions, and the reply has more of them, so it needs several regions' rows. */
   private void comparePositions(ServiceClient whole, List<Shell.Served> services) {
     JsonNode box = whole.get("/v1/status").path("bounds");
@@ -161,6 +192,8 @@ class RegionsTest {
       double forwarded = metric(home, "meridian_forwarded_lookups");
       new ServiceClient(home, Optional.empty()).get("/v1/route?from=2&to=1");
       assertThat(metric(home, "meridian_forwarded_lookups")).isEqualTo(forwarded);
+
+      benchWithTwoDrivers(shell, services);
 
       Process lost = services.remove(1).process();
       new ProcessBuilder("sh", "-c", "kill -STOP " + lost.pid()).start().onExit().join();
