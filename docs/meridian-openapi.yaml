@@ -264,6 +264,10 @@ paths:
                       properties:
                         region: { type: integer, minimum: 1 }
                         bounds: { description: "West, south, east and north, if there are coordinates.", type: array, items: { type: number } }
+                        ids:
+                          description: The first and last of each span of ids whose vertices are mostly this region's. Left out with `at`, and if ids do not run across the map.
+                          type: array
+                          items: { type: array, items: { $ref: "#/components/schemas/Whole" } }
                         services:
                           type: array
                           items:

@@ -1,6 +1,5 @@
 package meridian.bench;
 
-import java.util.stream.Stream;
 import blackboard.web.WebServer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -18,6 +17,7 @@ import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import meridian.check.Answer;
 import meridian.check.History;
 import meridian.graph.Origin;
@@ -113,9 +113,11 @@ public final class Bench {
             .toList();
     if (Samples.needVolleys(subject.vertexCount())) {
       var unchecked = new Report.Check(0, List.of(), true);
-      Report early = Report.of(start.edges(), shared, traffic, delays, meter, otherCores, unchecked);
+      Report early =
+          Report.of(start.edges(), shared, traffic, delays, meter, otherCores, unchecked);
       new ReportPrinter(early, System.err).delays();
-      progress.accept("%,d of the answers to check cross the country".formatted(volleys.join().size()));
+      progress.accept(
+          "%,d of the answers to check cross the country".formatted(volleys.join().size()));
     }
     progress.accept("Checking %,d answers against Dijkstra".formatted(answers.size()));
     var check =
@@ -137,8 +139,10 @@ public final class Bench {
           Balancer balancer = bench.byRegion(order.byRegion()).balancer();
           start.sleepUntil(0);
           var shared = new Shared(order.plan(), balancer, services.size(), subject.vertexCount());
-          bench.offer(shared, origins, ThreadLocalRandom.current().nextLong(), Optional.empty(), true);
-          return new Fleet.Result(bench.delays().packed(), shared.refusals, meter.usage().driverCores());
+          bench.offer(
+              shared, origins, ThreadLocalRandom.current().nextLong(), Optional.empty(), true);
+          return new Fleet.Result(
+              bench.delays().packed(), shared.refusals, meter.usage().driverCores());
         });
   }
 
@@ -206,7 +210,11 @@ public final class Bench {
   }
 
   private void offer(
-      Shared shared, List<Origin> origins, long seed, Optional<LocalCluster> cluster, boolean inFleet)
+      Shared shared,
+      List<Origin> origins,
+      long seed,
+      Optional<LocalCluster> cluster,
+      boolean inFleet)
       throws InterruptedException {
     double lookups = shared.plan.lookupsPerSecond();
     int laneCount =
@@ -262,7 +270,8 @@ public final class Bench {
             plan.events().stream()
                 .filter(event -> event.kind() == Plan.Event.Kind.FLOOD)
                 .forEach(event ->
-                    new Flood(services, clock, trivialLookup(subject.anyId())).run(event.second(), progress)),
+                    new Flood(services, clock, trivialLookup(subject.anyId()))
+                        .run(event.second(), progress)),
         job -> Thread.ofPlatform().daemon().name("flood").start(job));
   }
 
@@ -292,7 +301,8 @@ public final class Bench {
     }
   }
 
-  private void probe(EventLoop loop, HttpPool pool, String target, Sightings sightings, Clock clock) {
+  private void probe(
+      EventLoop loop, HttpPool pool, String target, Sightings sightings, Clock clock) {
     pool.get(
         target,
         (status, body) -> {

@@ -1,9 +1,9 @@
 package meridian.bench;
 
-import blackboard.web.HttpError;
 import blackboard.net.Address;
 import blackboard.net.Credentials;
 import blackboard.web.Call;
+import blackboard.web.HttpError;
 import blackboard.web.Response;
 import blackboard.web.Routes;
 import blackboard.web.Takes;

@@ -1,9 +1,7 @@
 package meridian.bench;
 
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import meridian.generate.Lookup;
 import meridian.generate.LookupStream;

@@ -76,7 +76,16 @@ public record Plan(
   /** The same lookups, and nothing else. */
   Plan lookupsAlone() {
     return new Plan(
-        0, lookupsPerSecond, lookupsPerRequest, warmUpSeconds, seconds, List.of(), 0, skipped, 0, false);
+        0,
+        lookupsPerSecond,
+        lookupsPerRequest,
+        warmUpSeconds,
+        seconds,
+        List.of(),
+        0,
+        skipped,
+        0,
+        false);
   }
 
   /** The share of the full rates; they reach it two thirds of the way through the warm-up. */

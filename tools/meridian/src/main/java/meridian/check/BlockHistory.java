@@ -1,21 +1,21 @@
 package meridian.check;
 
 import com.carrotsearch.hppc.IntArrayDeque;
+import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.IntHashSet;
 import com.carrotsearch.hppc.IntObjectHashMap;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.BitSet;
 import java.util.ArrayList;
-import java.util.stream.Collectors;
-import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.graph.Block;
@@ -35,7 +35,6 @@ public final class BlockHistory implements History {
 
   /** One search checks all the answers that end at one vertex in one run. */
   private record Goal(long to, long run) {}
-
 
   private final GraphParts parts;
   private final Consumer<String> progress;
@@ -150,7 +149,9 @@ public final class BlockHistory implements History {
     for (int i = 0; i < group.size(); i++) {
       Answer answer = group.get(i);
       int[] sources = Arrays.stream(answer.starts()).mapToInt(parts::vertexOf).toArray();
-      if (answer.time() >= 0 || answer.limit() < Long.MAX_VALUE || !isShutIn(sources, end, blocks)) {
+      if (answer.time() >= 0
+          || answer.limit() < Long.MAX_VALUE
+          || !isShutIn(sources, end, blocks)) {
         left.set(i);
         for (int source : sources) {
           bySource.putIfAbsent(source, new IntArrayList());

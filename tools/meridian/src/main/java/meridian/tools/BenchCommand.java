@@ -1,9 +1,8 @@
 package meridian.tools;
 
-import meridian.bench.Fleet;
+import blackboard.client.Blackboard;
 import blackboard.net.Address;
 import java.io.IOException;
-import blackboard.client.Blackboard;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import meridian.bench.Bench;
+import meridian.bench.Fleet;
 import meridian.bench.LocalCluster;
 import meridian.bench.Meter;
 import meridian.bench.Plan;
@@ -228,7 +228,10 @@ public final class BenchCommand implements Callable<Integer> {
       for (Plan plan : plans) {
         bench =
             bench == null
-                ? new Bench(subject, services, plan, firstMeter, progress).untouched(untouched).byRegion(byRegion).leading(fleet)
+                ? new Bench(subject, services, plan, firstMeter, progress)
+                    .untouched(untouched)
+                    .byRegion(byRegion)
+                    .leading(fleet)
                 : bench.next(plan, meter.get());
         reports.add(bench.run(local));
         print(reports.getLast());

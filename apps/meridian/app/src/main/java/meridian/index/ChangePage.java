@@ -66,7 +66,8 @@ public record ChangePage(List<TrafficRow> rows, OptionalLong next) {
     }
 
     void endIfFull(long cell) {
-      if (next.isEmpty() && (rows.size() >= enough || System.nanoTime() - startNanos > MOST_NANOS)) {
+      if (next.isEmpty()
+          && (rows.size() >= enough || System.nanoTime() - startNanos > MOST_NANOS)) {
         next = OptionalLong.of(cell + 1);
       }
     }

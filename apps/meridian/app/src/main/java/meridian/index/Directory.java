@@ -120,7 +120,8 @@ public final class Directory {
         long first = region == regionBefore ? spans.removeLast().first : firstIds[number];
         int last = page.size() - 1;
         spans.add(
-            new Span(first, page.ids.length == 0 ? firstIds[number] + last : page.ids[last], region));
+            new Span(
+                first, page.ids.length == 0 ? firstIds[number] + last : page.ids[last], region));
         placed++;
       }
       regionBefore = region;

@@ -1,7 +1,7 @@
 package meridian.index;
 
-import meridian.rules.Names;
 import java.util.List;
+import meridian.rules.Names;
 
 /**
  * The part of a request that needs another region's cells. It goes to that region's service, since

@@ -1,8 +1,6 @@
 package meridian.index;
 
 import blackboard.wire.codec.Codec;
-import meridian.rules.Clique;
-import meridian.rules.Names;
 import java.util.Arrays;
 import java.util.List;
 import meridian.index.Errand.Approach;
@@ -14,6 +12,8 @@ import meridian.index.Errand.Passage;
 import meridian.index.Errand.Verdict;
 import meridian.index.Errand.Verdicts;
 import meridian.rules.Catalog;
+import meridian.rules.Clique;
+import meridian.rules.Names;
 import meridian.rules.Shape;
 import meridian.rules.Times;
 
@@ -40,7 +40,8 @@ final class Errands {
     };
   }
 
-  private static <R extends Record> Errand.Lent lend(Class<R> table, Errand.Loan loan, Tables tables) {
+  private static <R extends Record> Errand.Lent lend(
+      Class<R> table, Errand.Loan loan, Tables tables) {
     long cell = Names.cellAt(loan.key());
     Record row =
         table == Clique.class

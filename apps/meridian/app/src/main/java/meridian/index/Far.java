@@ -31,7 +31,13 @@ public final class Far {
   private final boolean mayWait;
   private final Runnable beforeWaiting;
 
-  Far(Territory territory, Tables tables, Catalog catalog, long run, boolean mayWait, Runnable beforeWaiting) {
+  Far(
+      Territory territory,
+      Tables tables,
+      Catalog catalog,
+      long run,
+      boolean mayWait,
+      Runnable beforeWaiting) {
     this.territory = territory;
     this.tables = tables;
     this.catalog = catalog;

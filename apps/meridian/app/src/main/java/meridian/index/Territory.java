@@ -1,9 +1,9 @@
 package meridian.index;
 
 import blackboard.client.MirrorView;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import meridian.rules.Catalog;

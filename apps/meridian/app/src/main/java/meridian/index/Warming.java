@@ -1,19 +1,19 @@
 package meridian.index;
 
-import blackboard.client.MirrorView;
-import java.util.function.BooleanSupplier;
-import java.util.function.BiFunction;
-import java.util.stream.IntStream;
-import java.util.Optional;
 import blackboard.client.Mirror;
+import blackboard.client.MirrorView;
 import com.carrotsearch.hppc.LongArrayDeque;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import meridian.graph.Copy;
 import meridian.rules.Catalog;
 import meridian.rules.IdPage;

@@ -1,8 +1,7 @@
 package meridian.service;
 
-import java.util.concurrent.CompletionException;
-import blackboard.web.HttpError;
 import blackboard.client.MirrorView;
+import blackboard.web.HttpError;
 import blackboard.wire.Network;
 import blackboard.wire.codec.MalformedException;
 import java.nio.ByteBuffer;
@@ -11,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
@@ -96,7 +96,8 @@ final class Answering implements Network.Receiver {
     arrived.add(() -> {
       var _ =
           work.get()
-              .exceptionally(failure -> isBusy(failure) ? new Talk.Busy(number) : new Talk.Declined(number))
+              .exceptionally(
+                  failure -> isBusy(failure) ? new Talk.Busy(number) : new Talk.Declined(number))
               .thenAccept(reply -> {
                 waiting.decrementAndGet();
                 byte[] frame = Talk.CODEC.encode(reply);
@@ -131,7 +132,8 @@ final class Answering implements Network.Receiver {
                 : new Talk.Declined(ask.number()));
   }
 
-  private CompletableFuture<Talk.Reply> answer(Agreement held, Talk.Forward asked, long arrivedNanos) {
+  private CompletableFuture<Talk.Reply> answer(
+      Agreement held, Talk.Forward asked, long arrivedNanos) {
     if (network.nanos() - arrivedNanos > LONGEST_QUEUE_NANOS) {
       return CompletableFuture.completedFuture(new Talk.Busy(asked.number()));
     }

@@ -1,7 +1,7 @@
 package meridian.service;
 
-import meridian.index.Directory;
 import java.util.Optional;
+import meridian.index.Directory;
 import meridian.rules.Catalog;
 
 /** Says when a service's cache cannot hold its share of the index, and what would. */

@@ -1,6 +1,5 @@
 package meridian.service;
 
-import meridian.rules.IdPage;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
@@ -16,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import meridian.index.Errand;
 import meridian.index.Territory;
+import meridian.rules.IdPage;
 import meridian.rules.Outpost;
 import org.jspecify.annotations.Nullable;
 

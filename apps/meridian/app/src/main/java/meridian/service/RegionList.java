@@ -1,6 +1,5 @@
 package meridian.service;
 
-import meridian.index.Directory;
 import blackboard.client.MirrorView;
 import blackboard.web.Call;
 import blackboard.web.Response;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import meridian.index.Directory;
 import meridian.index.Far;
 import meridian.index.RegionPlan;
 import meridian.index.RoadIndex;

@@ -1,6 +1,5 @@
 package meridian.service;
 
-import java.util.Objects;
 import blackboard.client.BlackboardException;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
@@ -15,6 +14,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -202,13 +202,12 @@ final class Regions implements AutoCloseable {
       return cover.answer(trip, view);
     }
     // A reply comes on the network's thread, which must not stop to search.
-    return sent.thenCompose(
-        reply ->
-            reply
-                .map(Response::now)
-                .orElseGet(() ->
-                    CompletableFuture.supplyAsync(this::latest, helpers)
-                        .thenCompose(latest -> cover.answer(trip, latest))));
+    return sent.thenCompose(reply ->
+        reply
+            .map(Response::now)
+            .orElseGet(() ->
+                CompletableFuture.supplyAsync(this::latest, helpers)
+                    .thenCompose(latest -> cover.answer(trip, latest))));
   }
 
   /**

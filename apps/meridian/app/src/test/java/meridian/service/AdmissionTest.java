@@ -1,6 +1,5 @@
 package meridian.service;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.web.Response;
@@ -12,6 +11,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;

@@ -1,26 +1,26 @@
 package meridian.service;
 
-import tools.jackson.databind.json.JsonMapper;
-import java.util.concurrent.CompletableFuture;
-import java.net.ServerSocket;
-import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Three regional services, beside one that holds the whole map. */
 @Timeout(300)
@@ -102,7 +102,8 @@ class RegionsTest {
             .collect(Collectors.joining(",", "bench graph.gr --coords graph.co --url ", " "));
     var other =
         CompletableFuture.supplyAsync(
-            () -> shell.succeed(bench + "--join http://127.0.0.1:" + port), Thread::startVirtualThread);
+            () -> shell.succeed(bench + "--join http://127.0.0.1:" + port),
+            Thread::startVirtualThread);
     Shell.Result result =
         shell.run(
             bench
