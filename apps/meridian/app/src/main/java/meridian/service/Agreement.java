@@ -1,6 +1,5 @@
 package meridian.service;
 
-import blackboard.client.MirrorView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,33 +16,36 @@ import org.jspecify.annotations.Nullable;
  * the other services have too, so no question to them waits, and no answer is older than the last.
  * A run that they are slow to show is used without them, unless the cluster has stopped meanwhile:
  * then they may never get it. Any thread may call it.
+ *
+ * @param <V> the view of a run
  */
-final class Agreement {
+final class Agreement<V> {
   static final long PATIENCE_NANOS = 1_000_000_000;
 
   /** How long a run is held after the next is agreed, for services that are still at it. */
   static final long KEEP_NANOS = 1_000_000_000;
 
-  private static final class Held {
-    final MirrorView view;
-    final long sinceNanos;
-    final CompletableFuture<Boolean> released;
+  private final class Held {
+    final long run;
+    final V view;
+    final long sinceNanos = nanos.getAsLong();
+    final CompletableFuture<Boolean> released = new CompletableFuture<>();
 
     /** When a later run was agreed. */
     long leftNanos;
 
-    Held(MirrorView view, long sinceNanos) {
+    Held(long run, V view) {
+      this.run = run;
       this.view = view;
-      this.sinceNanos = sinceNanos;
-      released = view.hold(new CompletableFuture<>());
     }
   }
 
   private final LongSupplier nanos;
   private final TreeMap<Long, Held> held = new TreeMap<>();
-  private final TreeMap<Long, CompletableFuture<MirrorView>> awaitingHeld = new TreeMap<>();
-  private final TreeMap<Long, CompletableFuture<MirrorView>> awaitingAgreed = new TreeMap<>();
-  private volatile @Nullable MirrorView agreed;
+  private final TreeMap<Long, CompletableFuture<V>> awaitingHeld = new TreeMap<>();
+  private final TreeMap<Long, CompletableFuture<V>> awaitingAgreed = new TreeMap<>();
+  private volatile @Nullable Held agreed;
+  private long lonelyCount;
 
   /** The last moment at which the cluster is known to have worked. */
   private long workedNanos;
@@ -52,47 +54,56 @@ final class Agreement {
     this.nanos = nanos;
   }
 
-  void add(MirrorView view) {
-    List<CompletableFuture<MirrorView>> due;
+  /** Returns a future that ends when the view is no longer needed. */
+  CompletableFuture<?> add(long run, V view) {
+    List<CompletableFuture<V>> due;
+    Held added;
     synchronized (this) {
       workedNanos = nanos.getAsLong();
-      held.computeIfAbsent(view.version(), _ -> new Held(view, workedNanos));
+      added = held.computeIfAbsent(run, _ -> new Held(run, view));
       if (agreed == null) {
-        agreed = view;
+        agreed = added;
       }
-      due = take(awaitingHeld, view);
+      due = take(awaitingHeld, run);
     }
     due.forEach(waiter -> waiter.complete(view));
+    return added.released;
   }
 
   /** Moves on to the newest run that may be used, and lets go of old ones. */
   void review(LongPredicate othersHave) {
-    List<CompletableFuture<MirrorView>> due;
-    MirrorView view;
+    List<CompletableFuture<V>> due;
+    V view;
     synchronized (this) {
       long now = nanos.getAsLong();
-      for (Held each : held.tailMap(agreed().version(), false).reversed().values()) {
-        long run = each.view.version();
-        long waited = (awaitingAgreed.floorKey(run) == null ? workedNanos : now) - each.sinceNanos;
-        if (waited > PATIENCE_NANOS || othersHave.test(run)) {
-          held.subMap(agreed().version(), run).values().forEach(left -> left.leftNanos = now);
-          agreed = each.view;
+      for (Held each : held.tailMap(current().run, false).reversed().values()) {
+        boolean isAwaited = awaitingAgreed.floorKey(each.run) != null;
+        boolean shared = othersHave.test(each.run);
+        if (shared || (isAwaited ? now : workedNanos) - each.sinceNanos > PATIENCE_NANOS) {
+          held.subMap(current().run, each.run).values().forEach(left -> left.leftNanos = now);
+          agreed = each;
+          lonelyCount += shared ? 0 : 1;
           break;
         }
       }
       view = agreed();
-      while (held.firstKey() < view.version()
+      while (held.firstKey() < current().run
           && now - held.firstEntry().getValue().leftNanos > KEEP_NANOS) {
         held.pollFirstEntry().getValue().released.complete(true);
       }
-      due = take(awaitingAgreed, view);
+      due = take(awaitingAgreed, current().run);
     }
     due.forEach(waiter -> waiter.complete(view));
   }
 
+  /** How many runs it has used without some of the others. */
+  synchronized long lonelyCount() {
+    return lonelyCount;
+  }
+
   /** Whether it would move on without the others, if it knew that the cluster still works. */
   synchronized boolean isOverdue() {
-    Map.Entry<Long, Held> next = held.higherEntry(agreed().version());
+    Map.Entry<Long, Held> next = held.higherEntry(current().run);
     return next != null && nanos.getAsLong() - next.getValue().sinceNanos > PATIENCE_NANOS;
   }
 
@@ -102,23 +113,27 @@ final class Agreement {
     }
   }
 
-  private static List<CompletableFuture<MirrorView>> take(
-      NavigableMap<Long, CompletableFuture<MirrorView>> waiters, MirrorView view) {
-    Map<Long, CompletableFuture<MirrorView>> due = waiters.headMap(view.version(), true);
+  private List<CompletableFuture<V>> take(
+      NavigableMap<Long, CompletableFuture<V>> waiters, long run) {
+    Map<Long, CompletableFuture<V>> due = waiters.headMap(run, true);
     var taken = new ArrayList<>(due.values());
     due.clear();
     return taken;
   }
 
-  MirrorView agreed() {
+  private Held current() {
     return Objects.requireNonNull(agreed);
   }
 
+  V agreed() {
+    return current().view;
+  }
+
   /** The run that is answered at, once it is this one or later. */
-  CompletableFuture<MirrorView> agreed(long run) {
-    if (agreed().version() < run) {
+  CompletableFuture<V> agreed(long run) {
+    if (current().run < run) {
       synchronized (this) {
-        if (agreed().version() < run) {
+        if (current().run < run) {
           return awaitingAgreed.computeIfAbsent(run, _ -> new CompletableFuture<>());
         }
       }
@@ -127,7 +142,7 @@ final class Agreement {
   }
 
   /** The first run from this one on that is held, once there is one. */
-  synchronized CompletableFuture<MirrorView> held(long run) {
+  synchronized CompletableFuture<V> held(long run) {
     Map.Entry<Long, Held> found = held.ceilingEntry(run);
     return found != null
         ? CompletableFuture.completedFuture(found.getValue().view)
@@ -143,7 +158,7 @@ final class Agreement {
   }
 
   void fail(RuntimeException why) {
-    List<CompletableFuture<MirrorView>> all = new ArrayList<>();
+    List<CompletableFuture<V>> all = new ArrayList<>();
     synchronized (this) {
       all.addAll(awaitingHeld.values());
       all.addAll(awaitingAgreed.values());

@@ -32,7 +32,7 @@ final class Answering implements Network.Receiver {
   private final Searchers searchers;
   private final Executor helpers;
   private final Predicate<Talk.Hello> isWelcome;
-  private final Supplier<@Nullable Agreement> runs;
+  private final Supplier<@Nullable Agreement<MirrorView>> runs;
   private final Set<Network.Connection> welcome = new LinkedHashSet<>();
   private final List<Runnable> arrived = new ArrayList<>();
   private final AtomicInteger waiting = new AtomicInteger();
@@ -42,7 +42,7 @@ final class Answering implements Network.Receiver {
       Searchers searchers,
       Executor helpers,
       Predicate<Talk.Hello> isWelcome,
-      Supplier<@Nullable Agreement> runs) {
+      Supplier<@Nullable Agreement<MirrorView>> runs) {
     this.network = network;
     this.searchers = searchers;
     this.helpers = helpers;
@@ -63,7 +63,7 @@ final class Answering implements Network.Receiver {
 
   @Override
   public void frame(Network.Connection from, ByteBuffer frame) {
-    Agreement held = runs.get();
+    Agreement<MirrorView> held = runs.get();
     try {
       switch (Talk.CODEC.decode(frame)) {
         case Talk.Hello hello when held != null && isWelcome.test(hello) -> {
@@ -122,7 +122,7 @@ final class Answering implements Network.Receiver {
     all.subList(0, Math.min(all.size(), AT_ONCE)).forEach(Runnable::run);
   }
 
-  private CompletableFuture<Talk.Reply> find(Agreement held, Talk.Ask ask) {
+  private CompletableFuture<Talk.Reply> find(Agreement<MirrorView> held, Talk.Ask ask) {
     return at(
         held,
         ask.run(),
@@ -133,7 +133,7 @@ final class Answering implements Network.Receiver {
   }
 
   private CompletableFuture<Talk.Reply> answer(
-      Agreement held, Talk.Forward asked, long arrivedNanos) {
+      Agreement<MirrorView> held, Talk.Forward asked, long arrivedNanos) {
     if (network.nanos() - arrivedNanos > LONGEST_QUEUE_NANOS) {
       return CompletableFuture.completedFuture(new Talk.Busy(asked.number()));
     }
@@ -155,7 +155,7 @@ final class Answering implements Network.Receiver {
   }
 
   private CompletableFuture<Talk.Reply> at(
-      Agreement held, long run, Searchers.Lookup<Talk.Reply> lookup) {
+      Agreement<MirrorView> held, long run, Searchers.Lookup<Talk.Reply> lookup) {
     CompletableFuture<MirrorView> view = held.held(run < 0 ? held.newestRun() : run);
     return view.isDone()
         ? view.thenCompose(now -> searchers.run(now, lookup))

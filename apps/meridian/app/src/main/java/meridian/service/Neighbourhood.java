@@ -30,7 +30,7 @@ final class Neighbourhood implements Territory.Neighbours {
 
   private static final Duration PROBE_WAIT = Duration.ofSeconds(5);
 
-  final Agreement runs = new Agreement(System::nanoTime);
+  final Agreement<MirrorView> runs = new Agreement<>(System::nanoTime);
   private final Region region;
   private final Network network;
   private final Space space;
@@ -59,7 +59,7 @@ final class Neighbourhood implements Territory.Neighbours {
     mirror.holdInPassing((table, key) -> table == IdPage.class || territory.isForeign(table, key));
     mirror.beforeEachView(view -> {
       territory.attach(view);
-      runs.add(view);
+      var _ = view.hold(runs.add(view.version(), view));
       network.execute(() -> {
         announce.accept(view.version());
         review();

@@ -122,6 +122,10 @@ final class Regions implements AutoCloseable {
     return neighbours().map(Neighbourhood::sizeBytes).orElse(0L);
   }
 
+  long lonelyRunCount() {
+    return neighbours().map(all -> all.runs.lonelyCount()).orElse(0L);
+  }
+
   List<Peer> peers() {
     return neighbours().map(Neighbourhood::peers).orElse(List.of());
   }
@@ -154,7 +158,7 @@ final class Regions implements AutoCloseable {
     }
   }
 
-  private Agreement runs() {
+  private Agreement<MirrorView> runs() {
     Joined now = joined;
     if (now == null) {
       throw new HttpError(503, "not_loaded", "the graph is being loaded");

@@ -253,6 +253,10 @@ public final class Service implements AutoCloseable {
           "meridian_covered_lookups",
           "Lookups of another region answered here, from fetched rows.",
           regions.cover.count.sum());
+      metrics.counter(
+          "meridian_unshared_runs",
+          "Runs that were answered from before every region had them.",
+          regions.lonelyRunCount());
       metrics.gauge(
           "meridian_peers_up",
           "Other regional services that answer.",
