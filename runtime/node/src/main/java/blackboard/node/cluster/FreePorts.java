@@ -10,19 +10,24 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Scanner;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Finds ports for a new cluster. A port that is free now may belong to a node that is starting or
  * stopped, so one user's clusters take their ranges in turn, from a position kept in a file.
  */
 public final class FreePorts {
-  private static final int FIRST = 22_000;
+  private static final int RANGE = 10_000;
 
-  /** From here on, the system gives ports to outgoing connections. */
-  private static final int END = 32_768;
+  /** A port that an outgoing connection may get is no place for a node that is yet to start. */
+  private static final int END = Math.max(firstOutgoingPort(), 2048 + RANGE);
+
+  private static final int FIRST = END - RANGE;
 
   private static final int TRIES = 100;
 
@@ -45,6 +50,15 @@ public final class FreePorts {
       return first;
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
+    }
+  }
+
+  private static int firstOutgoingPort() {
+    // Files.readString reads one byte first, after which a file of /proc/sys gives no more.
+    try (Stream<String> range = Files.lines(Path.of("/proc/sys/net/ipv4/ip_local_port_range"))) {
+      return new Scanner(range.findFirst().orElseThrow()).nextInt();
+    } catch (IOException _) {
+      return 32_768;
     }
   }
 
