@@ -5,10 +5,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
-import blackboard.program.AddedFields;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
-import blackboard.wire.control.ClusterMap;
 import blackboard.wire.space.Filter;
 import blackboard.wire.space.Found;
 import blackboard.wire.space.Position;
@@ -25,7 +23,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -42,25 +39,25 @@ public final class AsyncSpace {
   final OpenSpace open;
   final long timeoutMillis;
   final ReplyRoom room;
-  private final ProgramCopy program;
+  private final Typing typing;
   private final Optional<String> idempotencyKey;
   private final Client client;
   private final Partitions partitions;
 
   AsyncSpace(OpenSpace open, ProgramCopy program) {
     this(
-        open, program, open.client.settings.timeoutMillis(), Optional.empty(), ReplyRoom.UNBOUNDED);
+        open, new Typing(open, program), open.client.settings.timeoutMillis(), Optional.empty(), ReplyRoom.UNBOUNDED);
   }
 
   private AsyncSpace(
       OpenSpace open,
-      ProgramCopy program,
+      Typing typing,
       long timeoutMillis,
       Optional<String> idempotencyKey,
       ReplyRoom room) {
     this.room = room;
     this.open = open;
-    this.program = program;
+    this.typing = typing;
     this.timeoutMillis = timeoutMillis;
     this.idempotencyKey = idempotencyKey;
     this.client = open.client;
@@ -89,83 +86,25 @@ public final class AsyncSpace {
   }
 
   public AsyncSpace once(String idempotencyKey) {
-    return new AsyncSpace(open, program, timeoutMillis, Optional.of(idempotencyKey), room);
+    return new AsyncSpace(open, typing, timeoutMillis, Optional.of(idempotencyKey), room);
   }
 
   public AsyncSpace within(Duration timeout) {
-    return new AsyncSpace(open, program, Math.max(1, millis(timeout)), idempotencyKey, room);
+    return new AsyncSpace(open, typing, Math.max(1, millis(timeout)), idempotencyKey, room);
   }
 
   /** For a server: the space, with what its pages, polls and queries fetch charged to a room. */
   @Internal
   public AsyncSpace charging(ReplyRoom replyRoom) {
-    return new AsyncSpace(open, program, timeoutMillis, idempotencyKey, replyRoom);
+    return new AsyncSpace(open, typing, timeoutMillis, idempotencyKey, replyRoom);
   }
 
-  /** The newest program that is loaded. If the map shows a newer one, that starts to load. */
   Types types() {
-    Types last = program.last();
-    Optional<SpaceSpec> spec = client.knownSpec(partitions.space);
-    if (spec.isPresent() && spec.get().revision() > last.spec.revision()) {
-      var _ = program.at(spec.get());
-    }
-    return last;
-  }
-
-  /**
-   * Starts a call. If it throws for a type or field that is not known, an upgrade may have added
-   * it.
-   */
-  private <T> CompletableFuture<T> typed(Function<Types, CompletableFuture<T>> call) {
-    Types types = types();
-    try {
-      return call.apply(types);
-    } catch (Refused refused) {
-      if (refused.reason() != Reason.NOT_FOUND && refused.reason() != Reason.INVALID) {
-        return failedFuture(refused);
-      }
-      // A refusal by an older program proves nothing, and any one node's map may be behind.
-      return client
-          .confirmedMap()
-          .exceptionallyCompose(_ ->
-              failedFuture(
-                  new Refused(
-                      Reason.UNAVAILABLE,
-                      refused.getMessage()
-                          + "; but too few nodes answer to tell if the program has changed")))
-          .thenCompose(_ -> knownTypes())
-          .thenCompose(newer ->
-              newer.spec.revision() > types.spec.revision()
-                  ? call.apply(newer)
-                  : failedFuture(refused));
-    }
-  }
-
-  private CompletableFuture<Types> newestTypes() {
-    return client.map().thenCompose(_ -> knownTypes());
-  }
-
-  private CompletableFuture<Types> knownTypes() {
-    return program.at(client.knownSpec(partitions.space).orElse(storedSpec()));
-  }
-
-  /**
-   * The program that wrote a tuple which this one cannot hold whole. Any node's map may be behind.
-   * But after a rollback such tuples are common, and are not worth a call to the control group
-   * each.
-   */
-  private CompletableFuture<Types> newerThan(Types types, int type) {
-    boolean rolledBack =
-        types.schema.layout().types().get(type).fields().size()
-            > types.bind(type).type().fields().size();
-    return (rolledBack ? client.map() : client.currentMap().exceptionallyCompose(_ -> client.map()))
-        .thenCompose(map ->
-            program.at(
-                map.space(partitions.space).map(ClusterMap.Space::spec).orElse(storedSpec())));
+    return typing.types();
   }
 
   /** Runs a call on the network's thread, under the idempotency key if there is one. */
-  private <T> CompletableFuture<T> changing(
+  <T> CompletableFuture<T> changing(
       Supplier<Replay.Content> content, Function<Optional<Replay>, CompletableFuture<T>> call) {
     if (idempotencyKey.isEmpty()) return client.onLoop(() -> call.apply(Optional.empty()));
     String key = idempotencyKey.get();
@@ -193,12 +132,12 @@ public final class AsyncSpace {
 
   /** Refused as {@code BUSY} while the client has too many bytes of unfinished writes. */
   public CompletableFuture<Saved> write(List<? extends Record> tuples) {
-    return typed(types -> write(types.batch(tuples)));
+    return typing.typed(types -> write(types.batch(tuples)));
   }
 
   /** A write that is refused as {@code INVALID} wherever the space has passed this revision. */
   public CompletableFuture<Saved> writeUpTo(int lastRevision, List<? extends Record> tuples) {
-    return typed(types -> {
+    return typing.typed(types -> {
       if (lastRevision < 1) throw new IllegalArgumentException("revisions count from 1");
       Batch batch = types.batch(tuples);
       batch.lastRevision = lastRevision;
@@ -227,7 +166,7 @@ public final class AsyncSpace {
   }
 
   public CompletableFuture<Long> remove(Match<?> key, long row) {
-    return typed(types -> {
+    return typing.typed(types -> {
       Search search = types.search(key);
       Filter filter = search.filter();
       if (types.bind(key).type().isBag()
@@ -258,14 +197,14 @@ public final class AsyncSpace {
   public <T extends Record> CompletableFuture<Optional<T>> read(Match<T> match, Duration wait) {
     var result = new CompletableFuture<Optional<T>>();
     Futures.pipe(
-        typed(types -> {
+        typing.typed(types -> {
           Search search = types.search(match);
           long waitMillis = millis(wait);
           return client
               .onLoop(() ->
                   open.hints.read(
                       search, types.schema.inRuns(), waitMillis, timeoutMillis, result::isDone))
-              .thenCompose(found -> decodeWhole(match, bytesOf(found)))
+              .thenCompose(found -> typing.decodeWhole(match, bytesOf(found)))
               .thenApply(decoded -> decoded.orThrow().stream().findFirst());
         }),
         result);
@@ -274,7 +213,7 @@ public final class AsyncSpace {
 
   public <T extends Record> CompletableFuture<Page<T>> page(
       Match<T> match, int most, Optional<String> cursor) {
-    return typed(types -> {
+    return typing.typed(types -> {
       Search search = types.search(match);
       requireCount(most);
       Optional<Tokens.ScanCursor> from =
@@ -285,7 +224,7 @@ public final class AsyncSpace {
                   ? open.reads.nextPage(search, from.get(), most, timeoutMillis, room)
                   : open.reads.firstPage(search, most, timeoutMillis, room))
           .thenCompose(slice ->
-              decode(types, match, bytesOf(slice.found()))
+              typing.decode(types, match, bytesOf(slice.found()))
                   .thenApply(tuples ->
                       new Page<>(slice.version(), tuples, slice.next().map(Tokens::write))));
     });
@@ -333,7 +272,7 @@ public final class AsyncSpace {
   }
 
   public CompletableFuture<Long> count(Match<?> match) {
-    return typed(types -> {
+    return typing.typed(types -> {
       Search search = types.search(match);
       return client.onLoop(() -> open.reads.count(search, timeoutMillis));
     });
@@ -344,87 +283,26 @@ public final class AsyncSpace {
   }
 
   public <T extends Record> CompletableFuture<Optional<T>> take(Match<T> match, Duration wait) {
-    return taking(match, 1, 0, wait, taken -> taken.stream().findFirst().map(Leased::tuple));
+    return takes().taking(match, 1, 0, wait, taken -> taken.stream().findFirst().map(Leased::tuple));
   }
 
   public <T extends Record> CompletableFuture<List<T>> take(
       Match<T> match, int most, Duration wait) {
-    return taking(match, most, 0, wait, taken -> taken.stream().map(Leased::tuple).toList());
+    return takes().taking(match, most, 0, wait, taken -> taken.stream().map(Leased::tuple).toList());
   }
 
   public <T extends Record> CompletableFuture<Optional<Leased<T>>> lease(
       Match<T> match, Duration lease, Duration wait) {
-    return leasing(match, 1, lease, wait, taken -> taken.stream().findFirst());
+    return takes().leasing(match, 1, lease, wait, taken -> taken.stream().findFirst());
   }
 
   public <T extends Record> CompletableFuture<List<Leased<T>>> lease(
       Match<T> match, int most, Duration lease, Duration wait) {
-    return leasing(match, most, lease, wait, List::copyOf);
+    return takes().leasing(match, most, lease, wait, List::copyOf);
   }
 
-  private <T extends Record, R> CompletableFuture<R> leasing(
-      Match<T> match, int most, Duration lease, Duration wait, Function<List<Leased<T>>, R> shape) {
-    return millis(lease) < 1
-        ? failedFuture(new Refused(Reason.INVALID, "a lease lasts at least a millisecond"))
-        : taking(match, most, millis(lease), wait, shape);
-  }
-
-  private <T extends Record, R> CompletableFuture<R> taking(
-      Match<T> match,
-      int most,
-      long leaseMillis,
-      Duration wait,
-      Function<List<Leased<T>>, R> shape) {
-    var result = new CompletableFuture<R>();
-    Futures.then(
-        typed(types -> {
-          requireCount(most);
-          Search search = types.search(match);
-          int fields =
-              followsUpgrades(match)
-                  ? Request.Taker.ALL_FIELDS
-                  : types.bind(match).recordClass().getRecordComponents().length;
-          var order =
-              new Taking.Order(
-                  search,
-                  most,
-                  leaseMillis,
-                  fields,
-                  types.schema.inRuns(),
-                  millis(wait),
-                  timeoutMillis);
-          return changing(
-                  () ->
-                      new Replay.Content("take").add(search.identity()).add(most).add(leaseMillis),
-                  replay -> new Taking(open, order, replay, result).run())
-              .thenCompose(outcome -> {
-                var handover =
-                    new Handover(this, search.filter().type(), outcome, idempotencyKey.isPresent());
-                List<byte[]> tuples = outcome.delivered().taken().tuples();
-                var decoded =
-                    Futures.guarded(() -> decodeWhole(match, tuples))
-                        .thenApply(it ->
-                            Decoding.losingNothing(it, tuples, tooWide(types, it.type(), fields)));
-                return Futures.ended(List.of(decoded))
-                    .thenCompose(well ->
-                        well
-                            ? handover.give(decoded.resultNow(), shape, result)
-                            : handover.fail(decoded.exceptionNow()));
-              });
-        }),
-        result,
-        _ -> {});
-    return result;
-  }
-
-  /**
-   * A partition judges what it takes, but a repeat gets what an attempt with another record took.
-   */
-  private Predicate<byte[]> tooWide(Types types, TupleType type, int fields) {
-    if (fields == Request.Taker.ALL_FIELDS) return type::wouldLoseData;
-    if (idempotencyKey.isEmpty()) return _ -> false;
-    var stored = new AddedFields(types.schema.layout().types().get(type.id()));
-    return tuple -> stored.hasDataAfter(fields, tuple);
+  private Takes takes() {
+    return new Takes(this, typing, idempotencyKey.isPresent());
   }
 
   public CompletableFuture<Void> complete(String lease, List<? extends Record> outputs) {
@@ -432,7 +310,7 @@ public final class AsyncSpace {
   }
 
   public CompletableFuture<List<String>> complete(List<Completion> completions) {
-    return typed(types -> {
+    return typing.typed(types -> {
       Settling settling = Settling.ofCompletions(partitions, types, completions);
       return client.onLoop(() -> settling.complete(timeoutMillis));
     });
@@ -457,7 +335,7 @@ public final class AsyncSpace {
   }
 
   public CompletableFuture<String> watch(Match<?> match) {
-    return typed(types -> {
+    return typing.typed(types -> {
       Search search = types.search(match);
       return client
           .onLoop(() -> open.watches.start(search, timeoutMillis))
@@ -468,7 +346,7 @@ public final class AsyncSpace {
   /** With {@code Record.class}, the events are the program's own records. */
   public <T extends Record> CompletableFuture<Events<T>> poll(
       String cursor, Class<T> type, Duration wait) {
-    return typed(types -> {
+    return typing.typed(types -> {
       Tokens.WatchCursor from = watchOf(cursor);
       TupleType watched = types.bind(from.type()).type();
       Match<T> match = Match.of(watched.name(), type);
@@ -480,7 +358,7 @@ public final class AsyncSpace {
       return client
           .onLoop(() -> open.watches.poll(from, waitMillis, timeoutMillis, room))
           .thenCompose(events ->
-              decodeWhole(match, events.tuples())
+              typing.decodeWhole(match, events.tuples())
                   .thenApply(all -> new Events<>(all.orThrow(), Tokens.write(events.next()))));
     });
   }
@@ -513,19 +391,19 @@ public final class AsyncSpace {
 
   /** The query's code waits for the cluster, so it runs on the given threads. */
   public <R> CompletableFuture<R> query(Record question, Class<R> answer, Executor mayBlock) {
-    return typed(types -> Query.of(this, types, question).run(answer, mayBlock));
+    return typing.typed(types -> Query.of(this, types, question).run(answer, mayBlock));
   }
 
   public <T extends Record> CompletableFuture<List<Explanation<T>>> explain(
       Match<T> match, int most) {
-    return typed(types -> {
+    return typing.typed(types -> {
       requireCount(most);
       return new Inspection(this).explain(types, match, most);
     });
   }
 
   public CompletableFuture<Parked> parked(int most) {
-    return newestTypes()
+    return typing.newestTypes()
         .thenCompose(types -> {
           requireCount(most);
           return new Inspection(this).parked(types, most);
@@ -534,7 +412,7 @@ public final class AsyncSpace {
 
   /** Retries or discards one parked task, or all. Gives how many there were. */
   public CompletableFuture<Long> unpark(Optional<String> task, boolean discard) {
-    return newestTypes().thenCompose(types -> new Inspection(this).unpark(types, task, discard));
+    return typing.newestTypes().thenCompose(types -> new Inspection(this).unpark(types, task, discard));
   }
 
   /** By partition. */
@@ -559,36 +437,11 @@ public final class AsyncSpace {
     return new Inspection(this).trace();
   }
 
-  private <T extends Record> CompletableFuture<List<T>> decode(
-      Types types, Match<T> match, List<byte[]> encoded) {
-    return Decoding.with(types, match, encoded, client.background)
-        .thenApply(Decoding.Decoded::orThrow);
-  }
-
-  /** For the verbs that wait. */
-  private <T extends Record> CompletableFuture<Decoding.Decoded<T>> decodeWhole(
-      Match<T> match, List<byte[]> encoded) {
-    Types types = types();
-    return followsUpgrades(match)
-        ? Decoding.whole(
-            types,
-            match,
-            encoded,
-            () -> newerThan(types, types.bind(match).type().id()),
-            client.background)
-        : Decoding.with(types, match, encoded, client.background);
-  }
-
-  /** Whether the caller gets the records of whichever program is deployed. */
-  private boolean followsUpgrades(Match<?> match) {
-    return match.resultType == Record.class && program.equals(open.downloaded);
-  }
-
   private static List<byte[]> bytesOf(List<Found> found) {
     return found.stream().map(Found::bytes).toList();
   }
 
-  private static void requireCount(int most) {
+  static void requireCount(int most) {
     if (most < 1 || most > MAX_PAGE) {
       throw new Refused(
           Reason.INVALID, "ask for 1 to " + MAX_PAGE + " tuples at a time, not " + most);
