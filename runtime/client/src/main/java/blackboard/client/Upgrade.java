@@ -9,6 +9,7 @@ import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.wire.Digests;
+import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.space.Content;
@@ -32,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Where it could, the new functions are tried on a snapshot while the space works. Then the
  * space is <em>held</em>: in a revision of its own, it starts no task and takes no write. What has
  * changed since the snapshot is tried too, and the control group accepts the program only as the
- * very next revision. So no tuple can slip in unjudged, even if this client stalls.
+ * very next revision. So no tuple can slip in unjudged, even if this client stalls. If
+ * another revision comes between, as by a pause, all this begins again.
  */
 @Internal
 public final class Upgrade {
@@ -40,6 +42,8 @@ public final class Upgrade {
 
   /** A partition regroups its bags in one log entry. */
   private static final long MAX_REGROUPED_BYTES = 32 << 20;
+
+  private static final int MOST_ATTEMPTS = 5;
 
   private static final int TUPLE_OVERHEAD_BYTES = 24;
 
@@ -52,7 +56,14 @@ public final class Upgrade {
   private final List<Integer> doubted;
   private final Map<Integer, Long> regroupedBytes = new ConcurrentHashMap<>();
 
+
+  /** The newest revision that this attempt has seen or made. */
+  private volatile int revision;
+
+  private volatile boolean overtaken;
+
   private Upgrade(Client client, SpaceSpec old, byte[] jar, Schema next, @Nullable Schema present) {
+    revision = old.revision();
     this.client = client;
     this.old = old;
     this.jar = jar;
@@ -86,7 +97,28 @@ public final class Upgrade {
             Futures.isRefusal(failure, Reason.INVALID)
                 ? completedFuture(new Upgrade(client, old, jar, next, null))
                 : failedFuture(failure))
-        .thenCompose(Upgrade::run);
+        .thenCompose(upgrade -> upgrade.attempt(MOST_ATTEMPTS));
+  }
+
+  private CompletableFuture<SpaceSpec> attempt(int attemptsLeft) {
+    return run().exceptionallyCompose(failure -> {
+      if (!(Futures.cause(failure) instanceof Refused)) return failedFuture(failure);
+      return client.currentMap().thenCompose(map -> {
+        SpaceSpec now = map.space(old.id()).map(ClusterMap.Space::spec).orElse(null);
+        if (now == null || (now.revision() == revision && !overtaken)) return failedFuture(failure);
+        if (attemptsLeft == 1 || !hasSameProgram(now)) throw changed();
+        return new Upgrade(client, now, jar, next, present).attempt(attemptsLeft - 1);
+      });
+    });
+  }
+
+  private boolean hasSameProgram(SpaceSpec other) {
+    return other.program().equals(old.program()) && Arrays.equals(other.layout(), old.layout());
+  }
+
+  private Refused changed() {
+    return new Refused(
+        Reason.UNAVAILABLE, "someone else has changed " + old.name() + " meanwhile; try again");
   }
 
   private @Nullable TupleType presentType(int id) {
@@ -164,9 +196,7 @@ public final class Upgrade {
   }
 
   private CompletableFuture<SpaceSpec> judgeAndCommit(OpenSpace open, SpaceSpec held, long since) {
-    if (!held.program().equals(old.program()) || !Arrays.equals(held.layout(), old.layout())) {
-      throw new Refused(Reason.BUSY, "someone else has changed " + old.name() + "; deploy again");
-    }
+    if (!hasSameProgram(held)) throw changed();
     // Only the held space can show that no tuple is leased, so a bag to regroup is read whole.
     return Export.ofHeld(open, held.revision(), since, doubted(false), this::judge)
         .thenCompose(
@@ -177,7 +207,12 @@ public final class Upgrade {
   private CompletableFuture<SpaceSpec> hold(boolean held) {
     return client
         .change(token -> new ControlRequest.PauseRule(token, old.id(), SpaceSpec.HOLD, held))
-        .thenApply(reply -> ((ControlReply.Deployed) reply).spec());
+        .thenApply(reply -> {
+          SpaceSpec spec = ((ControlReply.Deployed) reply).spec();
+          overtaken |= !held && spec.revision() != revision + 1;
+          revision = spec.revision();
+          return spec;
+        });
   }
 
   private CompletableFuture<SpaceSpec> commit(SpaceSpec from) {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Client;
 import blackboard.client.Match;
 import blackboard.client.SpaceInfo;
@@ -14,6 +16,7 @@ import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.wire.space.SpaceSpec;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -112,6 +115,45 @@ class RekeyTest {
     assertThat(refusalOf(Edit.KEY)).contains("would get another key");
     assertThat(refusalOf(Edit.ROW)).isEmpty();
     assertThat(spec().pausedRules()).containsExactly("sign up");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeployThatMeetsAPauseIsJudgedAgain(boolean runs) {
+    start(runs);
+    script.await(script.space.write(new User("ann@example.org", 1)));
+    for (int step = 0; step < 60; step++) {
+      Edit edit = List.of(Edit.ROW, Edit.KEY, Edit.NONE).get(step % 3);
+      boolean paused = step % 2 == 0;
+      CompletableFuture<SpaceSpec> deploying = deploying(script.clients.operator(), edit);
+      script.runFor(step * MILLIS / 2);
+      script.await(script.clients.pause(spec(), "sign up", paused));
+
+      if (edit == Edit.KEY) {
+        assertThat(refusalOf(deploying)).as("step " + step).contains("would get another key");
+      } else {
+        assertThat(refusalOf(deploying)).as("step " + step).isEmpty();
+      }
+      script.await(script.clients.operator().awaitRevision(spec()));
+      assertThat(spec().pausedRules()).isEqualTo(paused ? List.of("sign up") : List.of());
+    }
+  }
+
+  @Test
+  void aDeployThatAnotherHasOvertakenMayBeRepeated() {
+    start(false);
+    SpaceSpec before = spec();
+    assertThat(refusalOf(deploying(script.clients.operator(), Edit.ROW))).isEmpty();
+    var late = new Users(false, Edit.KEY);
+    Schema next = Schema.of(late, Layout.decode(before.layout()));
+    Throwable failure =
+        script.await(
+            Upgrade.to(script.clients.operator(), before, script.cluster.jarOf(late), next)
+                .handle((_, thrown) -> thrown));
+    assertThat(failure.getCause())
+        .isInstanceOfSatisfying(
+            Refused.class, refused -> assertThat(refused.reason()).isEqualTo(Reason.UNAVAILABLE));
+    assertThat(SpaceInfo.of(spec()).pausedRules()).isEmpty();
   }
 
   /** Whenever the odd row comes, from a client or a task, it can be found where it lies. */
