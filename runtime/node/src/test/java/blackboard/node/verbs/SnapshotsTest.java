@@ -1,11 +1,11 @@
 package blackboard.node.verbs;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.client.Backup;
+import blackboard.client.Deployment;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
@@ -14,10 +14,12 @@ import blackboard.client.Space;
 import blackboard.node.Embedded;
 import blackboard.node.verbs.Shelves.Shelf;
 import blackboard.program.TupleType;
+import blackboard.wire.space.Timings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -142,10 +144,11 @@ class SnapshotsTest extends OnCluster {
 
   @Test
   void aReaderSlowerThanVersionsAreKeptStillEndsOnOneRun() {
-    Space space = deploy(new Shelves());
     var random = new SplittableRandom(3);
     var digests = new ConcurrentSkipListMap<Long, Long>();
-    try (Mirror mirror = space.mirror(1 << 30, List.of(Shelf.class))) {
+    try (Embedded node = Embedded.start();
+        Mirror mirror = node.deploy("slow", new Shelves(), Deployment.withPartitions(PARTITIONS)).mirror(1 << 30, List.of(Shelf.class))) {
+      Space space = node.client().space("slow", new Shelves());
       Runnable sixRuns =
           () -> {
             for (int i = 0; i < 6; i++) {
@@ -162,7 +165,7 @@ class SnapshotsTest extends OnCluster {
                 // A miss, which ends the attempt that may not wait.
                 view.get(Shelf.class, 0);
                 sixRuns.run();
-                new CompletableFuture<>().completeOnTimeout(true, 1600, MILLISECONDS).join();
+                node.advance(Duration.ofMillis(2 * Timings.KEEP_VERSION_MILLIS));
                 sixRuns.run();
                 return observe(view);
               })
