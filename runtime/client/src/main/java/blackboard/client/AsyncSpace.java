@@ -46,7 +46,11 @@ public final class AsyncSpace {
 
   AsyncSpace(OpenSpace open, ProgramCopy program) {
     this(
-        open, new Typing(open, program), open.client.settings.timeoutMillis(), Optional.empty(), ReplyRoom.UNBOUNDED);
+        open,
+        new Typing(open, program),
+        open.client.settings.timeoutMillis(),
+        Optional.empty(),
+        ReplyRoom.UNBOUNDED);
   }
 
   private AsyncSpace(
@@ -224,7 +228,8 @@ public final class AsyncSpace {
                   ? open.reads.nextPage(search, from.get(), most, timeoutMillis, room)
                   : open.reads.firstPage(search, most, timeoutMillis, room))
           .thenCompose(slice ->
-              typing.decode(types, match, bytesOf(slice.found()))
+              typing
+                  .decode(types, match, bytesOf(slice.found()))
                   .thenApply(tuples ->
                       new Page<>(slice.version(), tuples, slice.next().map(Tokens::write))));
     });
@@ -283,12 +288,14 @@ public final class AsyncSpace {
   }
 
   public <T extends Record> CompletableFuture<Optional<T>> take(Match<T> match, Duration wait) {
-    return takes().taking(match, 1, 0, wait, taken -> taken.stream().findFirst().map(Leased::tuple));
+    return takes()
+        .taking(match, 1, 0, wait, taken -> taken.stream().findFirst().map(Leased::tuple));
   }
 
   public <T extends Record> CompletableFuture<List<T>> take(
       Match<T> match, int most, Duration wait) {
-    return takes().taking(match, most, 0, wait, taken -> taken.stream().map(Leased::tuple).toList());
+    return takes()
+        .taking(match, most, 0, wait, taken -> taken.stream().map(Leased::tuple).toList());
   }
 
   public <T extends Record> CompletableFuture<Optional<Leased<T>>> lease(
@@ -358,7 +365,8 @@ public final class AsyncSpace {
       return client
           .onLoop(() -> open.watches.poll(from, waitMillis, timeoutMillis, room))
           .thenCompose(events ->
-              typing.decodeWhole(match, events.tuples())
+              typing
+                  .decodeWhole(match, events.tuples())
                   .thenApply(all -> new Events<>(all.orThrow(), Tokens.write(events.next()))));
     });
   }
@@ -403,7 +411,8 @@ public final class AsyncSpace {
   }
 
   public CompletableFuture<Parked> parked(int most) {
-    return typing.newestTypes()
+    return typing
+        .newestTypes()
         .thenCompose(types -> {
           requireCount(most);
           return new Inspection(this).parked(types, most);
@@ -412,7 +421,9 @@ public final class AsyncSpace {
 
   /** Retries or discards one parked task, or all. Gives how many there were. */
   public CompletableFuture<Long> unpark(Optional<String> task, boolean discard) {
-    return typing.newestTypes().thenCompose(types -> new Inspection(this).unpark(types, task, discard));
+    return typing
+        .newestTypes()
+        .thenCompose(types -> new Inspection(this).unpark(types, task, discard));
   }
 
   /** By partition. */

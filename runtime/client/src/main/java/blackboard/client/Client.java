@@ -100,6 +100,7 @@ public final class Client implements AutoCloseable {
   }
 
   private void mapChanged(ClusterMap map) {
+    links.learn(map);
     if (spaces.keySet().removeIf(id -> map.space(id).isEmpty())) router.forgetDroppedSpaces(map);
   }
 
@@ -132,6 +133,11 @@ public final class Client implements AutoCloseable {
 
   public CompletableFuture<ClusterMap> map(Duration timeout) {
     return onLoop(() -> directory.refresh(timeout.toMillis()));
+  }
+
+  /** Offers a map that the caller has come by, which counts if it is newer. */
+  public void learn(ClusterMap map) {
+    network.execute(() -> directory.learn(map));
   }
 
   /** The cluster map with every change acknowledged so far. */
@@ -293,13 +299,13 @@ public final class Client implements AutoCloseable {
         });
   }
 
-  /** Calls one node, once. */
+  /** Calls one node, and once more if a new way to it is found. */
   public CompletableFuture<NodeReply> node(String address, NodeRequest request) {
     byte[] body = Codec.of(NodeRequest.class).encode(request);
     return onLoop(() -> {
       var outcome = new CompletableFuture<Links.Outcome>();
       long deadlineNanos = network.nanos() + settings.timeoutMillis() * 1_000_000;
-      links.call(
+      links.callByAnyWay(
           address, call -> new Envelope.ToNode(call, body), deadlineNanos, outcome::complete);
       return outcome.thenApply(ended ->
           switch (ended) {

@@ -4,6 +4,7 @@ import blackboard.wire.Envelope;
 import blackboard.wire.Network;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.MalformedException;
+import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.NodeRequest;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * while yet: a node that is only slow will still answer, and asking it again would slow it more.
  * Silence is counted in ticks rather than read from the clock, so that a pause of this process is
  * not blamed on the nodes. A new link carries calls only once its first ping is answered: a change
- * to a node that is down is then known not to have been sent.
+ * to a node that is down is then known not to have been sent. While a node that is wanted does not
+ * answer, {@link Detours} looks for another way to it.
  */
 final class Links {
   /** How a call ended. */
@@ -70,6 +72,9 @@ final class Links {
   /** After these the connection is closed, since a new one may get through where it cannot. */
   private static final int DEAD_TICKS = 120;
 
+  /** How often a link on a detour tries the direct way again. */
+  private static final int HOMING_TICKS = 40;
+
   private static final int IDLE_TICKS = 6000;
   private static final long REOPEN_NANOS = 100_000_000;
   private static final long PING = 0;
@@ -98,8 +103,9 @@ final class Links {
   }
 
   private final Network network;
-  private final long silenceMillis;
+  private final long tickMillis;
   private final byte[] ping;
+  private final Detours detours;
   private final Map<String, Link> links = new LinkedHashMap<>();
   private final Map<Long, Consumer<byte[]>> listeners = new HashMap<>();
   private long lastCall = PING;
@@ -109,10 +115,15 @@ final class Links {
 
   Links(Network network, long silenceMillis) {
     this.network = network;
-    this.silenceMillis = silenceMillis;
+    this.tickMillis = Math.max(1, silenceMillis / SILENT_TICKS);
     byte[] nothingNewer =
         Codec.of(NodeRequest.class).encode(new NodeRequest.GetMap(Long.MAX_VALUE));
     this.ping = ENVELOPES.encode(new Envelope.ToNode(PING, nothingNewer));
+    this.detours = new Detours(network, tickMillis, ping, this::isNear);
+  }
+
+  void learn(ClusterMap map) {
+    detours.learn(map);
   }
 
   /** Sends one call. {@code then} runs once, and never before this returns. */
@@ -132,7 +143,7 @@ final class Links {
       Consumer<Outcome> then,
       @Nullable Impatience impatience) {
     Link link = links.computeIfAbsent(address, Link::new);
-    link.reopenIfDue();
+    link.revive();
     if (closed || link.failure != null) {
       var lost = new Lost(false, link.failure == null ? "the client is closed" : link.failure);
       network.execute(() -> then.accept(lost));
@@ -140,6 +151,29 @@ final class Links {
     }
     long number = ++lastCall;
     link.add(number, new Open(envelope.apply(number), deadlineNanos, then, impatience));
+  }
+
+  /** For a call that no other node can answer: if it is lost, other ways are tried first. */
+  void callByAnyWay(
+      String address, LongFunction<Envelope> envelope, long deadlineNanos, Consumer<Outcome> then) {
+    call(
+        address,
+        envelope,
+        deadlineNanos,
+        first -> {
+          Link link = links.get(address);
+          if (!(first instanceof Lost) || link == null) {
+            then.accept(first);
+            return;
+          }
+          link.afterSearch(() -> {
+            if (link.proven && link.failure == null) {
+              call(address, envelope, deadlineNanos, then);
+            } else {
+              then.accept(first);
+            }
+          });
+        });
   }
 
   /** Hands over what any node pushes to a listener, until it is set to null. */
@@ -152,19 +186,28 @@ final class Links {
     Link link = links.get(address);
     if (link == null) return true;
     if (link.failure == null) return link.silentTicks < pingTicks + HASTY_TICKS;
-    link.reopenIfDue();
+    link.revive();
     return false;
+  }
+
+  private boolean isNear(String address) {
+    Link link = links.get(address);
+    return link == null
+        || (link.way == Detours.DIRECT && link.failure == null && link.search == null);
   }
 
   void close() {
     closed = true;
-    for (Link link : List.copyOf(links.values())) link.fail("the client is closed");
+    for (Link link : List.copyOf(links.values())) {
+      link.endSearch();
+      link.fail("the client is closed");
+    }
   }
 
   private void keepTicking() {
     if (ticking) return;
     ticking = true;
-    network.schedule(Math.max(1, silenceMillis / SILENT_TICKS), this::tick);
+    network.schedule(tickMillis, this::tick);
   }
 
   private void tick() {
@@ -174,10 +217,13 @@ final class Links {
     for (Link link : List.copyOf(links.values())) link.tick();
   }
 
-  private final class Link implements Network.Receiver {
+  private final class Link implements Detours.Traveller {
     private final String address;
     private final Map<Long, Open> open = new LinkedHashMap<>();
     private Network.@Nullable Connection connection;
+    private int way = Detours.DIRECT;
+    private Detours.@Nullable Search search;
+    private int detourTicks;
     private boolean proven;
     private boolean pinging;
     private int silentTicks;
@@ -193,7 +239,60 @@ final class Links {
       this.address = address;
     }
 
-    void reopenIfDue() {
+    @Override
+    public String address() {
+      return address;
+    }
+
+    @Override
+    public int way() {
+      return way;
+    }
+
+    @Override
+    public boolean isOpen() {
+      return proven;
+    }
+
+    @Override
+    public void adopt(Network.Connection other, int through) {
+      List<Open> sent = proven ? List.copyOf(open.values()) : List.of();
+      if (proven) open.clear();
+      disconnect();
+      connection = other;
+      way = through;
+      keepTicking();
+      heard(other);
+      for (Open call : sent) call.then.accept(new Lost(true, "its connection was replaced"));
+    }
+
+    /** Somebody wants this node. */
+    void revive() {
+      if (failure != null) seek();
+      reopenIfDue();
+    }
+
+    private void seek() {
+      if (closed) return;
+      if (search == null) search = detours.search(this);
+      search.want();
+    }
+
+    void afterSearch(Runnable job) {
+      if (failure != null) seek();
+      if (search == null) {
+        job.run();
+      } else {
+        search.afterPass(job);
+      }
+    }
+
+    void endSearch() {
+      if (search != null) search.end();
+      search = null;
+    }
+
+    private void reopenIfDue() {
       if (connection != null || closed) return;
       if (failure != null && network.nanos() - openedNanos < REOPEN_NANOS) return;
       openedNanos = network.nanos();
@@ -220,12 +319,7 @@ final class Links {
         fail("it does not speak this client's protocol: " + e.getMessage());
         return;
       }
-      silentTicks = 0;
-      failure = null;
-      if (!proven) {
-        proven = true;
-        for (Open held : open.values()) from.send(ENVELOPES.encode(held.envelope));
-      }
+      heard(from);
       switch (envelope) {
         case Envelope.Answer(long call, byte[] body) -> end(call, new Answered(body));
         case Envelope.Redirect(long call, int leader, String reason) ->
@@ -234,8 +328,22 @@ final class Links {
             end(call, new Unread(forGood, reason));
         case Envelope.Pushed(long listener, byte[] body) ->
             listeners.getOrDefault(listener, _ -> {}).accept(body);
-        case Envelope.ToLeader _, Envelope.ToReplica _, Envelope.ToNode _, Envelope.WhoSucceeds _ ->
+        case Envelope.ToLeader _,
+            Envelope.ToReplica _,
+            Envelope.ToNode _,
+            Envelope.WhoSucceeds _,
+            Envelope.Onward _ ->
             fail("it sent a call instead of an answer");
+      }
+    }
+
+    private void heard(Network.Connection from) {
+      silentTicks = 0;
+      failure = null;
+      endSearch();
+      if (!proven) {
+        proven = true;
+        for (Open held : open.values()) from.send(ENVELOPES.encode(held.envelope));
       }
     }
 
@@ -253,6 +361,9 @@ final class Links {
     void tick() {
       if (connection == null) return;
       keepTicking();
+      if (way != Detours.DIRECT && idleTicks < HOMING_TICKS && ++detourTicks % HOMING_TICKS == 0) {
+        detours.tryDirect(this);
+      }
       if (open.isEmpty() && !pinging) {
         silentTicks = 0;
         if (++idleTicks >= IDLE_TICKS) {
@@ -282,6 +393,7 @@ final class Links {
           now - call.deadlineNanos >= 0 || (silent && (!proven || call.impatience == null)));
       if (silentTicks < pingTicks + DOUBT_TICKS) return;
       boolean hasty = silentTicks >= pingTicks + HASTY_TICKS;
+      if (hasty) seek();
       for (Open call : List.copyOf(open.values())) {
         if (call.impatience == null || call.told) continue;
         if (silent || (hasty && call.envelope instanceof Envelope.ToReplica)) {
@@ -306,6 +418,7 @@ final class Links {
     private void disconnect() {
       Network.Connection old = connection;
       connection = null;
+      way = Detours.DIRECT;
       proven = false;
       pinging = false;
       silentTicks = 0;

@@ -21,7 +21,8 @@ record Takes(AsyncSpace space, Typing typing, boolean keyed) {
   <T extends Record, R> CompletableFuture<R> leasing(
       Match<T> match, int most, Duration lease, Duration wait, Function<List<Leased<T>>, R> shape) {
     return AsyncSpace.millis(lease) < 1
-        ? CompletableFuture.failedFuture(new Refused(Reason.INVALID, "a lease lasts at least a millisecond"))
+        ? CompletableFuture.failedFuture(
+            new Refused(Reason.INVALID, "a lease lasts at least a millisecond"))
         : taking(match, most, AsyncSpace.millis(lease), wait, shape);
   }
 
@@ -49,13 +50,13 @@ record Takes(AsyncSpace space, Typing typing, boolean keyed) {
                   types.schema.inRuns(),
                   AsyncSpace.millis(wait),
                   space.timeoutMillis);
-          return space.changing(
+          return space
+              .changing(
                   () ->
                       new Replay.Content("take").add(search.identity()).add(most).add(leaseMillis),
                   replay -> new Taking(space.open, order, replay, result).run())
               .thenCompose(outcome -> {
-                var handover =
-                    new Handover(space, search.filter().type(), outcome, keyed);
+                var handover = new Handover(space, search.filter().type(), outcome, keyed);
                 List<byte[]> tuples = outcome.delivered().taken().tuples();
                 var decoded =
                     Futures.guarded(() -> typing.decodeWhole(match, tuples))
@@ -82,5 +83,4 @@ record Takes(AsyncSpace space, Typing typing, boolean keyed) {
     var stored = new AddedFields(types.schema.layout().types().get(type.id()));
     return tuple -> stored.hasDataAfter(fields, tuple);
   }
-
 }

@@ -69,7 +69,9 @@ record Typing(OpenSpace open, ProgramCopy program) {
     boolean rolledBack =
         types.schema.layout().types().get(type).fields().size()
             > types.bind(type).type().fields().size();
-    return (rolledBack ? open.client.map() : open.client.currentMap().exceptionallyCompose(_ -> open.client.map()))
+    return (rolledBack
+            ? open.client.map()
+            : open.client.currentMap().exceptionallyCompose(_ -> open.client.map()))
         .thenCompose(map ->
             program.at(
                 map.space(open.partitions.space).map(ClusterMap.Space::spec).orElse(types().spec)));
@@ -99,5 +101,4 @@ record Typing(OpenSpace open, ProgramCopy program) {
   boolean followsUpgrades(Match<?> match) {
     return match.resultType == Record.class && program.equals(open.downloaded);
   }
-
 }

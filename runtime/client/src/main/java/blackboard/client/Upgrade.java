@@ -33,8 +33,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Where it could, the new functions are tried on a snapshot while the space works. Then the
  * space is <em>held</em>: in a revision of its own, it starts no task and takes no write. What has
  * changed since the snapshot is tried too, and the control group accepts the program only as the
- * very next revision. So no tuple can slip in unjudged, even if this client stalls. If
- * another revision comes between, as by a pause, all this begins again.
+ * very next revision. So no tuple can slip in unjudged, even if this client stalls. If another
+ * revision comes between, as by a pause, all this begins again.
  */
 @Internal
 public final class Upgrade {
@@ -55,7 +55,6 @@ public final class Upgrade {
   private final List<Layout.Type> stored;
   private final List<Integer> doubted;
   private final Map<Integer, Long> regroupedBytes = new ConcurrentHashMap<>();
-
 
   /** The newest revision that this attempt has seen or made. */
   private volatile int revision;
@@ -101,15 +100,19 @@ public final class Upgrade {
   }
 
   private CompletableFuture<SpaceSpec> attempt(int attemptsLeft) {
-    return run().exceptionallyCompose(failure -> {
-      if (!(Futures.cause(failure) instanceof Refused)) return failedFuture(failure);
-      return client.currentMap().thenCompose(map -> {
-        SpaceSpec now = map.space(old.id()).map(ClusterMap.Space::spec).orElse(null);
-        if (now == null || (now.revision() == revision && !overtaken)) return failedFuture(failure);
-        if (attemptsLeft == 1 || !hasSameProgram(now)) throw changed();
-        return new Upgrade(client, now, jar, next, present).attempt(attemptsLeft - 1);
-      });
-    });
+    return run()
+        .exceptionallyCompose(failure -> {
+          if (!(Futures.cause(failure) instanceof Refused)) return failedFuture(failure);
+          return client
+              .currentMap()
+              .thenCompose(map -> {
+                SpaceSpec now = map.space(old.id()).map(ClusterMap.Space::spec).orElse(null);
+                if (now == null || (now.revision() == revision && !overtaken))
+                  return failedFuture(failure);
+                if (attemptsLeft == 1 || !hasSameProgram(now)) throw changed();
+                return new Upgrade(client, now, jar, next, present).attempt(attemptsLeft - 1);
+              });
+        });
   }
 
   private boolean hasSameProgram(SpaceSpec other) {

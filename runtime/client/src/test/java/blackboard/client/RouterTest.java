@@ -75,11 +75,14 @@ class RouterTest {
     public Connection connect(String address, Receiver receiver) {
       int node = Integer.parseInt(address);
       return new Connection() {
+        private boolean passedOn;
+
         @Override
         public void send(byte[]... parts) {
           Envelope call = Codec.of(Envelope.class).decode(parts[0]);
           if (call instanceof Envelope.ToLeader) calls[node]++;
-          if (wakesMillis[node] == NEVER) return;
+          passedOn |= call instanceof Envelope.Onward;
+          if (wakesMillis[node] == NEVER || passedOn) return;
           schedule(
               Math.max(1, wakesMillis[node] - millis),
               () ->

@@ -62,4 +62,10 @@ public sealed interface Envelope {
    * else names nobody after a while.
    */
   record WhoSucceeds(long call, Group group, int node) implements Envelope {}
+
+  /**
+   * Opens a connection that is meant for another node. The receiver passes all later frames on,
+   * both ways, and closes it if it cannot.
+   */
+  record Onward(int node) implements Envelope {}
 }

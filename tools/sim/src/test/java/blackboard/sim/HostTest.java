@@ -102,7 +102,7 @@ class HostTest {
     cluster.node(2).kill();
     cluster.node(3).kill();
     assertThat(cluster.call(1, group, 99, 3000))
-        .isEqualTo(new Failed("1 of 3 replicas reachable; restart node 2 or node 3"));
+        .isEqualTo(new Failed("1 of 3 replicas reachable; reconnect or restart node 2 or node 3"));
     assertThat(status(1).waitingFor()).containsExactly(2, 3);
   }
 

@@ -3,9 +3,13 @@ package blackboard.sim;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.client.Client;
+import blackboard.client.Match;
 import blackboard.core.limits.Tuning;
 import blackboard.sim.TreeSum.Part;
 import blackboard.sim.TreeSum.Subtotal;
+import blackboard.wire.control.NodeReply;
+import blackboard.wire.control.NodeRequest;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +46,56 @@ class PartialCutTest {
       script.runFor(3 * SECONDS);
     }
     assertThat(script.moves()).as("nobody is taken for dead").isEmpty();
+  }
+
+  /** The client stands where a node's own HTTP API does: on one side of the cut. */
+  @ParameterizedTest
+  @CsvSource({"true,0", "true,1", "true,2", "true,3", "true,4", "false,0", "false,2", "false,4"})
+  void aClientOnOneSideReachesTheOther(boolean inRuns, int first) {
+    Script script = new Script(5, 20, new TreeSum(inRuns));
+    List<String> all = script.cluster.nodes().stream().map(SimNode::address).toList();
+    String clients = script.clients.process.address();
+    List<String> these = List.of(all.get(first), all.get((first + 1) % 5), clients);
+    List<String> those = List.of(all.get((first + 2) % 5), all.get((first + 3) % 5));
+    long sum = addUp(script, 0, 1);
+    Runnable out = script.world.network().cut(these, those);
+    Runnable in = script.world.network().cut(those, these);
+
+    sum = addUp(script, sum, 6);
+    for (int round = 0; round < 5; round++) {
+      script.runFor(3 * SECONDS);
+      sum = addUp(script, sum, 1);
+    }
+    Client other = script.clients.any();
+    script.await(other.map());
+    for (String far : those) {
+      assertThat(script.await(other.node(far, new NodeRequest.GetStatus())))
+          .isInstanceOf(NodeReply.Status.class);
+    }
+
+    out.run();
+    in.run();
+    for (int round = 0; round < 10; round++) {
+      script.runFor(SECONDS);
+      sum = addUp(script, sum, 2);
+    }
+    // It has left its detours, or the loss of the node in between would cost it a search.
+    script.world.network().cut(List.of(clients), List.of(all.get((first + 4) % 5)));
+    long startNanos = script.world.timeline().nanos();
+    script.await(script.clients.operator().node(those.getFirst(), new NodeRequest.GetStatus()));
+    assertThat(script.world.timeline().nanos() - startNanos).isLessThan(SECONDS / 10);
+  }
+
+  private static long addUp(Script script, long before, int withinSeconds) {
+    long startNanos = script.world.timeline().nanos();
+    List<Part> leaves = TreeSum.leaves(1000, 100);
+    long sum = before + TreeSum.sum(leaves);
+    script.await(script.space.write(leaves));
+    script.finish();
+    assertThat(script.await(script.space.readAll(Match.of(Subtotal.class))))
+        .contains(new Subtotal(TreeSum.ROOT, sum));
+    assertThat(script.world.timeline().nanos() - startNanos).isLessThan(withinSeconds * SECONDS);
+    return sum;
   }
 
   /** The node that reaches both sides holds no replica, so it has few links. */

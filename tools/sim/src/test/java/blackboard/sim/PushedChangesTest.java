@@ -164,6 +164,21 @@ class PushedChangesTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aMirrorThatReachesOnlyOneNodeIsPushedToThroughIt(int near) {
+    var scene = new Scene(3, true);
+    List<String> reader = List.of(scene.reader.process.address());
+    List<String> far =
+        IntStream.rangeClosed(1, 3).filter(id -> id != near).mapToObj(SimNode::addressOf).toList();
+    scene.script.world.network().cut(reader, far);
+    scene.script.world.network().cut(far, reader);
+    scene.change();
+    scene.reader.await(scene.mirror.fresh(LONG));
+    scene.script.runFor(2 * SECONDS);
+    scene.assertFollowsWithoutReading();
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {3, 12, 60})
   void aMirrorThatWasPausedCatchesUp(int runs) {
     var scene = new Scene(3, true);

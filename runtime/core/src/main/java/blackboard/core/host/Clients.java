@@ -34,6 +34,7 @@ final class Clients {
   private final Owner owner;
   private final AtomicLong waitingBytes;
   private final Call.Server server;
+  private final Tunnels tunnels;
   private final Map<Connection, Client> clients = new LinkedHashMap<>();
 
   Clients(
@@ -51,10 +52,15 @@ final class Clients {
     this.owner = owner;
     this.waitingBytes = waitingBytes;
     this.server = server;
+    tunnels = new Tunnels(loop, limits);
   }
 
   void frame(Connection from, ByteBuffer frame) {
+    if (tunnels.frame(from, frame)) {
+      return;
+    }
     Client client = clients.get(from);
+    boolean first = client == null;
     if (client == null) {
       client = new Client(from);
       clients.put(from, client);
@@ -72,7 +78,13 @@ final class Clients {
       client.malformed(0, String.valueOf(e.getMessage()));
       return;
     }
-    if (envelope instanceof Answer
+    if (envelope instanceof Envelope.Onward(int node)) {
+      closed(from);
+      owner
+          .address(node)
+          .filter(_ -> first && node != self)
+          .ifPresentOrElse(address -> tunnels.open(from, address), from::close);
+    } else if (envelope instanceof Answer
         || envelope instanceof Redirect
         || envelope instanceof Unread
         || envelope instanceof Envelope.Pushed) {
@@ -94,6 +106,7 @@ final class Clients {
   }
 
   void closed(Connection connection) {
+    tunnels.closed(connection);
     Client client = clients.remove(connection);
     if (client != null) {
       client.open = false;
@@ -103,6 +116,7 @@ final class Clients {
 
   void close() {
     List.copyOf(clients.values()).forEach(Client::close);
+    tunnels.close();
   }
 
   private final class Client implements Call.Origin {

@@ -347,7 +347,7 @@ public final class Host implements Network.Receiver {
         Call call = new Call(loop::execute, origin, id);
         call.handle(() -> owner.call(call, body));
       }
-      case Answer _, Redirect _, Envelope.Unread _, Envelope.Pushed _ ->
+      case Answer _, Redirect _, Envelope.Unread _, Envelope.Pushed _, Envelope.Onward _ ->
           throw new IllegalArgumentException("not a call: " + envelope);
     }
   }

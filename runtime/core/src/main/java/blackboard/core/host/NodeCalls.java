@@ -75,7 +75,7 @@ final class NodeCalls {
           pending.retry(redirect.leader(), redirect.reason());
         }
       }
-      case Envelope.Unread _, Envelope.Pushed _ -> {} // Only clients are told this.
+      case Envelope.Unread _, Envelope.Pushed _, Envelope.Onward _ -> {} // Only with clients.
       case ToLeader _, ToReplica _, ToNode _, Envelope.WhoSucceeds _ ->
           server.serve(new From(this, from), envelope);
     }

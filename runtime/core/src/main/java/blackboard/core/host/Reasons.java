@@ -38,7 +38,7 @@ final class Reasons {
     }
     int reachableCount = voterCount - missing.size();
     boolean oneIsEnough = 2 * (reachableCount + 1) > voterCount;
-    return "%d of %d replicas reachable; restart %s"
+    return "%d of %d replicas reachable; reconnect or restart %s"
         .formatted(reachableCount, voterCount, nodes(missing, oneIsEnough ? " or " : " and "));
   }
 

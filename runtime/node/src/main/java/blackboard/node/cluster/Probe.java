@@ -1,19 +1,23 @@
 package blackboard.node.cluster;
 
+import blackboard.client.Blackboard;
+import blackboard.client.BlackboardException;
+import blackboard.client.Client;
 import blackboard.core.agent.DirectCall;
 import blackboard.core.health.Health;
 import blackboard.net.Credentials;
 import blackboard.net.NioNetwork;
 import blackboard.node.command.CommandException;
 import blackboard.wire.Envelope;
-import blackboard.wire.Group;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
+import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.NodeStatus;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -24,20 +28,25 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An operator's questions to a cluster. Unlike a client it asks each node once and takes silence
  * for an answer, so that it has something to say within seconds, whatever state the cluster is in.
+ * What needs a leader, or a way round a cut link, it leaves to a client.
  */
 final class Probe implements AutoCloseable {
   private static final long MAP_MILLIS = 800;
   private static final long STATUS_MILLIS = 2000;
-  private static final long CONTROL_MILLIS = 5000;
+  private static final long DETOUR_AFTER_MILLIS = 800;
+  private static final Duration CONTROL = Duration.ofSeconds(30);
+  private static final Duration POLL = Duration.ofSeconds(2);
   private static final int SEEDS_ASKED = 16;
   private static final int MAP_TRIES = 6;
 
@@ -51,6 +60,7 @@ final class Probe implements AutoCloseable {
   private final Optional<Credentials> credentials;
   private final Supplier<List<String>> seeds;
   private volatile Optional<ClusterMap> known = Optional.empty();
+  private @Nullable Blackboard connection;
 
   Probe(Supplier<List<String>> seeds, Optional<Credentials> credentials) {
     this.seeds = seeds;
@@ -64,6 +74,15 @@ final class Probe implements AutoCloseable {
       networks.add(NioNetwork.start("probe", credentials, Throwable::printStackTrace));
     }
     return networks.get(ThreadLocalRandom.current().nextInt(networks.size()));
+  }
+
+  private synchronized Client client() {
+    if (connection == null) {
+      connection =
+          Blackboard.open(String.join(",", addresses()), credentials, Client.Settings.DEFAULT);
+    }
+    known.ifPresent(connection.client()::learn);
+    return connection.client();
   }
 
   private CompletableFuture<Optional<byte[]>> call(String address, Envelope request, long millis) {
@@ -80,11 +99,16 @@ final class Probe implements AutoCloseable {
 
   /** The statuses of the nodes that answer, by address. */
   Map<String, NodeStatus> statuses(Collection<String> addresses) {
+    return statuses(addresses, Set.of());
+  }
+
+  private Map<String, NodeStatus> statuses(Collection<String> addresses, Set<String> up) {
     Map<String, CompletableFuture<Optional<NodeReply>>> calls = new LinkedHashMap<>();
     var turns = new Semaphore(MOST_CALLS_AT_ONCE);
     for (String each : addresses) {
       turns.acquireUninterruptibly();
       var call = node(each, new NodeRequest.GetStatus(), STATUS_MILLIS);
+      if (up.contains(each)) call = orByDetour(each, call);
       calls.put(each, call.whenComplete((_, _) -> turns.release()));
     }
     Map<String, NodeStatus> statuses = new LinkedHashMap<>();
@@ -94,6 +118,24 @@ final class Probe implements AutoCloseable {
       }
     });
     return statuses;
+  }
+
+  /** A node that the control group hears may be cut off only from here. */
+  private CompletableFuture<Optional<NodeReply>> orByDetour(
+      String address, CompletableFuture<Optional<NodeReply>> direct) {
+    CompletableFuture<Optional<NodeReply>> either =
+        direct
+            .copy()
+            .completeOnTimeout(Optional.empty(), DETOUR_AFTER_MILLIS, TimeUnit.MILLISECONDS)
+            .thenComposeAsync(reply ->
+                reply.isPresent()
+                    ? direct
+                    : client()
+                        .node(address, new NodeRequest.GetStatus())
+                        .thenApply(Optional::of)
+                        .exceptionallyCompose(_ -> direct));
+    var _ = direct.thenAccept(reply -> reply.ifPresent(_ -> either.complete(reply)));
+    return either.completeOnTimeout(Optional.empty(), STATUS_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   /** Learns from the first of these nodes to answer, and says whether any did. */
@@ -130,7 +172,10 @@ final class Probe implements AutoCloseable {
     if (known.isEmpty()) {
       refresh(addresses());
     }
-    Map<String, NodeStatus> statuses = statuses(addresses());
+    Set<String> up = new LinkedHashSet<>();
+    known.ifPresent(map ->
+        map.members().stream().filter(Member::up).forEach(member -> up.add(member.address())));
+    Map<String, NodeStatus> statuses = statuses(addresses(), up);
     statuses.entrySet().stream()
         .max(Comparator.comparingLong(entry -> entry.getValue().mapVersion()))
         .filter(e -> e.getValue().mapVersion() > known.map(ClusterMap::version).orElse(0L))
@@ -151,38 +196,32 @@ final class Probe implements AutoCloseable {
                 tried.size() > 3 ? " and so on" : ""));
   }
 
-  /** One try at each replica of the control group. Empty if none of them leads. */
+  /** Empty if the control group does not answer within a moment. */
   Optional<ControlReply> tryControl(ControlRequest request) {
-    // On a busy machine, one round of fresh TLS connections can outlast its time.
-    if (IntStream.range(0, MAP_TRIES).noneMatch(_ -> refresh(addresses()))) {
-      requireHealth();
-    }
-    ClusterMap map = known.orElseThrow(this::nobodyAnswers);
-    var envelope =
-        new Envelope.ToLeader(1, Group.CONTROL, Codec.of(ControlRequest.class).encode(request));
-    for (int node : map.control().holders()) {
-      String address = map.member(node).orElseThrow().address();
-      Optional<byte[]> body = call(address, envelope, CONTROL_MILLIS).join();
-      if (body.isPresent()) {
-        return body.map(Codec.of(ControlReply.class)::decode);
-      }
-    }
-    return Optional.empty();
+    return control(request, POLL);
   }
 
   /** Asks the control group, riding out an election. */
   ControlReply control(ControlRequest request) {
-    Deadline deadline = Deadline.inSeconds(30);
-    do {
-      ControlReply reply = tryControl(request).orElse(null);
-      if (reply instanceof ControlReply.Refused refused) {
-        throw new CommandException(refused.message());
-      } else if (reply != null) {
-        return reply;
-      }
-    } while (deadline.pause(200));
-    throw new CommandException(
-        "the control group does not answer:\n  " + String.join("\n  ", requireHealth().problems()));
+    return control(request, CONTROL)
+        .orElseThrow(() ->
+            new CommandException(
+                "the control group does not answer:\n  "
+                    + String.join("\n  ", requireHealth().problems())));
+  }
+
+  private Optional<ControlReply> control(ControlRequest request, Duration timeout) {
+    // On a busy machine, one round of fresh TLS connections can outlast its time.
+    if (IntStream.range(0, MAP_TRIES).noneMatch(_ -> refresh(addresses()))) {
+      requireHealth();
+    }
+    try {
+      return Optional.of(client().control(request, timeout).join());
+    } catch (CompletionException e) {
+      if (!(e.getCause() instanceof BlackboardException failure)) throw e;
+      if (failure.reason() == BlackboardException.Reason.UNAVAILABLE) return Optional.empty();
+      throw new CommandException(String.valueOf(failure.getMessage()));
+    }
   }
 
   ClusterMap currentMap() {
@@ -191,6 +230,7 @@ final class Probe implements AutoCloseable {
 
   @Override
   public synchronized void close() {
+    if (connection != null) connection.close();
     networks.forEach(NioNetwork::close);
   }
 }

@@ -18,8 +18,8 @@ import blackboard.wire.space.Timings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -147,7 +147,9 @@ class SnapshotsTest extends OnCluster {
     var random = new SplittableRandom(3);
     var digests = new ConcurrentSkipListMap<Long, Long>();
     try (Embedded node = Embedded.start();
-        Mirror mirror = node.deploy("slow", new Shelves(), Deployment.withPartitions(PARTITIONS)).mirror(1 << 30, List.of(Shelf.class))) {
+        Mirror mirror =
+            node.deploy("slow", new Shelves(), Deployment.withPartitions(PARTITIONS))
+                .mirror(1 << 30, List.of(Shelf.class))) {
       Space space = node.client().space("slow", new Shelves());
       Runnable sixRuns =
           () -> {
