@@ -6,13 +6,13 @@ import blackboard.client.BlackboardException.Unknown;
 import blackboard.wire.Envelope;
 import blackboard.wire.Group;
 import blackboard.wire.Network;
+import blackboard.wire.Pursuit;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.Placement;
 import blackboard.wire.space.Timings;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -71,9 +71,6 @@ final class Router {
       boolean changes,
       long waitMillis) {}
 
-  private static final int EAGER_TRIES = 3;
-  private static final long MAX_PAUSE_MILLIS = 100;
-
   private final Network network;
   private final Links links;
   private final Directory directory;
@@ -129,9 +126,7 @@ final class Router {
     private final CompletableFuture<R> result = new CompletableFuture<>();
     private final long startNanos = network.nanos();
     private final long deadlineNanos;
-
-    /** The nodes that failed this call in the present round of the replicas. */
-    private final List<Integer> tried = new ArrayList<>();
+    private final Pursuit pursuit = new Pursuit(random);
 
     /** The nodes that fell silent with a copy of this call, which they may yet answer. */
     private final Set<Integer> stalled = new HashSet<>();
@@ -140,7 +135,6 @@ final class Router {
     private int asked;
 
     private boolean awaitsSuccessor;
-    private int tries;
     private boolean mayHaveApplied;
     private Reason reason = Reason.UNAVAILABLE;
     private String advice = "";
@@ -161,20 +155,17 @@ final class Router {
         return;
       }
       long now = network.nanos();
-      if (tries > 0 && now - deadlineNanos >= 0) {
+      if (pursuit.tries() > 0 && now - deadlineNanos >= 0) {
         String why = advice.isEmpty() ? lastLoss : advice;
         fail(reason, map.describe(errand.group()) + " is not available: " + why);
         return;
       }
       List<Integer> holders = placement.get().holders();
-      if (tried.containsAll(holders)) {
-        if (lacking != null) {
-          fail(lacking.reason(), lacking.message());
-          return;
-        }
-        tried.clear();
+      if (lacking != null && pursuit.haveAllFailed(holders)) {
+        fail(lacking.reason(), lacking.message());
+        return;
       }
-      tries++;
+      pursuit.begin(holders);
       int node = choose(map, holders);
       Optional<Member> member = map.member(node);
       if (member.isEmpty()) {
@@ -225,7 +216,7 @@ final class Router {
      * Only the first copy is, so a read that no other replica can serve comes back and is served.
      */
     private boolean isMovable() {
-      return tries == 1 && errand.target() instanceof AnyReplica;
+      return pursuit.tries() == 1 && errand.target() instanceof AnyReplica;
     }
 
     private void awaitSuccessor(int silentNode) {
@@ -250,11 +241,11 @@ final class Router {
 
     /** Of several such wishes, the first that is due counts. */
     private void attemptAfter(long millis) {
-      int triesSoFar = tries;
+      int triesSoFar = pursuit.tries();
       network.schedule(
           millis,
           () -> {
-            if (tries == triesSoFar) attempt();
+            if (pursuit.tries() == triesSoFar) attempt();
           });
     }
 
@@ -271,22 +262,10 @@ final class Router {
     /** Reads start at the leader too: it has a version first, and leaders are spread evenly. */
     private int choose(ClusterMap map, List<Integer> holders) {
       if (errand.target() instanceof ReplicaAt(int node)) return node;
-      Integer leader = leaders.get(errand.group());
-      if (leader != null
-          && (errand.target() instanceof Leader || !tried.contains(leader))
-          && isLively(map, leader)) {
-        return leader;
-      }
-      List<Integer> left = holders.stream().filter(node -> !tried.contains(node)).toList();
-      for (int node : left) {
-        if (isLively(map, node)) return node;
-      }
-      // Rather than wait on a node that is silent, go round those that answer again.
-      for (int i = 0; i < holders.size() && lacking == null; i++) {
-        int node = holders.get((tries + i) % holders.size());
-        if (isLively(map, node)) return node;
-      }
-      return left.getFirst();
+      int leader = leaders.getOrDefault(errand.group(), 0);
+      boolean worthAsking = errand.target() instanceof Leader || !pursuit.hasFailed(leader);
+      return pursuit.choose(
+          worthAsking ? leader : 0, holders, node -> isLively(map, node), lacking == null);
     }
 
     private boolean isLively(ClusterMap map, int node) {
@@ -317,7 +296,7 @@ final class Router {
           if (forGood) {
             fail(reason, advice);
           } else {
-            attemptAfter(pauseMillis());
+            attemptAfter(pursuit.pauseMillis());
           }
         }
         case Links.Lost(boolean sent, String why) -> {
@@ -350,12 +329,12 @@ final class Router {
         case NONE -> fail(reason, advice);
         case AGAIN -> attempt();
         case WAIT -> {
-          tried.add(node);
-          attemptAfter(pauseMillis());
+          pursuit.fail(node);
+          attemptAfter(pursuit.pauseMillis());
         }
         case ELSEWHERE -> {
           lacking = setback;
-          tried.add(node);
+          pursuit.fail(node);
           if (errand.target() instanceof ReplicaAt) {
             fail(reason, advice);
           } else {
@@ -371,14 +350,9 @@ final class Router {
     }
 
     private void moveOn(int node) {
-      tried.add(node);
-      if (tries > 1) directory.doubt();
-      attemptAfter(tries < EAGER_TRIES ? 0 : pauseMillis());
-    }
-
-    private long pauseMillis() {
-      long most = Math.min(MAX_PAUSE_MILLIS, 1L << Math.min(tries, 10));
-      return random.nextLong(most / 2, most + 1);
+      pursuit.fail(node);
+      if (pursuit.tries() > 1) directory.doubt();
+      attemptAfter(pursuit.gapMillis());
     }
 
     private void fail(Reason why, String message) {
