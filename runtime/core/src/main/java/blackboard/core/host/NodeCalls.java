@@ -12,6 +12,8 @@ import blackboard.wire.Envelope.ToLeader;
 import blackboard.wire.Envelope.ToNode;
 import blackboard.wire.Envelope.ToReplica;
 import blackboard.wire.Group;
+import blackboard.wire.Pursuit;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,15 +24,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Calls between nodes. They travel on the peer links, and those to a group follow redirects. */
 final class NodeCalls {
-  private static final int RETRY_MILLIS = 50;
-  private static final int PROMPT_ATTEMPTS = 3;
-
   private final int self;
   private final Loop loop;
   private final Owner owner;
   private final Router router;
   private final Detours detours;
   private final Call.Server server;
+  private final RandomGenerator random;
   private final Map<Long, Pending> awaitingReply = new LinkedHashMap<>();
 
   /** Starts anywhere, so that an answer meant for an earlier process matches no call. */
@@ -50,11 +50,12 @@ final class NodeCalls {
     this.router = router;
     this.detours = detours;
     this.server = server;
+    this.random = random;
     lastId = random.nextLong(1L << 48);
   }
 
   void toLeader(Group group, byte[] body, long timeoutMillis, Consumer<Outcome> done) {
-    new Pending(group, id -> new ToLeader(id, group, body), timeoutMillis, done).find();
+    new Pending(group, id -> new ToLeader(id, group, body), timeoutMillis, done).find(0);
   }
 
   void toNode(int node, byte[] body, long timeoutMillis, Consumer<Outcome> done) {
@@ -129,9 +130,9 @@ final class NodeCalls {
     private final @Nullable Group group;
     private @Nullable LongFunction<Envelope> request;
     private final Consumer<Outcome> done;
+    private final Pursuit pursuit = new Pursuit(random);
     private long id;
     private int node;
-    private int attempts;
     private String trouble = "";
 
     Pending(
@@ -145,21 +146,24 @@ final class NodeCalls {
       loop.schedule(timeoutMillis, this::timeOut);
     }
 
-    void find() {
+    void find(int named) {
       if (group == null || request == null) {
         return;
       }
-      int target = router.knownLeader(group);
-      if (router.hasReplica(group) && attempts % PROMPT_ATTEMPTS == 0) {
-        target = self;
-      } else if (target == 0) {
-        target = router.otherReplica(group, attempts);
+      List<Integer> replicas = owner.replicas(group);
+      List<Integer> holders = new ArrayList<>(replicas);
+      holders.remove(Integer.valueOf(self));
+      if (router.hasReplica(group)) {
+        holders.addFirst(self);
       }
-      if (target == 0) {
-        List<Integer> replicas = owner.replicas(group);
-        retry(0, trouble.isEmpty() ? Reasons.unreachable(replicas.size(), replicas) : trouble);
-      } else {
+      pursuit.begin(holders);
+      int presumed = named != 0 ? named : router.knownLeader(group);
+      int target =
+          holders.isEmpty() ? presumed : pursuit.choose(presumed, holders, router::reaches, true);
+      if (target != 0 && router.reaches(target)) {
         send(target);
+      } else {
+        retry(0, trouble.isEmpty() ? Reasons.unreachable(replicas.size(), replicas) : trouble);
       }
     }
 
@@ -184,12 +188,8 @@ final class NodeCalls {
         return;
       }
       router.learn(group, leader);
-      attempts++;
-      if (leader == 0) {
-        loop.schedule(RETRY_MILLIS, this::find);
-      } else {
-        loop.schedule(attempts < PROMPT_ATTEMPTS ? 0 : RETRY_MILLIS, () -> send(leader));
-      }
+      pursuit.fail(node);
+      loop.schedule(pursuit.gapMillis(), () -> find(leader));
     }
 
     void finish(Outcome outcome) {
