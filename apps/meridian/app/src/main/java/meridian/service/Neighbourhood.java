@@ -176,7 +176,7 @@ final class Neighbourhood implements Territory.Neighbours {
     if (peer == null) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
-    return peer.ask(number -> new Talk.Ask(number, run, errand), true)
+    return peer.ask(number -> new Talk.Ask(number, run, errand))
         .thenApply(reply ->
             reply instanceof Talk.Found found ? Optional.of(found.finding()) : Optional.empty());
   }

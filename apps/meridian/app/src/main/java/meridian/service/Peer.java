@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
 import meridian.rules.Outpost;
@@ -29,9 +28,6 @@ final class Peer implements Network.Receiver {
   private static final int GREETING_TICKS = 50;
   private static final long ANSWER_NANOS = 3_000_000_000L;
 
-  /** A packet costs as much as a lookup, so under load lookups wait this long to share one. */
-  private static final long GATHER_MILLIS = 2;
-
   private static final int RUNS_REMEMBERED = 32;
 
   private record Question(
@@ -42,13 +38,11 @@ final class Peer implements Network.Receiver {
   private final long ownToken;
   private final Runnable onNews;
   private final Queue<Question> unsent = new ConcurrentLinkedQueue<>();
-  private final AtomicBoolean sendDue = new AtomicBoolean();
   private final AtomicLong lastNumber = new AtomicLong();
   private final Map<Long, Question> open = new LinkedHashMap<>();
   private final ArrayDeque<Long> runs = new ArrayDeque<>();
   private Network.@Nullable Connection connection;
   private int silentTicks;
-  private long sentNanos;
   private volatile long upNanos;
   private volatile boolean up;
   private boolean closed;
@@ -59,7 +53,6 @@ final class Peer implements Network.Receiver {
     this.ownToken = ownToken;
     this.onNews = onNews;
     upNanos = network.nanos();
-    sentNanos = upNanos;
   }
 
   boolean isUp() {
@@ -78,35 +71,17 @@ final class Peer implements Network.Receiver {
     return runs.contains(run);
   }
 
-  /** Sends a numbered frame. One that is not {@code urgent} may wait a moment for others. */
-  CompletableFuture<Talk.Reply> ask(LongFunction<Talk> frame, boolean urgent) {
+  /** Sends a numbered frame at once. Those asked while the network's thread is busy share a packet. */
+  CompletableFuture<Talk.Reply> ask(LongFunction<Talk> frame) {
     long number = lastNumber.incrementAndGet();
     byte[] bytes = Talk.CODEC.encode(frame.apply(number));
     var question = new Question(number, bytes, network.nanos(), new CompletableFuture<>());
     unsent.add(question);
-    if (urgent) {
-      network.execute(this::send);
-    } else if (sendDue.compareAndSet(false, true)) {
-      network.execute(this::sendOrGather);
-    }
+    network.executeOrStandIn(this::send);
     return question.reply;
   }
 
-  private void sendOrGather() {
-    Runnable sendDueOnes =
-        () -> {
-          sendDue.set(false);
-          send();
-        };
-    if (network.nanos() - sentNanos < GATHER_MILLIS * 1_000_000) {
-      network.schedule(GATHER_MILLIS, sendDueOnes);
-    } else {
-      sendDueOnes.run();
-    }
-  }
-
   private void send() {
-    sentNanos = network.nanos();
     for (Question question = unsent.poll(); question != null; question = unsent.poll()) {
       if (up && connection != null) {
         open.put(question.number, question);

@@ -243,8 +243,7 @@ final class Regions implements AutoCloseable {
                     trip.to(),
                     trip.radius(),
                     trip.path(),
-                    trip.geometry()),
-            false)
+                    trip.geometry()))
         .thenApply(reply ->
             reply instanceof Talk.Answered answered
                 ? Optional.of(Response.encodedJson(answered.json()))
