@@ -42,6 +42,7 @@ public record Report(
     double driverCores,
     Map<Integer, String> refusals,
     List<Aftermath> events,
+    @Nullable Calm betweenEvents,
     List<Second> timeline) {
   private static final int FRESHNESS_MILLIS = 1000;
   private static final int WORST_FRESHNESS_MILLIS = 10_000;
@@ -68,6 +69,26 @@ public record Report(
    */
   record Aftermath(
       String event, int second, int recoverySeconds, Summary freshness, Summary lookups) {}
+
+  /** The delays of all seconds but the half minute after each event. */
+  record Calm(Summary freshness, Summary acknowledgements, Summary lookups) {
+    static final int SECONDS_LEFT_OUT = 30;
+
+    static @Nullable Calm of(Plan plan, Timeline fresh, Timeline acknowledged, Timeline answered) {
+      int[] calm =
+          IntStream.range(0, plan.seconds())
+              .filter(second ->
+                  plan.events().stream()
+                      .noneMatch(e -> second >= e.second() && second < e.second() + SECONDS_LEFT_OUT))
+              .toArray();
+      return plan.events().isEmpty()
+          ? null
+          : new Calm(
+              fresh.during(IntStream.of(calm)),
+              acknowledged.during(IntStream.of(calm)),
+              answered.during(IntStream.of(calm)));
+    }
+  }
 
   static Report of(
       long edges,
@@ -123,6 +144,7 @@ public record Report(
         usage.driverCores() + otherDriversCores,
         shared.refusals,
         shared.plan.events().stream().map(e -> aftermath(e, shared.plan, fresh, answered)).toList(),
+        Calm.of(shared.plan, fresh, acknowledged, answered),
         IntStream.range(0, seconds)
             .mapToObj(s ->
                 new Second(

@@ -68,6 +68,13 @@ public record ReportPrinter(Report report, PrintStream out) {
       row("  freshness", event.freshness());
       row("  lookups", event.lookups());
     }
+    Report.Calm calm = report.betweenEvents();
+    if (calm != null && calm.lookups().count() > 0) {
+      out.printf("without the %d s after each event:%n", Report.Calm.SECONDS_LEFT_OUT);
+      row("  freshness", calm.freshness());
+      row("  acknowledgements", calm.acknowledgements());
+      row("  lookups", calm.lookups());
+    }
     report
         .refusals()
         .forEach((status, text) -> out.printf("first failure (%d): %s%n", status, text));

@@ -1,5 +1,6 @@
 package meridian.bench;
 
+import java.util.stream.IntStream;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -28,8 +29,12 @@ final class Timeline {
   }
 
   Latencies.Summary between(int from, int to) {
+    return during(IntStream.range(from, Math.min(to, seconds.size())));
+  }
+
+  Latencies.Summary during(IntStream some) {
     var sum = new Latencies();
-    seconds.subList(from, Math.min(to, seconds.size())).forEach(sum::add);
+    some.forEach(second -> sum.add(seconds.get(second)));
     return sum.summary();
   }
 }
