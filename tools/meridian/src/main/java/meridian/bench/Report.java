@@ -79,7 +79,8 @@ public record Report(
           IntStream.range(0, plan.seconds())
               .filter(second ->
                   plan.events().stream()
-                      .noneMatch(e -> second >= e.second() && second < e.second() + SECONDS_LEFT_OUT))
+                      .noneMatch(
+                          e -> second >= e.second() && second < e.second() + SECONDS_LEFT_OUT))
               .toArray();
       return plan.events().isEmpty()
           ? null

@@ -1,7 +1,7 @@
 package meridian.bench;
 
-import java.util.stream.IntStream;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Delays by the second in which each request was due. The warm-up's are dropped. */

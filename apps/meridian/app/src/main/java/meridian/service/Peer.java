@@ -71,7 +71,9 @@ final class Peer implements Network.Receiver {
     return runs.contains(run);
   }
 
-  /** Sends a numbered frame at once. Those asked while the network's thread is busy share a packet. */
+  /**
+   * Sends a numbered frame at once. Those asked while the network's thread is busy share a packet.
+   */
   CompletableFuture<Talk.Reply> ask(LongFunction<Talk> frame) {
     long number = lastNumber.incrementAndGet();
     byte[] bytes = Talk.CODEC.encode(frame.apply(number));

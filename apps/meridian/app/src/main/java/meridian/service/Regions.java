@@ -232,18 +232,17 @@ final class Regions implements AutoCloseable {
       return null;
     }
     forwarded.increment();
-    return peer.ask(
-            number ->
-                new Talk.Forward(
-                    number,
-                    run,
-                    exactly,
-                    Optional.ofNullable(trip.origin()),
-                    trip.from(),
-                    trip.to(),
-                    trip.radius(),
-                    trip.path(),
-                    trip.geometry()))
+    return peer.ask(number ->
+            new Talk.Forward(
+                number,
+                run,
+                exactly,
+                Optional.ofNullable(trip.origin()),
+                trip.from(),
+                trip.to(),
+                trip.radius(),
+                trip.path(),
+                trip.geometry()))
         .thenApply(reply ->
             reply instanceof Talk.Answered answered
                 ? Optional.of(Response.encodedJson(answered.json()))
