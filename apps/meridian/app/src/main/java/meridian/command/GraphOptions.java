@@ -23,6 +23,10 @@ public final class GraphOptions {
   @Option(names = "--coords", paramLabel = "GRAPH.co", description = "DIMACS coordinates.")
   private @Nullable Path coordinates;
 
+  boolean hasCoordinates() {
+    return coordinates != null;
+  }
+
   public Graph read(Path file, Progress progress) {
     if (made(file).isPresent()) {
       throw new BadInputException("this command needs a file, which meridian generate writes");

@@ -8,14 +8,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import meridian.graph.BadInputException;
 import meridian.graph.Columns;
 import meridian.graph.GraphParts;
 import meridian.graph.Numbers;
 import meridian.graph.Origin;
 import meridian.graph.OriginsCsv;
+import meridian.graph.StoredParts;
 import meridian.index.Loader;
 import meridian.index.MeridianSpace;
+import meridian.index.ServedGraph;
 import meridian.index.Share;
 import meridian.rules.Standing;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +32,11 @@ import picocli.CommandLine.Parameters;
 public final class LoadCommand implements Runnable {
   private static final int MOST_PARTS = 1024;
 
-  @Parameters(paramLabel = "GRAPH", description = GraphOptions.DESCRIPTION)
-  private Path file = Path.of("");
+  @Parameters(
+      paramLabel = "GRAPH",
+      arity = "0..1",
+      description = {GraphOptions.DESCRIPTION, "Default with --replace: the graph that is served."})
+  private @Nullable Path file;
 
   @Mixin private ClusterOptions cluster = new ClusterOptions();
   @Mixin private GraphOptions graphs = new GraphOptions();
@@ -53,7 +59,7 @@ public final class LoadCommand implements Runnable {
   @Option(
       names = "--tiers",
       negatable = true,
-      description = "Let runs overlap in a new space. Default: with 16 nodes or 64 partitions.")
+      description = "Let runs overlap. Default: in a new space with 16 nodes or 64 partitions.")
   private Optional<Boolean> tiers = Optional.empty();
 
   @Option(
@@ -94,13 +100,26 @@ public final class LoadCommand implements Runnable {
       deployment = deployment.withReplicas(replicas);
     }
     Share share = share();
+    if (file == null && (!replace || graphs.hasCoordinates())) {
+      throw new BadInputException(
+          "name the GRAPH to load; only --replace, without --coords, can do without");
+    }
     if (!Files.isDirectory(scratch)) {
       throw new BadInputException("--scratch must name a folder, and " + scratch + " is none");
     }
     var columns = new Columns(scratch);
     var progress = new Progress();
     try (Blackboard connected = cluster.connect()) {
-      GraphParts graph = graphs.parts(file, columns, progress);
+      var loader = new Loader(connected, cluster.space, deployment, progress);
+      GraphParts graph;
+      OptionalLong sourceMap = OptionalLong.empty();
+      if (file == null) {
+        ServedGraph served = loader.readBack();
+        sourceMap = OptionalLong.of(served.map());
+        graph = StoredParts.of(served.graph(), StoredParts.BLOCK_SIZE, columns);
+      } else {
+        graph = graphs.parts(file, columns, progress);
+      }
       List<Origin> origins =
           originsFile == null
               ? List.of()
@@ -109,8 +128,9 @@ public final class LoadCommand implements Runnable {
       long edges;
       try (var leftovers = new LeftoverReport(leftoversFile)) {
         edges =
-            new Loader(connected, cluster.space, deployment, progress)
-                .load(new Loader.Job(graph, origins, replace, leftovers, share, columns, tiers));
+            loader.load(
+                new Loader.Job(
+                    graph, origins, replace, leftovers, share, columns, tiers, sourceMap));
       }
       if (share.number() > 1) {
         System.out.printf("Loaded part %s in %.1f s%n", part, progress.seconds());

@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.zip.ZipEntry;
@@ -49,7 +50,9 @@ public final class Loader {
    *
    * @param replace whether it may take the place of a graph that is loaded
    * @param leftovers told of the traffic and origins that do not fit the new graph
-   * @param tiers whether a new space works in tiers; empty for what suits the cluster
+   * @param tiers whether the space is to work in tiers; if empty, a new one does what suits the
+   *     cluster and a loaded one stays as it is
+   * @param sourceMap the served map, if the graph was read back from it
    */
   public record Job(
       GraphParts graph,
@@ -58,7 +61,19 @@ public final class Loader {
       Leftovers leftovers,
       Share share,
       Columns columns,
-      Optional<Boolean> tiers) {}
+      Optional<Boolean> tiers,
+      OptionalLong sourceMap) {
+    public Job(
+        GraphParts graph,
+        List<Origin> origins,
+        boolean replace,
+        Leftovers leftovers,
+        Share share,
+        Columns columns,
+        Optional<Boolean> tiers) {
+      this(graph, origins, replace, leftovers, share, columns, tiers, OptionalLong.empty());
+    }
+  }
 
   private final Blackboard cluster;
   private final String name;
@@ -98,7 +113,7 @@ public final class Loader {
     if (job.replace() && job.share().count() > 1) {
       throw new BadInputException("one loader makes a release; leave out --part or --replace");
     }
-    var _ = loadedSpace(job.replace());
+    loadedSpace(job.replace()).ifPresent(space -> checkTiers(space.spec(), job.tiers()));
     Register.check(job.graph(), job.origins());
     var overview =
         new Overview(
@@ -108,14 +123,34 @@ public final class Loader {
         loaded
             .orElseGet(() -> spaceFor(fingerprint(overview, job), job.share(), job.tiers()))
             .within(PATIENCE);
-    var plan = new Assembly.Plan(overview, sizes, MeridianSpace.table(space.spec()), job.share());
+    SpaceInfo spec = space.spec();
     if (loaded.isPresent()) {
-      MeridianSpace.deployRules(cluster, space.spec());
+      MeridianSpace.deployRules(cluster, spec);
+    }
+    var plan = new Assembly.Plan(overview, sizes, MeridianSpace.table(spec), job.share());
+    if (loaded.isPresent()) {
       Release.run(space, new Headroom(cluster.client(), space.spec()), plan, job, progress);
     } else {
       new FirstLoad(cluster, space, job.share()).run(plan, job.origins(), job.columns(), progress);
     }
     return overview.edgeCount();
+  }
+
+  /** The served graph, for a release that needs no file. */
+  public ServedGraph readBack() {
+    Space space =
+        loadedSpace(true)
+            .orElseThrow(
+                () -> new BadInputException("the space " + name + " holds no graph; name a file"));
+    return ServedGraph.read(space.within(PATIENCE), progress);
+  }
+
+  private void checkTiers(SpaceInfo spec, Optional<Boolean> wanted) {
+    boolean has = MeridianSpace.table(spec).shares().size() > 1;
+    if (has && !wanted.orElse(true)) {
+      throw new BadInputException(
+          "the space " + name + " has tiers, and keeps them; leave out --no-tiers");
+    }
   }
 
   /** Loads agree in this only if they make the same tuples. Another version may cut otherwise. */

@@ -74,7 +74,7 @@ final class OriginCarrier {
     for (Origin origin : wanted(Leftovers.IGNORED)) {
       Standing standing = next.standing(origin);
       if (!areAlike(standing, built.remove(origin.name()))) {
-        changes.add(new Define(standing));
+        changes.add(new Define(standing, next.map()));
       }
     }
     built.keySet().forEach(name -> changes.add(RoadIndex.removal(name, next.map())));

@@ -95,6 +95,9 @@ final class Release {
     this.progress = progress;
     progress.accept(MATCHING);
     old = state().served();
+    if (job.sourceMap().orElse(old.map()) != old.map()) {
+      throw new BadInputException("this load changed nothing: another has replaced the map since");
+    }
     succession =
         new Succession(
             job.graph(),
@@ -263,7 +266,9 @@ final class Release {
       attempts++;
       if (origins.catchUp(next)) {
         refuseIfFailed(catalog);
-        long run = space.write(new Switch(map, state.releases().originChanges())).version();
+        boolean inTiers = plan.partitions().shares().size() > 1;
+        long run =
+            space.write(new Switch(catalog, state.releases().originChanges(), inTiers)).version();
         if (state().served().map() == map) {
           progress.accept("the new map is served from run " + run);
           return;
@@ -291,6 +296,10 @@ final class Release {
   }
 
   private <T> T read(Function<MirrorView, T> reader) {
+    return read(mirror, reader);
+  }
+
+  static <T> T read(Mirror mirror, Function<MirrorView, T> reader) {
     try {
       return mirror.fresh(WAIT).thenCompose(view -> view.compute(reader)).join();
     } catch (CompletionException e) {

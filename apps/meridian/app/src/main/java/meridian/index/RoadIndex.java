@@ -7,6 +7,7 @@ import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
 import blackboard.client.Space;
+import blackboard.wire.space.PartitionTable;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -41,6 +42,9 @@ import org.jspecify.annotations.Nullable;
  * an origin that does not exist gets a {@link NotFoundException}.
  */
 public final class RoadIndex {
+  /** The first tier has at least one in so many of the partitions. */
+  private static final int FIRST_PART = 8;
+
   /** The tables that a mirror must follow. */
   public static final List<Class<? extends Record>> TABLES =
       List.of(
@@ -106,7 +110,7 @@ public final class RoadIndex {
 
   /** How many edges between cells traffic has added to the served map. */
   public static long addedEdges(MirrorView view) {
-    return Objects.requireNonNullElse(view.get(AddedEdges.class, Catalog.KEY), AddedEdges.NONE)
+    return Objects.requireNonNullElse(view.get(AddedEdges.class, AddedEdges.KEY), AddedEdges.NONE)
         .count();
   }
 
@@ -290,7 +294,7 @@ public final class RoadIndex {
 
   /** The tuple that adds an origin, or replaces the one of that name. */
   public Record define(Origin origin) {
-    return new Define(standing(origin, nodes::start, catalog.map()));
+    return new Define(standing(origin, nodes::start, catalog.map()), catalog.map());
   }
 
   /** The tuple that removes an origin, if there is one of this name when it is applied. */
@@ -299,7 +303,7 @@ public final class RoadIndex {
   }
 
   static Record removal(String origin, long map) {
-    return new Define(new Standing(source(origin, map), origin, new long[0], new long[0], -1));
+    return new Define(new Standing(source(origin, map), origin, new long[0], new long[0], -1), map);
   }
 
   /** Every origin, by name, from a fresh run. */
@@ -407,10 +411,14 @@ public final class RoadIndex {
     return new Origin(standing.name(), standing.ids().clone(), limit);
   }
 
+  /** A later map's origins lie in the first tier, even in a space whose keys ignore its tiers. */
   private static long source(String name, long map) {
     UUID digest = UUID.nameUUIDFromBytes(name.getBytes(UTF_8));
-    return Names.source(
-        digest.getMostSignificantBits() ^ digest.getLeastSignificantBits() ^ (map << 2));
+    long hash = digest.getMostSignificantBits() ^ digest.getLeastSignificantBits() ^ (map << 2);
+    while (map != 0 && PartitionTable.spread(Names.source(hash), FIRST_PART) != 0) {
+      hash += 1L << 34;
+    }
+    return Names.source(hash);
   }
 
   private static long bound(Standing origin) {

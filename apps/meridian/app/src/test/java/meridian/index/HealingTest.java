@@ -13,7 +13,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import meridian.graph.TrafficRow;
 import meridian.rules.AddedEdges;
-import meridian.rules.Catalog;
 import meridian.rules.Clique;
 import meridian.rules.Times;
 import meridian.rules.Weights;
@@ -50,7 +49,7 @@ class HealingTest {
     }
 
     assertThat(contents(space)).as("seed %d", seed).isEqualTo(loaded);
-    assertThat(space.get(AddedEdges.class, Catalog.KEY)).isIn(null, AddedEdges.NONE);
+    assertThat(space.get(AddedEdges.class, AddedEdges.KEY)).isIn(null, AddedEdges.NONE);
   }
 
   private static List<String> contents(Interpreter space) {

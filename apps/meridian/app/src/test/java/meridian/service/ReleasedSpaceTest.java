@@ -1,5 +1,6 @@
 package meridian.service;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.client.Backup;
@@ -78,6 +79,33 @@ class ReleasedSpaceTest {
           assertThat(sorted(answer(service, lines.get(i)), lines.get(i)))
               .as(lines.get(i))
               .isEqualTo(sorted(lines.get(i + 1), lines.get(i)));
+        }
+      }
+    }
+  }
+
+  /** Here the edge that traffic added stays, but as part of the map, so it is no longer listed. */
+  @Test
+  void aReleaseWithoutTheFileKeepsEveryAnswer() throws Exception {
+    Path zip = Path.of(getClass().getResource("/" + FIXTURE).toURI());
+    try (FileSystem fixture = FileSystems.newFileSystem(zip);
+        Embedded node = Embedded.start()) {
+      Restore.from(fixture.getPath("backup"), node.client(), Optional.empty(), OptionalInt.of(8));
+      List<String> lines = Files.readAllLines(fixture.getPath("exchanges"));
+      try (Service service = serve(node)) {
+        String launcher = Path.of(System.getProperty("blackboard.home"), "meridian").toString();
+        Process load =
+            new ProcessBuilder(launcher, "load", "--cluster=" + node.address(), "--replace")
+                .redirectErrorStream(true)
+                .start();
+        assertThat(new String(load.getInputStream().readAllBytes(), UTF_8))
+            .contains("that traffic added: 1", "Loaded 2,025 vertices");
+        for (int i = 0; i < lines.size(); i += 2) {
+          if (!lines.get(i).startsWith("GET /v1/traffic")) {
+            assertThat(sorted(answer(service, lines.get(i)), lines.get(i)))
+                .as(lines.get(i))
+                .isEqualTo(sorted(lines.get(i + 1), lines.get(i)));
+          }
         }
       }
     }

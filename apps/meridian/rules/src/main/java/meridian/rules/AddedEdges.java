@@ -3,10 +3,11 @@ package meridian.rules;
 /**
  * How many edges between cells traffic has added to the served map.
  *
- * @param key always {@link Catalog#KEY}
+ * @param key always {@link #KEY}
  */
 public record AddedEdges(long key, long count) {
-  public static final AddedEdges NONE = new AddedEdges(Catalog.KEY, 0);
+  public static final long KEY = (1 << 20) - 1;
+  public static final AddedEdges NONE = new AddedEdges(KEY, 0);
 
   /** Adds to the count or, when another map is served, starts it afresh. */
   public record Recount(boolean afresh, int edges) {}

@@ -23,19 +23,37 @@ public final class Meridian implements Program {
   /**
    * Where tuples lie.
    *
+   * @param maps keys from which any cell may be emitted to
    * @param sums keys to which any cell may emit
+   * @param numbersFirst whether all of {@code numbers} are in the first tier
    * @param stage that of the cells of a level
    */
-  record Placing(Keys<Long> cells, Keys<Long> numbers, Keys<Long> sums, IntUnaryOperator stage) {}
+  record Placing(
+      Keys<Long> cells,
+      Keys<Long> numbers,
+      Keys<Long> maps,
+      Keys<Long> sums,
+      boolean numbersFirst,
+      IntUnaryOperator stage) {
+    /** Maps are on the first partition and sums on the last, where tiers would need them. */
+    static Placing withoutTiers(Rules rules, IntUnaryOperator stage) {
+      return new Placing(
+          rules.ranged(Names.KEY_END),
+          rules.hashed(Long.class),
+          rules.ranged(Long.MAX_VALUE),
+          rules.ranged(AddedEdges.KEY + 1),
+          false,
+          stage);
+    }
+  }
 
   @Override
   public void define(Rules rules) {
     rules.inRuns();
-    Keys<Long> numbers = rules.hashed(Long.class);
-    define(rules, new Placing(rules.ranged(Names.KEY_END), numbers, numbers, Names::stageOf));
+    define(rules, Placing.withoutTiers(rules, Names::stageOf));
   }
 
-  /** Returns the table that has a row while a map is being built. */
+  /** Returns the table that has a row while work may flow towards earlier tiers. */
   static Table<?, ?> define(Rules rules, Placing placing) {
     Keys<Long> cells = placing.cells();
     IntUnaryOperator stage = placing.stage();
@@ -53,12 +71,12 @@ public final class Meridian implements Program {
     var pages = rules.table(IdPage.class, numbers, IdPage::page);
 
     var addedEdges = rules.table(AddedEdges.class, placing.sums(), AddedEdges::key);
-    var recounts = rules.bag(AddedEdges.Recount.class, placing.sums(), _ -> Catalog.KEY);
+    var recounts = rules.bag(AddedEdges.Recount.class, placing.sums(), _ -> AddedEdges.KEY);
 
     var index =
         new Releasing.Index(
             shapes, weights, cliques, places, changes, origins, catalogs, pages, recounts);
-    var releasing = new Releasing(rules, cells, numbers, index);
+    var releasing = new Releasing(rules, placing, index);
 
     rules
         .rule("repair cell", changes)
@@ -91,7 +109,11 @@ public final class Meridian implements Program {
         .rule("define origin", definitions)
         .with(definitions.gather())
         .with(origins.slot())
-        .fire((_, waiting, slot, out) -> {
+        .fire((define, waiting, slot, out) -> {
+          // The first map's origins may be in any tier, and it was retired before runs overlapped.
+          if (define.map() == 0 && !out.joint() && !placing.numbersFirst()) {
+            return;
+          }
           redefine(waiting.getLast().origin(), slot, changes, out);
           out.emit(releasing.steps, new Steer(new Steer.Redefined()));
         });

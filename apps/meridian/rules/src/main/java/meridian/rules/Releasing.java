@@ -35,8 +35,12 @@ public final class Releasing {
   /** A step that waits for its time. */
   public record Later(Steer.Step step) {}
 
-  /** There while a map is being built, whose cells may be in earlier tiers than the old ones. */
-  public record Building(long key) {}
+  /**
+   * There while a map is being built, whose cells may be in earlier tiers than the old ones.
+   *
+   * @param stays whether it outlasts the building, since the served map knows nothing of tiers
+   */
+  public record Building(long key, boolean stays) {}
 
   /** A duty for every cell of a map, from one part of its roster on. */
   public record Sweep(long map, long part, Chore.Duty duty) {}
@@ -64,15 +68,17 @@ public final class Releasing {
   private final Bag<Long, Chore> chores;
   private final Bag<Long, Erase> erasures;
 
-  Releasing(Rules rules, Keys<Long> cells, Keys<Long> numbers, Index index) {
+  Releasing(Rules rules, Meridian.Placing placing, Index index) {
+    Keys<Long> cells = placing.cells();
+    Keys<Long> numbers = placing.numbers();
     this.index = index;
     releases = rules.table(Releases.class, numbers, Releases::key);
     building = rules.table(Building.class, numbers, Building::key);
-    rosters = rules.table(Roster.class, numbers, Roster::map, Roster::part);
+    rosters = rules.table(Roster.class, placing.maps(), Roster::map, Roster::part);
     steps = rules.bag(Steer.class, numbers, _ -> Catalog.KEY);
     timers = rules.bag(Later.class, numbers, _ -> Catalog.KEY);
     switches = rules.bag(Switch.class, numbers, _ -> Catalog.KEY);
-    sweeps = rules.bag(Sweep.class, numbers, Sweep::map);
+    sweeps = rules.bag(Sweep.class, placing.maps(), Sweep::map);
     chores = rules.bag(Chore.class, cells, chore -> Names.key(chore.cell()));
     erasures = rules.bag(Erase.class, numbers, Erase::key);
   }
@@ -85,8 +91,12 @@ public final class Releasing {
         .with(building.slot())
         .fire((steer, state, served, sign, out) -> {
           state.set(steer(steer.step(), state.orElse(Releases.NONE), served, out));
-          if (state.get().next().isPresent()) {
-            sign.set(new Building(Catalog.KEY));
+          boolean stays =
+              steer.step() instanceof Steer.Dealt(boolean inTiers)
+                  ? !inTiers
+                  : sign.exists() && sign.get().stays();
+          if (stays || state.get().next().isPresent()) {
+            sign.set(new Building(Catalog.KEY, stays));
           } else {
             sign.remove();
           }
@@ -98,7 +108,6 @@ public final class Releasing {
         .stage(_ -> LAST_STAGE)
         .with(releases.existing(_ -> Catalog.KEY))
         .with(index.catalogs().existing(_ -> Catalog.KEY))
-        .with(index.catalogs().slot(order -> Catalog.spareKey(order.map())))
         .fire(this::switchMap);
     rules.rule("sweep map", sweeps).stage(_ -> LAST_STAGE).with(rosters.rows()).fire(this::sweep);
     rules
@@ -154,7 +163,7 @@ public final class Releasing {
         yield state.with(state.retired().stream().filter(old -> old.map() != map).toList());
       }
       case Steer.Redefined() -> state.withOriginChanged();
-      case Steer.Nothing() -> state;
+      case Steer.Dealt _, Steer.Nothing _ -> state;
     };
   }
 
@@ -190,10 +199,9 @@ public final class Releasing {
     return state.with(state.next().filter(next -> next.map() != map));
   }
 
-  private void switchMap(
-      Switch order, Slot<Releases> slot, Slot<Catalog> served, Slot<Catalog> built, Out out) {
+  private void switchMap(Switch order, Slot<Releases> slot, Slot<Catalog> served, Out out) {
     Releases state = slot.get();
-    long earliest = state.building(order.map()).map(Releases.Next::earliestRun).orElse(0L);
+    long earliest = state.building(order.built().map()).map(Releases.Next::earliestRun).orElse(0L);
     if (earliest == 0 || out.run() < earliest || state.originChanges() != order.originChanges()) {
       return;
     }
@@ -202,10 +210,10 @@ public final class Releasing {
     retired.add(new Releases.Retired(old, out.run()));
     slot.set(state.with(Optional.empty()).with(retired));
     out.emit(index.recounts(), new AddedEdges.Recount(true, 0));
-    served.set(built.get().at(Catalog.KEY));
+    served.set(order.built().at(Catalog.KEY));
     out.emit(sweeps, new Sweep(old, 0, new Chore.Retire()));
     out.emit(timers, new Later(new Steer.Forget(old)));
-    out.emit(steps, Steer.NOTHING);
+    out.emit(steps, new Steer(new Steer.Dealt(order.inTiers())));
   }
 
   private void sweep(Sweep sweep, Rows<Roster> parts, Out out) {

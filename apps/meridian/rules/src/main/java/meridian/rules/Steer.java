@@ -29,5 +29,8 @@ public record Steer(Step step) {
   /** An origin has changed. */
   public record Redefined() implements Step {}
 
+  /** Says whether the served map's cells lie in their tiers. If not, all runs must be joint. */
+  public record Dealt(boolean inTiers) implements Step {}
+
   public record Nothing() implements Step {}
 }

@@ -5,5 +5,6 @@ package meridian.rules;
  *
  * @param originChanges the count at which the loader found the two maps' origins alike; at any
  *     other, nothing happens
+ * @param inTiers whether its cells are dealt to the space's tiers
  */
-public record Switch(long map, long originChanges) {}
+public record Switch(Catalog built, long originChanges, boolean inTiers) {}

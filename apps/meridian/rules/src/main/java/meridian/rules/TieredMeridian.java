@@ -20,21 +20,27 @@ public final class TieredMeridian implements Program {
   }
 
   /** Each tier counts its stages from 0. */
-  private static int stage(int level) {
+  static int stage(int level) {
     int tier = tier(level);
     return tier == 0 ? 0 : Names.stageOf(level) - 1 - (tier - 1) * MIDDLE_STAGES;
   }
 
+  /** They add up to a power of two, so that no tier ends within a place. */
+  static int[] shares() {
+    return new int[] {11, 4, 1};
+  }
+
   @Override
   public void define(Rules rules) {
-    // They add up to a power of two, so that no tier ends within a place.
-    Tiers tiers = rules.inTiers(11, 4, 1);
+    Tiers tiers = rules.inTiers(shares());
     var numbers = rules.hashed(Long.class);
     var placing =
         new Meridian.Placing(
             tiers.across(Names.KEY_END),
             numbers,
+            numbers,
             tiers.in(LAST_TIER, numbers),
+            true,
             TieredMeridian::stage);
     tiers.joinWhile(Meridian.define(rules, placing));
   }
