@@ -1,4 +1,7 @@
 package blackboard.core.snapshot;
+import java.util.stream.IntStream;
+import java.util.TreeMap;
+import java.util.PriorityQueue;
 
 import blackboard.core.engine.Failure;
 import blackboard.core.engine.Parcel;
@@ -38,7 +41,9 @@ public final class Exports {
   private static final Codec<Long> MILLIS = Codec.of(Long.class);
   private static final Comparator<Key> KEY_ORDER =
       Comparator.comparingLong(Key::high).thenComparingLong(Key::low);
-  private static final Position START =
+  private static final Comparator<Content.Cursor> CURSOR_ORDER =
+Comparator.comparing((Content.Cursor at) -> at.position().key(), KEY_ORDER).thenComparingLong(at -> at.position().row()).thenComparingInt(Content.Cursor::tree);
+private static final Position START =
       new Position(new Key(Long.MIN_VALUE, Long.MIN_VALUE), Long.MIN_VALUE);
 
   private final Store state;
@@ -82,47 +87,74 @@ public final class Exports {
   }
 
   private Reply page(Optional<Content.Cursor> after) {
-    var trees = new TreeSet<>(List.of(Trees.INBOX));
-    for (int type = Trees.typeOf(state.treeCount()); type >= 0; type--) {
-      if (types.contains(type)) {
-        trees.add(Trees.tuples(type));
-      }
+    List<Integer> trees = IntStream.rangeClosed(0, Trees.typeOf(state.treeCount())).filter(types::contains).mapToObj(Trees::tuples).toList();
+    Optional<Content.Cursor> inTuples = after.filter(last -> last.tree() != Trees.INBOX);
+    if (inTuples.isEmpty()) {
+      // Even those that the older state has, since its own export left out what earlier tiers sent.
+      scan(Trees.INBOX, after, row -> add(Trees.INBOX, row));
     }
-    for (int tree : trees.tailSet(after.map(Content.Cursor::tree).orElse(0))) {
-      Optional<Position> last = after.filter(it -> it.tree() == tree).map(Content.Cursor::position);
-      scan(
-          tree,
-          last.orElse(START),
-          row -> (last.isPresent() && last.get().equals(Search.position(row))) || add(tree, row));
-      if (next.isPresent()) {
-        break;
-      }
+    if (older == null) {
+      addTogether(trees, inTuples);
+    } else {
+      addChanged(trees, inTuples, older);
     }
     return new Reply.Exported(contents, next);
   }
 
-  private void scan(int tree, Position from, Store.Visitor visitor) {
-    Store before = older;
-    if (before == null) {
-      state.scan(tree, from.key().high(), from.key().low(), from.row(), visitor);
-      return;
+  /**
+   * Goes through all types at once, by key and row. Bags' rows are numbered as they arrive, so a
+   * restore can keep the order of the triggers at a key, whatever their types.
+   */
+  private void addTogether(List<Integer> trees, Optional<Content.Cursor> after) {
+    var heads = new PriorityQueue<>(CURSOR_ORDER);
+    for (int tree : trees) {
+      scan(tree, after, row -> !heads.add(cursor(tree, row)));
     }
+    while (next.isEmpty() && !heads.isEmpty()) {
+      int tree = heads.element().tree();
+      scanFrom(tree, heads.remove().position(), row -> {
+        if (!heads.isEmpty() && CURSOR_ORDER.compare(cursor(tree, row), heads.element()) > 0) {
+          heads.add(cursor(tree, row));
+          return false;
+        }
+        return add(tree, row);
+      });
+    }
+  }
+
+  private void scan(int tree, Optional<Content.Cursor> after, Store.Visitor visitor) {
+    scanFrom(tree, after.map(Content.Cursor::position).orElse(START),
+      row -> (after.isPresent() && CURSOR_ORDER.compare(cursor(tree, row), after.get()) <= 0) || visitor.visit(row));
+  }
+
+  private void scanFrom(int tree, Position from, Store.Visitor visitor) {
+    state.scan(tree, from.key().high(), from.key().low(), from.row(), visitor);
+  }
+
+  /** In the same order, since the next page's replica may lack the older state. */
+  private void addChanged(List<Integer> trees, Optional<Content.Cursor> after, Store before) {
     var changed = new TreeSet<>(KEY_ORDER);
-    state.differingKeys(tree, before, (high, low) -> changed.add(new Key(high, low)));
-    for (Key key : changed.tailSet(from.key())) {
-      state.scanAt(
-          tree,
-          key.high(),
-          key.low(),
-          key.equals(from.key()) ? from.row() : Long.MIN_VALUE,
-          row ->
-              Arrays.equals(row.bytes(), before.get(tree, row.high(), row.low(), row.row()))
-                  || visitor.visit(row));
-      if (next.isPresent()) {
-        return;
+    for (int tree : trees) {
+      state.differingKeys(tree, before, (high, low) -> changed.add(new Key(high, low)));
+    }
+    for (Key key : changed.tailSet(after.map(Content.Cursor::position).orElse(START).key())) {
+      var rows = new TreeMap<Content.Cursor, Row>(CURSOR_ORDER);
+      for (int tree : trees) {
+        state.scanAt(tree, key.high(), key.low(), Long.MIN_VALUE, row -> {
+          if (!Arrays.equals(row.bytes(), before.get(tree, row.high(), row.low(), row.row()))) {
+            rows.put(cursor(tree, row), row);
+          }
+          return true;
+        });
+      }
+      for (var row : (after.isEmpty() ? rows : rows.tailMap(after.get(), false)).entrySet()) {
+        if (next.isPresent()) { return; }
+        add(row.getKey().tree(), row.getValue());
       }
     }
   }
+
+  private static Content.Cursor cursor(int tree, Row row) { return new Content.Cursor(tree, Search.position(row)); }
 
   /** Returns whether the page has room for more. */
   private boolean add(int tree, Row row) {
@@ -133,7 +165,7 @@ public final class Exports {
     }
     bytes += row.bytes().length;
     if (bytes >= Search.MAX_BYTES || contents.size() >= MAX_CONTENTS) {
-      next = Optional.of(new Content.Cursor(tree, Search.position(row)));
+      next = Optional.of(cursor(tree, row));
     }
     return next.isEmpty();
   }

@@ -1,0 +1,79 @@
+package blackboard.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.api.Program;
+import blackboard.api.Rules;
+import blackboard.client.AsyncSpace;
+import blackboard.client.Backup;
+import blackboard.client.Client;
+import blackboard.client.Match;
+import blackboard.client.Restore;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The triggers at a key keep their order through a backup, whatever their types. */
+class RestoredOrderTest {
+  private static final int KEYS = 5;
+
+  record Open(long key) {}
+
+  record Add(long key, long amount) {}
+
+  record Scale(long key, long factor) {}
+
+  record Value(long key, long value) {}
+
+  /** Nothing fires at a key until it has a value. */
+  record Sums() implements Program {
+    @Override
+    public void define(Rules rules) {
+      var keys = rules.hashed(Long.class);
+      var values = rules.table(Value.class, keys, Value::key);
+      rules.rule("add", rules.bag(Add.class, keys, Add::key)).with(values.existing(Add::key))
+          .fire((add, slot, _) -> slot.set(new Value(add.key, slot.get().value + add.amount)));
+      rules.rule("scale", rules.bag(Scale.class, keys, Scale::key)).with(values.existing(Scale::key))
+          .fire((by, slot, _) -> slot.set(new Value(by.key, slot.get().value * by.factor)));
+      rules.rule("open", rules.bag(Open.class, keys, Open::key)).with(values.slot())
+          .fire((open, slot, _) -> slot.set(new Value(open.key, 0)));
+    }
+  }
+
+  /** The larger count makes several pages. */
+  @ParameterizedTest
+  @ValueSource(ints = {40, 60_000})
+  void aCopyEndsAsItsOriginalWould(int triggers) {
+    Script script = new Script(3, 1, new Sums(), 8L << 30);
+    var random = new Random(triggers);
+    long[] expected = new long[KEYS];
+    List<Record> waiting = new ArrayList<>();
+    for (int i = 0; i < triggers; i++) {
+      int key = random.nextInt(KEYS);
+      boolean adds = random.nextBoolean();
+      waiting.add(adds ? new Add(key, i) : new Scale(key, 3));
+      expected[key] = adds ? expected[key] + i : expected[key] * 3;
+    }
+    script.await(script.space.write(waiting));
+    Client client = script.clients.operator();
+    var file = new ByteArrayOutputStream();
+    assertThat(script.await(Backup.save(client, "test", file)).tuples()).isEqualTo(triggers);
+    script.await(Restore.from(client, new ByteArrayInputStream(file.toByteArray()), Optional.of("copy"), OptionalInt.of(3)));
+
+    AsyncSpace copy = script.await(client.space("copy"));
+    for (int key = 0; key < KEYS; key++) {
+      script.await(copy.write(new Open(key)));
+    }
+    assertThat(script.await(copy.await(Duration.ofSeconds(50))).finished()).isTrue();
+    assertThat(script.await(copy.readAll(Match.of(Value.class))))
+        .hasSize(KEYS)
+        .allSatisfy(it -> assertThat(it.value).isEqualTo(expected[(int) it.key]));
+  }
+}
