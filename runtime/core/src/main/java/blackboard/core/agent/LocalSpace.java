@@ -53,7 +53,7 @@ final class LocalSpace implements Surroundings {
     if (had != null
         && had.spec().program().equals(spec.program())
         && Arrays.equals(had.spec().layout(), spec.layout())) {
-      publish(new Loaded(spec, had.schema()));
+      publish(spec, had.schema());
       return;
     }
     loading = true;
@@ -77,7 +77,7 @@ final class LocalSpace implements Surroundings {
     Runnable outcome;
     try {
       Schema schema = parts.loader().apply(jar, Layout.decode(spec.layout()));
-      outcome = () -> publish(new Loaded(spec, schema));
+      outcome = () -> publish(spec, schema);
     } catch (RuntimeException | LinkageError error) {
       outcome = () -> fail(spec, error);
     }
@@ -91,8 +91,7 @@ final class LocalSpace implements Surroundings {
         });
   }
 
-  private void publish(Loaded program) {
-    loaded = Optional.of(program);
+  private void publish(SpaceSpec spec, Schema schema) { loaded = Optional.of(loaded.map(last -> last.followedBy(spec, schema)).orElseGet(() -> new Loaded(spec, schema)));
     wake.run();
   }
 

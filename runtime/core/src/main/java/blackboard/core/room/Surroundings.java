@@ -1,4 +1,6 @@
 package blackboard.core.room;
+import java.util.TreeMap;
+import java.util.Map;
 
 import blackboard.core.limits.PartitionLimits;
 import blackboard.program.Schema;
@@ -43,6 +45,21 @@ public interface Surroundings {
   /** The bound on old versions, which all of the node's partitions share. */
   Turnover turnover();
 
-  /** A revision of a space, with its code. */
-  record Loaded(SpaceSpec spec, Schema schema) {}
+  /**
+ * A revision of a space, with its code.
+ *
+ * @param recent the code of the last few revisions that this node has loaded, this one included
+ */
+record Loaded(SpaceSpec spec, Schema schema, Map<Integer, Schema> recent) {
+/** A deploy may take two revisions, and the space may still be draining in the one before. */
+private static final int RECENT_REVISIONS = 3;
+
+public Loaded(SpaceSpec spec, Schema schema) { this(spec, schema, Map.of(spec.revision(), schema)); }
+
+public Loaded followedBy(SpaceSpec next, Schema code) {
+var kept = new TreeMap<>(recent);
+kept.put(next.revision(), code);
+return new Loaded(next, code, Map.copyOf(kept.tailMap(next.revision() - RECENT_REVISIONS, false)));
+}
+}
 }

@@ -1,4 +1,5 @@
 package blackboard.core.snapshot;
+import blackboard.wire.space.Reply;
 
 import blackboard.core.channel.Chunk;
 import blackboard.core.engine.Letter;
@@ -73,7 +74,10 @@ final class Snapshot {
       throw Refusal.noProgram();
     }
     if (late != null) {
-      state = withLateChunks(late, program.schema());
+      // A newer program's merges would make tuples that the partition never had.
+Schema schema = program.recent().get(Math.max(1, revision));
+if (schema == null) { throw new Refusal(Reply.Why.DROPPED, "version %d is of an earlier program; read a newer one".formatted(version)); }
+state = withLateChunks(late, schema);
       late = null;
     }
     return state;

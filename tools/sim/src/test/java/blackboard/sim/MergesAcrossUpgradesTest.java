@@ -1,0 +1,59 @@
+package blackboard.sim;
+
+import static blackboard.sim.Timeline.MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.api.Program;
+import blackboard.api.Rules;
+import blackboard.client.Match;
+import blackboard.wire.space.SpaceSpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** A snapshot folds its late tuples in with the merge that the partition used for them. */
+class MergesAcrossUpgradesTest {
+  record Hit(long id) {}
+
+  /** {@code history} tells which programs' merges have made it. */
+  record Count(long key, long hits, long history) {}
+
+  record Counting(int edition) implements Program {
+    @Override
+    public void define(Rules rules) {
+      var keys = rules.hashed(Long.class);
+      var counts = rules.bag(Count.class, keys, Count::key)
+          .merge((sum, one) -> new Count(0, sum.hits + one.hits, sum.history + edition));
+      rules.rule("count", rules.bag(Hit.class, keys, Hit::id)).fire((_, out) -> out.emit(counts, new Count(0, 1, 0)));
+    }
+  }
+
+  @Test
+  void noReadShowsAMergeThatNeverHappened() {
+    Script script = new Script(5, 8, new Counting(0));
+    script.await(script.space.write(new Count(0, 0, 0)));
+    SpaceSpec spec = script.spec;
+    for (int edition = 1; edition <= 10; edition++) {
+      Count before = script.readAll(Count.class).getFirst();
+      List<Count> seen = new ArrayList<>();
+      var upgrade = script.clients.upgrade(spec, new Counting(edition));
+      for (int step = 0; step < 200; step++) {
+        var _ = script.space.write(LongStream.range(0, 16).mapToObj(Hit::new).toList());
+        var _ = script.space.readAll(Match.of(Count.class)).thenAccept(seen::addAll);
+        script.runFor(3 * MILLIS);
+      }
+      spec = script.await(upgrade);
+      script.finish();
+
+      Count after = script.readAll(Count.class).getFirst();
+      long hits = after.hits - before.hits;
+      long byOldMerge = edition * hits - (after.history - before.history);
+      assertThat(seen).isNotEmpty();
+      for (Count count : seen) {
+        long merges = count.hits - before.hits;
+        assertThat(count.history - before.history).isEqualTo(edition * merges - Math.min(merges, byOldMerge));
+      }
+    }
+  }
+}
