@@ -11,11 +11,12 @@ a power cut, served 9 of 200 rows and logged nothing.
 |---|---|
 | Call it damage if a good frame follows | Wrong both ways. A disk may keep any part of an unsynced batch, so an ordinary power cut would stop the node; and damage to the last frame, or a shortened file, shows nothing. |
 | Begin each batch with the position synced so far | The last batch is never covered, and a cut takes the evidence with it. |
-| Sync a second file before each acknowledgement | Exact, but doubles the syncs of a commit. Not built. |
-| Write that file after each sync, and sync it lazily | Kept. It is never ahead, so it raises no false alarm. It costs one 40-byte write to the page cache for each sync; we did not measure that alone. |
+| Sync a second file before each acknowledgement | Exact, but doubles the syncs of a commit. Kept for a lone node. |
+| Write that file after each sync, and sync it lazily | Kept for the others. It is never ahead, so it raises no false alarm. It costs one 40-byte write to the page cache for each sync; we did not measure that alone. |
 
-A lone node syncs the file once a second, and others leave it to the kernel, since their peers repair them either way. So damage
-hides only if it strikes the last second's writes and the power fails too.
+A node with peers leaves the sync to the kernel, since they repair it either way. A lone node first synced the file once a second, which hid
+damage to the last second's writes if the power failed too. That is just when cheap flash damages them. One sync cannot do: whatever it
+covers, a disk may keep in part, so a damaged last write looks like one that was never acknowledged. We chose the second sync, and did not measure it.
 
 A folder of 0.2.0 has no such file. There the first option applies, because a needless refusal loses nothing. The file is made
 durable at its first write, so that a new folder is never judged that way.

@@ -29,11 +29,28 @@ the arrival of the call about it, and is extended while a completion waits for a
 ## Callers that leave
 
 No one signal covers them all, so there are four. A cancelled call is withdrawn under its own request id, which makes
-"withdrawn" one more stored reply that every copy gets. A closed connection is noticed. A take queues for 5 s at most, for the
-caller that dies silently, and its client then queues it again at once; waiting for the run's end first would starve it
+"withdrawn" one more stored reply that every copy gets. A closed connection is noticed. A take queues for 5 s at most, and consumes nothing
+while its client is [silent](#a-taker-that-falls-silent). Its client then queues it again at once; waiting for the run's end first would starve it
 behind back-to-back long runs. And if the reply comes just too late, the client gives the tuples back.
 
 The first design refused a stale take as busy. That is wrong: a refusal is not stored, so a delayed copy could still take.
+
+## A taker that falls silent
+
+A machine that loses its power closes nothing. Its queued take could still consume for 5 s, and over HTTP for its whole wait, up to ten minutes.
+
+| Option | Verdict |
+|---|---|
+| Queue for 250 ms at most | Each waiting taker costs four commits a second, and loses its place at a reserved key each time. |
+| Ask the client when its turn comes | A run, or a reserved key, waits for a round trip to each taker, and for a timeout if one is dead. |
+| **Take only while the connection has been heard from in the last 500 ms** | Chosen. A client pings a leader every 200 ms while a take is open there. Doing so for every open call, as at first, added pings on each of a large cluster's links. A false alarm only queues the take again. |
+| HTTP: send interim replies as probes | The JDK does not show whether they were acknowledged, and some clients refuse them. |
+| **HTTP: TCP keepalive each second, two misses** | Chosen, on connections that have made a take. Linux counts it in whole seconds, so the window is 3 s. |
+
+What is left is the two generals' problem. Some message from the cluster is the last that a taker needs before its caller has the tuple.
+If the taker then falls silent, the cluster sees the same whether that message arrived or not. Keeping the tuple consumed loses it
+in one case, and putting it back consumes it twice in the other. Further acknowledgements only make another message the last.
+A plain take chooses never twice, and a lease never lost. A key gets both, since the taker's successor can ask again.
 
 ## Keys
 

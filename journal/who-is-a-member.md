@@ -35,7 +35,20 @@ lost its map miss the 5 s in which it must find another, so that node now asks i
 We first meant a removal to shut a node out at once. But without `--accept-data-loss` the command may tell the operator to start
 that very node, so it takes effect at once only with the flag.
 
-What is left cannot be fixed without clocks: a removed majority that reaches no survivor does not know.
+## What no node can know
+
+A node acts on its disk and on the messages that it gets. In each row, both are the same in the two executions.
+
+| It must serve when | It should refuse when | What is done |
+|---|---|---|
+| Two of three nodes run, and the third is dead. | The third is only out of reach, and an operator has told it that these two are dead. | `cluster remove` refuses a node that answers. Removed nodes leave at their first word with a survivor, and after a reboot they wait for every voter. A forced drop is the same. |
+| A cluster's only node reboots. | Its folder is a copy from before the cluster grew, and no other node calls it. | It waits for its `--join` addresses. It also listens for 1.3 s, since running peers dial a lost node every second. |
+
+Refusing in the second execution would mean refusing in the first: no failure tolerated, or no reboot. Leases with clocks do not help,
+since the majority would grant its own, and a lone node has nobody to ask. Only something outside the cluster could, such as switching the machines off.
+
+Before it listened, a restored first node without `--join` elected itself although its peers were running and reachable
+(`ScriptedFaultsTest.suchADiskLeadsNothing…`). Listening costs a lone node 1.3 s at its first start after a reboot.
 
 ## Spaces
 

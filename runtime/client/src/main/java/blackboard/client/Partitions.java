@@ -50,6 +50,9 @@ final class Partitions {
   /** What each partition last said of its clock. */
   private final Map<Integer, RequestId.Moment> clocks = new HashMap<>();
 
+  /** The takes that each partition has yet to answer; an entry stays while its leader is pinged. */
+  private final Map<Integer, Integer> openTakes = new HashMap<>();
+
   private long lastSequence;
 
   Partitions(
@@ -170,6 +173,24 @@ final class Partitions {
     LongFunction<Request> request =
         age -> change.apply(new RequestId(shared, sequence, 0, age, clock(partition)));
     return convoy.send(() -> sendChange(partition, request, timeoutMillis)).thenApply(reply::cast);
+  }
+
+  /** Pings the leader until a take ends, since it consumes nothing for a client that is silent. */
+  <R> CompletableFuture<R> attend(int partition, CompletableFuture<R> take) {
+    if (!openTakes.containsKey(partition)) pingLater(partition);
+    openTakes.merge(partition, 1, Integer::sum);
+    var _ = take.whenComplete((_, _) -> openTakes.merge(partition, -1, Integer::sum));
+    return take;
+  }
+
+  private void pingLater(int partition) {
+    network.schedule(
+        Timings.SIGN_OF_LIFE_MILLIS,
+        () -> {
+          if (openTakes.remove(partition, 0)) return;
+          router.ping(new Group(space, partition), Timings.SILENT_TAKER_MILLIS);
+          pingLater(partition);
+        });
   }
 
   /** Stops a take that is under way, unless it is too late. Its own reply tells which. */

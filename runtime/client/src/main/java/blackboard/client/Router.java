@@ -11,6 +11,7 @@ import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.Member;
+import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.Placement;
 import blackboard.wire.space.Timings;
 import java.util.HashMap;
@@ -71,6 +72,9 @@ final class Router {
       boolean changes,
       long waitMillis) {}
 
+  private static final byte[] NOTHING_NEWER =
+      Codec.of(NodeRequest.class).encode(new NodeRequest.GetMap(Long.MAX_VALUE));
+
   private final Network network;
   private final Links links;
   private final Directory directory;
@@ -107,6 +111,21 @@ final class Router {
       Futures.then(directory.refresh(timeoutMillis), trip.result, _ -> trip.attempt());
     }
     return trip.result;
+  }
+
+  /** Lets a group's leader hear from this client. */
+  void ping(Group group, long timeoutMillis) {
+    Integer leader = leaders.get(group);
+    if (leader == null) return;
+    directory
+        .known()
+        .flatMap(map -> map.member(leader))
+        .ifPresent(member ->
+            links.call(
+                member.address(),
+                call -> new Envelope.ToNode(call, NOTHING_NEWER),
+                network.nanos() + timeoutMillis * 1_000_000,
+                _ -> {}));
   }
 
   void listen(long listener, @Nullable Consumer<byte[]> heard) {

@@ -208,9 +208,11 @@ final class Taking {
               id, order.search().filter(), order.most(), order.leaseMillis(), taker);
         };
     Futures.then(
-        replay.isPresent()
-            ? replay.get().change(stepNumber + 1, partition, take, Reply.class, patienceMillis)
-            : partitions.change(partition, take, Reply.class, patienceMillis),
+        partitions.attend(
+            partition,
+            replay.isPresent()
+                ? replay.get().change(stepNumber + 1, partition, take, Reply.class, patienceMillis)
+                : partitions.change(partition, take, Reply.class, patienceMillis)),
         result,
         reply -> {
           underWay = null;

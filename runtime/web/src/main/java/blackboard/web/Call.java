@@ -1,6 +1,9 @@
 package blackboard.web;
 
 import blackboard.wire.memory.Charge;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.time.Duration;
@@ -10,14 +13,17 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import jdk.net.ExtendedSocketOptions;
 
 /** One request, with its whole body. Accessors throw {@link HttpError} for a malformed value. */
 public final class Call {
   private static final int MAX_KEY_LENGTH = 255;
+  private static final int UNANSWERED_PROBES = 2;
 
   /** The connection that a request came on, and the request's charge. */
   record Caller(
       boolean secure,
+      Channel channel,
       Executor thread,
       CompletableFuture<Void> abandoned,
       Capacity capacity,
@@ -136,5 +142,18 @@ public final class Call {
   /** Runs an action if the client hangs up before it has its reply. */
   public void onAbandoned(Runnable action) {
     var _ = caller.abandoned().thenRun(action);
+  }
+
+  /**
+   * Has TCP ask after the client each second, since HTTP cannot. A machine that dies without a word
+   * then counts as having hung up within 3 s.
+   */
+  public void probeClient() {
+    var config = caller.channel().config();
+    if (config.getOption(ChannelOption.SO_KEEPALIVE)) return;
+    config.setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), 1);
+    config.setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL), 1);
+    config.setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT), UNANSWERED_PROBES);
+    config.setOption(ChannelOption.SO_KEEPALIVE, true);
   }
 }

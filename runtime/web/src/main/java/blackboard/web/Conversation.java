@@ -215,6 +215,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   private Call.Caller caller(ChannelHandlerContext context) {
     return new Call.Caller(
         secure,
+        context.channel(),
         context.executor(),
         new CompletableFuture<>(),
         capacity,

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A machine with one disk, on which a real {@link Node} is started again and again. */
 final class SimNode {
+  /** A program takes real nodes long to load, so a slow one is late to each new revision. */
+  private static final long LOADING_NANOS = 50 * Timeline.MILLIS;
+
   final SimDisk disk;
 
   private final int number;
@@ -32,6 +35,10 @@ final class SimNode {
   private @Nullable SimProcess process;
   private @Nullable Node node;
   private List<SimNode> seeds = List.of();
+
+  /** Whether it starts with no --join, as a first node may. */
+  boolean lacksJoin;
+
   private int id;
   private boolean served;
   private boolean serving;
@@ -163,7 +170,7 @@ final class SimNode {
             new NodeConfig(
                 toldItsId ? id : 0,
                 create,
-                create ? List.of() : others,
+                create || lacksJoin ? List.of() : others,
                 address(),
                 "",
                 "host" + number,
@@ -178,7 +185,7 @@ final class SimNode {
                 storage,
                 self.pool(() -> workerSlowdown * weather.workNanos()),
                 self.pool(weather::workNanos),
-                self.pool(weather::workNanos),
+                self.pool(() -> weather.workNanos() + (processorStretch - 1) * LOADING_NANOS),
                 dice,
                 cluster::load,
                 this::watch,

@@ -23,9 +23,13 @@ class MergesAcrossUpgradesTest {
     @Override
     public void define(Rules rules) {
       var keys = rules.hashed(Long.class);
-      var counts = rules.bag(Count.class, keys, Count::key)
-          .merge((sum, one) -> new Count(0, sum.hits + one.hits, sum.history + edition));
-      rules.rule("count", rules.bag(Hit.class, keys, Hit::id)).fire((_, out) -> out.emit(counts, new Count(0, 1, 0)));
+      var counts =
+          rules
+              .bag(Count.class, keys, Count::key)
+              .merge((sum, one) -> new Count(0, sum.hits + one.hits, sum.history + edition));
+      rules
+          .rule("count", rules.bag(Hit.class, keys, Hit::id))
+          .fire((_, out) -> out.emit(counts, new Count(0, 1, 0)));
     }
   }
 
@@ -52,7 +56,8 @@ class MergesAcrossUpgradesTest {
       assertThat(seen).isNotEmpty();
       for (Count count : seen) {
         long merges = count.hits - before.hits;
-        assertThat(count.history - before.history).isEqualTo(edition * merges - Math.min(merges, byOldMerge));
+        assertThat(count.history - before.history)
+            .isEqualTo(edition * merges - Math.min(merges, byOldMerge));
       }
     }
   }

@@ -38,11 +38,17 @@ class RestoredOrderTest {
     public void define(Rules rules) {
       var keys = rules.hashed(Long.class);
       var values = rules.table(Value.class, keys, Value::key);
-      rules.rule("add", rules.bag(Add.class, keys, Add::key)).with(values.existing(Add::key))
+      rules
+          .rule("add", rules.bag(Add.class, keys, Add::key))
+          .with(values.existing(Add::key))
           .fire((add, slot, _) -> slot.set(new Value(add.key, slot.get().value + add.amount)));
-      rules.rule("scale", rules.bag(Scale.class, keys, Scale::key)).with(values.existing(Scale::key))
+      rules
+          .rule("scale", rules.bag(Scale.class, keys, Scale::key))
+          .with(values.existing(Scale::key))
           .fire((by, slot, _) -> slot.set(new Value(by.key, slot.get().value * by.factor)));
-      rules.rule("open", rules.bag(Open.class, keys, Open::key)).with(values.slot())
+      rules
+          .rule("open", rules.bag(Open.class, keys, Open::key))
+          .with(values.slot())
           .fire((open, slot, _) -> slot.set(new Value(open.key, 0)));
     }
   }
@@ -65,7 +71,12 @@ class RestoredOrderTest {
     Client client = script.clients.operator();
     var file = new ByteArrayOutputStream();
     assertThat(script.await(Backup.save(client, "test", file)).tuples()).isEqualTo(triggers);
-    script.await(Restore.from(client, new ByteArrayInputStream(file.toByteArray()), Optional.of("copy"), OptionalInt.of(3)));
+    script.await(
+        Restore.from(
+            client,
+            new ByteArrayInputStream(file.toByteArray()),
+            Optional.of("copy"),
+            OptionalInt.of(3)));
 
     AsyncSpace copy = script.await(client.space("copy"));
     for (int key = 0; key < KEYS; key++) {

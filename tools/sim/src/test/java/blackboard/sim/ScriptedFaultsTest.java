@@ -242,6 +242,37 @@ class ScriptedFaultsTest {
   }
 
   @Test
+  void suchADiskLeadsNothingThoughItIsToldOfNoOtherNode() {
+    for (int downMillis = 0; downMillis < 5000; downMillis += 900) {
+      Script script = new Script(1, 1, new TreeSum(false));
+      SimNode first = script.cluster.node(1);
+      script.await(script.space.write(new Part(10, 1)));
+      Map<String, byte[]> copy = first.disk.copy();
+      script.cluster.add();
+      script.cluster.add();
+      script.rest();
+      script.await(script.space.write(new Part(10, 2)));
+
+      first.cutPower();
+      first.disk.restore(copy);
+      script.runFor(downMillis * MILLIS);
+      first.lacksJoin = true;
+      first.start();
+      for (int step = 0; step < 300; step++) {
+        script.runFor(10 * MILLIS);
+        first
+            .status()
+            .ifPresent(status ->
+                assertThat(status.replicas())
+                    .noneMatch(it -> it.sure() && it.voters().size() == 1));
+      }
+      script.rest();
+      script.cluster.checkReplicasAgree();
+      assertThat(root(script)).isEqualTo(3);
+    }
+  }
+
+  @Test
   void aNodeWhoseDiskHangsSaysSoAndKeepsNobodyFromTheControlGroup() {
     Script script = new Script(4, 4, new TreeSum(false));
     SimNode hung = script.cluster.node(script.placement(Group.CONTROL).leader());

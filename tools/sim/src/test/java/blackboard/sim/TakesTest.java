@@ -67,13 +67,13 @@ class TakesTest {
   }
 
   @Test
-  void aTakeWhoseClientIsCutOffSoonTakesNothing() {
+  void aTakeWhoseClientIsSilentForHalfASecondTakesNothing() {
     Script script = new Script(3, 1, new Depot(true));
     var other = new SimClients("other", script.world, script.cluster);
     var _ = queueForALongRun(script, script.await(other.operator().space("test")).within(LONG));
     List<String> nodes = script.cluster.nodes().stream().map(SimNode::address).toList();
     var _ = script.world.network().cut(List.of("other"), nodes);
-    script.runFor(6 * SECONDS);
+    script.runFor(500 * MILLIS);
     Depot.endLongRun(script);
 
     assertThat(script.readAll(Job.class)).containsExactly(new Job(1, 7));
@@ -90,6 +90,22 @@ class TakesTest {
       assertThat(script.await(take)).containsExactly(new Job(1, 7));
       assertThat(script.readAll(Job.class)).isEmpty();
     }
+  }
+
+  @Test
+  void aTakerThatWasOnlySilentGetsItsTuple() {
+    Script script = new Script(3, 1, new Depot(true));
+    var take = queueForALongRun(script, script.space);
+    Runnable mend =
+        script
+            .world
+            .network()
+            .cut(
+                List.of("clients"), script.cluster.nodes().stream().map(SimNode::address).toList());
+    script.runFor(600 * MILLIS);
+    mend.run();
+    Depot.endLongRun(script);
+    assertThat(script.await(take)).containsExactly(new Job(1, 7));
   }
 
   @Test

@@ -1,14 +1,10 @@
 package blackboard.sim;
-import blackboard.wire.space.SpaceSpec;
-import blackboard.wire.space.Key;
 
-import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
-import blackboard.client.Match;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -33,14 +29,22 @@ class TiersAcrossRevisionsTest {
     public void define(Rules rules) {
       var tiers = rules.inTiers(3, 1);
       var keys = rules.hashed(Long.class);
-      var reports = rules.bag(Report.class, tiers.in(1, keys), report -> rekeyed && report.shop == RARE_SHOP ? 0 : report.shop);
+      var reports =
+          rules.bag(
+              Report.class,
+              tiers.in(1, keys),
+              report -> rekeyed && report.shop == RARE_SHOP ? 0 : report.shop);
       var apart = rules.bag(Apart.class, keys, Apart::id);
       tiers.joinWhile(rules.table(Join.class, keys, Join::key));
-      rules.rule("report", rules.bag(Sale.class, keys, Sale::shop)).fire((sale, out) -> out.emit(reports, new Report(sale.shop)));
+      rules
+          .rule("report", rules.bag(Sale.class, keys, Sale::shop))
+          .fire((sale, out) -> out.emit(reports, new Report(sale.shop)));
       rules.rule("chore", rules.bag(Chore.class, keys, Chore::id)).fire((_, _) -> {});
-      rules.rule("probe", rules.bag(Probe.class, keys, Probe::id)).fire((probe, out) -> {
-        if (!out.joint()) out.emit(apart, new Apart(probe.id));
-      });
+      rules
+          .rule("probe", rules.bag(Probe.class, keys, Probe::id))
+          .fire((probe, out) -> {
+            if (!out.joint()) out.emit(apart, new Apart(probe.id));
+          });
     }
   }
 

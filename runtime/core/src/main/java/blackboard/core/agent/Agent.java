@@ -148,9 +148,7 @@ public final class Agent implements Owner {
     replicas.beat();
     meter.beat(map().term());
     joinIfNeeded();
-    if (saved.control().replicas().size() == 1) {
-      parts.storage().syncMark();
-    }
+
     if (saved.version() < map().version() && ++beatsUnsaved >= BEATS_PER_SAVE) {
       save();
     }
@@ -252,7 +250,11 @@ public final class Agent implements Owner {
 
   @Override
   public Standing standing(Incarnation peer) {
-    return peer.standingIn(map());
+    Standing standing = peer.standingIn(map());
+    if (standing == Standing.MEMBER) {
+      replicas.calledBy(peer.address());
+    }
+    return standing;
   }
 
   @Override

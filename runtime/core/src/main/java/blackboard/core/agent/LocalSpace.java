@@ -91,7 +91,12 @@ final class LocalSpace implements Surroundings {
         });
   }
 
-  private void publish(SpaceSpec spec, Schema schema) { loaded = Optional.of(loaded.map(last -> last.followedBy(spec, schema)).orElseGet(() -> new Loaded(spec, schema)));
+  private void publish(SpaceSpec spec, Schema schema) {
+    loaded =
+        Optional.of(
+            loaded
+                .map(last -> last.followedBy(spec, schema))
+                .orElseGet(() -> new Loaded(spec, schema)));
     wake.run();
   }
 

@@ -22,12 +22,15 @@ import java.util.function.Supplier;
  * Keeps an old copy of a one-node cluster's disk from starting a second history.
  *
  * <p>An unsure replica needs every voter's consent to lead, which proves nothing if its disk says
- * that it is the only voter: the group may have grown since. Such a replica waits until every node
- * that it was told to join has answered, and for good if one of them knows of other voters. The
- * others know nothing of a space that has been dropped since, so a partition's replica also waits
- * for a map as new as theirs.
+ * that it is the only voter: the group may have grown since. Such a replica waits long enough for
+ * running peers to dial it, and then until those and the nodes that it was told to join have
+ * answered, and for good if one of them knows of other voters. The others know nothing of a space
+ * that has been dropped since, so a partition's replica also waits for a map as new as theirs.
  */
 final class LoneVoters {
+  /** Running peers dial a node that they have lost at least once a second. */
+  private static final int LISTENING_MILLIS = 1300;
+
   private final int self;
   private final long cluster;
   private final Network network;
@@ -38,7 +41,9 @@ final class LoneVoters {
   private final Set<String> beingAsked = new TreeSet<>();
   private final Map<Group, Set<Integer>> votersHeardOf = new TreeMap<>();
   private final Set<Group> held = new TreeSet<>();
+  private final Set<String> callers = new TreeSet<>();
   private long mapVersionHeardOf;
+  private boolean listening;
 
   LoneVoters(
       int self,
@@ -55,6 +60,21 @@ final class LoneVoters {
     callMillis = config.tuning().callMillis();
     unheard.addAll(config.join());
     unheard.remove(config.address());
+    listening = !host.stored().isEmpty();
+    if (listening) {
+      network.schedule(
+          LISTENING_MILLIS,
+          () -> {
+            listening = false;
+            beat();
+          });
+    }
+  }
+
+  void calledBy(String peer) {
+    if ((listening || !held.isEmpty()) && callers.add(peer)) {
+      unheard.add(peer);
+    }
   }
 
   /** Call it in the turn in which the replica opens. */
@@ -82,7 +102,7 @@ final class LoneVoters {
   }
 
   private boolean release(Group group) {
-    boolean safe = unheard.isEmpty() && !isOutgrown(group) && !mayBeDropped(group);
+    boolean safe = !listening && unheard.isEmpty() && !isOutgrown(group) && !mayBeDropped(group);
     host.allowLeadingAlone(group, safe);
     return safe;
   }

@@ -97,6 +97,7 @@ final class Replicas {
    * back on it.
    */
   void match(ClusterMap map) {
+    parts.storage().keepMarkExact(map.control().replicas().size() == 1);
     // The control group may need this voter to elect the leader that has a newer map.
     if (strays.contains(Group.CONTROL)) {
       open(Group.CONTROL, map, map.control());
@@ -135,6 +136,10 @@ final class Replicas {
     host.open(group, parts.wrap().apply(group, machine), founders);
     loneVoters.opened(group);
     return replica;
+  }
+
+  void calledBy(String peer) {
+    loneVoters.calledBy(peer);
   }
 
   private Partition partition(Group group, SpaceSpec spec) {

@@ -22,6 +22,11 @@ final class Call implements Caller {
       return false;
     }
 
+    /** Any thread may ask. */
+    default boolean isSilent() {
+      return false;
+    }
+
     /** The body of a call made no sense. */
     void malformed(long call, String reason);
 
@@ -77,6 +82,11 @@ final class Call implements Caller {
   @Override
   public boolean isGone() {
     return origin.isGone();
+  }
+
+  @Override
+  public boolean isSilent() {
+    return origin.isSilent();
   }
 
   @Override

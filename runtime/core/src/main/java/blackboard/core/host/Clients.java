@@ -9,6 +9,7 @@ import blackboard.wire.Envelope.Unread;
 import blackboard.wire.Network.Connection;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.MalformedException;
+import blackboard.wire.space.Timings;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -65,6 +66,7 @@ final class Clients {
       client = new Client(from);
       clients.put(from, client);
     }
+    client.heardNanos = loop.nanos();
     Envelope envelope;
     try {
       // A connection is paused only after a frame, and there may be any number of connections.
@@ -123,6 +125,7 @@ final class Clients {
     private final Connection connection;
     private final Pushes pushes;
     private volatile boolean open = true;
+    private volatile long heardNanos;
     private boolean paused;
 
     Client(Connection connection) {
@@ -183,6 +186,11 @@ final class Clients {
     @Override
     public boolean isGone() {
       return !open;
+    }
+
+    @Override
+    public boolean isSilent() {
+      return loop.nanos() - heardNanos > Timings.SILENT_TAKER_MILLIS * 1_000_000;
     }
 
     @Override

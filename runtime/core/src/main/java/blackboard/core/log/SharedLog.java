@@ -101,8 +101,8 @@ final class SharedLog {
     return position < durablePosition;
   }
 
-  long durablePosition() {
-    return durablePosition;
+  void keepMarkExact(boolean exact) {
+    syncer.keepMarkExact(exact);
   }
 
   long unsyncedBytes() {

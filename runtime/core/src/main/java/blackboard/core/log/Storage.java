@@ -63,8 +63,7 @@ public final class Storage implements AutoCloseable {
   private long largestImageBytes;
   private long chargedBytes;
   private long nextFreeSpaceNanos;
-  private boolean syncingMark;
-  private long markedPosition;
+
   private long nextCheckpointNanos;
 
   private Storage(
@@ -183,15 +182,11 @@ public final class Storage implements AutoCloseable {
   }
 
   /**
-   * Has the {@link SyncedMark} outlast a power cut. That costs a sync, so it is for a node that no
-   * peer could repair.
+   * Whether to sync the {@link SyncedMark} before anything counts as durable. That doubles the
+   * syncs, so it is for a node that no peer could repair.
    */
-  public void syncMark() {
-    if (!syncingMark && markedPosition != log.durablePosition()) {
-      syncingMark = true;
-      markedPosition = log.durablePosition();
-      chores.run(() -> SyncedMark.sync(disk), _ -> syncingMark = false);
-    }
+  public void keepMarkExact(boolean exact) {
+    log.keepMarkExact(exact);
   }
 
   public long unsyncedBytes() {

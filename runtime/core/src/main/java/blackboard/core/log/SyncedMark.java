@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  * taken for a write torn by a power cut. Good frames after a bad one would not tell, since a disk
  * may keep any of its unsynced writes.
  *
- * <p>It is written after each sync of the log and is synced itself only now and then. So it may be
- * behind, but is never ahead.
+ * <p>It is written after each sync of the log, so it is never ahead. A node with peers leaves its
+ * sync to the kernel, since they repair whatever it has lost.
  */
 final class SyncedMark {
   static final String NAME = "synced";
@@ -19,6 +19,9 @@ final class SyncedMark {
   private final ByteBuffer scratch = ByteBuffer.allocate(64);
   private Disk.@Nullable File file;
   private boolean durable;
+
+  /** Whether each write is synced. Any thread may set it. */
+  volatile boolean exact;
 
   SyncedMark(Disk disk) {
     this.disk = disk;
@@ -29,13 +32,6 @@ final class SyncedMark {
     return Blobs.readFile(disk, NAME, NAME.hashCode())
         .filter(bytes -> bytes.length == Long.BYTES)
         .map(bytes -> ByteBuffer.wrap(bytes).getLong());
-  }
-
-  /** Any thread may call this. */
-  static void sync(Disk disk) {
-    try (Disk.File file = disk.open(NAME)) {
-      file.sync();
-    }
   }
 
   void write(long position) {
@@ -51,6 +47,8 @@ final class SyncedMark {
         file.sync();
         disk.syncNames();
         durable = true;
+      } else if (exact) {
+        file.sync();
       }
     } catch (Disk.FullException _) {
       // It stays behind until there is room.

@@ -74,6 +74,10 @@ final class Syncer {
     return outOfRoom;
   }
 
+  void keepMarkExact(boolean exact) {
+    mark.exact = exact;
+  }
+
   /** Writes and syncs what is queued, and gives the position up to which the log is durable. */
   synchronized long drain() {
     drainDue.set(false);

@@ -10,6 +10,11 @@ public interface Caller {
     return false;
   }
 
+  /** Whether the caller has sent nothing for so long that it may be dead. */
+  default boolean isSilent() {
+    return false;
+  }
+
   /** Whether the call came on a client's connection, and not from a node of the cluster. */
   default boolean isClient() {
     return false;

@@ -1,12 +1,12 @@
 package blackboard.core.room;
-import java.util.TreeMap;
-import java.util.Map;
 
 import blackboard.core.limits.PartitionLimits;
 import blackboard.program.Schema;
 import blackboard.wire.memory.Account;
 import blackboard.wire.space.SpaceSpec;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /** What a partition needs from its node. Any thread may call it. */
 public interface Surroundings {
@@ -46,20 +46,23 @@ public interface Surroundings {
   Turnover turnover();
 
   /**
- * A revision of a space, with its code.
- *
- * @param recent the code of the last few revisions that this node has loaded, this one included
- */
-record Loaded(SpaceSpec spec, Schema schema, Map<Integer, Schema> recent) {
-/** A deploy may take two revisions, and the space may still be draining in the one before. */
-private static final int RECENT_REVISIONS = 3;
+   * A revision of a space, with its code.
+   *
+   * @param recent the code of the last few revisions that this node has loaded, this one included
+   */
+  record Loaded(SpaceSpec spec, Schema schema, Map<Integer, Schema> recent) {
+    /** A deploy may take two revisions, and the space may still be draining in the one before. */
+    private static final int RECENT_REVISIONS = 3;
 
-public Loaded(SpaceSpec spec, Schema schema) { this(spec, schema, Map.of(spec.revision(), schema)); }
+    public Loaded(SpaceSpec spec, Schema schema) {
+      this(spec, schema, Map.of(spec.revision(), schema));
+    }
 
-public Loaded followedBy(SpaceSpec next, Schema code) {
-var kept = new TreeMap<>(recent);
-kept.put(next.revision(), code);
-return new Loaded(next, code, Map.copyOf(kept.tailMap(next.revision() - RECENT_REVISIONS, false)));
-}
-}
+    public Loaded followedBy(SpaceSpec next, Schema code) {
+      var kept = new TreeMap<>(recent);
+      kept.put(next.revision(), code);
+      return new Loaded(
+          next, code, Map.copyOf(kept.tailMap(next.revision() - RECENT_REVISIONS, false)));
+    }
+  }
 }

@@ -1,7 +1,4 @@
 package blackboard.core.snapshot;
-import java.util.stream.IntStream;
-import java.util.TreeMap;
-import java.util.PriorityQueue;
 
 import blackboard.core.engine.Failure;
 import blackboard.core.engine.Parcel;
@@ -28,7 +25,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.PriorityQueue;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,8 +42,10 @@ public final class Exports {
   private static final Comparator<Key> KEY_ORDER =
       Comparator.comparingLong(Key::high).thenComparingLong(Key::low);
   private static final Comparator<Content.Cursor> CURSOR_ORDER =
-Comparator.comparing((Content.Cursor at) -> at.position().key(), KEY_ORDER).thenComparingLong(at -> at.position().row()).thenComparingInt(Content.Cursor::tree);
-private static final Position START =
+      Comparator.comparing((Content.Cursor at) -> at.position().key(), KEY_ORDER)
+          .thenComparingLong(at -> at.position().row())
+          .thenComparingInt(Content.Cursor::tree);
+  private static final Position START =
       new Position(new Key(Long.MIN_VALUE, Long.MIN_VALUE), Long.MIN_VALUE);
 
   private final Store state;
@@ -87,7 +89,11 @@ private static final Position START =
   }
 
   private Reply page(Optional<Content.Cursor> after) {
-    List<Integer> trees = IntStream.rangeClosed(0, Trees.typeOf(state.treeCount())).filter(types::contains).mapToObj(Trees::tuples).toList();
+    List<Integer> trees =
+        IntStream.rangeClosed(0, Trees.typeOf(state.treeCount()))
+            .filter(types::contains)
+            .mapToObj(Trees::tuples)
+            .toList();
     Optional<Content.Cursor> inTuples = after.filter(last -> last.tree() != Trees.INBOX);
     if (inTuples.isEmpty()) {
       // Even those that the older state has, since its own export left out what earlier tiers sent.
@@ -112,19 +118,26 @@ private static final Position START =
     }
     while (next.isEmpty() && !heads.isEmpty()) {
       int tree = heads.element().tree();
-      scanFrom(tree, heads.remove().position(), row -> {
-        if (!heads.isEmpty() && CURSOR_ORDER.compare(cursor(tree, row), heads.element()) > 0) {
-          heads.add(cursor(tree, row));
-          return false;
-        }
-        return add(tree, row);
-      });
+      scanFrom(
+          tree,
+          heads.remove().position(),
+          row -> {
+            if (!heads.isEmpty() && CURSOR_ORDER.compare(cursor(tree, row), heads.element()) > 0) {
+              heads.add(cursor(tree, row));
+              return false;
+            }
+            return add(tree, row);
+          });
     }
   }
 
   private void scan(int tree, Optional<Content.Cursor> after, Store.Visitor visitor) {
-    scanFrom(tree, after.map(Content.Cursor::position).orElse(START),
-      row -> (after.isPresent() && CURSOR_ORDER.compare(cursor(tree, row), after.get()) <= 0) || visitor.visit(row));
+    scanFrom(
+        tree,
+        after.map(Content.Cursor::position).orElse(START),
+        row ->
+            (after.isPresent() && CURSOR_ORDER.compare(cursor(tree, row), after.get()) <= 0)
+                || visitor.visit(row));
   }
 
   private void scanFrom(int tree, Position from, Store.Visitor visitor) {
@@ -140,21 +153,30 @@ private static final Position START =
     for (Key key : changed.tailSet(after.map(Content.Cursor::position).orElse(START).key())) {
       var rows = new TreeMap<Content.Cursor, Row>(CURSOR_ORDER);
       for (int tree : trees) {
-        state.scanAt(tree, key.high(), key.low(), Long.MIN_VALUE, row -> {
-          if (!Arrays.equals(row.bytes(), before.get(tree, row.high(), row.low(), row.row()))) {
-            rows.put(cursor(tree, row), row);
-          }
-          return true;
-        });
+        state.scanAt(
+            tree,
+            key.high(),
+            key.low(),
+            Long.MIN_VALUE,
+            row -> {
+              if (!Arrays.equals(row.bytes(), before.get(tree, row.high(), row.low(), row.row()))) {
+                rows.put(cursor(tree, row), row);
+              }
+              return true;
+            });
       }
       for (var row : (after.isEmpty() ? rows : rows.tailMap(after.get(), false)).entrySet()) {
-        if (next.isPresent()) { return; }
+        if (next.isPresent()) {
+          return;
+        }
         add(row.getKey().tree(), row.getValue());
       }
     }
   }
 
-  private static Content.Cursor cursor(int tree, Row row) { return new Content.Cursor(tree, Search.position(row)); }
+  private static Content.Cursor cursor(int tree, Row row) {
+    return new Content.Cursor(tree, Search.position(row));
+  }
 
   /** Returns whether the page has room for more. */
   private boolean add(int tree, Row row) {

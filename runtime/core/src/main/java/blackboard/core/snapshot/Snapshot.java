@@ -1,5 +1,4 @@
 package blackboard.core.snapshot;
-import blackboard.wire.space.Reply;
 
 import blackboard.core.channel.Chunk;
 import blackboard.core.engine.Letter;
@@ -12,6 +11,7 @@ import blackboard.core.store.Retained;
 import blackboard.core.store.Store;
 import blackboard.core.verbs.Refusal;
 import blackboard.program.Schema;
+import blackboard.wire.space.Reply;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -75,9 +75,13 @@ final class Snapshot {
     }
     if (late != null) {
       // A newer program's merges would make tuples that the partition never had.
-Schema schema = program.recent().get(Math.max(1, revision));
-if (schema == null) { throw new Refusal(Reply.Why.DROPPED, "version %d is of an earlier program; read a newer one".formatted(version)); }
-state = withLateChunks(late, schema);
+      Schema schema = program.recent().get(Math.max(1, revision));
+      if (schema == null) {
+        throw new Refusal(
+            Reply.Why.DROPPED,
+            "version %d is of an earlier program; read a newer one".formatted(version));
+      }
+      state = withLateChunks(late, schema);
       late = null;
     }
     return state;

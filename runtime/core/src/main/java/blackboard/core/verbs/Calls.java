@@ -441,7 +441,10 @@ public final class Calls implements Audience {
   }
 
   private boolean mayStillTake(Call call) {
-    return !call.heldTooLong && context.clockMillis <= call.deadlineMillis && !call.caller.isGone();
+    return !call.heldTooLong
+        && context.clockMillis <= call.deadlineMillis
+        && !call.caller.isGone()
+        && !call.caller.isSilent();
   }
 
   private boolean mustWaitForRun(Request.Change change, Turn turn) {

@@ -89,4 +89,18 @@ class TornTailTest {
       assertThat(new Recovery(cut.disk).loss()).as("seed %d", seed).isEmpty();
     }
   }
+
+  @Test
+  void onALoneNodeDamageToTheLastWriteShowsEvenAfterAPowerCut() {
+    for (int seed = 0; seed < 20; seed++) {
+      Rig lone = written(seed);
+      lone.storage.keepMarkExact(true);
+      lone.storage.group(GROUP).append(new Entry(1, 0, new byte[100]));
+      lone.settle();
+      lone.disk.cutPower(lone.random);
+      Map<String, byte[]> files = new TreeMap<>(lone.disk.copy());
+      files.get(newest)[(int) new Recovery(lone.disk).end().offset() - 1] ^= 1;
+      assertThat(lossAfterReboot(files)).as("seed %d", seed).contains(newest);
+    }
+  }
 }

@@ -75,6 +75,7 @@ final class TupleVerbs {
   }
 
   static CompletableFuture<Response> take(SpaceCall to) {
+    to.call().probeClient();
     return to.whileConnected(
             to.once()
                 .take(to.match("wait_ms", "max_tuples"), to.count("max_tuples", 1), to.waiting(0)))

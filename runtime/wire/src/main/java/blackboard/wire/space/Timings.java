@@ -32,6 +32,12 @@ public final class Timings {
    */
   public static final long HOLD_MILLIS = 5000;
 
+  /** A client whose take is unanswered pings the leader this often. */
+  public static final long SIGN_OF_LIFE_MILLIS = 200;
+
+  /** A take consumes nothing once its client has been silent for this long. */
+  public static final long SILENT_TAKER_MILLIS = 500;
+
   /** A lease whose settling has to be sent again lasts at least this long. */
   public static final long LEASE_GRACE_MILLIS = 15_000;
 
@@ -69,6 +75,7 @@ public final class Timings {
     ascending("a copy finds its reply gone", IDEMPOTENCY_MILLIS + CALL_MILLIS, KEEP_REPLY_MILLIS);
     ascending("a take misses its own success", TAKE_STEP_MILLIS + CALL_MILLIS, IDEMPOTENCY_MILLIS);
     ascending("a held call is taken for lost", HOLD_MILLIS, ANSWER_MILLIS, CALL_MILLIS);
+    ascending("a taker is silent between two signs", 2 * SIGN_OF_LIFE_MILLIS, SILENT_TAKER_MILLIS);
     ascending("a lease ends before its call is resent", ANSWER_MILLIS, LEASE_GRACE_MILLIS);
     ascending(
         "a watch ends while it is read",
