@@ -50,6 +50,26 @@ public final class Vectors {
   }
 
   /**
+   * The same for many rows at once, which is several times faster on large matrices. It lowers
+   * {@code into[ats[i] + j]} to the least {@code rows[lefts[k] + i] + rows[rights[k] + j]}, for i
+   * below {@code height} and j below {@code width}. Sizes of 64 or more gain most.
+   */
+  public static void minPlusMatrices(
+      int[] into,
+      int[] ats,
+      int height,
+      int width,
+      int[] rows,
+      int[] lefts,
+      int[] rights,
+      int terms) {
+    checkRows(into.length, ats, height, width, -width);
+    checkRows(rows.length, lefts, terms, height, -height);
+    checkRows(rows.length, rights, terms, width, -width);
+    new Tiles(into, ats, height, width, IN_REGISTERS).multiply(rows, lefts, rights, terms);
+  }
+
+  /**
    * Adds each {@code factors[k] * rows[starts[k] + j]} to {@code into[at + j]}, in the order of k:
    * the step of a matrix product. Every product and every sum is rounded by itself.
    */

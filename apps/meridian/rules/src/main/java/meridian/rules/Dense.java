@@ -30,6 +30,11 @@ final class Dense {
 
   private static final int SMALL_ELEMENTS = 1 << 14;
 
+  private static final int LEAST_SIZE_FOR_BANDS = Integer.getInteger("least", 384);
+  private static final int BAND = Integer.getInteger("band", 128);
+  private static final int PART = Integer.getInteger("part", 32);
+  private static final int BOUNDARY_BAND = Integer.getInteger("bband", 512);
+
   private final Worksheet sheet;
   private final Room room;
   private final Shape shape;
@@ -37,6 +42,9 @@ final class Dense {
   private final int size;
   private final int own;
   private final int real;
+
+  /** So many own rows start at the same column. */
+  private final int band;
 
   /** The time from v to w is at {@code rowAt[v] + w}, unless w is own and before v. */
   private final int[] rowAt;
@@ -77,11 +85,13 @@ final class Dense {
     size = shape.vertices().length;
     own = shape.own();
     real = shape.real();
+    band = size < LEAST_SIZE_FOR_BANDS ? 1 : BAND;
     rowAt = new int[size];
     int end = 0;
     for (int v = 0; v < own; v++) {
-      rowAt[v] = end - v;
-      end += size - v + LANES;
+      int first = v & -band;
+      rowAt[v] = end - first;
+      end += size - first + LANES;
     }
     back = end;
     end += back;
@@ -105,8 +115,18 @@ final class Dense {
       }
       enterChild(child, clique.narrow());
     }
-    for (int row = 0; row < size; row++) {
-      int count = findLower(row);
+    if (band > 1) {
+      eliminateInBands();
+    } else {
+      eliminateRows(0, size, 0);
+    }
+    return bitsSeen >>> 30 == 0 && sheet.adopt(arcTimes(0), arcTimes(back), clique(), NEVER);
+  }
+
+  /** Builds some rows one by one. They lack only the middles from {@code least} on. */
+  private void eliminateRows(int first, int end, int least) {
+    for (int row = first; row < end; row++) {
+      int count = findLower(row, least);
       if (row < own) {
         sweep(row, count, rowAt[row], row + 1, size, back, 0);
         sweep(row, count, back + rowAt[row], row + 1, size, 0, back);
@@ -114,7 +134,50 @@ final class Dense {
         sweep(row, count, rowAt[row], own, real, back, 0);
       }
     }
-    return bitsSeen >>> 30 == 0 && sheet.adopt(arcTimes(0), arcTimes(back), clique(), NEVER);
+  }
+
+  /** A wide cell's rows outgrow the cache, so each is read once for a whole band of later ones. */
+  private void eliminateInBands() {
+    for (int first = 0; first < own; first += BAND) {
+      int end = Math.min(first + BAND, own);
+      multiply(first, end, 0, first);
+      for (int part = first; part < end; part += PART) {
+        multiply(part, Math.min(part + PART, end), first, part);
+        eliminateRows(part, Math.min(part + PART, end), part);
+      }
+    }
+    for (int first = own; first < size; first += BOUNDARY_BAND) {
+      multiply(first, Math.min(first + BOUNDARY_BAND, size), 0, own);
+    }
+  }
+
+  /** Tries the middles from {@code least} to before {@code limit} for all of some rows. */
+  private void multiply(int first, int end, int least, int limit) {
+    int count = 0;
+    for (int middle = least; middle < limit; middle++) {
+      int after = arcs.headAt()[middle] + arcs.count(middle);
+      int found = Arrays.binarySearch(arcs.heads(), arcs.headAt()[middle], after, first);
+      if (found >= 0 || (~found < after && arcs.heads()[~found] < end)) {
+        lower[count++] = rowAt[middle];
+      }
+    }
+    if (first < own) {
+      multiply(first, end, count, first, size, back, 0);
+      multiply(first, end, count, first, size, 0, back);
+    } else {
+      multiply(first, end, count, own, real, back, 0);
+    }
+  }
+
+  /** As {@link #sweep}, for the rows from {@code first} to before {@code end}. */
+  private void multiply(int first, int end, int count, int from, int to, int near, int far) {
+    int[] ats = new int[end - first];
+    Arrays.setAll(ats, i -> far + rowAt[first + i] + from);
+    for (int i = 0; i < count; i++) {
+      addends[i] = near + lower[i] + first;
+      starts[i] = far + lower[i] + from;
+    }
+    Vectors.minPlusMatrices(times, ats, ats.length, to - from, times, addends, starts, count);
   }
 
   private int place(int from, int to) {
@@ -185,14 +248,15 @@ final class Dense {
   }
 
   /** Lists the rows of the own vertices that have an arc to a vertex, and counts them. */
-  private int findLower(int row) {
+  private int findLower(int row, int least) {
     int count = 0;
     int limit = Math.min(row, own);
     boolean[] joined = arcs.joined();
     for (int i = arcs.belowStart()[row]; i < arcs.belowStart()[row + 1]; i++) {
       int vertex = arcs.below()[i];
       do {
-        lower[count++] = rowAt[vertex++];
+        lower[count] = rowAt[vertex];
+        count += vertex++ >= least ? 1 : 0;
       } while (vertex < limit && joined[vertex]);
     }
     return count;

@@ -1,0 +1,137 @@
+package blackboard.api;
+
+import static jdk.incubator.vector.VectorOperators.UMIN;
+
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * The product of {@link Vectors#minPlusMatrices}. A block of the right factor is copied into the
+ * order in which it is read, so that it stays in the core's own cache for all the rows, and a tile
+ * of the result stays in registers while it goes by. What is read when does not depend on the
+ * processor.
+ */
+final class Tiles {
+  private static final int HEIGHT = 4;
+  private static final int WIDTH = 32;
+  private static final int BLOCK_TERMS = Integer.getInteger("bt", 384);
+  private static final int BLOCK_COLUMNS = Integer.getInteger("bc", 256);
+
+  private final int[] into;
+  private final int[] ats;
+  private final int height;
+  private final int width;
+  private final boolean inRegisters;
+  private final int[] tile = new int[HEIGHT * WIDTH];
+
+  Tiles(int[] into, int[] ats, int height, int width, boolean inRegisters) {
+    this.into = into;
+    this.ats = ats;
+    this.height = height;
+    this.width = width;
+    this.inRegisters = inRegisters;
+  }
+
+  void multiply(int[] rows, int[] lefts, int[] rights, int terms) {
+    int most = Math.min(terms, BLOCK_TERMS);
+    int[][] left = new int[Math.ceilDiv(height, HEIGHT)][most * HEIGHT];
+    int[][] right = new int[Math.ceilDiv(Math.min(width, BLOCK_COLUMNS), WIDTH)][most * WIDTH];
+    for (int first = 0; first < terms; first += BLOCK_TERMS) {
+      int depth = Math.min(BLOCK_TERMS, terms - first);
+      for (int k = 0; k < depth; k++) {
+        deal(rows, lefts[first + k], height, left, k, HEIGHT);
+      }
+      for (int j = 0; j < width; j += BLOCK_COLUMNS) {
+        int columns = Math.min(BLOCK_COLUMNS, width - j);
+        for (int k = 0; k < depth; k++) {
+          deal(rows, rights[first + k] + j, columns, right, k, WIDTH);
+        }
+        for (int i = 0; i < height; i += HEIGHT) {
+          for (int c = 0; c < columns; c += WIDTH) {
+            lower(i, j + c, left[i / HEIGHT], right[c / WIDTH], depth);
+          }
+        }
+      }
+    }
+  }
+
+  /** Gives each panel its piece of one term's row. */
+  private static void deal(int[] rows, int from, int count, int[][] panels, int term, int piece) {
+    for (int at = 0, panel = 0; at < count; at += piece) {
+      System.arraycopy(rows, from + at, panels[panel++], term * piece, Math.min(piece, count - at));
+    }
+  }
+
+  private void lower(int i, int j, int[] left, int[] right, int depth) {
+    int rows = Math.min(HEIGHT, height - i);
+    int columns = Math.min(WIDTH, width - j);
+    for (int r = 0; r < rows; r++) {
+      System.arraycopy(into, ats[i + r] + j, tile, r * WIDTH, columns);
+    }
+    if (inRegisters) {
+      for (int c = 0; c < WIDTH; c += 2 * InRegisters.INTS) {
+        InRegisters.lower(tile, c, left, right, depth);
+      }
+    } else {
+      lowerPlainly(left, right, depth);
+    }
+    for (int r = 0; r < rows; r++) {
+      System.arraycopy(tile, r * WIDTH, into, ats[i + r] + j, columns);
+    }
+  }
+
+  private void lowerPlainly(int[] left, int[] right, int depth) {
+    for (int r = 0; r < HEIGHT; r++) {
+      for (int c = 0; c < WIDTH; c++) {
+        // With its sign flipped, a sum of up to 32 bits compares as it should.
+        int least = tile[r * WIDTH + c] ^ Integer.MIN_VALUE;
+        for (int k = 0; k < depth; k++) {
+          least = Math.min(least, (left[k * HEIGHT + r] + right[k * WIDTH + c]) ^ Integer.MIN_VALUE);
+        }
+        tile[r * WIDTH + c] = least ^ Integer.MIN_VALUE;
+      }
+    }
+  }
+
+  /** Loaded only if the JVM has the module. */
+  private static final class InRegisters {
+    private static final VectorSpecies<Integer> INT = IntVector.SPECIES_PREFERRED;
+    static final int INTS = INT.length();
+
+    /** Two vectors of each of a tile's rows, from column c. */
+    static void lower(int[] tile, int c, int[] left, int[] right, int depth) {
+      IntVector a0 = IntVector.fromArray(INT, tile, c);
+      IntVector a1 = IntVector.fromArray(INT, tile, c + INTS);
+      IntVector b0 = IntVector.fromArray(INT, tile, WIDTH + c);
+      IntVector b1 = IntVector.fromArray(INT, tile, WIDTH + c + INTS);
+      IntVector c0 = IntVector.fromArray(INT, tile, 2 * WIDTH + c);
+      IntVector c1 = IntVector.fromArray(INT, tile, 2 * WIDTH + c + INTS);
+      IntVector d0 = IntVector.fromArray(INT, tile, 3 * WIDTH + c);
+      IntVector d1 = IntVector.fromArray(INT, tile, 3 * WIDTH + c + INTS);
+      for (int k = 0; k < depth; k++) {
+        IntVector one = IntVector.fromArray(INT, right, k * WIDTH + c);
+        IntVector other = IntVector.fromArray(INT, right, k * WIDTH + c + INTS);
+        IntVector addend = IntVector.broadcast(INT, left[k * HEIGHT]);
+        a0 = a0.lanewise(UMIN, one.add(addend));
+        a1 = a1.lanewise(UMIN, other.add(addend));
+        addend = IntVector.broadcast(INT, left[k * HEIGHT + 1]);
+        b0 = b0.lanewise(UMIN, one.add(addend));
+        b1 = b1.lanewise(UMIN, other.add(addend));
+        addend = IntVector.broadcast(INT, left[k * HEIGHT + 2]);
+        c0 = c0.lanewise(UMIN, one.add(addend));
+        c1 = c1.lanewise(UMIN, other.add(addend));
+        addend = IntVector.broadcast(INT, left[k * HEIGHT + 3]);
+        d0 = d0.lanewise(UMIN, one.add(addend));
+        d1 = d1.lanewise(UMIN, other.add(addend));
+      }
+      a0.intoArray(tile, c);
+      a1.intoArray(tile, c + INTS);
+      b0.intoArray(tile, WIDTH + c);
+      b1.intoArray(tile, WIDTH + c + INTS);
+      c0.intoArray(tile, 2 * WIDTH + c);
+      c1.intoArray(tile, 2 * WIDTH + c + INTS);
+      d0.intoArray(tile, 3 * WIDTH + c);
+      d1.intoArray(tile, 3 * WIDTH + c + INTS);
+    }
+  }
+}
