@@ -30,7 +30,12 @@ public interface InPlace<R> {
     void set(int index, int value);
 
     /** Copies all the elements to the start of an array. */
-    void copyTo(int[] into);
+    default void copyTo(int[] into) {
+      copyTo(0, into, length());
+    }
+
+    /** The same for {@code count} elements, from the one at {@code first}. */
+    void copyTo(int first, int[] into, int count);
   }
 
   /** A stored {@code long[]}. */

@@ -1,5 +1,7 @@
 package blackboard.api;
 
+import static jdk.incubator.vector.VectorOperators.LE;
+import static jdk.incubator.vector.VectorOperators.MIN;
 import static jdk.incubator.vector.VectorOperators.NE;
 import static jdk.incubator.vector.VectorOperators.UMIN;
 
@@ -69,6 +71,33 @@ final class Registers {
     }
     a.intoArray(into, at + one);
     b.intoArray(into, at + other);
+  }
+
+  static int leastSum(int[] one, int at, int[] other, int otherAt, int count) {
+    // The last vector may overlap the one before.
+    int last = count - INTS;
+    IntVector least =
+        IntVector.fromArray(INT, one, at + last)
+            .add(IntVector.fromArray(INT, other, otherAt + last))
+            .lanewise(UMIN, IntVector.broadcast(INT, Integer.MAX_VALUE));
+    for (int j = 0; j < last; j += INTS) {
+      IntVector ones = IntVector.fromArray(INT, one, at + j);
+      least = least.lanewise(UMIN, ones.add(IntVector.fromArray(INT, other, otherAt + j)));
+    }
+    return least.reduceLanes(MIN);
+  }
+
+  /** The count is of whole vectors. */
+  static int atMost(int[] one, int at, int[] other, int otherAt, int count, int[] found) {
+    int hits = 0;
+    for (int j = 0; j < count; j += INTS) {
+      IntVector ones = IntVector.fromArray(INT, one, at + j);
+      long bits = ones.compare(LE, IntVector.fromArray(INT, other, otherAt + j)).toLong();
+      for (; bits != 0; bits &= bits - 1) {
+        found[hits++] = j + Long.numberOfTrailingZeros(bits);
+      }
+    }
+    return hits;
   }
 
   /** Returns how many elements it has done. */

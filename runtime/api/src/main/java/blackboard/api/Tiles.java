@@ -14,8 +14,8 @@ import jdk.incubator.vector.VectorSpecies;
 final class Tiles {
   private static final int HEIGHT = 4;
   private static final int WIDTH = 32;
-  private static final int BLOCK_TERMS = Integer.getInteger("bt", 384);
-  private static final int BLOCK_COLUMNS = Integer.getInteger("bc", 256);
+  private static final int BLOCK_TERMS = 384;
+  private static final int BLOCK_COLUMNS = 256;
 
   private final int[] into;
   private final int[] ats;

@@ -103,6 +103,47 @@ public final class Vectors {
     return bits;
   }
 
+  /**
+   * Finds each j below {@code count} where {@code one[at + j] <= other[otherAt + j]}.
+   *
+   * @param found gets them in ascending order, and must be neither of the others
+   * @return how many there are
+   */
+  public static int atMost(int[] one, int at, int[] other, int otherAt, int count, int[] found) {
+    Objects.checkFromIndexSize(at, count, one.length);
+    Objects.checkFromIndexSize(otherAt, count, other.length);
+    Objects.checkFromToIndex(0, count, found.length);
+    if (found == one || found == other) {
+      throw new IllegalArgumentException("the result needs an array of its own");
+    }
+    int whole = IN_REGISTERS ? count & -Registers.INTS : 0;
+    int hits = whole > 0 ? Registers.atMost(one, at, other, otherAt, whole, found) : 0;
+    for (int j = whole; j < count; j++) {
+      if (one[at + j] <= other[otherAt + j]) {
+        found[hits++] = j;
+      }
+    }
+    return hits;
+  }
+
+  /**
+   * The least {@code one[at + j] + other[otherAt + j]} for j below {@code count}, or {@link
+   * Integer#MAX_VALUE} if that is less: one element of a {@link #minPlus}, for numbers that are not
+   * negative.
+   */
+  public static int leastSum(int[] one, int at, int[] other, int otherAt, int count) {
+    Objects.checkFromIndexSize(at, count, one.length);
+    Objects.checkFromIndexSize(otherAt, count, other.length);
+    if (IN_REGISTERS && count >= Registers.INTS) {
+      return Registers.leastSum(one, at, other, otherAt, count);
+    }
+    int least = Integer.MAX_VALUE ^ Integer.MIN_VALUE;
+    for (int j = 0; j < count; j++) {
+      least = Math.min(least, (one[at + j] + other[otherAt + j]) ^ Integer.MIN_VALUE);
+    }
+    return least ^ Integer.MIN_VALUE;
+  }
+
   /** Comes first, since how far a failed or overlapping call gets would depend on the processor. */
   private static void checkRows(int length, int[] starts, int terms, int count, int target) {
     for (int k = 0; k < terms; k++) {

@@ -38,8 +38,14 @@ class VectorsTest {
       int[] starts = random.ints(random.nextInt(9), 160, 250).toArray();
       checkMinPlus(random, random.nextInt(10), count, starts);
       checkDifferences(random, count);
+      checkTwoRows(random, count);
       checkPlusTimes(random, random.nextInt(10), count, starts);
     }
+    for (int round = 0; round < 300; round++) {
+      int most = round % 100 == 0 ? 500 : 70;
+      checkMatrices(random, random.nextInt(12), random.nextInt(most), random.nextInt(most));
+    }
+    checkMatrices(random, 9, 300, 400);
     int[] ones = new int[100];
     Arrays.fill(ones, 1);
     assertThatThrownBy(() -> Vectors.minPlus(ones, 0, 32, ones, new int[] {31}, new int[1], 1))
@@ -62,6 +68,38 @@ class VectorsTest {
     }
     Vectors.minPlus(matrix, at, count, matrix, starts, addends, starts.length);
     assertThat(matrix).isEqualTo(expected);
+  }
+
+  private static void checkMatrices(Random random, int height, int width, int terms) {
+    int[] rows = random.ints(1000).map(VectorsTest::time).toArray();
+    int[] lefts = random.ints(terms, 0, 500).toArray();
+    int[] rights = random.ints(terms, 0, 500).toArray();
+    int[] ats = IntStream.range(0, height).map(i -> i * (width + 3)).toArray();
+    int[] into = random.ints(height * (width + 3L)).map(VectorsTest::time).toArray();
+    int[] expected = into.clone();
+    for (int i = 0; i < height; i++) {
+      for (int j = 0; j < width; j++) {
+        for (int k = 0; k < terms; k++) {
+          long sum = (long) rows[lefts[k] + i] + rows[rights[k] + j];
+          expected[ats[i] + j] = (int) Math.min(expected[ats[i] + j], sum);
+        }
+      }
+    }
+    Vectors.minPlusMatrices(into, ats, height, width, rows, lefts, rights, terms);
+    assertThat(into).isEqualTo(expected);
+  }
+
+  private static void checkTwoRows(Random random, int count) {
+    int[] one = random.ints(160).map(VectorsTest::time).toArray();
+    int[] other = random.ints(160).map(VectorsTest::time).toArray();
+    assertThat((long) Vectors.leastSum(one, 3, other, 7, count))
+        .isEqualTo(
+            IntStream.range(0, count)
+                .mapToLong(j -> (long) one[3 + j] + other[7 + j])
+                .reduce(Integer.MAX_VALUE, Math::min));
+    int[] found = new int[count];
+    assertThat(Arrays.copyOf(found, Vectors.atMost(one, 3, other, 7, count, found)))
+        .isEqualTo(IntStream.range(0, count).filter(j -> one[3 + j] <= other[7 + j]).toArray());
   }
 
   private static void checkDifferences(Random random, int count) {

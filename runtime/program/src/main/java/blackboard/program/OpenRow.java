@@ -186,16 +186,20 @@ public final class OpenRow implements InPlace<Object> {
     }
 
     @Override
-    public void copyTo(int[] into) {
+    public void copyTo(int first, int[] into, int length) {
       checkOpen();
-      ByteBuffer.wrap(bytes, start, count * Integer.BYTES)
+      Objects.checkFromIndexSize(first, length, count);
+      ByteBuffer.wrap(bytes, start + first * Integer.BYTES, length * Integer.BYTES)
           .order(ByteOrder.LITTLE_ENDIAN)
           .asIntBuffer()
-          .get(into, 0, count);
-      for (int i = 0; i < marks.length; i++) {
+          .get(into, 0, length);
+      int end = Math.min(marks.length, Math.ceilDiv(first + length, Long.SIZE));
+      for (int i = first >> 6; i < end; i++) {
         for (long bits = marks[i]; bits != 0; bits &= bits - 1) {
           int index = i << 6 | Long.numberOfTrailingZeros(bits);
-          into[index] = newer[index];
+          if (index >= first && index - first < length) {
+            into[index - first] = newer[index];
+          }
         }
       }
     }

@@ -43,8 +43,8 @@ record WholeRow(TupleType type, Rows<Object> rows, long row) implements InPlace<
       }
 
       @Override
-      public void copyTo(int[] into) {
-        System.arraycopy(array.apply(now()), 0, into, 0, length());
+      public void copyTo(int first, int[] into, int count) {
+        System.arraycopy(array.apply(now()), first, into, 0, count);
       }
     };
   }

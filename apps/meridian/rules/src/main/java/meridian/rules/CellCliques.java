@@ -52,6 +52,10 @@ final class CellCliques {
     set(of, clique);
   }
 
+  boolean anyReplaced() {
+    return !replaced.isEmpty();
+  }
+
   void set(long of, Times times) {
     replaced.put(of, times);
   }

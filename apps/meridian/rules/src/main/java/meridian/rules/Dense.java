@@ -30,10 +30,12 @@ final class Dense {
 
   private static final int SMALL_ELEMENTS = 1 << 14;
 
-  private static final int LEAST_SIZE_FOR_BANDS = Integer.getInteger("least", 384);
-  private static final int BAND = Integer.getInteger("band", 128);
-  private static final int PART = Integer.getInteger("part", 32);
-  private static final int BOUNDARY_BAND = Integer.getInteger("bband", 512);
+  /** From this size, rows are built in bands, and a band of own rows in parts. */
+  private static final int LEAST_SIZE_FOR_BANDS = 384;
+
+  private static final int BAND = 128;
+  private static final int PART = 32;
+  private static final int BOUNDARY_BAND = 512;
 
   private final Worksheet sheet;
   private final Room room;
@@ -63,11 +65,16 @@ final class Dense {
   /** Each edge and each entry of a child, plus one, is joined into this. */
   private int bitsSeen;
 
+  /** Whether a cell has children, and enough arcs to be held as matrices. */
+  static boolean fits(Shape shape) {
+    long size = shape.vertices().length;
+    return shape.children().cells().length > 0
+        && size * size
+            <= MAX_SPREAD * (2L * shape.arcCount() + shape.cliqueSize()) + SMALL_ELEMENTS;
+  }
+
   static boolean suits(Shape shape, boolean[] stale) {
-    long size = stale.length;
-    if (shape.children().cells().length == 0
-        || size * size
-            > MAX_SPREAD * (2L * shape.arcCount() + shape.cliqueSize()) + SMALL_ELEMENTS) {
+    if (!fits(shape)) {
       return false;
     }
     int count = 0;

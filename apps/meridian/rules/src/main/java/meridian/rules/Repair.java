@@ -3,6 +3,7 @@ package meridian.rules;
 import blackboard.api.InPlace;
 import blackboard.api.Rows;
 import blackboard.api.Slot;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -24,9 +25,12 @@ final class Repair {
   private final InPlace<Weights> weights;
   private final InPlace.Ints edges;
   private final Optional<Successors> successors;
-  private final boolean[] stale;
   private final Closures closures;
-  private boolean retimed;
+
+  /** The changes to children's entries, and the local ends of each edge that has changed. */
+  private final List<Edit.Retimed> news = new ArrayList<>();
+
+  private final List<int[]> changedEdges = new ArrayList<>();
   private int addedEdges;
   private @Nullable Draft draft;
 
@@ -68,7 +72,6 @@ final class Repair {
     this.weights = weights.inPlace();
     this.edges = this.weights.ints(Weights::edges);
     this.successors = this.weights.outline().successors().flatMap(_ -> weights.get().successors());
-    this.stale = new boolean[this.shape.vertices().length];
     this.closures = new Closures(this.weights.outline().closures());
   }
 
@@ -81,7 +84,10 @@ final class Repair {
           }
           successors.ifPresent(next -> Forwarding.rows(next, rows, change.feed(), out));
         }
-        case Edit.Retimed entries -> retime(entries);
+        case Edit.Retimed entries -> {
+          cliques.retime(entries.child(), new Marks(entries.entries()).indexes(), entries.times());
+          news.add(entries);
+        }
         case Edit.Reshaped child -> {
           draft().setChild(child.child(), child.boundary(), child.open());
           cliques.set(child.child(), child.clique());
@@ -90,10 +96,11 @@ final class Repair {
         case Edit.Members members -> draft().setMembers(members.source(), members.vertices());
       }
     }
+    boolean retimed = !news.isEmpty() || !changedEdges.isEmpty();
     if (draft != null) {
       rebuild(draft);
     } else if (retimed && !shape.open() && !eliminateInPlace()) {
-      tellTimes(eliminate(shape, weightsSlot.get(), cliques.whole(shape.cell()), stale));
+      tellTimes(eliminate(shape, weightsSlot.get(), cliques.whole(shape.cell()), stale()));
     } else if (closures.changed()) {
       store(weightsSlot.get());
     }
@@ -153,8 +160,7 @@ final class Repair {
         int next = weight == Edit.Traffic.RESET ? shape.edges().loaded()[slot] : weight;
         if (edges.get(slot) != next) {
           edges.set(slot, next);
-          stale[Math.min(tail, head)] = true;
-          retimed = true;
+          changedEdges.add(new int[] {tail, head});
         }
         return;
       }
@@ -177,25 +183,33 @@ final class Repair {
     return loaded[slot] < 0 && loaded[slot ^ 1] < 0 && edges.get(slot ^ 1) < 0;
   }
 
-  private void retime(Edit.Retimed change) {
-    int[] entries = new Marks(change.entries()).indexes();
-    cliques.retime(change.child(), entries, change.times());
-    retimed = true;
-    if (draft != null || shape.open()) {
-      return;
-    }
+  private interface Pairs {
+    void accept(int from, int to);
+  }
+
+  /** Lists the local ends of each edge and each child's entry that has changed. */
+  private void listChanges(Pairs pairs) {
+    changedEdges.forEach(ends -> pairs.accept(ends[0], ends[1]));
     Shape.Children children = shape.children();
-    int child = children.indexOf(change.child());
     int[] vertices = children.vertices();
-    int first = children.start()[child];
-    int columns = children.real()[child];
-    int row = 0;
-    for (int entry : entries) {
-      while (entry >= (row + 1) * columns) {
-        row++;
+    for (Edit.Retimed change : news) {
+      int child = children.indexOf(change.child());
+      int first = children.start()[child];
+      int columns = children.real()[child];
+      int row = 0;
+      for (int entry : new Marks(change.entries()).indexes()) {
+        while (entry >= (row + 1) * columns) {
+          row++;
+        }
+        pairs.accept(vertices[first + row], vertices[first + entry - row * columns]);
       }
-      stale[Math.min(vertices[first + row], vertices[first + entry - row * columns])] = true;
     }
+  }
+
+  private boolean[] stale() {
+    boolean[] stale = new boolean[shape.vertices().length];
+    listChanges((from, to) -> stale[Math.min(from, to)] = true);
+    return stale;
   }
 
   private void lift(Edit.Lift lift) {
@@ -236,6 +250,9 @@ final class Repair {
         || clique.length() < shape.cliqueSize()) {
       return false;
     }
+    if (ripple(up, down, clique)) {
+      return true;
+    }
     var sheet =
         new Worksheet(
             shape,
@@ -244,7 +261,7 @@ final class Repair {
             Times.of(room.copy(down)),
             Times.of(room.copy(clique)),
             child -> cliques.toRead(shape.children().cells()[child]));
-    sheet.eliminate(stale.clone(), room);
+    sheet.eliminate(stale(), room);
     if (!sheet.isNarrow()) {
       return false;
     }
@@ -255,6 +272,30 @@ final class Repair {
       tellParent(sheet.news());
     }
     return true;
+  }
+
+  /** Returns false, having stored nothing, unless the cell is wide and little of it changes. */
+  private boolean ripple(InPlace.Ints up, InPlace.Ints down, InPlace.Ints clique) {
+    long changedEntries = 0;
+    for (Edit.Retimed change : news) {
+      changedEntries += change.times().size();
+    }
+    if (!Ripple.suits(shape, changedEntries) || cliques.anyReplaced()) {
+      return false;
+    }
+    Shape.Children children = shape.children();
+    List<InPlace.Ints> below = new ArrayList<>();
+    for (int c = 0; c < children.cells().length; c++) {
+      below.add(cliques.narrow(children.cells()[c]));
+      if (below.getLast().length() < children.size(c) * children.real()[c]) {
+        return false;
+      }
+    }
+    var ripple = new Ripple(shape, new Ripple.Stored(edges, up, down, clique, below), room);
+    listChanges(ripple::doubt);
+    Optional<Edit.Retimed> entries = ripple.run();
+    entries.filter(some -> some.times().size() > 0).ifPresent(this::tellParent);
+    return entries.isPresent();
   }
 
   private Worksheet eliminate(Shape of, Weights before, Times clique, boolean[] staleRows) {

@@ -72,6 +72,9 @@ class InPlaceTest {
       require(Arrays.stream(copy).allMatch(each -> each == -1));
       counts.copyTo(copy);
       require(copy[count.bin()] == now && row.outline().counts().length == 0);
+      int[] part = {-1, -1};
+      counts.copyTo(count.bin(), part, 1);
+      require(part[0] == now && part[1] == -1);
       switch (count.then()) {
         case NOTHING -> {}
         case READ_BACK ->
