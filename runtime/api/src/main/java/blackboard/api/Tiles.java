@@ -86,7 +86,8 @@ final class Tiles {
         // With its sign flipped, a sum of up to 32 bits compares as it should.
         int least = tile[r * WIDTH + c] ^ Integer.MIN_VALUE;
         for (int k = 0; k < depth; k++) {
-          least = Math.min(least, (left[k * HEIGHT + r] + right[k * WIDTH + c]) ^ Integer.MIN_VALUE);
+          least =
+              Math.min(least, (left[k * HEIGHT + r] + right[k * WIDTH + c]) ^ Integer.MIN_VALUE);
         }
         tile[r * WIDTH + c] = least ^ Integer.MIN_VALUE;
       }

@@ -149,7 +149,10 @@ final class Ripple {
     lowest = new int[size];
     Arrays.setAll(
         lowest,
-        v -> arcs.belowStart()[v] < arcs.belowStart()[v + 1] ? arcs.below()[arcs.belowStart()[v]] : own);
+        v ->
+            arcs.belowStart()[v] < arcs.belowStart()[v + 1]
+                ? arcs.below()[arcs.belowStart()[v]]
+                : own);
     Shape.Children children = shape.children();
     positions = new int[children.cells().length * size];
     for (int child = 0; child < children.cells().length; child++) {

@@ -32,7 +32,8 @@ final class Squares {
     }
   }
 
-  private static void copyColumn(int[] from, int[] to, int stride, int top, int bottom, int column) {
+  private static void copyColumn(
+      int[] from, int[] to, int stride, int top, int bottom, int column) {
     for (int row = top, at = top * stride + column; row < bottom; row++, at += stride) {
       to[column * stride + row] = from[at];
     }
