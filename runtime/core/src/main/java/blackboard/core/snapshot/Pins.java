@@ -100,7 +100,9 @@ final class Pins {
     newest = snapshot;
     if (!byVersion.isEmpty()) {
       Kept last = byVersion.lastEntry().getValue();
-      set(last, Math.min(last.bytes + replacedBytes, last.snapshot.sizeBytes()));
+      // With the patches that lead back to its rows, it can hold more than its size.
+      long mostBytes = Math.max(last.snapshot.sizeBytes(), last.snapshot.bytesNotIn(snapshot));
+      set(last, Math.min(last.bytes + replacedBytes, mostBytes));
     }
   }
 

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class Leaf extends Page {
   private static final int MAX_PACKED_BYTES = 128;
   private static final int GROWTH_ENTRIES = 4;
+  private static final byte[] NO_DATA = {};
 
   /** Row {@code i} ends at {@code ends[i]} in {@link #data}. A large row takes no room there. */
   private int[] ends;
@@ -31,13 +32,14 @@ final class Leaf extends Page {
   Leaf(Object owner) {
     super(owner, 0);
     ends = new int[0];
-    data = new byte[0];
+    data = NO_DATA;
   }
 
   private Leaf(Object owner, Leaf other, int from) {
     super(owner, other, from);
     int offset = other.start(from);
-    data = Arrays.copyOfRange(other.data, offset, other.start(other.count));
+    int end = other.start(other.count);
+    data = offset == end ? NO_DATA : Arrays.copyOfRange(other.data, offset, end);
     large =
         other.large == null
             ? null
@@ -115,7 +117,14 @@ final class Leaf extends Page {
 
   /** For leaves of one shape: the first row from an index on whose bytes may differ, or count. */
   int nextDifference(Leaf other, int from) {
-    if (from == count || large != null || other.large != null) {
+    if (large != null || other.large != null) {
+      int index = from;
+      while (index < count && large(index) != null && large(index) == other.large(index)) {
+        index++;
+      }
+      return index;
+    }
+    if (from == count) {
       return from;
     }
     int start = start(from);

@@ -28,7 +28,8 @@ public final class Retained implements Difference.Visitor {
   @Override
   public void removed(Leaf before, int index) {
     if (!Leaf.packs(before.length(index))) {
-      bytes += before.length(index) + ROW_BYTES;
+      RowVersion version = before.version(index);
+      bytes += before.length(index) + ROW_BYTES + (version == null ? 0 : version.laterPatchBytes());
     }
     if (before != lastLeaf) {
       lastLeaf = before;

@@ -16,16 +16,25 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowVersion {
   /** Roughly what a version and its patch cost besides the patch's bytes. */
-  private static final int OVERHEAD_BYTES = 64;
+  private static final int OVERHEAD_BYTES = 48;
 
-  private record Link(byte[] patch, RowVersion next) {}
+  /**
+   * A chain may hold this many times its row's bytes. Each new array leaves the last as old
+   * garbage, which costs the collector far more than the copy costs here.
+   */
+  static final int ROWS_PER_CHAIN = 4;
+
+  private static final byte[] NO_PATCH = {};
 
   private final byte[] shared;
 
   /** What the array's first version holds, through the links, to reach this one. */
   private final int chainBytes;
 
-  private @Nullable Link link;
+  /** The patch that leads on from this version, if any does, and where it leads. */
+  private byte[] patch = NO_PATCH;
+
+  private @Nullable RowVersion next;
 
   private RowVersion(byte[] shared, int chainBytes) {
     this.shared = shared;
@@ -39,23 +48,29 @@ final class RowVersion {
 
   /**
    * What a checked patch makes of this version. A fork that parts from another starts a new array.
-   * So does a chain as large as the row, which bounds what an old version holds and costs to read.
+   * So does a long chain, which bounds what an old version holds and costs to read.
    */
   RowVersion patched(byte[] patch) {
     synchronized (shared) {
       if (takes(patch)) {
-        link = new Link(patch, new RowVersion(shared, chainBytes + patch.length + OVERHEAD_BYTES));
+        var after = new RowVersion(shared, chainBytes + linkBytes(patch));
+        this.patch = patch;
+        next = after;
         Patch.applyInPlace(shared, patch);
-        return link.next;
+        return after;
       }
     }
     return look(bytes -> of(bytes, patch));
   }
 
+  static int linkBytes(byte[] patch) {
+    return patch.length + OVERHEAD_BYTES;
+  }
+
   /** Whether {@link #patched} would change the array in place. */
   boolean takes(byte[] patch) {
     synchronized (shared) {
-      return link == null && (long) chainBytes + patch.length + OVERHEAD_BYTES <= shared.length;
+      return next == null && (long) chainBytes + linkBytes(patch) <= (long) ROWS_PER_CHAIN * shared.length;
     }
   }
 
@@ -68,10 +83,21 @@ final class RowVersion {
     return shared == before.shared ? shared.length - (chainBytes - before.chainBytes) : 0;
   }
 
+  /** What this version keeps alive of the patches that came after it. */
+  int laterPatchBytes() {
+    synchronized (shared) {
+      RowVersion last = this;
+      while (last.next != null) {
+        last = last.next;
+      }
+      return last.chainBytes - chainBytes;
+    }
+  }
+
   /** The patch that made another version from this one, if one did. */
   byte @Nullable [] patchTo(RowVersion after) {
     synchronized (shared) {
-      return link != null && link.next == after ? link.patch : null;
+      return next == after ? patch : null;
     }
   }
 
@@ -81,11 +107,11 @@ final class RowVersion {
     byte[] bytes;
     synchronized (shared) {
       bytes = shared.clone();
-      for (Link each = link; each != null; each = each.next.link) {
+      for (RowVersion each = this; each.next != null; each = each.next) {
         patches.push(each.patch);
       }
     }
-    patches.forEach(patch -> Patch.undoInPlace(bytes, patch));
+    patches.forEach(each -> Patch.undoInPlace(bytes, each));
     return bytes;
   }
 
@@ -97,7 +123,7 @@ final class RowVersion {
   /** Shows the content, without a copy if it can. The reader must neither keep nor change it. */
   <T> T look(Function<byte[], T> reader) {
     synchronized (shared) {
-      if (link == null) {
+      if (next == null) {
         return reader.apply(shared);
       }
     }

@@ -31,6 +31,9 @@ public final class Store {
   /** The part of {@link #putBytes} that took no room, since a row was patched in place. */
   private long sharedBytes;
 
+  /** The patches ever applied, which older versions of their rows keep. */
+  private long patchBytes;
+
   /** Made by the first change, so a frozen store, which many threads may read, has none. */
   private @Nullable Shortcuts shortcuts;
 
@@ -68,6 +71,7 @@ public final class Store {
     fork.putBytes = putBytes;
     fork.waste = waste;
     fork.sharedBytes = sharedBytes;
+    fork.patchBytes = patchBytes;
     fork.change.copiedPages = change.copiedPages;
     return fork;
   }
@@ -178,14 +182,19 @@ public final class Store {
   private void setPatched(int tree, Leaf leaf, int index, byte[] patch) {
     putBytes += leaf.length(index);
     Leaf own = ownLeaf(tree, leaf.high(index), leaf.low(index), leaf.row(index));
-    sharedBytes += own.setPatched(index, leaf, index, patch);
+    patchOwned(own, index, leaf, index, patch);
   }
 
   /** Lets a row that was put whole share its memory with the older one that a patch starts from. */
   void share(Leaf leaf, int index, Leaf older, int olderIndex, byte[] patch) {
     if (leaf.owner == owner && leaf.version(index) == null) {
-      sharedBytes += leaf.setPatched(index, older, olderIndex, patch);
+      patchOwned(leaf, index, older, olderIndex, patch);
     }
+  }
+
+  private void patchOwned(Leaf leaf, int index, Leaf base, int baseIndex, byte[] patch) {
+    sharedBytes += leaf.setPatched(index, base, baseIndex, patch);
+    patchBytes += RowVersion.linkBytes(patch);
   }
 
   /** Returns whether the row was there. */
@@ -313,7 +322,8 @@ public final class Store {
     long rowBytes = newBytes - (sizeBytes() - older.sizeBytes());
     long pageBytes = (change.copiedPages - older.change.copiedPages) * PAGE_BYTES;
     // What came and went between the two states is counted as well, but neither holds it.
-    return Math.clamp(Math.max(rowBytes, 0) + pageBytes, 0, older.sizeBytes()) + PAGE_BYTES;
+    long mostBytes = older.sizeBytes() + Math.min(patchBytes - older.patchBytes, RowVersion.ROWS_PER_CHAIN * older.sizeBytes());
+    return Math.clamp(Math.max(rowBytes, 0) + pageBytes, 0, mostBytes) + PAGE_BYTES;
   }
 
   /** The bytes ever put, here or before a fork. Their growth bounds the size of a delta. */

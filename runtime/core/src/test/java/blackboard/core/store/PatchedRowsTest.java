@@ -102,6 +102,22 @@ class PatchedRowsTest {
   }
 
   @Test
+  void anOldStateIsChargedForThePatchesThatItKeepsAndTheyAreBounded() {
+    State old = changed(State.first());
+    State state = old;
+    for (int i = 0; i < 2000; i++) {
+      state = changed(state);
+    }
+    long heldBytes = Retained.bytes(old.follower, state.follower);
+    assertThat(heldBytes)
+        .isBetween(
+            (long) RowVersion.ROWS_PER_CHAIN * ROW_BYTES,
+            (RowVersion.ROWS_PER_CHAIN + 1L) * ROW_BYTES + 100);
+    assertThat(state.follower.bytesReplacedSince(old.follower)).isGreaterThan(heldBytes);
+    old.check();
+  }
+
+  @Test
   void aPatchThatIsCutShortChangesNoVersion() {
     State state = changed(State.first());
     Store other = new Store();
