@@ -70,7 +70,8 @@ final class RowVersion {
   /** Whether {@link #patched} would change the array in place. */
   boolean takes(byte[] patch) {
     synchronized (shared) {
-      return next == null && (long) chainBytes + linkBytes(patch) <= (long) ROWS_PER_CHAIN * shared.length;
+      return next == null
+          && (long) chainBytes + linkBytes(patch) <= (long) ROWS_PER_CHAIN * shared.length;
     }
   }
 

@@ -322,7 +322,10 @@ public final class Store {
     long rowBytes = newBytes - (sizeBytes() - older.sizeBytes());
     long pageBytes = (change.copiedPages - older.change.copiedPages) * PAGE_BYTES;
     // What came and went between the two states is counted as well, but neither holds it.
-    long mostBytes = older.sizeBytes() + Math.min(patchBytes - older.patchBytes, RowVersion.ROWS_PER_CHAIN * older.sizeBytes());
+    long mostBytes =
+        older.sizeBytes()
+            + Math.min(
+                patchBytes - older.patchBytes, RowVersion.ROWS_PER_CHAIN * older.sizeBytes());
     return Math.clamp(Math.max(rowBytes, 0) + pageBytes, 0, mostBytes) + PAGE_BYTES;
   }
 

@@ -176,6 +176,9 @@ public final class Calls implements Audience {
         new Call(caller, request, (long) sizeBytes + CALL_BYTES, context.clockMillis, millis);
     heldBytes += call.sizeBytes;
     arrived.add(call);
+    if (request instanceof Request.Remember) {
+      gathering.hurry(context.clockMillis);
+    }
   }
 
   /** Whether another copy may have applied so long ago that its reply has been swept. */

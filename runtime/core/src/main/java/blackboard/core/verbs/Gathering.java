@@ -14,6 +14,7 @@ final class Gathering {
   private static final int CROWDED_MILLIS = 200;
   private static final int RESTS_PER_RUN = 8;
   private static final int LONGEST_MILLIS = 16;
+  private static final int PARTS_PER_REST = 4;
 
   private long admittedMillis = Long.MAX_VALUE;
   private long runMillis;
@@ -30,10 +31,25 @@ final class Gathering {
     if (count >= LEAST_CALLS) {
       crowdedUntilMillis = millis + CROWDED_MILLIS;
     }
-    long rest = Long.highestOneBit(Math.min(LONGEST_MILLIS, runMillis / RESTS_PER_RUN));
+    long rest = restMillis();
     if (count > 0 && millis < crowdedUntilMillis && rest > 1) {
       restEndMillis = millis + rest - Math.floorMod(nodeMillis, rest);
     }
+  }
+
+  /**
+   * Shortens the rest for a call that only precedes a write. Served as the rest ends, it would make
+   * that write just miss the end of the rests elsewhere, and wait for a whole one.
+   */
+  void hurry(long millis) {
+    if (millis < restEndMillis) {
+      long partMillis = Math.max(1, restMillis() / PARTS_PER_REST);
+      restEndMillis = millis + (restEndMillis - millis) % partMillis;
+    }
+  }
+
+  private long restMillis() {
+    return Long.highestOneBit(Math.min(LONGEST_MILLIS, runMillis / RESTS_PER_RUN));
   }
 
   long restEndMillis() {

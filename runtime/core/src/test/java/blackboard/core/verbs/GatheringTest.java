@@ -27,6 +27,19 @@ class GatheringTest {
   }
 
   @Test
+  void aCallThatPrecedesAWriteWaitsForAQuarterOfARestAndTheNextRestEndsAsUsual() {
+    var gathering = new Gathering();
+    gathering.runAdmitted(0);
+    gathering.runAdmitted(1024);
+    gathering.served(2, 1024, 1024);
+
+    gathering.hurry(1025);
+    assertThat(gathering.restEndMillis()).isEqualTo(1028);
+    gathering.served(1, 1028, 1028);
+    assertThat(gathering.restEndMillis()).isEqualTo(1040);
+  }
+
+  @Test
   void loneCallsRestOnlyForAWhileAfterSomeHaveSharedABatch() {
     var gathering = new Gathering();
     gathering.runAdmitted(0);
