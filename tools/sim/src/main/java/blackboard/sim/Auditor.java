@@ -306,6 +306,12 @@ final class Auditor {
       }
 
       @Override
+      public void sendNow(Group to, byte[] body) {
+        world.coverage().count(TREE_POSTS);
+        leadership.sendNow(to, body);
+      }
+
+      @Override
       public void answerAfterCommit(Caller caller, byte[] body) {
         leadership.answerAfterCommit(caller, body);
       }

@@ -236,7 +236,8 @@ record RandomProgram(
       if (dice.chance(0.2)) {
         rule = rule.priority(trigger -> trigger.value() % 5);
       }
-      if (inRuns && dice.chance(0.4)) {
+      // Only where all of a type's rules have stages are its tuples deferred.
+      if (inRuns && (dice.chance(0.4) || seed % 3 == 0)) {
         rule = rule.stage(trigger -> (int) (mix(salt, trigger.value()) % 3));
       }
       if (timed && dice.chance(0.25)) {

@@ -1,10 +1,14 @@
 package blackboard.sim;
 
+import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
+import blackboard.client.Match;
+import blackboard.wire.space.Key;
+import blackboard.wire.space.SpaceSpec;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +49,29 @@ class TiersAcrossRevisionsTest {
           .fire((probe, out) -> {
             if (!out.joint()) out.emit(apart, new Apart(probe.id));
           });
+    }
+  }
+
+  @Test
+  void runsStayJointWhileANewRevisionReachesTheNodes() {
+    Script script = new Script(5, 8, new Shops(false, 0));
+    SpaceSpec spec = script.spec;
+    for (int key = 0; key < 8; key++) {
+      script.await(script.space.write(new Join(key)));
+      script.finish();
+      SimNode slow =
+          script.leader(
+              script.partition(script.space.type("Join").partitionOf(new Key(key, 0), 8)));
+      slow.starveOfProcessor(10);
+      spec = script.await(script.clients.upgrade(spec, new Shops(false, key + 1)));
+      for (int step = 0; step < 100; step++) {
+        var _ = script.space.write(new Probe(step));
+        script.runFor(20 * MILLIS);
+      }
+      slow.starveOfProcessor(1);
+      script.finish();
+      assertThat(script.readAll(Apart.class)).isEmpty();
+      script.await(script.space.remove(Match.of(Join.class).at((long) key), 0));
     }
   }
 

@@ -16,7 +16,18 @@ import java.util.function.Consumer;
  */
 public final class Chunk {
   /** The version and logical time of the batch that sent it, and its letters. */
-  public record Header(long version, long logicalTime, List<Letter> letters) {}
+  public record Header(long version, long logicalTime, List<Letter> letters) {
+    static final List<Letter> DEFERRED = List.of(new Letter.Deferred());
+
+    boolean isDeferred() {
+      return letters.equals(DEFERRED);
+    }
+
+    /** Whether its sender may be waiting for an answer. */
+    boolean isUrgent() {
+      return !letters.isEmpty() && !isDeferred();
+    }
+  }
 
   private static final Codec<Header> HEADERS = Codec.of(Header.class);
 

@@ -27,4 +27,7 @@ public sealed interface Message {
   record Poke(long sent) implements Message {}
 
   record Progress(Signal signal) implements Message {}
+
+  /** Asks for a {@link Poke}, which shows whether an owed chunk is lost or only slow. */
+  record Claim() implements Message {}
 }

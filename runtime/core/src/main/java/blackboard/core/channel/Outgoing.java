@@ -59,6 +59,13 @@ public final class Outgoing implements Peers {
   }
 
   @Override
+  public void probeNow(int partition, Phase phase, Signal.Probe probe) {
+    leadership.sendNow(
+        new Group(space, partition),
+        MAIL.encode(new Message.Mail(phase, new Message.Progress(probe))));
+  }
+
+  @Override
   public void whenConfirmed(Runnable job) {
     leadership.whenConfirmed(job);
   }
@@ -69,7 +76,7 @@ public final class Outgoing implements Peers {
       boolean prompt =
           switch (addressed.message) {
             case Message.Data _, Message.Ack _, Message.Poke _ -> false;
-            case Message.Progress _ -> true;
+            case Message.Progress _, Message.Claim _ -> true;
           };
       leadership.sendAfterCommit(
           new Group(space, addressed.partition),

@@ -5,9 +5,12 @@ import blackboard.core.engine.Engine;
 import blackboard.core.engine.Letter;
 import blackboard.core.engine.Trees;
 import blackboard.core.ledger.Ledger;
+import blackboard.core.progress.Due;
 import blackboard.core.room.Pressure;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +20,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Every chunk is accepted sooner or later, whether or not its tasks can run. So a full channel
  * always drains while its receiver lives, and no cycle of rules can deadlock.
+ *
+ * <p>A deferred chunk <i>rests</i>, unlogged, until an opening says that it is owed. Its tuples
+ * then enter in the batch that runs their tasks, and are mostly never stored here. It is accepted
+ * sooner if another chunk follows it, its sender asks, or too many rest.
  */
 public final class Receivers {
   private static final long ACK_MILLIS = 40;
@@ -28,6 +35,9 @@ public final class Receivers {
 
   /** Behind a backlog chunks are cheapest left as they are, but some are taken this often. */
   private static final long INTAKE_MILLIS = 100;
+
+  /** For how long an owed chunk may be missing, with its channel silent, before it is claimed. */
+  private static final long OWED_MILLIS = 40;
 
   /** Where chunks wait that come before their run. */
   public interface Doorstep {
@@ -47,6 +57,8 @@ public final class Receivers {
   private final @Nullable Receiver[] receivers;
   private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
   private final SequencedSet<Receiver> owedAck = new LinkedHashSet<>();
+  private final SequencedSet<Receiver> withResting = new LinkedHashSet<>();
+  private long restingBytes;
   private long arrivalBytes;
   private int arrivalsWithLetters;
   private long newestVersion;
@@ -63,8 +75,10 @@ public final class Receivers {
 
   private static final class Receiver {
     final int from;
+    final ArrayDeque<Arrival> resting = new ArrayDeque<>(0);
     long accepted;
     long held;
+    long heardMillis;
     long unacknowledgedBytes;
     long owedSinceMillis;
     long complainAfterMillis;
@@ -96,27 +110,134 @@ public final class Receivers {
     ledger.forEachSource(from -> acknowledge(receiver(from), true));
   }
 
-  public void arrived(int from, Message.Data data) {
+  /** Takes a chunk if it is the next, and says whether it may bring work at once. */
+  public boolean arrived(int from, Message.Data data) {
     Receiver receiver = receiver(from);
     if (data.sequence() == receiver.held) {
-      var chunk = new Chunk(data.chunk());
-      if (chunk.header.version() > newestVersion) {
-        newestVersion = chunk.header.version();
-        olderArrivals = arrivals.size();
+      var arrival = new Arrival(receiver, receiver.held++, data.chunk(), new Chunk(data.chunk()));
+      receiver.heardMillis = context.clockMillis;
+      if (arrival.chunk.header.isDeferred()) {
+        rest(arrival);
+      } else {
+        rouse(receiver);
+        queue(arrival);
+        return true;
       }
-      olderArrivals += chunk.header.version() < newestVersion ? 1 : 0;
-      arrivals.add(new Arrival(receiver, receiver.held++, data.chunk(), chunk));
-      arrivalsWithLetters += chunk.header.letters().isEmpty() ? 0 : 1;
-      arrivalBytes += data.chunk().length;
     } else if (data.sequence() > receiver.held
         && context.clockMillis >= receiver.complainAfterMillis) {
       receiver.complainAfterMillis = context.clockMillis + COMPLAINT_MILLIS;
       acknowledge(receiver, true);
     }
+    return false;
+  }
+
+  private void queue(Arrival arrival) {
+    Chunk.Header header = arrival.chunk.header;
+    if (header.version() > newestVersion) {
+      newestVersion = header.version();
+      olderArrivals = arrivals.size();
+    }
+    olderArrivals += header.version() < newestVersion ? 1 : 0;
+    arrivals.add(arrival);
+    arrivalsWithLetters += header.isUrgent() ? 1 : 0;
+    arrivalBytes += arrival.bytes.length;
+  }
+
+  private void rest(Arrival arrival) {
+    arrival.receiver.resting.add(arrival);
+    withResting.add(arrival.receiver);
+    restingBytes += arrival.bytes.length;
+    if (restingBytes > enoughBytes) {
+      rouseAll();
+    }
+  }
+
+  private void rouse(Receiver receiver) {
+    while (!receiver.resting.isEmpty()) {
+      queue(takeResting(receiver));
+    }
+  }
+
+  private Arrival takeResting(Receiver receiver) {
+    Arrival arrival = receiver.resting.remove();
+    restingBytes -= arrival.bytes.length;
+    if (receiver.resting.isEmpty()) {
+      withResting.remove(receiver);
+    }
+    return arrival;
+  }
+
+  /** Lets no chunk rest any longer. */
+  public void rouseAll() {
+    while (!withResting.isEmpty()) {
+      rouse(withResting.getFirst());
+    }
+  }
+
+  /** Whether all that is owed has come, whether or not it has been accepted. */
+  public boolean holds(List<Due> dues) {
+    return dues.stream().allMatch(due -> receiver(due.from()).held >= due.count());
+  }
+
+  /** Asks for what is owed since some time and seems lost, and returns when to do so next. */
+  public long claim(List<Due> dues, long sinceMillis) {
+    long nextMillis = Long.MAX_VALUE;
+    for (Due due : dues) {
+      Receiver receiver = receiver(due.from());
+      if (receiver.held < due.count()) {
+        if (context.clockMillis >= claimMillis(receiver, sinceMillis)) {
+          receiver.heardMillis = context.clockMillis;
+          outgoing.send(due.from(), new Message.Claim());
+        }
+        nextMillis = Math.min(nextMillis, claimMillis(receiver, sinceMillis));
+      }
+    }
+    return nextMillis;
+  }
+
+  /** A sender that stays silent is asked ever less often. */
+  private static long claimMillis(Receiver receiver, long sinceMillis) {
+    long waitedMillis = Math.max(0, receiver.heardMillis - sinceMillis);
+    return sinceMillis + waitedMillis + OWED_MILLIS + Math.min(waitedMillis / 4, 10 * OWED_MILLIS);
+  }
+
+  /** Accepts about so many bytes of the owed chunks, which it holds; true if none is left. */
+  public boolean acceptOwed(Engine engine, List<Due> dues, long mostBytes) {
+    long bytes = 0;
+    for (Due due : dues) {
+      Receiver receiver = receiver(due.from());
+      while (receiver.accepted < due.count()) {
+        if (bytes >= mostBytes) {
+          return false;
+        }
+        Arrival resting = receiver.resting.peek();
+        boolean rests = resting != null && resting.sequence == receiver.accepted;
+        bytes += accept(engine, rests ? takeResting(receiver) : takeQueued(receiver), true);
+      }
+    }
+    return true;
+  }
+
+  private Arrival takeQueued(Receiver receiver) {
+    Iterator<Arrival> queued = arrivals.iterator();
+    Arrival arrival = queued.next();
+    while (!arrival.receiver.equals(receiver)) {
+      arrival = queued.next();
+    }
+    queued.remove();
+    return dequeued(arrival);
+  }
+
+  private Arrival dequeued(Arrival arrival) {
+    arrivalsWithLetters -= arrival.chunk.header.isUrgent() ? 1 : 0;
+    olderArrivals -= arrival.chunk.header.version() < newestVersion ? 1 : 0;
+    arrivalBytes -= arrival.bytes.length;
+    return arrival;
   }
 
   public void poked(int from, Message.Poke poke) {
     Receiver receiver = receiver(from);
+    rouse(receiver);
     acknowledge(receiver, receiver.held < poke.sent());
   }
 
@@ -161,30 +282,39 @@ public final class Receivers {
     return arrivalBytes;
   }
 
+  public long restingBytes() {
+    return restingBytes;
+  }
+
   /** Hands the oldest chunk to the engine, and returns its size. */
   public int acceptNext(Engine engine) {
-    Arrival arrival = arrivals.remove();
+    return accept(engine, dequeued(arrivals.remove()), false);
+  }
+
+  /** The engine adds a chunk's tuples between tasks, unless they must all come before any. */
+  private int accept(Engine engine, Arrival arrival, boolean beforeTasks) {
     Receiver receiver = arrival.receiver;
     Chunk chunk = arrival.chunk;
-    arrivalsWithLetters -= chunk.header.letters().isEmpty() ? 0 : 1;
-    olderArrivals -= chunk.header.version() < newestVersion ? 1 : 0;
     unwantedBytes = engine.wantsArrivals() ? 0 : unwantedBytes + arrival.bytes.length;
     intakeMillis = context.clockMillis;
     boolean late = chunk.header.version() < ledger.version();
-    ledger.noteAccepted(receiver.from, arrival.sequence, late);
+    ledger.noteAccepted(receiver.from, arrival.sequence, late, chunk.header.isDeferred());
     if (late && !engine.schema().inRuns()) {
       // The snapshot of the version that was left needs it, whatever happens to its tuples now.
       context.store.put(Trees.LATE, 0, 0, context.newNumber(), arrival.bytes);
     }
     if (!doorstep.keeps(receiver.from, arrival.sequence, chunk)) {
       context.logicalTime = Math.max(context.logicalTime, chunk.header.logicalTime());
-      engine.addAll(chunk.parcels);
+      if (beforeTasks) {
+        chunk.readParcels(engine::add);
+      } else {
+        engine.addAll(chunk.parcels);
+      }
     }
     for (Letter letter : chunk.header.letters()) {
       engine.receive(receiver.from, letter);
     }
     receiver.accepted++;
-    arrivalBytes -= arrival.bytes.length;
     receiver.unacknowledgedBytes += arrival.bytes.length;
     if (receiver.unacknowledgedBytes >= ackBytes || pressure != Pressure.NONE) {
       acknowledge(receiver, false);

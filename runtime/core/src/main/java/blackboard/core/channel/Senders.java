@@ -1,11 +1,14 @@
 package blackboard.core.channel;
 
 import blackboard.core.engine.Context;
+import blackboard.core.engine.Engine;
+import blackboard.core.engine.Foresight;
 import blackboard.core.engine.Letter;
 import blackboard.core.engine.ParcelView;
 import blackboard.core.engine.Post;
 import blackboard.core.engine.Trees;
 import blackboard.core.ledger.Ledger;
+import blackboard.core.progress.Due;
 import blackboard.core.room.Pressure;
 import blackboard.core.store.Row;
 import blackboard.wire.codec.Output;
@@ -21,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * The sending ends of a partition's channels. A chunk enters the outbox in the entry of the tasks
  * that made it, and stays there, to be sent again by any leader, until its receiver has committed
  * it.
+ *
+ * <p>In runs, a chunk that is only for a later stage or tier is <i>deferred</i>. It leaves with the
+ * rest of its stage's, and is acknowledged when its receiver's next stage has taken it in.
  */
 public final class Senders implements Post {
   /** Small enough that a receiver can run a whole chunk's tasks in the batch that accepts it. */
@@ -33,6 +39,15 @@ public final class Senders implements Post {
 
   private static final long RESEND_MILLIS = 50;
 
+  /** A receiver that is owed a deferred chunk asks for it, so its sender seldom need ask. */
+  private static final long DEFERRED_POKE_MILLIS = 2000;
+
+  /** Dues all pass through the coordinator, so a stage defers on no more channels than this. */
+  private static final int MOST_DUES = 256;
+
+  /** With so much, a channel's deferred chunks do better to travel while the stage goes on. */
+  private static final long MOST_UNPOSTED_BYTES = 128 << 10;
+
   private final Context context;
   private final Ledger ledger;
   private final Outgoing outgoing;
@@ -42,6 +57,12 @@ public final class Senders implements Post {
   private final List<Sender> filling = new ArrayList<>();
   private final Set<Sender> unacknowledged = new LinkedHashSet<>();
   private final Set<Sender> untrimmed = new LinkedHashSet<>();
+
+  /** Those whose unacknowledged chunks are all deferred. */
+  private final Set<Sender> patient = new LinkedHashSet<>();
+
+  private final Set<Sender> unposted = new LinkedHashSet<>();
+  private @Nullable Foresight foresight;
   private long nextPokeMillis = Long.MAX_VALUE;
   private long unacknowledgedParcels;
   private boolean hasRoom = true;
@@ -51,7 +72,13 @@ public final class Senders implements Post {
     @Nullable Output parcels;
     List<Letter> letters = new ArrayList<>(0);
     int lastChunkBytes;
+
+    /** The lowest stage for which the open chunk has a tuple. */
+    int stage = Engine.NO_STAGE;
+
     long sent;
+    long posted;
+    long unpostedBytes;
     long acknowledged;
     long trimmed;
     long unacknowledgedBytes;
@@ -65,6 +92,7 @@ public final class Senders implements Post {
     Sender(int to, long sent) {
       this.to = to;
       this.sent = sent;
+      this.posted = sent;
       this.acknowledged = sent;
       this.trimmed = sent;
     }
@@ -97,6 +125,10 @@ public final class Senders implements Post {
     Output parcels = open(sender);
     parcel.write(parcels);
     sender.unsealedParcels++;
+    if (sender.stage > ledger.phase().stage() && !isInLaterTier(partition)) {
+      sender.stage =
+          foresight == null ? Foresight.AT_ONCE : Math.min(sender.stage, foresight.stageOf(parcel));
+    }
     if (parcels.size() >= CHUNK_BYTES) {
       seal(sender, parcels);
     }
@@ -118,9 +150,19 @@ public final class Senders implements Post {
             || (sender.pressure == Pressure.NO_SPARE && hasRoom));
   }
 
-  /** Says whether this partition is within its own quota. */
-  public void beginBatch(boolean withinQuota) {
+  private boolean isInLaterTier(int partition) {
+    return !context.joint && !context.isInTier(partition) && !context.isInEarlierTier(partition);
+  }
+
+  /**
+   * Sets the conditions of a batch.
+   *
+   * @param withinQuota whether this partition is within its own quota
+   * @param foresight that of the program whose stages are running, if there is one
+   */
+  public void beginBatch(boolean withinQuota, @Nullable Foresight foresight) {
     hasRoom = withinQuota;
+    this.foresight = foresight;
   }
 
   /** Whether a receiver has said that it is short of room. */
@@ -133,9 +175,20 @@ public final class Senders implements Post {
     return unacknowledgedParcels;
   }
 
-  /** How many channels await an acknowledgement. */
+  /** How many channels await a prompt acknowledgement. */
   public int busyCount() {
-    return unacknowledged.size();
+    return unacknowledged.size() - patient.size();
+  }
+
+  public boolean isAcknowledged(Due due) {
+    return sender(due.to()).acknowledged >= due.count();
+  }
+
+  /** Lets the deferred chunks leave, when no more will join them. */
+  public void postDeferred() {
+    while (!unposted.isEmpty()) {
+      postRest(unposted.iterator().next());
+    }
   }
 
   /** Puts all that the batch sent into the outbox, and says whether there was anything. */
@@ -171,6 +224,7 @@ public final class Senders implements Post {
       untrimmed.add(sender);
       if (upTo == sender.sent && sender.pressure == Pressure.NONE) {
         unacknowledged.remove(sender);
+        patient.remove(sender);
       }
     }
   }
@@ -182,8 +236,10 @@ public final class Senders implements Post {
     if (sender.pressure != Pressure.NONE) {
       // So it is asked until it has room again.
       awaitAck(sender);
+      patient.remove(sender);
     } else if (sender.acknowledged == sender.sent) {
       unacknowledged.remove(sender);
+      patient.remove(sender);
     }
     long start = Math.max(ack.held(), sender.acknowledged);
     if (ack.resend()
@@ -191,16 +247,22 @@ public final class Senders implements Post {
             || context.clockMillis - sender.resentMillis >= RESEND_MILLIS)) {
       sender.resentFrom = start;
       sender.resentMillis = context.clockMillis;
-      forEachChunk(sender, start, sender.sent, row -> post(sender, row.row(), row.bytes()));
+      sender.posted = start;
+      postRest(sender);
     }
+  }
+
+  public void claimed(int from) {
+    outgoing.send(from, new Message.Poke(sender(from).sent));
   }
 
   /** Asks silent receivers where they stand, and returns when to do so next. */
   public long poke() {
     if (context.clockMillis >= nextPokeMillis) {
-      long patienceMillis = Math.max(POKE_MILLIS, POKE_MILLIS_PER_CHANNEL * unacknowledged.size());
+      long patienceMillis = Math.max(POKE_MILLIS, POKE_MILLIS_PER_CHANNEL * busyCount());
       for (Sender sender : unacknowledged) {
-        if (context.clockMillis - sender.heardMillis >= patienceMillis) {
+        if (context.clockMillis - sender.heardMillis
+            >= patienceMillis + (patient.contains(sender) ? DEFERRED_POKE_MILLIS : 0)) {
           sender.heardMillis = context.clockMillis;
           outgoing.send(sender.to, new Message.Poke(sender.sent));
         }
@@ -243,19 +305,68 @@ public final class Senders implements Post {
   }
 
   private void seal(Sender sender, Output parcels) {
-    var header = new Chunk.Header(ledger.version(), context.logicalTime, sender.letters);
+    boolean isForLaterTier = isInLaterTier(sender.to);
+    boolean deferred =
+        sender.letters.isEmpty()
+            && (isForLaterTier
+                || (sender.stage > ledger.phase().stage() && ledger.dueCount() < MOST_DUES));
+    var header =
+        new Chunk.Header(
+            ledger.version(),
+            context.logicalTime,
+            deferred ? Chunk.Header.DEFERRED : sender.letters);
     byte[] chunk = Chunk.encode(header, parcels);
     sender.lastChunkBytes = Math.min(parcels.size(), CHUNK_BYTES);
     parcels.reset();
     sender.letters = new ArrayList<>(0);
     long sequence = sender.sent++;
     context.store.put(Trees.OUTBOX, sender.to, 0, sequence, chunk);
-    ledger.noteSent(sender.to, sequence);
+    ledger.noteSent(sender.to, sequence, deferred);
+    if (deferred || isForLaterTier) {
+      ledger.noteDue(sender.to, sender.sent, sender.stage);
+    }
+    sender.stage = Engine.NO_STAGE;
     sender.unacknowledgedBytes += chunk.length;
     setParcels(sender, sender.unacknowledgedParcels + sender.unsealedParcels);
     sender.unsealedParcels = 0;
+    if (deferred) {
+      defer(sender, chunk.length);
+    } else {
+      patient.remove(sender);
+      awaitAck(sender);
+      postUpTo(sender, sequence);
+      post(sender, sender.posted++, chunk);
+    }
+  }
+
+  private void defer(Sender sender, int sizeBytes) {
+    if (!unacknowledged.contains(sender)) {
+      patient.add(sender);
+    }
     awaitAck(sender);
-    post(sender, sequence, chunk);
+    unposted.add(sender);
+    sender.unpostedBytes += sizeBytes;
+    if (sender.unacknowledgedBytes > fullBytes / 2) {
+      // The receiver must take them in now, or a full channel would keep this stage from ending.
+      patient.remove(sender);
+      postRest(sender);
+      outgoing.send(sender.to, new Message.Poke(sender.sent));
+    } else if (sender.unpostedBytes > MOST_UNPOSTED_BYTES) {
+      postRest(sender);
+    }
+  }
+
+  private void postRest(Sender sender) {
+    postUpTo(sender, sender.sent);
+  }
+
+  private void postUpTo(Sender sender, long end) {
+    if (sender.posted < end) {
+      forEachChunk(sender, sender.posted, end, row -> post(sender, row.row(), row.bytes()));
+    }
+    unposted.remove(sender);
+    sender.posted = end;
+    sender.unpostedBytes = 0;
   }
 
   private void setParcels(Sender sender, long count) {

@@ -190,6 +190,7 @@ public final class Engine {
       case Letter.NoWake(Spot spot) -> reservations.noWake(from, spot);
       case Letter.Spans spans -> reservations.widen(from, spans);
       case Letter.Forget() -> reservations.forget(from);
+      case Letter.Deferred() -> {}
     }
   }
 

@@ -53,6 +53,9 @@ public sealed interface Letter {
   /** Comes just before a {@link Reserve} or {@link Try} whose tasks need particular rows. */
   record Spans(long round, List<Span> spans) implements Letter {}
 
+  /** A chunk's only letter, if its tuples are for a later stage or tier and may wait for that. */
+  record Deferred() implements Letter {}
+
   /** Rows of a key. Both ends belong to it. */
   record Span(Spot spot, long first, long last) {}
 }

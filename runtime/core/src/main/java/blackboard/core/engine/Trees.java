@@ -8,11 +8,8 @@ public final class Trees {
   /** Also in {@link #META}, at (this, 0, type): whether a bag's tuples lie merged. */
   public static final long META_BAGS = 1;
 
-  /** Also in {@link #META}, at (this, 0, 0): the last revision that regrouped a bag. */
+  /** Also in {@link #META}, at (this, 0, 0): when a bag was last regrouped. */
   public static final long META_REGROUPED = 2;
-
-  /** Also in {@link #META}, at (this, 0, 0): the version in which that happened. */
-  public static final long META_REGROUPED_IN = 3;
 
   /** Also in {@link #META}, at (this, 0, 0): how many tasks each rule has fired. */
   public static final long META_TASKS = 4;

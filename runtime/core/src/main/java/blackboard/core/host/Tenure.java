@@ -24,6 +24,8 @@ final class Tenure implements Leadership {
 
   private record Propose(byte[] entry) implements Wish {}
 
+  private record Now(Runnable effect) implements Wish {}
+
   private record AfterCommit(Runnable effect) implements Wish {}
 
   private record Confirmed(Runnable effect) implements Wish {}
@@ -95,6 +97,11 @@ final class Tenure implements Leadership {
   }
 
   @Override
+  public void sendNow(Group to, byte[] body) {
+    gathered.add(new Now(() -> router.send(replica.group, to, body, DIRECT)));
+  }
+
+  @Override
   public void answerAfterCommit(Caller caller, byte[] body) {
     gathered.add(new AfterCommit(() -> answer(caller, body)));
   }
@@ -151,6 +158,7 @@ final class Tenure implements Leadership {
           lastProposedIndex = raft.propose(entry);
           proposals.add(lastProposedIndex);
         }
+        case Now(Runnable effect) -> effect.run();
         case AfterCommit(Runnable effect) ->
             awaitingCommit.add(new Held(lastProposedIndex, 0, effect));
         case Confirmed(Runnable effect) ->

@@ -5,19 +5,21 @@ import blackboard.core.engine.Trees;
 import blackboard.core.engine.Tuples;
 import blackboard.core.progress.Balance;
 import blackboard.core.progress.Crossing;
+import blackboard.core.progress.Due;
 import blackboard.core.progress.Ending;
 import blackboard.core.progress.Phase;
+import blackboard.core.progress.Report;
 import blackboard.core.progress.Standing;
-import blackboard.core.store.Store;
 import blackboard.wire.codec.Codec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 
 /** A leader's place in the life of its space: its phase, and what it has sent and accepted. */
 public final class Ledger {
-  private static final Codec<Long> VERSIONS = Codec.of(Long.class);
-
   private static final Codec<Long> COUNTS = Codec.of(Long.class);
   private static final long SENT = 0;
   private static final long ACCEPTED = 1;
@@ -36,7 +38,12 @@ public final class Ledger {
   private Balance late;
   private long parkedBefore;
   private Balance crossing;
-  private List<Balance> sent;
+  private Balance deferred;
+  private int deferredStage;
+
+  /** By receiver. */
+  private final Map<Integer, Due> dues = new TreeMap<>();
+
   private List<Ending> endings;
 
   /** This partition's phase and, at the coordinator, those of the later tiers. */
@@ -55,7 +62,9 @@ public final class Ledger {
     }
     parkedBefore = savedPast.parkedBefore();
     crossing = savedPast.crossing();
-    sent = savedPast.sent();
+    deferred = savedPast.deferred();
+    deferredStage = savedPast.deferredStage();
+    savedPast.dues().forEach(due -> dues.put(due.to(), due));
     endings = savedPast.endings();
     context.joint = phase.joint() || context.table.tiers() == 1;
     admittedMillis = meta.admittedMillis();
@@ -80,7 +89,14 @@ public final class Ledger {
         .save(context.store);
     var past =
         new Past(
-            parkedBefore, phase.joint(), crossing, sent, phases.subList(1, phases.size()), endings);
+            parkedBefore,
+            phase.joint(),
+            crossing,
+            deferred,
+            deferredStage,
+            dues(),
+            phases.subList(1, phases.size()),
+            endings);
     if (!past.equals(savedPast)) {
       past.save(context.store);
       savedPast = past;
@@ -88,7 +104,7 @@ public final class Ledger {
   }
 
   /** Enters later phases, at the start of a batch; returns whether that admits a run. */
-  public boolean enter(Standing standing) {
+  public boolean enter(Standing standing, Predicate<Due> isAcknowledged) {
     Phase next = standing.first();
     phases = standing.phases();
     endings = standing.endings();
@@ -99,7 +115,11 @@ public final class Ledger {
     if (next.version() > phase.version()) {
       late = unsettled;
       parkedBefore = Tuples.parkedCount(context.store);
-      sent = List.of();
+    }
+    if (!next.isSameStage(phase)) {
+      // Until now even an acknowledged one told the coordinator whom the next stage concerns.
+      dues.values().removeIf(isAcknowledged);
+      deferredStage = Report.NO_STAGE;
     }
     context.logicalTime = Math.max(context.logicalTime, earliestTime(next));
     boolean admits = next.nextRun() > phase.nextRun();
@@ -142,35 +162,18 @@ public final class Ledger {
     return admitBelow;
   }
 
+  /** The balance of the chunks that the next step waits for: in a pause, all. */
   public Balance unsettled() {
-    return unsettled;
+    return phase.paused() ? unsettled : unsettled.minus(deferred);
   }
 
   public Balance late() {
     return late;
   }
 
-  public static void noteRegrouping(Store store, long version) {
-    store.put(Trees.META, Trees.META_REGROUPED_IN, 0, 0, VERSIONS.encode(version));
-  }
-
-  /**
-   * Whether a state between runs still shows the last one. Only a new program can have changed it,
-   * by parking the tuples that it cannot read or by regrouping a bag.
-   */
-  public static boolean isAsRunLeftIt(Store store, Phase phase) {
-    return isAsRunLeftIt(store, phase, Past.of(store).parkedBefore());
-  }
-
-  /** The same of the leader's own state. If not, it must ask for a run that all can show. */
-  public boolean isAsRunLeftIt() {
-    return isAsRunLeftIt(context.store, phase, parkedBefore);
-  }
-
-  private static boolean isAsRunLeftIt(Store store, Phase phase, long parkedBefore) {
-    byte[] regrouped = store.get(Trees.META, Trees.META_REGROUPED_IN, 0, 0);
-    return parkedBefore == Tuples.parkedCount(store)
-        && (regrouped == null || VERSIONS.decode(regrouped) != phase.version());
+  /** If a state between runs does not show the last one, its leader must ask for another. */
+  public boolean isAsRunLeftIt(long parked) {
+    return Past.isAsRunLeftIt(context.store, phase, parkedBefore, parked);
   }
 
   public long parkedBefore() {
@@ -181,9 +184,26 @@ public final class Ledger {
     return new Standing(phases, endings);
   }
 
-  /** What to report of the chunks between tiers, given what only others know. */
-  public Crossing crossing(Balance received, boolean wantsJoint) {
-    return new Crossing(crossing, received, sent, wantsJoint);
+  public Crossing crossing(boolean wantsJoint) {
+    return new Crossing(crossing, wantsJoint);
+  }
+
+  public List<Due> dues() {
+    return dues.isEmpty() ? List.of() : List.copyOf(dues.values());
+  }
+
+  public int dueCount() {
+    return dues.size();
+  }
+
+  public int deferredStage() {
+    return deferredStage;
+  }
+
+  /** Notes that a partition is owed so many chunks, with tasks from some stage of this tier on. */
+  public void noteDue(int to, long count, int stage) {
+    dues.put(to, new Due(context.partition, to, count));
+    deferredStage = Math.min(deferredStage, stage);
   }
 
   public long sent(int to) {
@@ -194,21 +214,24 @@ public final class Ledger {
     return count(from, ACCEPTED);
   }
 
-  public void noteSent(int to, long sequence) {
+  public void noteSent(int to, long sequence, boolean isDeferred) {
     context.store.put(Trees.POSITIONS, to, 0, SENT, COUNTS.encode(sequence + 1));
     Balance chunk = Balance.ofChunk(context.partition, to, sequence);
     unsettled = unsettled.plus(chunk);
-    if (!context.isInTier(to)) {
+    if (isDeferred) {
+      deferred = deferred.plus(chunk);
+    } else if (!context.isInTier(to)) {
       crossing = crossing.plus(chunk);
-      sent = Crossing.add(sent, context.table.tierOf(to), chunk);
     }
   }
 
-  public void noteAccepted(int from, long sequence, boolean isLate) {
+  public void noteAccepted(int from, long sequence, boolean isLate, boolean isDeferred) {
     context.store.put(Trees.POSITIONS, from, 0, ACCEPTED, COUNTS.encode(sequence + 1));
     Balance chunk = Balance.ofChunk(from, context.partition, sequence);
     unsettled = unsettled.minus(chunk);
-    if (!context.isInTier(from)) {
+    if (isDeferred) {
+      deferred = deferred.minus(chunk);
+    } else if (!context.isInTier(from)) {
       crossing = crossing.minus(chunk);
     }
     if (isLate) {

@@ -1,9 +1,12 @@
 package blackboard.core.ledger;
 
 import blackboard.core.engine.Trees;
+import blackboard.core.engine.Tuples;
 import blackboard.core.progress.Balance;
+import blackboard.core.progress.Due;
 import blackboard.core.progress.Ending;
 import blackboard.core.progress.Phase;
+import blackboard.core.progress.Report;
 import blackboard.core.store.Store;
 import blackboard.wire.codec.Codec;
 import java.util.List;
@@ -13,16 +16,20 @@ import java.util.List;
  *
  * @param parkedBefore its failed tasks when it left the last version
  * @param joint whether the present run is a joint one
- * @param crossing the balance of its chunks to and from other tiers
- * @param sent for each tier, the sum of the chunks that it has sent there in this run
+ * @param crossing the balance of its chunks to and from other tiers, but for the deferred ones
+ * @param deferred the balance of those
+ * @param deferredStage the lowest stage for which it has deferred a tuple in the present one
+ * @param dues what it reports of its deferred chunks
  * @param laterTiers the phases of the tiers after the first; empty but at the coordinator
  * @param endings likewise
  */
-record Past(
+public record Past(
     long parkedBefore,
     boolean joint,
     Balance crossing,
-    List<Balance> sent,
+    Balance deferred,
+    int deferredStage,
+    List<Due> dues,
     List<Phase> laterTiers,
     List<Ending> endings) {
   private static final Codec<Past> CODEC = Codec.of(Past.class);
@@ -31,8 +38,21 @@ record Past(
   static Past of(Store store) {
     byte[] bytes = store.get(Trees.META, 0, 0, ROW);
     return bytes == null
-        ? new Past(0, false, Balance.ZERO, List.of(), List.of(), List.of())
+        ? new Past(
+            0, false, Balance.ZERO, Balance.ZERO, Report.NO_STAGE, List.of(), List.of(), List.of())
         : CODEC.decode(bytes);
+  }
+
+  /**
+   * Whether a state between runs still shows the last one. Only a new program can have changed it,
+   * by parking the tuples that it cannot read or by regrouping a bag.
+   */
+  public static boolean isAsRunLeftIt(Store store, Phase phase) {
+    return isAsRunLeftIt(store, phase, of(store).parkedBefore, Tuples.parkedCount(store));
+  }
+
+  static boolean isAsRunLeftIt(Store store, Phase phase, long parkedBefore, long parked) {
+    return parkedBefore == parked && Regrouped.of(store).version() != phase.version();
   }
 
   void save(Store store) {

@@ -33,6 +33,11 @@ public interface Leadership {
    */
   void sendAfterCommit(Group to, byte[] body, int lingerMillis);
 
+  /** Sends a {@link #DIRECT} message that need wait for no entry, and may overtake others. */
+  default void sendNow(Group to, byte[] body) {
+    sendAfterCommit(to, body, DIRECT);
+  }
+
   /** Answers once every entry proposed so far has committed. */
   void answerAfterCommit(Caller caller, byte[] body);
 

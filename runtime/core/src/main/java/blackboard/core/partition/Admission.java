@@ -7,13 +7,9 @@ import blackboard.core.engine.Engine;
 import blackboard.core.engine.Parcel;
 import blackboard.core.engine.Trees;
 import blackboard.core.ledger.Ledger;
-import blackboard.core.progress.Balance;
-import blackboard.core.progress.Phase;
 import blackboard.core.store.Row;
 import blackboard.core.verbs.Edit;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,21 +20,9 @@ final class Admission implements Receivers.Doorstep {
   private final Context context;
   private final Ledger ledger;
 
-  /** The sum of the chunks that wait for each run. */
-  private final Map<Long, Balance> received = new HashMap<>();
-
   Admission(Context context, Ledger ledger) {
     this.context = context;
     this.ledger = ledger;
-    context.store.scan(
-        Trees.INBOX,
-        keyOf(0),
-        Long.MIN_VALUE,
-        Long.MIN_VALUE,
-        row -> {
-          count(row.high() - keyOf(0), (int) row.low(), row.row());
-          return true;
-        });
   }
 
   /** Writes are at key 0. */
@@ -56,19 +40,7 @@ final class Admission implements Receivers.Doorstep {
     chunk.readParcels(parcels::add);
     context.store.put(
         Trees.INBOX, keyOf(run), from, sequence, Edit.CODEC.encode(new Edit.Arrive(parcels)));
-    count(run, from, sequence);
     return true;
-  }
-
-  private void count(long run, int from, long sequence) {
-    received.merge(run, Balance.ofChunk(from, context.partition, sequence), Balance::plus);
-  }
-
-  /** The sum of the chunks that wait for the run that is about to begin. */
-  Balance received() {
-    Phase phase = ledger.phase();
-    received.remove(phase.nextRun() - 1);
-    return phase.isAdmitted() ? Balance.ZERO : received.getOrDefault(phase.version(), Balance.ZERO);
   }
 
   void admit(Engine engine, Batch batch) {

@@ -7,6 +7,7 @@ import blackboard.core.channel.Receivers;
 import blackboard.core.channel.Senders;
 import blackboard.core.engine.Context;
 import blackboard.core.engine.Engine;
+import blackboard.core.engine.Foresight;
 import blackboard.core.engine.Trees;
 import blackboard.core.engine.Tuples;
 import blackboard.core.engine.Weights;
@@ -70,8 +71,10 @@ final class Leader {
   private final Receivers receivers;
   private final Calls calls;
   private final Tracker tracker;
+  private final Opening opening;
   private final long zeroNanos;
   private @Nullable Engine engine;
+  private @Nullable Foresight foresight;
   private int engineRevision;
   private long loggedMillis;
   private long busyNanos;
@@ -100,20 +103,23 @@ final class Leader {
     calls =
         new Calls(
             context, term, ledger, outgoing, surroundings, this::isBacklogged, this::inspection);
-    tracker = new Tracker(context, ledger, outgoing, term);
+    tracker = new Tracker(context, ledger, log, outgoing, term);
+    opening = new Opening(context, receivers, tracker::opening);
   }
 
   void receive(int from, Message.Mail mail) {
-    tracker.receive(from, mail);
+    boolean bringsWork = false;
     switch (mail.message()) {
       case Message.Data data -> {
-        receivers.arrived(from, data);
+        bringsWork = receivers.arrived(from, data);
         senders.committed(from, data.committed());
       }
       case Message.Poke poke -> receivers.poked(from, poke);
       case Message.Ack ack -> senders.acknowledged(from, ack);
+      case Message.Claim _ -> senders.claimed(from);
       case Message.Progress _ -> {}
     }
+    tracker.receive(from, mail, bringsWork);
   }
 
   /** Takes a call, or throws its {@link Refusal}. */
@@ -146,33 +152,43 @@ final class Leader {
 
   /** Runs one batch, and returns the milliseconds until the next is due. */
   long step() {
-    if (!log.hasRoom(surroundings.queueBytes())) {
+    boolean awaited = isInRuns() && (tracker.hasNews() || opening.isReady(ledger.phase()));
+    if (!log.hasRoom(surroundings.queueBytes(), awaited)) {
       return Long.MAX_VALUE;
     }
     long startNanos = readClock();
     Standing before = ledger.standing();
-    boolean admits = !tracker.heard().equals(before) && ledger.enter(tracker.heard());
+    boolean admits =
+        !tracker.heard().equals(before) && ledger.enter(tracker.heard(), senders::isAcknowledged);
+    boolean phaseMustBeLogged = before.mustLog(ledger.standing());
     Phase phase = ledger.phase();
     Optional<Loaded> loaded = surroundings.program();
     loaded.ifPresent(this::follow);
     long dueMillis = Long.MAX_VALUE;
     Engine current = currentEngine();
     if (current != null) {
-      runBatch(
-          current, new Batch(surroundings, context.store, startNanos, pace.spanMillis()), admits);
+      // The other partitions wait for the coordinator's entry, so its own tasks go in the next.
+      boolean decides =
+          phaseMustBeLogged && isInRuns() && context.partition == 0 && context.partitions > 1;
+      var batch = new Batch(surroundings, context.store, startNanos, pace.spanMillis());
+      runBatch(current, batch, admits, !decides);
       dueMillis = calls.endBatch(current);
       if (senders.endBatch()) {
         pace.sent(context.clockMillis, senders.busyCount());
       }
-      dueMillis = Math.min(dueMillis, receivers.nextIntakeMillis());
+      if (!isOpen() || !current.hasWork()) {
+        senders.postDeferred();
+      }
+      dueMillis =
+          Math.min(dueMillis, isOpen() ? receivers.nextIntakeMillis() : opening.claim(phase));
     }
     dueMillis = Math.min(dueMillis, Math.min(senders.poke(), receivers.acknowledge()));
-    dueMillis = Math.min(dueMillis, tracker.report(ownReport(phase, loaded), loaded));
-    boolean hasWork = current != null && hasWork(current);
-    dueMillis = Math.min(dueMillis, write(before.mustLog(ledger.standing()), hasWork));
+    dueMillis = Math.min(dueMillis, write(phaseMustBeLogged, current != null && hasWork(current)));
+    boolean asks = isInRuns() && !opening.isKnown(phase);
+    dueMillis = Math.min(dueMillis, tracker.report(ownReport(phase, loaded), asks, loaded));
     outgoing.flush(phase, pace.lingerMillis());
     busyNanos += surroundings.nanos() - startNanos;
-    if (hasWork || !tracker.heard().equals(ledger.standing())) {
+    if ((current != null && hasWork(current)) || !tracker.heard().equals(ledger.standing())) {
       return 0;
     }
     dueMillis = Math.min(dueMillis, nextTimeToAct());
@@ -189,7 +205,7 @@ final class Leader {
   }
 
   long arrivalBytes() {
-    return receivers.arrivalBytes();
+    return receivers.arrivalBytes() + receivers.restingBytes();
   }
 
   /**
@@ -228,6 +244,10 @@ final class Leader {
       var next =
           new Engine(context, senders, room, loaded.schema(), loaded.spec().pausedRules(), calls);
       engine = next;
+      foresight =
+          loaded.schema().inRuns()
+              ? new Foresight(loaded.schema(), loaded.spec().pausedRules())
+              : null;
       engineRevision = loaded.spec().revision();
       context.held = loaded.spec().isHeld();
       calls.use(next);
@@ -238,11 +258,23 @@ final class Leader {
     return engineRevision >= ledger.phase().revision() ? engine : null;
   }
 
-  private void runBatch(Engine engine, Batch batch, boolean admits) {
+  private boolean isInRuns() {
+    return engine != null && engine.schema().inRuns();
+  }
+
+  /** Whether tasks may run and chunks be accepted, as far as the stage's opening goes. */
+  private boolean isOpen() {
+    return !isInRuns() || opening.isPassed(ledger.phase());
+  }
+
+  private void runBatch(Engine engine, Batch batch, boolean admits, boolean mayRunTasks) {
     Phase phase = ledger.phase();
     boolean inRuns = engine.schema().inRuns();
     receivers.report(room.pressure());
-    senders.beginBatch(room.freeBytes() > 0);
+    senders.beginBatch(room.freeBytes() > 0, mayStartTasks() ? foresight : null);
+    if (phase.paused()) {
+      receivers.rouseAll();
+    }
     engine.beginBatch(
         phase.version(),
         inRuns ? phase.stage() : 0,
@@ -254,8 +286,11 @@ final class Leader {
     calls.serve(engine, inRuns ? batch.mostBytes : Math.min(batch.mostBytes, CALL_BYTES_PER_BATCH));
     admission.admit(engine, batch);
     // No task, here or elsewhere, may see this partition with only some of its run's writes.
-    if (admission.isDone()) {
-      batch.run(engine, receivers);
+    if (admission.isDone() && mayRunTasks) {
+      opening.pass(phase, engine, batch.mostBytes);
+      if (isOpen()) {
+        batch.run(engine, receivers);
+      }
     }
     engine.endBatch();
   }
@@ -265,8 +300,9 @@ final class Leader {
   }
 
   private boolean hasWork(Engine engine) {
-    return engine.hasWork()
-        || receivers.hasDueArrivals()
+    return (isOpen()
+            ? engine.hasWork() || receivers.hasDueArrivals()
+            : opening.isReady(ledger.phase()))
         || calls.hasArrivals()
         || !admission.isDone();
   }
@@ -283,6 +319,7 @@ final class Leader {
     boolean quiet = asked && waitsFor.isEmpty();
     int nextStage = current == null ? Report.NO_STAGE : current.nextStage();
     boolean rulePaused = current != null && current.holdsTriggerOfPausedRule();
+    long parked = Tuples.parkedCount(context.store);
     boolean wantsRun =
         inRuns
             && (!context.store.isEmpty(Trees.INBOX)
@@ -292,16 +329,17 @@ final class Leader {
                     && (nextStage != Report.NO_STAGE
                         || rulePaused
                         || backlog() > 0
-                        || !ledger.isAsRunLeftIt())));
+                        || !ledger.isAsRunLeftIt(parked))));
     return new Report(
         true,
         inRuns ? Balance.ZERO : ledger.late(),
         quiet,
         quiet ? ledger.unsettled() : Balance.ZERO,
         nextStage,
+        ledger.deferredStage(),
         rulePaused,
         wantsRun,
-        Tuples.parkedCount(context.store),
+        parked,
         ledger.parkedBefore(),
         context.table.tiers() == 1 ? Crossing.NONE : crossing(current),
         waitsFor);
@@ -312,7 +350,7 @@ final class Leader {
         current != null
             && current.schema().joiners().stream()
                 .anyMatch(type -> !context.store.isEmpty(Trees.tuples(type.id())));
-    return ledger.crossing(admission.received(), wantsJoint);
+    return ledger.crossing(wantsJoint);
   }
 
   /** What keeps this partition from being quiet, or nothing. */
@@ -323,6 +361,8 @@ final class Leader {
       what = "waits for revision " + Math.max(1, ledger.phase().revision()) + " of the program";
     } else if (!admission.isDone()) {
       what = "is admitting the run's writes";
+    } else if (!isOpen()) {
+      what = "waits for the tuples of stage " + ledger.phase().stage();
     } else {
       what =
           switch (current.activity()) {

@@ -29,6 +29,7 @@ final class Log {
   private Output buffer = new Output();
   private Store newest;
   private long bytesInFlight;
+  private long committedCount;
   private boolean workIsLeft;
 
   Log(Leadership leadership, Store committed) {
@@ -45,8 +46,18 @@ final class Log {
     return bytesInFlight;
   }
 
-  boolean hasRoom(long mostBytes) {
-    return proposals.size() < (workIsLeft ? FULL_ENTRIES : SMALL_ENTRIES)
+  /** How many entries were proposed in this term. */
+  long proposedCount() {
+    return committedCount + proposals.size();
+  }
+
+  long committedCount() {
+    return committedCount;
+  }
+
+  /** A batch that a whole run waits for does not wait for company. */
+  boolean hasRoom(long mostBytes, boolean awaited) {
+    return proposals.size() < (workIsLeft || awaited ? FULL_ENTRIES : SMALL_ENTRIES)
         && bytesInFlight < mostBytes;
   }
 
@@ -68,6 +79,7 @@ final class Log {
 
   Proposal committed() {
     Proposal oldest = proposals.remove();
+    committedCount++;
     bytesInFlight -= oldest.sizeBytes;
     return oldest;
   }

@@ -15,6 +15,7 @@ import blackboard.core.store.Store;
 import blackboard.wire.Group;
 import blackboard.wire.memory.Account;
 import blackboard.wire.space.SpaceSpec;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -85,7 +86,8 @@ final class Practice {
       var unbounded = new Footprint(new Quota(Account.forHeap(1L << 40)));
       var room = new LeadersRoom(surroundings, this, unbounded);
       leader = new Leader(group, spec, new LeadersSurroundings(surroundings, room), this, log);
-      var opening = new Message.Progress(new Signal.Probe(Signal.NO_QUESTION, false));
+      var opening =
+          new Message.Progress(new Signal.Probe(Signal.NO_QUESTION, false, Optional.of(List.of())));
       leader.receive(
           0, new Message.Mail(phase.closing(phase.version()).nextVersion(LAST_STAGE), opening));
     }

@@ -6,6 +6,7 @@ import blackboard.core.engine.Context;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.machine.Caller;
 import blackboard.core.progress.Coordinator;
+import blackboard.core.progress.Due;
 import blackboard.core.progress.Goal;
 import blackboard.core.progress.Phase;
 import blackboard.core.progress.Report;
@@ -30,6 +31,7 @@ final class Tracker {
   private static final long MIN_WAIT_MILLIS = 250;
 
   private final Context context;
+  private final Log log;
   private final Ledger ledger;
   private final long term;
 
@@ -40,13 +42,26 @@ final class Tracker {
   private @Nullable Coordinator coordinator;
   private Standing heard;
   private long parkedNow;
+  private boolean hasNews;
 
-  Tracker(Context context, Ledger ledger, Outgoing outgoing, long term) {
+  /**
+   * For each tier, how many of the coordinator's entries its probes depend on. Once those have
+   * committed, a stage opens without waiting for whatever else this partition has in flight.
+   */
+  private final long[] neededEntries;
+
+  private Standing lastStanding;
+  private Reporter.@Nullable Heard lastOwn;
+
+  Tracker(Context context, Ledger ledger, Log log, Outgoing outgoing, long term) {
+    this.log = log;
     this.context = context;
     this.ledger = ledger;
     this.term = term;
     waiters = new Waiters(outgoing);
     heard = ledger.standing();
+    lastStanding = heard;
+    neededEntries = new long[heard.tiers()];
     for (int i = 0; i < heard.phases().size(); i++) {
       reporters.add(new Reporter(context.partition, context.table, context.tier + i, outgoing));
     }
@@ -57,23 +72,41 @@ final class Tracker {
     return heard;
   }
 
-  /** Notes the phase that a mail carries, and any signal. */
-  void receive(int from, Message.Mail mail) {
+  /**
+   * Notes the phase that a mail carries, and any signal. A stage that brings no work is not
+   * entered, since the partition would have to ask for its opening.
+   */
+  void receive(int from, Message.Mail mail, boolean bringsWork) {
     Phase theirs = mail.phase();
     Signal signal = mail.message() instanceof Message.Progress progress ? progress.signal() : null;
+    hasNews |= signal != null;
     if (signal instanceof Signal.Answer answer) {
       int tier = coordinates() ? context.table.tierOf(from) : 0;
       // Of a later tier's phase, a coordinator that is not deposed can lack only the stage.
       if (tier == 0 || !heard.phases().get(tier).mustLog(theirs)) {
         heard = heard.hear(tier, theirs);
       }
-      reporters.get(tier).heard(from, theirs, answer, heard.phases().get(tier));
+      reporters.get(tier).heard(from, theirs, answer);
+      if (coordinator != null) {
+        coordinator.heard(answer.dues());
+      }
     } else if (signal instanceof Signal.Probe probe) {
       heard = heard.hear(0, theirs);
-      reporters.getFirst().probed(probe);
-    } else if (theirs.joint() || context.isInTier(from)) {
+      reporters.getFirst().probed(theirs, probe);
+    } else if ((theirs.joint() || context.isInTier(from))
+        && (bringsWork || heard.first().mustLog(theirs))) {
       heard = heard.hear(0, theirs);
     }
+  }
+
+  /** Whether a phase or a report has come that no batch has acted on. */
+  boolean hasNews() {
+    return hasNews || !heard.equals(ledger.standing());
+  }
+
+  /** What this partition is owed in a stage, if its opening has come. */
+  Optional<List<Due>> opening(Phase phase) {
+    return reporters.getFirst().opening(phase, context.partition);
   }
 
   /** Whether somebody wants to know if this partition is quiet, in a space of any kind. */
@@ -100,28 +133,58 @@ final class Tracker {
     return context.clockMillis + Math.clamp(waitMillis, 0, Timings.MAX_WAIT_MILLIS);
   }
 
-  /** Reports up the tree or, at its root, acts on the reports. Returns when to do so again. */
-  long report(Report own, Optional<Loaded> loaded) {
-    Standing standing = ledger.standing();
-    var reports = new ArrayList<Report>(reporters.size());
-    for (int i = 0; i < reporters.size(); i++) {
-      reports.add(reporters.get(i).gather(standing.phases().get(i), i == 0 ? own : Report.empty()));
-    }
-    long dueMillis;
+  /**
+   * Reports up the tree or, at its root, acts on the reports, once the batch's entry is proposed.
+   * Returns when to do so again.
+   *
+   * @param asks whether this partition lacks the opening of its stage
+   */
+  long report(Report report, boolean asks, Optional<Loaded> loaded) {
+    hasNews = false;
+    Reporter reporter = reporters.getFirst();
+    Reporter.Heard own = reporter.own(ledger.phase(), report, ledger.dues());
     if (!coordinates()) {
-      dueMillis =
-          reporters.getFirst().reportUp(standing.first(), reports.getFirst(), context.clockMillis);
-    } else {
-      dueMillis = loaded.isEmpty() ? Long.MAX_VALUE : coordinate(standing, reports, loaded.get());
+      reporter.probeChildren(ledger.phase(), true);
+      return reporter.reportUp(own, asks, context.clockMillis);
     }
-    for (int i = 0; i < reporters.size(); i++) {
-      reporters.get(i).probeChildren(standing.phases().get(i));
+    noteNeeds(own);
+    long dueMillis = loaded.isEmpty() ? Long.MAX_VALUE : coordinate(own, loaded.get());
+    for (int tier = 0; tier < reporters.size(); tier++) {
+      Phase decided = heard.phases().get(tier);
+      if (!ledger.standing().phases().get(tier).mustLog(decided)) {
+        reporters.get(tier).probeChildren(decided, neededEntries[tier] <= log.committedCount());
+      }
     }
     return dueMillis;
   }
 
-  private long coordinate(Standing standing, List<Report> reports, Loaded loaded) {
+  private void noteNeeds(Reporter.Heard own) {
+    Standing standing = ledger.standing();
+    boolean ownChanged =
+        lastOwn == null
+            || !own.report().equals(lastOwn.report())
+            || !own.dues().equals(lastOwn.dues());
+    for (int tier = 0; tier < neededEntries.length; tier++) {
+      // The answers to a question make openings for all tiers, with this partition's dues in them.
+      if (lastStanding.phases().get(tier).mustLog(standing.phases().get(tier))
+          || (ownChanged && (tier == 0 || standing.first().joint()))
+          || reporters.getFirst().wantsQuiet()) {
+        neededEntries[tier] = log.proposedCount();
+      }
+    }
+    lastStanding = standing;
+    lastOwn = own;
+  }
+
+  private long coordinate(Reporter.Heard own, Loaded loaded) {
     Coordinator deciding = coordinator(loaded);
+    Standing standing = ledger.standing();
+    deciding.heard(own.dues());
+    var reports = new ArrayList<Report>(reporters.size());
+    reports.add(reporters.getFirst().gather(standing.first(), own));
+    for (int tier = 1; tier < reporters.size(); tier++) {
+      reports.add(reporters.get(tier).gather(standing.phases().get(tier)));
+    }
     // A space that is being restored does not begin.
     var revision =
         new Coordinator.Revision(
@@ -136,7 +199,7 @@ final class Tracker {
     Coordinator.Decision decision =
         deciding.decide(standing, reports, revision, waiters.isEndAwaited(), context.clockMillis);
     for (int i = 0; i < reporters.size(); i++) {
-      reporters.get(i).probed(decision.probes().get(i));
+      reporters.get(i).probed(decision.standing().phases().get(i), decision.probes().get(i));
     }
     heard = decision.standing();
     return Math.min(decision.dueMillis(), waiters.nextDeadlineMillis());
@@ -155,7 +218,7 @@ final class Tracker {
       long now = context.clockMillis;
       coordinator =
           loaded.schema().inRuns()
-              ? Coordinator.inRuns(loaded.spec().firstVersion(), context.partitions, standing, now)
+              ? Coordinator.inRuns(term, loaded.spec().firstVersion(), context.table, standing, now)
               : Coordinator.freeRunning(term, context.partitions, standing, now);
     }
     return coordinator;

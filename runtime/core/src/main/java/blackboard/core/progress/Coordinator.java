@@ -1,5 +1,6 @@
 package blackboard.core.progress;
 
+import blackboard.wire.space.PartitionTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -55,9 +56,9 @@ public final class Coordinator {
   }
 
   public static Coordinator inRuns(
-      long firstVersion, int partitions, Standing standing, long nowMillis) {
+      long term, long firstVersion, PartitionTable table, Standing standing, long nowMillis) {
     return new Coordinator(
-        new InRuns(firstVersion, standing.tiers(), nowMillis), partitions, standing, nowMillis);
+        new InRuns(firstVersion, table, term, nowMillis), table.partitions(), standing, nowMillis);
   }
 
   /** Asks for a version with every write acknowledged so far. */
@@ -68,6 +69,11 @@ public final class Coordinator {
   /** Asks for the end of the work that was acknowledged so far. */
   public Goal end(Standing standing) {
     return protocol.end(standing);
+  }
+
+  /** Notes the dues that came with a report. */
+  public void heard(List<Due> dues) {
+    protocol.heard(dues);
   }
 
   /** What the reports prove. */
@@ -94,7 +100,7 @@ public final class Coordinator {
       boolean endAwaited,
       long nowMillis) {
     long asked = question;
-    question = protocol.ask(endAwaited, reports.getFirst().current());
+    question = protocol.ask(standing, endAwaited, reports.stream().allMatch(Report::current));
     boolean anew = question != asked && question != Signal.NO_QUESTION;
     Standing next = next(standing, reports, newest, nowMillis);
     check(standing, next);
@@ -104,6 +110,8 @@ public final class Coordinator {
       Phase phase = standing.phases().get(tier);
       boolean unfinished =
           !reports.get(tier).current()
+              || question != Signal.NO_QUESTION
+              || (standing.tiers() > 1 && !reports.get(tier).quiet())
               || endAwaited
               || phase.paused()
               || protocol.isUnderWay(standing, tier);
@@ -112,7 +120,7 @@ public final class Coordinator {
       if (again || !waiting) {
         probeMillis[tier] = nowMillis + repeatMillis;
       }
-      probes.add(new Signal.Probe(question, again));
+      probes.add(new Signal.Probe(question, again, protocol.opening(tier, next)));
       dueMillis = unfinished ? Math.min(dueMillis, probeMillis[tier]) : dueMillis;
     }
     last = standing;

@@ -1,6 +1,7 @@
 package blackboard.core.progress;
 
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A space whose rules fire at once. It leaves a version only when a reader wants it, and closes it
@@ -8,16 +9,13 @@ import java.util.List;
  * for which nothing is logged.
  */
 final class FreeRunning implements Protocol {
-  /** The rest of a question's number is the term, so that no two leaders ask the same. */
-  private static final int QUESTION_BITS = 36;
-
   private long wantedVersion = -1;
   private long lastQuestion;
   private long wantedQuestion;
   private boolean asking;
 
   FreeRunning(long term) {
-    lastQuestion = term << QUESTION_BITS;
+    lastQuestion = Signal.beforeQuestionsOf(term);
   }
 
   @Override
@@ -35,7 +33,7 @@ final class FreeRunning implements Protocol {
 
   /** One question at a time, or a stream of awaits would keep any from being answered. */
   @Override
-  public long ask(boolean endAwaited, boolean answered) {
+  public long ask(Standing standing, boolean endAwaited, boolean answered) {
     if (endAwaited && wantedQuestion > lastQuestion && (answered || !asking)) {
       lastQuestion++;
     }
@@ -57,6 +55,14 @@ final class FreeRunning implements Protocol {
     }
     boolean opens = !isUnderWay(next, 0) && wantedVersion >= phase.version();
     return opens ? next.with(0, next.first().nextVersion(0)) : next;
+  }
+
+  @Override
+  public void heard(List<Due> dues) {}
+
+  @Override
+  public Optional<List<Due>> opening(int tier, Standing decided) {
+    return Optional.empty();
   }
 
   @Override

@@ -1,6 +1,8 @@
 package blackboard.core.progress;
 
+import blackboard.wire.space.PartitionTable;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A space that works in runs. A tier admits a run, opens each stage when it has settled, and ends
@@ -8,18 +10,20 @@ import java.util.List;
  * version as it leaves it. The run can be read once the last tier has ended it.
  *
  * <p>Tier 0 <i>cuts</i> a run when something waits for one, while later tiers may still be working
- * on earlier runs. A later tier admits a run once the tier before has ended it, and it holds every
- * chunk that was sent to it in that run. So the serial order is by run, and then by tier. A
+ * on earlier runs. A later tier admits a run once the tier before has ended it, and its {@link
+ * Openings opening} names the chunks to wait for. So the serial order is by run, then by tier. A
  * <i>joint</i> run is admitted, staged and ended by all tiers at once, with no other run open.
  */
 final class InRuns implements Protocol {
   private final Spacing spacing;
+  private final Openings openings;
   private long wantedRun;
   private long dueMillis = Long.MAX_VALUE;
 
   /** The first run needs no asking, so that a new space has a version to read. */
-  InRuns(long firstVersion, int tiers, long nowMillis) {
-    spacing = new Spacing(tiers, nowMillis);
+  InRuns(long firstVersion, PartitionTable table, long term, long nowMillis) {
+    spacing = new Spacing(table.tiers(), nowMillis);
+    openings = new Openings(table, term);
     wantedRun = firstVersion;
   }
 
@@ -36,14 +40,25 @@ final class InRuns implements Protocol {
   }
 
   @Override
-  public long ask(boolean endAwaited, boolean answered) {
-    return Signal.NO_QUESTION;
+  public long ask(Standing standing, boolean endAwaited, boolean answered) {
+    return openings.ask(standing, answered);
+  }
+
+  @Override
+  public void heard(List<Due> dues) {
+    openings.heard(dues);
+  }
+
+  @Override
+  public Optional<List<Due>> opening(int tier, Standing decided) {
+    openings.decided(decided);
+    return openings.of(tier);
   }
 
   @Override
   public Standing next(Standing standing, List<Report> reports, long nowMillis) {
     dueMillis = Long.MAX_VALUE;
-    if (standing.first().paused()) {
+    if (standing.first().paused() || openings.isAsking()) {
       return standing;
     }
     if (standing.first().joint()) {
@@ -51,12 +66,16 @@ final class InRuns implements Protocol {
     }
     Standing next = standing;
     for (int tier = 0; tier < standing.tiers(); tier++) {
-      if (reports.get(tier).current()) {
-        next = advance(next, tier, reports.get(tier));
+      next = advance(next, tier, reports.get(tier));
+      Phase phase = next.phases().get(tier);
+      // All its partitions reported the last run, so none need have reported its end.
+      if (!phase.isAdmitted() && isUnderWay(next, tier)) {
+        next = next.with(tier, phase.atStage(0));
       }
     }
-    boolean mayCut =
-        reports.getFirst().current() && !next.first().isAdmitted() && isWanted(standing, reports);
+    // A partition that still waits for its program cannot say whether the run must be joint.
+    boolean ready = next.tiers() > 1 ? reports.getFirst().quiet() : reports.getFirst().current();
+    boolean mayCut = ready && !next.first().isAdmitted() && isWanted(standing, reports);
     spacing.note(standing, next, nowMillis);
     if (!mayCut) {
       return next;
@@ -67,21 +86,13 @@ final class InRuns implements Protocol {
     return cut(next, nowMillis);
   }
 
-  private Standing advance(Standing standing, int tier, Report report) {
+  private static Standing advance(Standing standing, int tier, Report report) {
     Phase phase = standing.phases().get(tier);
-    if (!phase.isAdmitted()) {
-      boolean hasAllChunks =
-          tier > 0
-              && isUnderWay(standing, tier)
-              && Crossing.of(tier, standing.ending(phase.version()).sent())
-                  .equals(report.crossing().received());
-      return hasAllChunks ? standing.with(tier, phase.atStage(0)) : standing;
-    }
-    if (!report.isSettledWithinTier() || report.rulePaused()) {
+    if (!phase.isAdmitted() || !report.isSettledWithinTier() || report.rulePaused()) {
       return standing;
     }
-    return report.nextStage() != Report.NO_STAGE
-        ? standing.with(tier, phase.atStage(report.nextStage()))
+    return report.lowestStage() != Report.NO_STAGE
+        ? standing.with(tier, phase.atStage(report.lowestStage()))
         : standing.with(tier, phase.ended()).with(standing.ending(phase.version()).plus(report));
   }
 
@@ -89,8 +100,8 @@ final class InRuns implements Protocol {
     if (!whole.isSettled() || whole.rulePaused()) {
       return standing;
     }
-    return whole.nextStage() != Report.NO_STAGE
-        ? standing.withEach(phase -> phase.atStage(whole.nextStage()))
+    return whole.lowestStage() != Report.NO_STAGE
+        ? standing.withEach(phase -> phase.atStage(whole.lowestStage()))
         : standing
             .withEach(Phase::ended)
             .with(new Ending(standing.first().version(), whole.parked()));

@@ -42,6 +42,10 @@ public record Phase(
     return !orLater(other).equals(this);
   }
 
+  public boolean isSameStage(Phase other) {
+    return version == other.version && stage == other.stage;
+  }
+
   public boolean isAdmitted() {
     return stage != BETWEEN_RUNS;
   }

@@ -1,6 +1,7 @@
 package blackboard.core.progress;
 
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The part of a {@link Coordinator} that depends on the kind of space. A list of reports has one
@@ -17,10 +18,16 @@ sealed interface Protocol permits FreeRunning, InRuns {
   Goal end(Standing standing);
 
   /** The question to put to the partitions now, or {@link Signal#NO_QUESTION}. */
-  long ask(boolean endAwaited, boolean answered);
+  long ask(Standing standing, boolean endAwaited, boolean answered);
 
   /** The next step, under a program that stays. A tier moves only on a current report. */
   Standing next(Standing standing, List<Report> reports, long nowMillis);
+
+  /** Notes the dues of a report, before the report is acted on. */
+  void heard(List<Due> dues);
+
+  /** What a tier is owed in the stage that a decision leaves open. Each decision must be shown. */
+  Optional<List<Due>> opening(int tier, Standing decided);
 
   /** When {@link #next} may give another answer though nothing has been heard. */
   long dueMillis();

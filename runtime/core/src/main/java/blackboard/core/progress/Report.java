@@ -9,8 +9,10 @@ import java.util.List;
  *     wantsRun} and {@code waitsFor} mean anything
  * @param late the balance of the chunks that were sent in earlier versions
  * @param quiet whether none of them had anything to do when it reported
- * @param unsettled the balance of all chunks, if they are quiet
+ * @param unsettled if they are quiet, the balance of their chunks; of the deferred ones only in a
+ *     pause
  * @param nextStage the lowest stage that is not open and has tasks, or {@link #NO_STAGE}
+ * @param deferredStage likewise of the tuples that they have deferred in this stage
  * @param rulePaused whether a paused rule has a trigger, so that nothing may open or end
  * @param wantsRun whether something waits for the next run
  * @param parked their failed tasks
@@ -24,6 +26,7 @@ public record Report(
     boolean quiet,
     Balance unsettled,
     int nextStage,
+    int deferredStage,
     boolean rulePaused,
     boolean wantsRun,
     long parked,
@@ -39,6 +42,7 @@ public record Report(
         false,
         Balance.ZERO,
         NO_STAGE,
+        NO_STAGE,
         false,
         wantsRun,
         0,
@@ -50,11 +54,46 @@ public record Report(
   /** The report of no partition at all. */
   public static Report empty() {
     return new Report(
-        true, Balance.ZERO, true, Balance.ZERO, NO_STAGE, false, false, 0, 0, Crossing.NONE, "");
+        true,
+        Balance.ZERO,
+        true,
+        Balance.ZERO,
+        NO_STAGE,
+        NO_STAGE,
+        false,
+        false,
+        0,
+        0,
+        Crossing.NONE,
+        "");
   }
 
   public static Report sum(List<Report> reports) {
     return reports.stream().reduce(Report::plus).orElseThrow();
+  }
+
+  /** The stage to open next. */
+  int lowestStage() {
+    return Math.min(nextStage, deferredStage);
+  }
+
+  /** As it reads in a later stage, whose opening has brought in all that was deferred. */
+  Report inLaterStage() {
+    return deferredStage == NO_STAGE
+        ? this
+        : new Report(
+            current,
+            late,
+            quiet,
+            unsettled,
+            nextStage,
+            NO_STAGE,
+            rulePaused,
+            wantsRun,
+            parked,
+            parkedBefore,
+            crossing,
+            waitsFor);
   }
 
   /** Whether a tier has no task, and no chunk on its way between two of its own partitions. */
@@ -78,6 +117,7 @@ public record Report(
         quiet && other.quiet,
         unsettled.plus(other.unsettled),
         Math.min(nextStage, other.nextStage),
+        Math.min(deferredStage, other.deferredStage),
         rulePaused || other.rulePaused,
         wanted,
         parked + other.parked,

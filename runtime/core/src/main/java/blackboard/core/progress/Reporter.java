@@ -4,7 +4,12 @@ import static blackboard.core.progress.Signal.NO_QUESTION;
 
 import blackboard.core.progress.Signal.Probe;
 import blackboard.wire.space.PartitionTable;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  * <p>So a report of having no task up to some stage holds for all those stages, and such a subtree
  * is not told that they open. Whatever brings it work carries the phase, and leaves the counts
  * unequal until it has reported again.
+ *
+ * <p>A chunk for a later stage or tier wakes nobody, and is left out of the counts. Its sender
+ * reports a {@link Due}, which comes back down in the next opening, and an older report does not
+ * hold for a subtree that is owed one. So a stage costs one commit, at the partitions that work.
  *
  * <p>In a free-running space a client's write wakes a partition too. So an await asks a numbered
  * question, and counts only reports from leaders that a quorum has confirmed since they heard it.
@@ -38,7 +47,8 @@ public final class Reporter {
   /** A busy free-running partition goes quiet after every batch; the end needs only the last. */
   private static final long FREE_RUNNING_GAP_MILLIS = 4;
 
-  private record Heard(Phase phase, long question, Report report) {
+  /** A report, with the phase and the question that it is about. */
+  public record Heard(Phase phase, long question, Report report, List<Due> dues) {
     boolean answers(long present) {
       return present == NO_QUESTION || present == question;
     }
@@ -56,9 +66,16 @@ public final class Reporter {
   private final Peers peers;
   private final int parent;
   private final int firstChild;
+  private final int fanOut;
+  private final int beforeFirst;
   private final @Nullable Heard[] children;
   private final @Nullable Phase[] probedPhases;
-  private boolean probeAgain = true;
+  private final boolean[] probeAgain;
+
+  /** The stage of the newest opening, which is kept in one part for each child and one for here. */
+  private @Nullable Phase opened;
+
+  private final Map<Integer, List<Due>> owed = new HashMap<>();
   private boolean reportAgain;
   private long question = NO_QUESTION;
   private long confirmedQuestion = NO_QUESTION;
@@ -73,18 +90,23 @@ public final class Reporter {
   public Reporter(int partition, PartitionTable table, int tier, Peers peers) {
     this.partition = partition;
     this.peers = peers;
-    int fanOut =
-        table.tiers() > 1 && table.partitions() <= MOST_UNRELAYED ? MOST_UNRELAYED : FAN_OUT;
-    int beforeFirst = Math.max(0, table.first(tier) - 1);
-    int place = partition == 0 ? 0 : partition - beforeFirst;
-    int parentsPlace = (place - 1) / fanOut;
-    parent = parentsPlace == 0 ? 0 : beforeFirst + parentsPlace;
-    firstChild = beforeFirst + place * fanOut + 1;
+    fanOut = table.tiers() > 1 && table.partitions() <= MOST_UNRELAYED ? MOST_UNRELAYED : FAN_OUT;
+    beforeFirst = Math.max(0, table.first(tier) - 1);
+    parent = parentOf(partition);
+    firstChild = beforeFirst + (partition == 0 ? 0 : partition - beforeFirst) * fanOut + 1;
     children = new Heard[Math.clamp(table.first(tier + 1) - firstChild, 0, fanOut)];
     probedPhases = new Phase[children.length];
+    probeAgain = new boolean[children.length];
+    Arrays.fill(probeAgain, true);
   }
 
-  public void probed(Probe probe) {
+  private int parentOf(int member) {
+    int parentsPlace = (member - beforeFirst - 1) / fanOut;
+    return parentsPlace <= 0 ? 0 : beforeFirst + parentsPlace;
+  }
+
+  public void probed(Phase phase, Probe probe) {
+    probe.opening().ifPresent(dues -> open(phase, dues));
     if (probe.question() != question) {
       question = probe.question();
       Arrays.fill(probedPhases, null);
@@ -92,15 +114,50 @@ public final class Reporter {
         peers.whenConfirmed(() -> confirmedQuestion = probe.question());
       }
     }
-    reportAgain |= probe.again();
-    probeAgain |= probe.again();
+    if (probe.again()) {
+      reportAgain = true;
+      Arrays.fill(probeAgain, true);
+    }
+  }
+
+  private void open(Phase phase, List<Due> dues) {
+    if (opened != null && opened.orLater(phase).isSameStage(opened)) {
+      return;
+    }
+    opened = phase;
+    owed.clear();
+    for (Due due : dues) {
+      int branch = due.to();
+      while (branch != partition && branch != 0 && parentOf(branch) != partition) {
+        branch = parentOf(branch);
+      }
+      owed.computeIfAbsent(branch, _ -> new ArrayList<>()).add(due);
+    }
+    for (int i = 0; i < children.length; i++) {
+      Phase told = probedPhases[i];
+      probedPhases[i] = told != null && told.isSameStage(phase) ? null : told;
+    }
+  }
+
+  private boolean isOpen(Phase phase) {
+    return opened != null && opened.isSameStage(phase);
+  }
+
+  /** What this partition or a child's subtree is owed in a stage, if its opening has come. */
+  public Optional<List<Due>> opening(Phase phase, int member) {
+    return isOpen(phase) ? Optional.of(owed.getOrDefault(member, List.of())) : Optional.empty();
+  }
+
+  private boolean holds(Heard heard, Phase phase, int member) {
+    return heard.holdsFor(phase)
+        && (heard.phase.equals(phase) || !isOpen(phase) || !owed.containsKey(member));
   }
 
   public boolean wantsQuiet() {
     return question != NO_QUESTION;
   }
 
-  public void heard(int from, Phase theirs, Signal.Answer answer, Phase ours) {
+  public void heard(int from, Phase theirs, Signal.Answer answer) {
     if (from < firstChild || from >= firstChild + children.length) {
       return;
     }
@@ -110,17 +167,31 @@ public final class Reporter {
     }
     Heard last = children[from - firstChild];
     if (last == null || !theirs.isBehind(last.phase)) {
-      children[from - firstChild] = new Heard(theirs, answer.question(), answer.report());
+      children[from - firstChild] =
+          new Heard(theirs, answer.question(), answer.report(), answer.dues());
     } else {
       // Perhaps a new leader, which does not know the stages that its partition passed unwritten.
-      peers.signal(from, ours, new Probe(question, ours.equals(last.phase)));
+      probeAgain[from - firstChild] = true;
     }
   }
 
+  /** This partition's report, as it may be counted now. */
+  public Heard own(Phase phase, Report report, List<Due> dues) {
+    return new Heard(phase, wantsQuiet() ? confirmedQuestion : NO_QUESTION, report, dues);
+  }
+
   /** Adds the children's reports to this partition's own. */
-  public Report gather(Phase phase, Report own) {
-    boolean unconfirmed = wantsQuiet() && question != confirmedQuestion;
-    Report sum = unconfirmed ? Report.behind(own.wantsRun(), silence(partition)) : own;
+  public Report gather(Phase phase, Heard own) {
+    return addChildren(phase, latest(own, phase, partition));
+  }
+
+  /** For a tier that this partition coordinates and is not in. */
+  public Report gather(Phase phase) {
+    return addChildren(phase, Report.empty());
+  }
+
+  private Report addChildren(Phase phase, Report own) {
+    Report sum = own;
     for (int i = 0; i < children.length; i++) {
       Heard heard = children[i];
       // Once the sum is behind, only a wish for a run can add to it.
@@ -132,44 +203,76 @@ public final class Reporter {
   }
 
   private Report latest(@Nullable Heard heard, Phase phase, int child) {
-    return heard != null && heard.holdsFor(phase) && heard.answers(question)
-        ? heard.report
-        : Report.behind(heard != null && heard.report.wantsRun(), silence(child));
+    if (heard == null || !holds(heard, phase, child) || !heard.answers(question)) {
+      return Report.behind(heard != null && heard.report.wantsRun(), silence(child));
+    }
+    return heard.phase.equals(phase) ? heard.report : heard.report.inLaterStage();
   }
 
   private static String silence(int partition) {
     return "partition " + partition + " has not answered; it may lack a majority";
   }
 
-  /** Passes on what the children need and have not been told. */
-  public void probeChildren(Phase phase) {
+  /**
+   * Passes on what the children need and have not been told.
+   *
+   * @param committed whether all that the probes depend on has committed here
+   */
+  public void probeChildren(Phase phase, boolean committed) {
     for (int i = 0; i < children.length; i++) {
       Heard heard = children[i];
-      boolean unconcerned = heard != null && !heard.phase.equals(phase) && heard.holdsFor(phase);
-      if (probeAgain
+      int child = firstChild + i;
+      if (probeAgain[i]
           || probedPhases[i] == null
-          || (!unconcerned && !phase.equals(probedPhases[i]))) {
-        peers.signal(firstChild + i, phase, new Probe(question, probeAgain));
+          || (!phase.equals(probedPhases[i])
+              && (heard == null || heard.phase.equals(phase) || !holds(heard, phase, child)))) {
+        var probe = new Probe(question, probeAgain[i], opening(phase, child));
+        if (committed) {
+          peers.probeNow(child, phase, probe);
+        } else {
+          peers.signal(child, phase, probe);
+        }
         probedPhases[i] = phase;
+        probeAgain[i] = false;
       }
     }
-    probeAgain = false;
   }
 
-  /** Sends a report to the parent if it needs it, and returns when to think about that again. */
-  public long reportUp(Phase phase, Report report, long nowMillis) {
+  private List<Due> duesWith(Heard own) {
+    if (children.length == 0) {
+      return own.dues;
+    }
+    var dues = new ArrayList<>(own.dues);
+    for (Heard heard : children) {
+      dues.addAll(heard == null ? List.of() : heard.dues);
+    }
+    return dues;
+  }
+
+  /**
+   * Sends a report to the parent if it needs it, and returns when to think about that again.
+   *
+   * @param asks whether this partition is in a stage whose opening it has not been told
+   */
+  public long reportUp(Heard own, boolean asks, long nowMillis) {
+    Phase phase = own.phase;
+    Report report = gather(phase, own);
+    List<Due> dues = duesWith(own);
     Report last =
         reported != null && reported.phase.equals(phase) && reported.answers(question)
             ? reported.report
             : null;
+    // Whoever has the opening need say nothing until its work is done.
+    boolean mayWork = isOpen(phase) && !wantsQuiet();
     long dueMillis = Long.MAX_VALUE;
     if (reportAgain
-        || (report.current() && (last == null || !last.current()))
+        || (last == null && (report.quiet() || asks || (report.current() && !mayWork)))
+        || (last != null && !last.current() && report.current())
         || (reported == null)
         || (last != null && !report.late().equals(last.late()))
         || (report.wantsRun() && !phase.isAdmitted() && (last == null || !last.wantsRun()))) {
       dueMillis = 0;
-    } else if (report.quiet() && !report.equals(last)) {
+    } else if (report.quiet() && (!report.equals(last) || !dues.equals(reported.dues))) {
       dueMillis = wantsQuiet() ? reportedMillis + FREE_RUNNING_GAP_MILLIS : 0;
     } else if (report.wantsRun() && !phase.isAdmitted()) {
       // Between runs nobody asks, so a lost wish for one must be repeated from here.
@@ -178,8 +281,8 @@ public final class Reporter {
     if (dueMillis > nowMillis) {
       return dueMillis;
     }
-    peers.signal(parent, phase, new Signal.Answer(question, reported == null, report));
-    reported = new Heard(phase, question, report);
+    peers.signal(parent, phase, new Signal.Answer(question, reported == null, report, dues));
+    reported = new Heard(phase, question, report, dues);
     reportedMillis = nowMillis;
     reportAgain = false;
     return report.wantsRun() && !phase.isAdmitted()

@@ -1,22 +1,33 @@
 package blackboard.core.progress;
 
+import java.util.List;
+import java.util.Optional;
+
 /** What leaders tell each other about progress. Any may be lost, late or repeated. */
 public sealed interface Signal {
   long NO_QUESTION = 0;
 
+  /** A question's high bits are the term, so that no two leaders ask the same. */
+  static long beforeQuestionsOf(long term) {
+    return term << 36;
+  }
+
   /**
    * Goes down the tree of partitions with a new phase or question.
    *
-   * @param question while somebody waits for a free-running space to finish, a number that the
-   *     space has never used for an earlier question; otherwise {@link #NO_QUESTION}
+   * @param question while the coordinator wants only reports that are made from now on, a number
+   *     that the space has never used for an earlier question; otherwise {@link #NO_QUESTION}
    * @param again whether to report even if nothing has changed
+   * @param opening in a run, what the receiver's subtree is owed in the phase's stage, if known
    */
-  record Probe(long question, boolean again) implements Signal {}
+  record Probe(long question, boolean again, Optional<List<Due>> opening) implements Signal {}
 
   /**
    * Goes up. If the report is current, it is only of states from after the question was asked.
    *
    * @param first whether it is its leader's first
+   * @param dues of the chunks that its subtree has deferred in this stage, and of any earlier ones
+   *     that may not have been accepted
    */
-  record Answer(long question, boolean first, Report report) implements Signal {}
+  record Answer(long question, boolean first, Report report, List<Due> dues) implements Signal {}
 }

@@ -44,7 +44,6 @@ final class Spacing {
       }
       slowestMillis = Math.max(slowestMillis, tookMillis[tier]);
     }
-    // The eighth is for the tier's partitions to log the end of its last run.
-    return admittedMillis[0] + slowestMillis + slowestMillis / 8;
+    return admittedMillis[0] + slowestMillis;
   }
 }

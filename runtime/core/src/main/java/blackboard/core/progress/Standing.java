@@ -19,7 +19,7 @@ public record Standing(List<Phase> phases, List<Ending> endings) {
     return phases.getLast();
   }
 
-  int tiers() {
+  public int tiers() {
     return phases.size();
   }
 

@@ -1,7 +1,7 @@
 package blackboard.core.snapshot;
 
 import blackboard.core.ledger.EntryHeader;
-import blackboard.core.ledger.Ledger;
+import blackboard.core.ledger.Past;
 import blackboard.core.machine.Caller;
 import blackboard.core.progress.Phase;
 import blackboard.core.room.Turnover;
@@ -66,7 +66,7 @@ public final class Snapshots {
     left = null;
     if (!phase.isAdmitted()
         && phase.closed() >= firstVersion
-        && Ledger.isAsRunLeftIt(frozen, phase)) {
+        && Past.isAsRunLeftIt(frozen, phase)) {
       add(phase.closed(), frozen, null);
     }
     reach(phase.closed());

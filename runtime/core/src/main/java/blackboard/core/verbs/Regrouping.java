@@ -5,7 +5,7 @@ import blackboard.core.engine.Failure;
 import blackboard.core.engine.Parcel;
 import blackboard.core.engine.Trees;
 import blackboard.core.engine.Tuples;
-import blackboard.core.ledger.Ledger;
+import blackboard.core.ledger.Regrouped;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.program.Layout;
@@ -22,15 +22,13 @@ import java.util.List;
  */
 public record Regrouping(Context context, Schema schema, TupleType type) {
   private static final Codec<Boolean> MERGED = Codec.of(Boolean.class);
-  private static final Codec<Integer> REVISIONS = Codec.of(Integer.class);
 
   /**
    * The oldest revision that may see a store. A leader that restarts can be ahead of its space, and
    * its successor must not regroup back what has been written and leased since.
    */
   public static int leastRevision(Store store) {
-    byte[] noted = store.get(Trees.META, Trees.META_REGROUPED, 0, 0);
-    return noted == null ? 0 : REVISIONS.decode(noted);
+    return Regrouped.of(store).revision();
   }
 
   /** To be called before an engine of this program sees the store. */
@@ -45,8 +43,7 @@ public record Regrouping(Context context, Schema schema, TupleType type) {
         store.put(Trees.META, Trees.META_BAGS, 0, stored.id(), MERGED.encode(merged));
       } else if (noted != null && type != null && MERGED.decode(noted) != merged) {
         store.put(Trees.META, Trees.META_BAGS, 0, stored.id(), MERGED.encode(merged));
-        store.put(Trees.META, Trees.META_REGROUPED, 0, 0, REVISIONS.encode(revision));
-        Ledger.noteRegrouping(store, version);
+        new Regrouped(revision, version).save(store);
         new Regrouping(context, schema, type).regroup();
       }
     }

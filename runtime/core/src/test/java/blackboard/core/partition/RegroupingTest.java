@@ -8,7 +8,7 @@ import blackboard.core.engine.Context;
 import blackboard.core.engine.Parcel;
 import blackboard.core.engine.Trees;
 import blackboard.core.engine.Tuples;
-import blackboard.core.ledger.Ledger;
+import blackboard.core.ledger.Past;
 import blackboard.core.progress.Phase;
 import blackboard.core.store.Store;
 import blackboard.core.verbs.Regrouping;
@@ -69,16 +69,16 @@ class RegroupingTest {
   @Test
   void aStateThatWasRegroupedBetweenRunsDoesNotStandForTheRunBefore() {
     Regrouping.prepare(context, merged, 2, 5);
-    assertThat(Ledger.isAsRunLeftIt(context.store, before(5))).isTrue();
+    assertThat(Past.isAsRunLeftIt(context.store, before(5))).isTrue();
     Regrouping.prepare(context, plain, 3, 5);
-    assertThat(Ledger.isAsRunLeftIt(context.store, before(5))).isFalse();
-    assertThat(Ledger.isAsRunLeftIt(context.store, before(6))).isTrue();
+    assertThat(Past.isAsRunLeftIt(context.store, before(5))).isFalse();
+    assertThat(Past.isAsRunLeftIt(context.store, before(6))).isTrue();
   }
 
   @Test
   void norDoesOneWithATupleThatWasParkedSince() {
     context.store.put(Trees.parked(plain.type(Hit.class).id()), 1, 0, 1, new byte[0]);
-    assertThat(Ledger.isAsRunLeftIt(context.store, before(5))).isFalse();
+    assertThat(Past.isAsRunLeftIt(context.store, before(5))).isFalse();
   }
 
   private static Phase before(long run) {

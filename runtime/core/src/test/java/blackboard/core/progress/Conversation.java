@@ -1,5 +1,6 @@
 package blackboard.core.progress;
 
+import blackboard.wire.space.PartitionTable;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -17,30 +18,34 @@ final class Conversation {
   int newestRevision = 1;
   boolean endAwaited;
   long nowMillis;
+  List<Signal.Probe> probes;
   private long term = 1;
 
   Conversation(boolean inRuns, int tiers) {
     this.inRuns = inRuns;
     standing = new Standing(Collections.nCopies(tiers, Phase.first(0)), List.of());
     failOver();
-    hears(Collections.nCopies(tiers, silent()).toArray(Said[]::new));
   }
 
-  /** A new leader takes over, with only what was stored. */
+  /** A new leader takes over, with only what was stored, and has heard from nobody. */
   void failOver() {
+    var table = new PartitionTable(Collections.nCopies(standing.tiers(), 1), 4);
     coordinator =
         inRuns
-            ? Coordinator.inRuns(0, 4, standing, nowMillis)
+            ? Coordinator.inRuns(term++, 0, table, standing, nowMillis)
             : Coordinator.freeRunning(term++, 4, standing, nowMillis);
+    hears(Collections.nCopies(standing.tiers(), silent()).toArray(Said[]::new));
   }
 
   /** Hands over each tier's report, enters the phases that follow, and says them in words. */
   String hears(Said... said) {
     List<Report> reports = Arrays.stream(said).map(Said::report).toList();
+    Arrays.stream(said).forEach(each -> coordinator.heard(each.dues));
     var revision = new Coordinator.Revision(newestRevision, false);
     frontier = coordinator.observe(standing, reports, revision);
     var decision = coordinator.decide(standing, reports, revision, endAwaited, nowMillis);
     standing = decision.standing();
+    probes = decision.probes();
     probe = decision.probes().getFirst();
     return standing.phases().stream().map(this::inWords).collect(Collectors.joining(" | "));
   }
@@ -74,6 +79,8 @@ final class Conversation {
     private Balance late = Balance.ZERO;
     private Balance unsettled = Balance.ZERO;
     private int nextStage = Report.NO_STAGE;
+    private int deferredStage = Report.NO_STAGE;
+    private List<Due> dues = List.of();
     private boolean rulePaused;
     private boolean wantsRun;
     private long parked;
@@ -116,22 +123,32 @@ final class Conversation {
       return this;
     }
 
-    /** It has sent one chunk to tier 1 in this run. */
-    Said havingSent() {
-      unsettled = IN_FLIGHT;
-      crossing = new Crossing(IN_FLIGHT, Balance.ZERO, List.of(Balance.ZERO, IN_FLIGHT), false);
+    /** With two tiers, partitions 0 and 1 are the first, and 2 and 3 the second. */
+    Said owing(Due... owed) {
+      dues = List.of(owed);
       return this;
     }
 
-    /** That chunk waits in its inbox. */
+    Said havingDeferredTo(int stage) {
+      deferredStage = stage;
+      return this;
+    }
+
+    /** It has sent a letter to another tier. */
+    Said havingSent() {
+      unsettled = IN_FLIGHT;
+      crossing = new Crossing(IN_FLIGHT, false);
+      return this;
+    }
+
     Said havingReceived() {
       unsettled = Balance.ZERO.minus(IN_FLIGHT);
-      crossing = new Crossing(unsettled, IN_FLIGHT, List.of(), false);
+      crossing = new Crossing(unsettled, false);
       return this;
     }
 
     Said wantingToJoin() {
-      crossing = new Crossing(Balance.ZERO, Balance.ZERO, List.of(), true);
+      crossing = new Crossing(Balance.ZERO, true);
       return this;
     }
 
@@ -142,6 +159,7 @@ final class Conversation {
           quiet,
           unsettled,
           nextStage,
+          deferredStage,
           rulePaused,
           wantsRun,
           parked,

@@ -5,6 +5,8 @@ import static blackboard.core.progress.Conversation.quiet;
 import static blackboard.core.progress.Conversation.silent;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -26,6 +28,32 @@ class InRunsTest {
     assertThat(talk.hears(quiet())).isEqualTo("before run 1");
     assertThat(talk.hears(quiet().withWaitingWrites())).isEqualTo("run 1, stage 0");
     assertThat(talk.hears(quiet().withWaitingWrites())).isEqualTo("run 2, stage 0");
+  }
+
+  @Test
+  void aStageOpensWhileItsChunksAreOnTheirWayAndNamesEachOnce() {
+    var due = new Due(1, 2, 5);
+    assertThat(talk.hears(quiet().owing(due).havingDeferredTo(2))).isEqualTo("run 0, stage 2");
+    assertThat(talk.probe.opening()).contains(List.of(due));
+
+    assertThat(talk.hears(quiet().owing(due).withTasksOfStage(3))).isEqualTo("run 0, stage 3");
+    assertThat(talk.probe.opening()).contains(List.of());
+  }
+
+  @Test
+  void aStageThatADeposedCoordinatorOpenedIsWorkedOutFromNewAnswers() {
+    var due = new Due(1, 2, 5);
+    talk.standing = talk.standing.hear(0, talk.standing.first().atStage(1));
+
+    assertThat(talk.hears(quiet())).isEqualTo("run 0, stage 1");
+    assertThat(talk.probe.question()).isNotEqualTo(Signal.NO_QUESTION);
+    assertThat(talk.probe.opening()).isEmpty();
+
+    talk.hears(busy().owing(due));
+    assertThat(talk.probe)
+        .isEqualTo(new Signal.Probe(Signal.NO_QUESTION, false, Optional.of(List.of(due))));
+    talk.hears(quiet().havingDeferredTo(2));
+    assertThat(talk.probe.opening()).contains(List.of(due));
   }
 
   @Test

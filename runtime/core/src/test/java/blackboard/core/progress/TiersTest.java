@@ -5,6 +5,7 @@ import static blackboard.core.progress.Conversation.quiet;
 import static blackboard.core.progress.Conversation.silent;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -18,13 +19,31 @@ class TiersTest {
   }
 
   @Test
-  void aLaterTierBeginsOnlyWhenItHoldsAllThatWasSentToIt() {
-    assertThat(talk.hears(busy(), quiet())).isEqualTo("run 0, stage 0 | before run 0");
-    assertThat(talk.hears(quiet().havingSent(), quiet())).isEqualTo("before run 1 | before run 0");
-    talk.failOver();
-    assertThat(talk.hears(silent(), quiet())).isEqualTo("before run 1 | before run 0");
-    assertThat(talk.hears(silent(), quiet().havingReceived()))
+  void aLaterTierIsToldAllThatWasSentToIt() {
+    var first = new Due(0, 2, 1);
+    var second = new Due(1, 3, 4);
+    assertThat(talk.hears(busy().owing(first), quiet())).isEqualTo("run 0, stage 0 | before run 0");
+    assertThat(talk.hears(quiet().owing(second), silent()))
         .isEqualTo("before run 1 | run 0, stage 0");
+    assertThat(talk.probes.get(1).opening()).contains(List.of(first, second));
+
+    talk.failOver();
+    talk.hears(silent(), busy());
+    assertThat(talk.probes.get(1).opening()).isEmpty();
+    talk.hears(quiet().owing(second), busy());
+    assertThat(talk.probes.get(1).opening()).contains(List.of(second));
+  }
+
+  @Test
+  void aStageOfALaterTierIsNotToldOfTheNextRunsChunks() {
+    var early = new Due(0, 2, 1);
+    talk.hears(quiet().withWaitingWrites(), quiet());
+    assertThat(talk.hears(busy().owing(early), quiet().withTasksOfStage(1)))
+        .isEqualTo("run 1, stage 0 | run 0, stage 1");
+    assertThat(talk.probes.get(1).opening()).contains(List.of());
+
+    assertThat(talk.hears(quiet(), quiet())).isEqualTo("before run 2 | run 1, stage 0");
+    assertThat(talk.probes.get(1).opening()).contains(List.of(early));
   }
 
   @Test
@@ -38,7 +57,7 @@ class TiersTest {
     assertThat(talk.frontier.readable()).isEqualTo(Ending.NONE);
 
     assertThat(talk.hears(quiet().withWaitingWrites(), quiet().withParked(0, 2)))
-        .isEqualTo("run 2, stage 0 | before run 1");
+        .isEqualTo("run 2, stage 0 | run 1, stage 0");
     talk.hears(busy(), quiet());
     assertThat(talk.frontier.readable()).isEqualTo(new Ending(0, 3));
   }
@@ -53,7 +72,7 @@ class TiersTest {
     talk.nowMillis += 10;
     assertThat(talk.hears(quiet().withWaitingWrites(), quiet()))
         .isEqualTo("before run 2 | run 1, stage 0");
-    talk.nowMillis += 80;
+    talk.nowMillis += 70;
     assertThat(talk.hears(quiet().withWaitingWrites(), busy()))
         .isEqualTo("run 2, stage 0 | run 1, stage 0");
   }
@@ -81,6 +100,15 @@ class TiersTest {
     assertThat(talk.hears(quiet(), quiet().withTasksOfStage(4)))
         .isEqualTo("run 1, stage 4, joint | run 1, stage 4, joint");
     assertThat(talk.hears(quiet(), quiet())).isEqualTo("before run 2 | before run 2");
+  }
+
+  @Test
+  void noRunIsCutWhileAPartitionCannotTellWhetherItIsJoint() {
+    talk.hears(quiet(), quiet());
+    talk.hears(quiet(), quiet());
+
+    assertThat(talk.hears(busy().withWaitingWrites(), quiet()))
+        .isEqualTo("before run 1 | before run 1");
   }
 
   @Test

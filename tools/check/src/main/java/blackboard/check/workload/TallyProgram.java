@@ -4,7 +4,7 @@ import blackboard.api.Program;
 import blackboard.api.Rules;
 
 /**
- * Sums in runs, in three stages. Each stage is asked for before the one below has done its work and
+ * Sums in runs, in four stages. Each stage is asked for before the one below has done its work and
  * is not asked again, so a stage that opens early leaves a wrong total.
  */
 public final class TallyProgram implements Program {
@@ -25,6 +25,11 @@ public final class TallyProgram implements Program {
 
   public record Filed(long home, long key, long amount) {}
 
+  /** A seal's sign to one of a few desks, which must find all of a run's there at once. */
+  public record Stub(long desk, long key) {}
+
+  public record Stamp(long desk, long run) {}
+
   public record Close(long home) {}
 
   public record Total(long home, long amount) {}
@@ -41,6 +46,8 @@ public final class TallyProgram implements Program {
     var seals = rules.bag(Seal.class, keys, Seal::key).merge((old, _) -> old);
     var reports = rules.bag(Report.class, keys, Report::home).merge(Report::key, (_, last) -> last);
     var filed = rules.table(Filed.class, keys, Filed::home, Filed::key);
+    var stubs = rules.bag(Stub.class, keys, Stub::desk);
+    var stamps = rules.table(Stamp.class, keys, Stamp::desk);
     var closes = rules.bag(Close.class, keys, Close::home).merge((old, _) -> old);
     var totals = rules.table(Total.class, keys, Total::home);
     var notices = rules.table(Notice.class, keys, Notice::home);
@@ -67,6 +74,18 @@ public final class TallyProgram implements Program {
         .fire((seal, sum, out) -> {
           long amount = sum.exists() ? sum.get().amount() : 0;
           out.emit(reports, new Report(KEYS - 1, seal.key(), amount));
+          out.emit(stubs, new Stub(seal.key() % 3 * 5, seal.key()));
+        });
+    rules
+        .rule("stamp", stubs)
+        .stage(_ -> 2)
+        .with(stubs.gather())
+        .with(stamps.slot())
+        .fire((stub, _, stamp, out) -> {
+          if (stamp.exists() && stamp.get().run() == out.run()) {
+            out.emit(reports, new Report(KEYS - 1, KEYS, 1));
+          }
+          stamp.set(new Stamp(stub.desk(), out.run()));
         });
     rules
         .rule("file", reports)

@@ -1,0 +1,118 @@
+package blackboard.core.progress;
+
+import blackboard.wire.space.PartitionTable;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * What each tier's open stage is owed, from the dues that senders report.
+ *
+ * <p>None of it is stored. A coordinator that finds a stage open which it did not open asks every
+ * partition anew, and decides nothing until all have answered. Each answer names all deferred
+ * chunks that may not have been accepted, so together they are the opening of any stage.
+ */
+final class Openings {
+  private record Channel(int from, int to) {}
+
+  private final PartitionTable table;
+
+  /** Reports repeat their dues, and only a higher count is news. */
+  private final Map<Channel, Due> known = new LinkedHashMap<>();
+
+  private final Map<Channel, Due> untold = new LinkedHashMap<>();
+  private final List<Optional<List<Due>>> openings;
+
+  /** The phases as this coordinator left them; none before its first look. */
+  private List<Phase> phases = List.of();
+
+  private long lastQuestion;
+  private boolean asking;
+
+  Openings(PartitionTable table, long term) {
+    this.table = table;
+    lastQuestion = Signal.beforeQuestionsOf(term);
+    openings = new ArrayList<>(Collections.nCopies(table.tiers(), Optional.empty()));
+  }
+
+  void heard(List<Due> dues) {
+    for (Due due : dues) {
+      var channel = new Channel(due.from(), due.to());
+      Due before = known.get(channel);
+      if (before == null || before.count() < due.count()) {
+        known.put(channel, due);
+        untold.put(channel, due);
+      }
+    }
+  }
+
+  /** The question to put now, given whether all have answered the last one. */
+  long ask(Standing standing, boolean answered) {
+    if (!isAsLeft(standing)) {
+      phases = standing.phases();
+      Collections.fill(openings, Optional.empty());
+      lastQuestion++;
+      asking = true;
+    } else if (asking && answered) {
+      asking = false;
+      // Some were sent in the open stage, so the next must be told of them too.
+      untold.putAll(known);
+      for (int tier = 0; tier < openings.size(); tier++) {
+        int to = tier;
+        openings.set(
+            tier,
+            Optional.of(
+                known.values().stream().filter(due -> table.tierOf(due.to()) == to).toList()));
+      }
+    }
+    return asking ? lastQuestion : Signal.NO_QUESTION;
+  }
+
+  private boolean isAsLeft(Standing standing) {
+    for (int tier = 0; tier < phases.size(); tier++) {
+      if (!phases.get(tier).isSameStage(standing.phases().get(tier))) {
+        return false;
+      }
+    }
+    return !phases.isEmpty();
+  }
+
+  boolean isAsking() {
+    return asking;
+  }
+
+  /** Notes the coordinator's decision, which may open stages. */
+  void decided(Standing next) {
+    for (int tier = 0; tier < phases.size(); tier++) {
+      Phase before = phases.get(tier);
+      Phase after = next.phases().get(tier);
+      if (after.isAdmitted() && !after.isSameStage(before)) {
+        openings.set(
+            tier, Optional.of(take(tier, after.joint() || after.nextRun() > before.nextRun())));
+      }
+    }
+    phases = next.phases();
+  }
+
+  /** In mid-run, what earlier tiers send belongs to a later run. */
+  private List<Due> take(int tier, boolean fromAllTiers) {
+    int first = table.first(tier);
+    int end = table.first(tier + 1);
+    var taken = new ArrayList<Due>();
+    untold
+        .values()
+        .removeIf(due ->
+            due.to() >= first
+                && due.to() < end
+                && (fromAllTiers || due.from() >= first)
+                && taken.add(due));
+    return taken;
+  }
+
+  Optional<List<Due>> of(int tier) {
+    return phases.get(tier).isAdmitted() ? openings.get(tier) : Optional.empty();
+  }
+}
