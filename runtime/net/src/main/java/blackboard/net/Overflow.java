@@ -4,14 +4,33 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ByteChannel;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
-/** A socket that takes every write, and keeps what does not fit for {@link #drain}. */
+/**
+ * A socket that takes every write, and keeps what does not fit for {@link #drain}. It can also join
+ * several writes into one.
+ */
 final class Overflow implements ByteChannel {
   private final ByteChannel socket;
   private final ArrayDeque<ByteBuffer> unsent = new ArrayDeque<>(1);
 
+  private @Nullable ByteBuffer joined;
+
   Overflow(ByteChannel socket) {
     this.socket = socket;
+  }
+
+  /** Holds what is written in an empty buffer, until {@link #release} or until it is full. */
+  void hold(ByteBuffer buffer) {
+    joined = buffer;
+  }
+
+  void release() throws IOException {
+    ByteBuffer held = joined;
+    joined = null;
+    if (held != null && held.position() > 0) {
+      send(held.flip());
+    }
   }
 
   boolean isEmpty() {
@@ -33,13 +52,22 @@ final class Overflow implements ByteChannel {
   @Override
   public int write(ByteBuffer from) throws IOException {
     int count = from.remaining();
+    if (joined != null && count <= joined.remaining()) {
+      joined.put(from);
+    } else {
+      release();
+      send(from);
+    }
+    return count;
+  }
+
+  private void send(ByteBuffer from) throws IOException {
     if (unsent.isEmpty()) {
       socket.write(from);
     }
     if (from.hasRemaining()) {
       unsent.add(ByteBuffer.allocate(from.remaining()).put(from).flip());
     }
-    return count;
   }
 
   @Override

@@ -24,7 +24,14 @@ final class TlsTransport implements Transport {
    */
   private final Overflow overflow;
 
-  TlsTransport(SocketChannel socket, Credentials credentials, boolean accepted) {
+  /**
+   * The loop's. The library writes each record of 16 KB by itself, which would be a packet each.
+   */
+  private final ByteBuffer records;
+
+  TlsTransport(
+      SocketChannel socket, Credentials credentials, boolean accepted, ByteBuffer records) {
+    this.records = records;
     SSLContext context = credentials.sslContext();
     this.overflow = new Overflow(socket);
     this.channel =
@@ -71,14 +78,17 @@ final class TlsTransport implements Transport {
     if (!overflow.drain()) {
       return false;
     }
+    overflow.hold(records.clear());
     try {
       channel.write(from);
-      return overflow.isEmpty();
     } catch (NeedsReadException _) {
       return false;
     } catch (RuntimeException e) {
       throw broken(e);
+    } finally {
+      overflow.release();
     }
+    return overflow.isEmpty();
   }
 
   @Override
