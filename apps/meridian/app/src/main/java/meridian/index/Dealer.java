@@ -50,6 +50,7 @@ final class Dealer {
   private final int[] firstPlaces;
 
   private final CellTree.Sizes sizes;
+  private final int allVertices;
   private final boolean raising;
 
   Dealer(PartitionTable space, int vertexCount, CellTree.Sizes sizes) {
@@ -66,6 +67,7 @@ final class Dealer {
     }
     int partitions = table.partitions();
     this.sizes = sizes;
+    allVertices = vertexCount;
     double each = vertexCount / (USUAL_FILL * sizes.room(Names.LOCAL_LEVEL)) / partitions;
     raising =
         partitions >= MANY_PARTITIONS
@@ -96,7 +98,19 @@ final class Dealer {
   }
 
   private long turn(int level, int offset, int vertexCount) {
-    return (long) ((offset + vertexCount / 2.0) / (USUAL_FILL * sizes.room(level)));
+    return (long) ((offset + vertexCount / 2.0) / usualVertices(level));
+  }
+
+  /** The top's cuts are near the middle, and two of its long tasks must not get the same turn. */
+  private double usualVertices(int level) {
+    if (level <= CellTree.Sizes.REGION_LEVEL) {
+      return USUAL_FILL * sizes.room(level);
+    }
+    double vertices = Math.max(1, allVertices);
+    while (vertices > sizes.room(level)) {
+      vertices /= 2;
+    }
+    return vertices;
   }
 
   /** Each level starts elsewhere. Partition 0 also coordinates the runs, so it has no turn. */
@@ -108,7 +122,7 @@ final class Dealer {
   }
 
   private int tier(long cell) {
-    return table.tiers() == 1 ? 0 : TieredMeridian.tier(Names.level(cell));
+    return TieredMeridian.tier(Names.level(cell), table.tiers());
   }
 
   private int partitionOf(int place) {

@@ -30,6 +30,7 @@ import meridian.graph.Pace;
 import meridian.graph.StoredParts;
 import meridian.rules.Catalog;
 import meridian.rules.Meridian;
+import meridian.rules.TallMeridian;
 import meridian.rules.TieredMeridian;
 
 /**
@@ -121,7 +122,7 @@ public final class Loader {
     Optional<Space> loaded = loadedSpace(job.replace());
     Space space =
         loaded
-            .orElseGet(() -> spaceFor(fingerprint(overview, job), job.share(), job.tiers()))
+            .orElseGet(() -> spaceFor(fingerprint(overview, job), job.share(), rules(job, sizes)))
             .within(PATIENCE);
     SpaceInfo spec = space.spec();
     if (loaded.isPresent()) {
@@ -186,7 +187,7 @@ public final class Loader {
     }
   }
 
-  private Space spaceFor(long[] fingerprint, Share share, Optional<Boolean> tiers) {
+  private Space spaceFor(long[] fingerprint, Share share, Class<? extends Program> rules) {
     if (!share.isFirst()) {
       return awaitSpace(fingerprint);
     }
@@ -202,11 +203,18 @@ public final class Loader {
       progress.accept("dropping an unfinished load");
       cluster.dropIfUnchanged(unfinished.get());
     }
-    Class<? extends Program> rules =
-        tiers.orElseGet(this::suitsTiers) ? TieredMeridian.class : Meridian.class;
     Space space = MeridianSpace.open(cluster, cluster.deploy(name, rules, deployment));
     Tenure.label(space.within(PATIENCE), fingerprint);
     return space;
+  }
+
+  private Class<? extends Program> rules(Job job, CellTree.Sizes sizes) {
+    if (!job.tiers().orElseGet(this::suitsTiers)) {
+      return Meridian.class;
+    }
+    return sizes.level(job.graph().vertexCount()) >= TallMeridian.LEAST_LEVEL
+        ? TallMeridian.class
+        : TieredMeridian.class;
   }
 
   /** Fewer machines have no idle time for a second run to fill (journal/runs-in-tiers.md). */

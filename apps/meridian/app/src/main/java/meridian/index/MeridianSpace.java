@@ -17,6 +17,7 @@ import meridian.rules.Change;
 import meridian.rules.Meridian;
 import meridian.rules.Outpost;
 import meridian.rules.Shape;
+import meridian.rules.TallMeridian;
 import meridian.rules.TieredMeridian;
 
 /** Opens a space of Meridian's, whichever version loaded it. */
@@ -47,7 +48,11 @@ public final class MeridianSpace {
 
   /** A space keeps the tiers that it was made with. */
   private static Program rules(SpaceInfo spec) {
-    return table(spec).shares().size() > 1 ? new TieredMeridian() : new Meridian();
+    return switch (table(spec).shares().size()) {
+      case 1 -> new Meridian();
+      case TallMeridian.TIERS -> new TallMeridian();
+      default -> new TieredMeridian();
+    };
   }
 
   /** Deploys this build's rules unless they run already, since nodes compile new ones afresh. */

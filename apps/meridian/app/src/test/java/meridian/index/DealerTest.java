@@ -8,10 +8,12 @@ import blackboard.wire.space.PartitionTable;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.rules.Meridian;
 import meridian.rules.Names;
 import meridian.rules.Shape;
+import meridian.rules.TallMeridian;
 import meridian.rules.TieredMeridian;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -44,13 +46,31 @@ class DealerTest {
   @ParameterizedTest
   @CsvSource({"2, 16", "16, 16", "64, 17", "1000, 1000"})
   void eachCellIsInItsLevelsTierHoweverManyPartitionsShareThem(int loadedOn, int restoredOn) {
-    Schema schema = Schema.of(new TieredMeridian(), null);
+    checkTiers(Schema.of(new TieredMeridian(), null), loadedOn, restoredOn);
+    checkTiers(Schema.of(new TallMeridian(), null), loadedOn, restoredOn);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 8, 16})
+  void theWidestCellsOfALevelGetAPartitionEach(int cells) {
+    int vertices = 700_000_000;
+    Schema schema = Schema.of(new TallMeridian(), null);
+    var dealer = new Dealer(schema.layout().table(256), vertices, CellTree.Sizes.USUAL);
+    assertThat(
+            IntStream.range(0, cells)
+                .mapToLong(
+                    i -> dealer.rootOf(new Plot(vertices / cells * i, vertices / cells, i, 1)))
+                .mapToObj(cell -> schema.type(Shape.class).partitionOf(Names.key(cell), 256)))
+        .doesNotHaveDuplicates();
+  }
+
+  private void checkTiers(Schema schema, int loadedOn, int restoredOn) {
     PartitionTable restored = schema.layout().table(restoredOn);
     assertThat(cells(deal(tree(6), schema.layout().table(loadedOn))))
         .allSatisfy(tree -> {
           int partition = schema.type(Shape.class).partitionOf(Names.key(tree.cell()), restoredOn);
           assertThat(restored.tierOf(partition))
-              .isEqualTo(TieredMeridian.tier(Names.level(tree.cell())));
+              .isEqualTo(TieredMeridian.tier(Names.level(tree.cell()), restored.tiers()));
         });
   }
 

@@ -18,11 +18,12 @@ import meridian.graph.Origin;
 import meridian.graph.StoredParts;
 import meridian.graph.TrafficRow;
 import meridian.rules.Releasing;
-import meridian.rules.TieredMeridian;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Cells are so small here that every tier has some. */
 @Timeout(180)
@@ -53,7 +54,7 @@ class TieredIndexTest {
                 Columns.TEMPORARY,
                 Optional.of(true)),
             sizes);
-    return node.client().space(name, new TieredMeridian());
+    return MeridianSpace.open(node.client(), node.client().find(name).orElseThrow());
   }
 
   private static RoadIndex fresh(Mirror mirror) {
@@ -76,17 +77,20 @@ class TieredIndexTest {
     }
   }
 
-  @Test
-  void aReleaseCarriesTrafficFromAnyTierToAnyOtherAndThenLetsRunsOverlapAgain() {
+  @ParameterizedTest
+  @CsvSource({"4, 3", "2, 6"})
+  void aReleaseCarriesTrafficFromAnyTierToAnyOtherAndThenLetsRunsOverlapAgain(int leaf, int tiers) {
     var edges = new EdgeList(2000);
     for (int v = 1; v < 1000; v++) {
       edges.addBothWays(v - 1, v, 1);
     }
     Graph road = edges.toGraph(1000);
-    Space space = load("released", road, List.of(), new CellTree.Sizes(2, 2, 800));
+    String name = "released" + tiers;
+    Space space = load(name, road, List.of(), new CellTree.Sizes(leaf, 2, 800));
+    assertThat(MeridianSpace.table(space.spec()).tiers()).isEqualTo(tiers);
     try (Mirror mirror = space.mirror(16 << 20, RoadIndex.TABLES)) {
       space.write(fresh(mirror).traffic(everyEdge(3)).tuples());
-      load("released", road, List.of(), new CellTree.Sizes(7, 3, 800));
+      load(name, road, List.of(), new CellTree.Sizes(7, 3, 800));
       assertThat(fresh(mirror).route(1, 1000, false).time()).isEqualTo(3 * 999);
       assertThat(space.count(Match.of(Releasing.Building.class))).isZero();
 

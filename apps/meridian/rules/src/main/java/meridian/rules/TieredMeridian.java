@@ -3,26 +3,27 @@ package meridian.rules;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.api.Tiers;
+import java.util.function.IntUnaryOperator;
 
 /**
  * {@link Meridian} for many machines. The upper cells have partitions of their own, so the lower
  * cells take the next run's traffic while these still work on the last.
  */
 public final class TieredMeridian implements Program {
-  private static final int LAST_TIER = 2;
-
   /** With two, each tier takes about as long over a run. */
   private static final int MIDDLE_STAGES = 2;
 
   /** The tier of the cells of a level. A loader must place them in its stretch of keys. */
-  public static int tier(int level) {
-    return Math.min(Math.ceilDiv(Names.stageOf(level), MIDDLE_STAGES), LAST_TIER);
+  public static int tier(int level, int tiers) {
+    return Math.min(Math.ceilDiv(Names.stageOf(level), MIDDLE_STAGES), tiers - 1);
   }
 
   /** Each tier counts its stages from 0. */
-  static int stage(int level) {
-    int tier = tier(level);
-    return tier == 0 ? 0 : Names.stageOf(level) - 1 - (tier - 1) * MIDDLE_STAGES;
+  static IntUnaryOperator stage(int tiers) {
+    return level -> {
+      int tier = tier(level, tiers);
+      return tier == 0 ? 0 : Names.stageOf(level) - 1 - (tier - 1) * MIDDLE_STAGES;
+    };
   }
 
   /** They add up to a power of two, so that no tier ends within a place. */
@@ -32,16 +33,20 @@ public final class TieredMeridian implements Program {
 
   @Override
   public void define(Rules rules) {
-    Tiers tiers = rules.inTiers(shares());
+    define(rules, shares());
+  }
+
+  static void define(Rules rules, int[] shares) {
+    Tiers tiers = rules.inTiers(shares);
     var numbers = rules.hashed(Long.class);
     var placing =
         new Meridian.Placing(
             tiers.across(Names.KEY_END),
             numbers,
             numbers,
-            tiers.in(LAST_TIER, numbers),
+            tiers.in(shares.length - 1, numbers),
             true,
-            TieredMeridian::stage);
+            stage(shares.length));
     tiers.joinWhile(Meridian.define(rules, placing));
   }
 }

@@ -1,0 +1,20 @@
+package meridian.rules;
+
+import blackboard.api.Program;
+import blackboard.api.Rules;
+
+/**
+ * {@link TieredMeridian} for a graph of many levels. Runs can follow each other only as fast as the
+ * slowest tier, so the top too has a tier for each two levels.
+ */
+public final class TallMeridian implements Program {
+  public static final int TIERS = 6;
+
+  /** A graph whose root is lower would leave more than one tier idle. */
+  public static final int LEAST_LEVEL = 9;
+
+  @Override
+  public void define(Rules rules) {
+    TieredMeridian.define(rules, new int[] {42, 12, 4, 4, 1, 1});
+  }
+}
