@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -33,11 +34,18 @@ final class Detours {
   private static final int HEAD_START_TICKS = 3;
 
   private static final int MARGIN_TICKS = 2;
-  private static final int PATIENCE_TICKS = 20;
-  private static final int LONGEST_REST_TICKS = 80;
+
+  /** A way costs two handshakes in turn, and on a busy machine one can take a second. */
+  private static final int PATIENCE_TICKS = 80;
+
+  /** How long a call that only this node can answer waits for a way. */
+  private static final int WAIT_TICKS = 20;
+
+  private static final int SHORTEST_REST_TICKS = 5;
+  private static final int LONGEST_REST_TICKS = 40;
 
   /** However many nodes fall silent at once, the others are not swamped with handshakes. */
-  private static final int MOST_SCOUTS = 32;
+  private static final int MOST_SCOUTS = 64;
 
   /** The link to one node. */
   interface Traveller extends Network.Receiver {
@@ -135,7 +143,7 @@ final class Detours {
 
     /** Runs a job once the pass that is under way has ended, or has had its fair time. */
     void afterPass(Runnable job) {
-      if (passing && passTicks < PATIENCE_TICKS) {
+      if (passing && passTicks < WAIT_TICKS) {
         waiters.add(job);
       } else {
         network.execute(job);
@@ -158,11 +166,9 @@ final class Detours {
       if (!passing) return;
       keepTicking();
       if (passTicks++ == 0) listWays();
-      if (passTicks == PATIENCE_TICKS) releaseWaiters();
+      if (passTicks == WAIT_TICKS) releaseWaiters();
       if (found != null) {
         if (++foundTicks >= MARGIN_TICKS) take(found);
-      } else if (untried.isEmpty() && scouts.stream().allMatch(scout -> scout.closed)) {
-        endPass();
       } else if (present == null || present.closed || passTicks > HEAD_START_TICKS) {
         sendScout();
       }
@@ -175,18 +181,25 @@ final class Detours {
       Collections.rotate(others, -others.indexOf(sought));
       others.removeIf(other -> other.id() == sought.id() || !other.up());
       Set<Integer> ways = new LinkedHashSet<>(List.of(link.way(), DIRECT));
-      if (others.stream().anyMatch(other -> other.id() == lastWay)) ways.add(lastWay);
       others.forEach(other -> ways.add(other.id()));
       if (!others.isEmpty()) untried.addAll(ways);
     }
 
+    /** A node that is silent itself is passed over for as long as the others may still answer. */
     private void sendScout() {
-      untried.removeIf(way ->
-          way != DIRECT
-              && way != link.way()
-              && member(way).map(Member::address).filter(isNear).isEmpty());
-      if (untried.isEmpty() || scoutCount >= MOST_SCOUTS) return;
-      var scout = new Scout(link, untried.remove(), this::heard);
+      Optional<Integer> way =
+          present == null
+              ? untried.stream().findFirst()
+              : untried.stream()
+                  .filter(each -> each == DIRECT || member(each).map(Member::address).filter(isNear).isPresent())
+                  .min(Comparator.comparing(each -> each != DIRECT && each != lastWay));
+      if (way.isEmpty()) {
+        if (scouts.stream().allMatch(scout -> scout.closed)) endPass();
+        return;
+      }
+      if (scoutCount >= MOST_SCOUTS && way.get() != lastWay) return;
+      untried.remove(way.get());
+      var scout = new Scout(link, way.get(), this::heard);
       if (present == null) present = scout;
       scouts.add(scout);
       scout.start();
@@ -213,7 +226,7 @@ final class Detours {
     private void endPass() {
       passing = false;
       if (present != null) {
-        restTicks = Math.clamp(2L * restTicks, PATIENCE_TICKS / 2, LONGEST_REST_TICKS);
+        restTicks = Math.clamp(2L * restTicks, SHORTEST_REST_TICKS, LONGEST_REST_TICKS);
         restEndNanos = network.nanos() + restTicks * tickMillis * 1_000_000;
       }
       scouts.forEach(Scout::close);
