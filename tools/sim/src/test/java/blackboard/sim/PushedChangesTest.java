@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.AsyncSpace;
+import blackboard.client.Client;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
 import blackboard.core.limits.Limits;
@@ -79,7 +80,16 @@ class PushedChangesTest {
               IntStream.range(0, SHELVES).mapToObj(id -> new Put(id, 0, 0)).toList()));
       script.finish();
       reader = new SimClients("reader", script.world, script.cluster);
-      AsyncSpace space = reader.await(reader.operator().space("test"));
+      // With these settings a detour takes longer to find than a mirror waits for a push.
+      var client =
+          new Client(
+              reader.process,
+              List.of(SimNode.addressOf(1)),
+              script.world.dice().fork(),
+              reader.process,
+              script.cluster::load,
+              Client.Settings.DEFAULT);
+      AsyncSpace space = reader.await(client.space("test"));
       mirror = reader.await(Mirror.open(space, 1 << 30, List.of(Shelf.class), reader.process));
       MirrorView view = reader.await(mirror.fresh(LONG));
       for (int id = 0; id < SHELVES; id++) reader.await(view.load(Shelf.class, id));
