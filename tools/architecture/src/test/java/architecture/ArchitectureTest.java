@@ -1,8 +1,11 @@
 package architecture;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaModifier.PUBLIC;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
@@ -61,6 +64,26 @@ class ArchitectureTest {
   @Test
   void noPackagesFormACycle() {
     slices().matching("(**)").should().beFreeOfCycles().check(PRODUCT);
+  }
+
+  @Test
+  void theClientsApiShowsNoWireType() {
+    String internal = "blackboard.client.Internal";
+    var wire = resideInAPackage("blackboard.wire..");
+    assertThat(
+            PRODUCT.that(resideInAPackage("blackboard.client")).stream()
+                .filter(type -> type.getModifiers().contains(PUBLIC))
+                .filter(type -> !type.isAnnotatedWith(internal))
+                .filter(type ->
+                    type.getEnclosingClass()
+                        .filter(it ->
+                            it.isAnnotatedWith(internal) || !it.getModifiers().contains(PUBLIC))
+                        .isEmpty())
+                .flatMap(type -> type.getCodeUnits().stream())
+                .filter(
+                    unit -> unit.getModifiers().contains(PUBLIC) && !unit.isAnnotatedWith(internal))
+                .filter(unit -> unit.getAllInvolvedRawTypes().stream().anyMatch(wire)))
+        .isEmpty();
   }
 
   @Test

@@ -191,7 +191,9 @@ final class Detours {
           present == null
               ? untried.stream().findFirst()
               : untried.stream()
-                  .filter(each -> each == DIRECT || member(each).map(Member::address).filter(isNear).isPresent())
+                  .filter(each ->
+                      each == DIRECT
+                          || member(each).map(Member::address).filter(isNear).isPresent())
                   .min(Comparator.comparing(each -> each != DIRECT && each != lastWay));
       if (way.isEmpty()) {
         if (scouts.stream().allMatch(scout -> scout.closed)) endPass();
