@@ -16,6 +16,7 @@ final class LookupDelays {
       Latencies.Packed lateness) {}
 
   private final Map<Lookup.Kind, Latencies> byKind = new EnumMap<>(Lookup.Kind.class);
+  private final Latencies ofWarmUp = new Latencies();
   final Timeline timeline;
 
   /** How long after it was due each lookup was sent, which is part of its delay. */
@@ -25,12 +26,10 @@ final class LookupDelays {
     timeline = new Timeline(seconds);
   }
 
-  /** The warm-up's are dropped. */
+  /** The warm-up's go where nobody reads them, so that this code is compiled before it counts. */
   void add(Lookup.Kind kind, double due, double delay) {
-    if (due >= 0) {
-      of(kind).add(delay, 1);
-      timeline.add(due, delay, 1);
-    }
+    (due < 0 ? ofWarmUp : of(kind)).add(delay, 1);
+    timeline.add(due, delay, 1);
   }
 
   void add(Packed other) {
