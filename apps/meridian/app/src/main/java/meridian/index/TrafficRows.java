@@ -61,6 +61,24 @@ public final class TrafficRows {
     return sorter.finish(newEdges.size());
   }
 
+  /**
+   * The tuples of {@link #weights}, without reading any cell, for a graph that is no map. It has no
+   * remarks, and counts every edge between cells as new.
+   */
+  public TrafficBatch draft(List<TrafficRow> rows) {
+    var sorter = new TrafficBatch.Sorter(rows.size(), false);
+    int betweenCells = 0;
+    for (int i = 0; i < rows.size(); i++) {
+      TrafficRow row = rows.get(i);
+      Segment segment = wanted.test(i) ? nodes.segment(row.from(), row.to()) : null;
+      if (segment != null) {
+        sorter.add(i, segment, row.weight());
+        betweenCells += Names.home(segment.tails()[0]) == Names.home(segment.heads()[0]) ? 0 : 1;
+      }
+    }
+    return sorter.finish(betweenCells);
+  }
+
   private static void warn(TrafficBatch.Sorter sorter, int number, TrafficRow row) {
     String lack = "no edge from " + row.from() + " to " + row.to() + " was loaded, so this row ";
     if (row.from() == row.to()) {

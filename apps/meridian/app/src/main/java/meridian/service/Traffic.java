@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import meridian.graph.TrafficCsv;
 import meridian.graph.TrafficRow;
 import meridian.index.ChangePage;
@@ -57,18 +58,34 @@ final class Traffic {
 
   CompletableFuture<Response> postWeights(Call call) {
     boolean add = call.flag("add");
+    Writer.Translator whole =
+        translator(call, (body, warnings, _, rows) -> rows.weights(weights(body, warnings), add));
     return post(
         call,
-        (body, warnings, _, wanted) -> {
-          var rows = new ArrayList<TrafficRow>();
-          TrafficCsv.readWeights(body, SOURCE, warnings, (row, _) -> add(rows, row));
-          return wanted.weights(rows, add);
+        new Writer.Translator() {
+          @Override
+          public TrafficBatch translate(RoadIndex index, IntPredicate wanted) {
+            return whole.translate(index, wanted);
+          }
+
+          /** Other regions judge their rows, which takes a round trip to the slowest of them. */
+          @Override
+          public @Nullable TrafficBatch draft(RoadIndex index, IntPredicate wanted) {
+            return index.far() == null || index.isMap() || isLarge(call)
+                ? null
+                : index.rows(wanted).draft(weights(new ByteArrayInputStream(call.body()), _ -> {}));
+          }
         });
   }
 
+  private static List<TrafficRow> weights(InputStream body, Consumer<String> warnings) {
+    var rows = new ArrayList<TrafficRow>();
+    TrafficCsv.readWeights(body, SOURCE, warnings, (row, _) -> add(rows, row));
+    return rows;
+  }
+
   CompletableFuture<Response> postSpeeds(Call call) {
-    return post(
-        call,
+    Reader reader =
         (body, warnings, index, wanted) -> {
           var speeds = new ArrayList<TrafficCsv.Speed>();
           TrafficCsv.readSpeeds(body, SOURCE, warnings, (speed, _) -> add(speeds, speed));
@@ -76,7 +93,8 @@ final class Traffic {
             throw Place.noCoordinates();
           }
           return wanted.speeds(speeds);
-        });
+        };
+    return post(call, translator(call, reader));
   }
 
   private static <T> void add(List<T> rows, T row) {
@@ -86,16 +104,21 @@ final class Traffic {
     rows.add(row);
   }
 
-  private CompletableFuture<Response> post(Call call, Reader reader) {
-    Writer.Translator translator =
-        (index, wanted) -> {
-          var warnings = new ArrayList<String>();
-          var body = new ByteArrayInputStream(call.body());
-          return reader.read(body, warnings::add, index, index.rows(wanted)).warnedOf(warnings);
-        };
-    boolean large = call.body().length >= LARGE_BODY_BYTES;
+  private static Writer.Translator translator(Call call, Reader reader) {
+    return (index, wanted) -> {
+      var warnings = new ArrayList<String>();
+      var body = new ByteArrayInputStream(call.body());
+      return reader.read(body, warnings::add, index, index.rows(wanted)).warnedOf(warnings);
+    };
+  }
+
+  private static boolean isLarge(Call call) {
+    return call.body().length >= LARGE_BODY_BYTES;
+  }
+
+  private CompletableFuture<Response> post(Call call, Writer.Translator translator) {
     return link.admit(
-        call, () -> link.write(call, large, translator, saver).thenApply(this::receipt));
+        call, () -> link.write(call, isLarge(call), translator, saver).thenApply(this::receipt));
   }
 
   private Response receipt(Writer.Outcome outcome) {

@@ -36,9 +36,20 @@ import org.jspecify.annotations.Nullable;
 final class Writer {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
+  /** A draft takes room for edges that it will hardly add, so it may take only so small a part. */
+  private static final int DRAFTS_IN_ROOM = 200;
+
   /** Makes the tuples of the rows that are wanted. It may be called more than once. */
   interface Translator {
     TrafficBatch translate(RoadIndex index, IntPredicate wanted);
+
+    /**
+     * The same tuples, if they can be had much sooner than the remarks. They are then saved while
+     * those are worked out. Its count of new edges may be too high.
+     */
+    default @Nullable TrafficBatch draft(RoadIndex index, IntPredicate wanted) {
+      return null;
+    }
   }
 
   /** Computes on a view: on the spot, or on the threads for long jobs. */
@@ -62,6 +73,7 @@ final class Writer {
    * The rows as tuples for one map.
    *
    * @param batch null if a retired map would have refused the request
+   * @param draftOf the view in which to judge the rows, if the batch is only a draft
    * @param safeUntil the run up to which the tuples count for certain
    * @param room how many more edges between cells traffic may add
    */
@@ -69,6 +81,7 @@ final class Writer {
       long map,
       boolean served,
       @Nullable TrafficBatch batch,
+      @Nullable MirrorView draftOf,
       long safeUntil,
       long room,
       long run) {}
@@ -106,17 +119,29 @@ final class Writer {
     for (Releases.Retired old : releases.retired()) {
       if (key.isPresent() && old.map() > after) {
         return new Attempt(
-            old.map(), false, ifTaken(view, old.map()), old.lastRun(), 0, view.version());
+            old.map(), false, ifTaken(view, old.map()), null, old.lastRun(), 0, view.version());
       }
     }
     RoadIndex index = RoadIndex.of(view);
+    long room =
+        EdgeBudget.limit(index.vertexCount(), index.edgeCount()) - RoadIndex.addedEdges(view);
+    TrafficBatch draft = translator.draft(index, this::isLeft);
+    boolean drafted = draft != null && draft.newEdges() <= room / DRAFTS_IN_ROOM;
     return new Attempt(
         index.catalog().map(),
         true,
-        translator.translate(index, this::isLeft),
+        drafted ? draft : translator.translate(index, this::isLeft),
+        drafted ? view : null,
         releases.safeUntil(view.version()),
-        EdgeBudget.limit(index.vertexCount(), index.edgeCount()) - RoadIndex.addedEdges(view),
+        room,
         view.version());
+  }
+
+  /** The view may be a later one than the draft's, in which the map is retired. */
+  private TrafficBatch judge(MirrorView view, long map) {
+    RoadIndex served = RoadIndex.of(view);
+    return translator.translate(
+        served.catalog().map() == map ? served : RoadIndex.ofSpare(view, map), this::isLeft);
   }
 
   private @Nullable TrafficBatch ifTaken(MirrorView view, long map) {
@@ -136,12 +161,18 @@ final class Writer {
     if (batch == null) {
       return writeAfter(attempt.map());
     }
-    return save(attempt, batch)
-        .thenCompose(saved ->
-            (attempt.served() && saved.version() > attempt.safeUntil()
-                    ? lastRun(attempt.map(), saved.version(), open.mirror().latest())
-                    : completedFuture(attempt.safeUntil()))
-                .thenCompose(lastRun -> settle(attempt.map(), batch, saved, lastRun)));
+    CompletableFuture<Saved> saving = save(attempt, batch);
+    MirrorView draftOf = attempt.draftOf();
+    CompletableFuture<TrafficBatch> judged =
+        draftOf == null
+            ? completedFuture(batch)
+            : runner.run(draftOf, view -> judge(view, attempt.map()));
+    return saving.thenCompose(saved ->
+        (attempt.served() && saved.version() > attempt.safeUntil()
+                ? lastRun(attempt.map(), saved.version(), open.mirror().latest())
+                : completedFuture(attempt.safeUntil()))
+            .thenCompose(lastRun ->
+                judged.thenCompose(whole -> settle(attempt.map(), whole, saved, lastRun))));
   }
 
   private CompletableFuture<Saved> save(Attempt attempt, TrafficBatch batch) {

@@ -80,6 +80,11 @@ class RegionsTest {
         assertThat(regional.get("/v1/status").path("run").asLong())
             .isGreaterThanOrEqualTo(answer.path("run").asLong());
       }
+      String odd = "%d,%d,closed\n%d,1,5\n1,1,5\n".formatted(vertex(), vertex(), vertices + 1);
+      JsonNode remarks = regional.post("/v1/traffic", odd);
+      JsonNode expectedRemarks = whole.post("/v1/traffic", odd);
+      assertThat(remarks.path("warnings")).hasSize(2).isEqualTo(expectedRemarks.path("warnings"));
+      assertThat(remarks.path("rejected")).hasSize(1).isEqualTo(expectedRemarks.path("rejected"));
       String batch =
           Stream.generate(() -> "{\"from\":%d,\"to\":%d}".formatted(vertex(), vertex()))
               .limit(200)
