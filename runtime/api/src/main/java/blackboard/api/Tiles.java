@@ -35,7 +35,9 @@ final class Tiles {
   void multiply(int[] rows, int[] lefts, int[] rights, int terms) {
     int most = Math.min(terms, BLOCK_TERMS);
     int[][] left = new int[Math.ceilDiv(height, HEIGHT)][most * HEIGHT];
-    int[][] right = new int[Math.ceilDiv(Math.min(width, BLOCK_COLUMNS), WIDTH)][most * WIDTH];
+    int widest = Math.min(width, BLOCK_COLUMNS);
+    int[][] right =
+        inRegisters ? new int[Math.ceilDiv(widest, WIDTH)][most * WIDTH] : new int[most][widest];
     for (int first = 0; first < terms; first += BLOCK_TERMS) {
       int depth = Math.min(BLOCK_TERMS, terms - first);
       for (int k = 0; k < depth; k++) {
@@ -44,11 +46,19 @@ final class Tiles {
       for (int j = 0; j < width; j += BLOCK_COLUMNS) {
         int columns = Math.min(BLOCK_COLUMNS, width - j);
         for (int k = 0; k < depth; k++) {
-          deal(rows, rights[first + k] + j, columns, right, k, WIDTH);
+          if (inRegisters) {
+            deal(rows, rights[first + k] + j, columns, right, k, WIDTH);
+          } else {
+            System.arraycopy(rows, rights[first + k] + j, right[k], 0, columns);
+          }
         }
         for (int i = 0; i < height; i += HEIGHT) {
-          for (int c = 0; c < columns; c += WIDTH) {
-            lower(i, j + c, left[i / HEIGHT], right[c / WIDTH], depth);
+          if (inRegisters) {
+            for (int c = 0; c < columns; c += WIDTH) {
+              lower(i, j + c, left[i / HEIGHT], right[c / WIDTH], depth);
+            }
+          } else {
+            lowerPlainly(i, j, columns, left[i / HEIGHT], right, depth);
           }
         }
       }
@@ -68,29 +78,24 @@ final class Tiles {
     for (int r = 0; r < rows; r++) {
       System.arraycopy(into, ats[i + r] + j, tile, r * WIDTH, columns);
     }
-    if (inRegisters) {
-      for (int c = 0; c < WIDTH; c += 2 * InRegisters.INTS) {
-        InRegisters.lower(tile, c, left, right, depth);
-      }
-    } else {
-      lowerPlainly(left, right, depth);
+    for (int c = 0; c < WIDTH; c += 2 * InRegisters.INTS) {
+      InRegisters.lower(tile, c, left, right, depth);
     }
     for (int r = 0; r < rows; r++) {
       System.arraycopy(tile, r * WIDTH, into, ats[i + r] + j, columns);
     }
   }
 
-  private void lowerPlainly(int[] left, int[] right, int depth) {
-    for (int r = 0; r < HEIGHT; r++) {
-      for (int c = 0; c < WIDTH; c++) {
-        // With its sign flipped, a sum of up to 32 bits compares as it should.
-        int least = tile[r * WIDTH + c] ^ Integer.MIN_VALUE;
-        for (int k = 0; k < depth; k++) {
-          least =
-              Math.min(least, (left[k * HEIGHT + r] + right[k * WIDTH + c]) ^ Integer.MIN_VALUE);
-        }
-        tile[r * WIDTH + c] = least ^ Integer.MIN_VALUE;
+  /** Here each term has a row of its own, for loops that the compiler can turn into vectors. */
+  private void lowerPlainly(int i, int j, int columns, int[] left, int[][] right, int depth) {
+    int[] least = new int[columns];
+    for (int r = 0; r < Math.min(HEIGHT, height - i); r++) {
+      int at = ats[i + r] + j;
+      Vectors.flip(into, at, least, 0, columns);
+      for (int k = 0; k < depth; k++) {
+        Vectors.lowerFlipped(least, left[k * HEIGHT + r], right[k]);
       }
+      Vectors.flip(least, 0, into, at, columns);
     }
   }
 

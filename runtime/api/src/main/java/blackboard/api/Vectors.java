@@ -30,22 +30,28 @@ public final class Vectors {
       Registers.minPlus(into, at, count, rows, starts, addends, terms);
       return;
     }
-    // With its sign flipped, a sum of up to 32 bits compares as it should.
     int[] least = new int[count];
-    for (int j = 0; j < count; j++) {
-      least[j] = into[at + j] ^ Integer.MIN_VALUE;
-    }
+    flip(into, at, least, 0, count);
     int[] row = new int[count];
     for (int k = 0; k < terms; k++) {
-      // The compiler makes vectors of a loop only if all its arrays have the same index.
       System.arraycopy(rows, starts[k], row, 0, count);
-      int addend = addends[k] ^ Integer.MIN_VALUE;
-      for (int j = 0; j < count; j++) {
-        least[j] = Math.min(least[j], addend + row[j]);
-      }
+      lowerFlipped(least, addends[k], row);
     }
+    flip(least, 0, into, at, count);
+  }
+
+  /** With its sign flipped, a sum of up to 32 bits compares as it should. */
+  static void flip(int[] from, int at, int[] to, int toAt, int count) {
     for (int j = 0; j < count; j++) {
-      into[at + j] = least[j] ^ Integer.MIN_VALUE;
+      to[toAt + j] = from[at + j] ^ Integer.MIN_VALUE;
+    }
+  }
+
+  /** The compiler makes vectors of a loop only if all its arrays have the same index. */
+  static void lowerFlipped(int[] least, int addend, int[] row) {
+    int flipped = addend ^ Integer.MIN_VALUE;
+    for (int j = 0; j < least.length; j++) {
+      least[j] = Math.min(least[j], flipped + row[j]);
     }
   }
 
