@@ -13,6 +13,14 @@ public final class Scratch {
   private static final long MOST_KEPT_INTS =
       Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 512) / Integer.BYTES;
 
+  /** From this length, arrays are shared by all threads. */
+  private static final int LARGE_INTS = 1 << 19;
+
+  private static final long MOST_LARGE_INTS =
+      Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 48) / Integer.BYTES;
+
+  private static final LargeArrays LARGE = new LargeArrays(MOST_LARGE_INTS);
+
   private static final ThreadLocal<Scratch> CURRENT = ThreadLocal.withInitial(Scratch::new);
 
   /** There are four lengths to each power of two. */
@@ -21,6 +29,8 @@ public final class Scratch {
   /** What a task borrows beyond the limit is left to the collector. */
   private final List<int[]> lent = new ArrayList<>();
 
+  private final List<int[]> lentLarge = new ArrayList<>();
+  private long lentLargeInts;
   private long lentInts;
   private long freeInts;
 
@@ -44,6 +54,9 @@ public final class Scratch {
   /** An array that holds what earlier tasks left, so a program must never see it. */
   int[] used(int leastLength) {
     int length = Out.scratchLength(leastLength);
+    if (length >= LARGE_INTS) {
+      return usedLarge(length);
+    }
     List<int[]> free = free(length);
     int[] array;
     if (free.isEmpty()) {
@@ -59,8 +72,22 @@ public final class Scratch {
     return array;
   }
 
+  private int[] usedLarge(int length) {
+    int[] array = LARGE.take(length);
+    if (lentLargeInts + length <= MOST_LARGE_INTS) {
+      lentLarge.add(array);
+      lentLargeInts += length;
+    }
+    return array;
+  }
+
   /** Takes back all that the last task borrowed. */
   public void reclaim() {
+    if (!lentLarge.isEmpty()) {
+      lentLarge.forEach(LARGE::give);
+      lentLarge.clear();
+      lentLargeInts = 0;
+    }
     if (lent.isEmpty()) {
       return;
     }
