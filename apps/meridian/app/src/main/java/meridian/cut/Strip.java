@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntBinaryOperator;
 import java.util.stream.IntStream;
@@ -19,8 +20,10 @@ import meridian.graph.Block;
  * is cut too.
  */
 public final class Strip {
-  public static final List<IntBinaryOperator> DIRECTIONS =
-      List.of((x, _) -> x, (_, y) -> y, (x, y) -> x + y, (x, y) -> x - y);
+  public static final List<IntBinaryOperator> AXES = List.of((x, _) -> x, (_, y) -> y);
+
+  /** These mostly give wider cuts, so they are tried second and given up early. */
+  public static final List<IntBinaryOperator> DIAGONALS = List.of((x, y) -> x + y, (x, y) -> x - y);
 
   /** Measured, with the garbage that building the strip's graph leaves. */
   private static final int BYTES_PER_VERTEX = 70;
@@ -29,6 +32,9 @@ public final class Strip {
   private static final int WIDTH = 1000;
 
   private static final int MOST_VERTICES = 12_000_000;
+
+  /** Two lanes of this many vertices fit a core's share of the cache. */
+  private static final int LANE_VERTICES = 100_000;
 
   /** A territory in three, with no edge between the left and the right. */
   public record Sides(Territory left, int[] middle, Territory right) {
@@ -64,9 +70,15 @@ public final class Strip {
     inside = offsets[ends.length];
   }
 
-  /** The territory must touch two blocks or more. */
-  public static Sides cut(Overview overview, Territory territory, IntBinaryOperator direction) {
-    return new Strip(overview, territory, direction).cut();
+  /** Empty if it is sure to cost more than {@code toBeat}. The territory must touch two blocks. */
+  public static Optional<Sides> cut(
+      Overview overview, Territory territory, IntBinaryOperator direction, double toBeat) {
+    var strip = new Strip(overview, territory, direction);
+    Flow flow = strip.flow();
+    int count = Math.clamp(strip.inside / LANE_VERTICES, 1, Byte.MAX_VALUE);
+    double half = territory.size() / 2.0;
+    return flow.cut(strip.lanes(count), count, paths -> Cut.cost(paths, half, half) > toBeat)
+        .map(strip::sides);
   }
 
   /** The heap that one cut takes. */
@@ -106,8 +118,7 @@ public final class Strip {
     ends[order.getLast()] = Flow.FAR;
   }
 
-  private Sides cut() {
-    Cut cut = flow().cut(Double.MAX_VALUE).orElseThrow();
+  private Sides sides(Cut cut) {
     var isLeft = new BitSet();
     Arrays.stream(cut.left()).forEach(isLeft::set);
     var left = new TreeMap<Integer, BitSet>();
@@ -134,6 +145,28 @@ public final class Strip {
         new Territory(overview.parts(), left).without(cutOut),
         middle,
         new Territory(overview.parts(), right).without(cutOut));
+  }
+
+  /** Shares the strip's blocks out along its length. The ends' vertices go with the nearest. */
+  private byte[] lanes(int count) {
+    int dx = direction.applyAsInt(1, 0);
+    int dy = direction.applyAsInt(0, 1);
+    Comparator<Integer> along =
+        Comparator.comparingLong(slot ->
+            (long) dy * overview.x(territory.block(slot))
+                - (long) dx * overview.y(territory.block(slot)));
+    byte[] slotLanes = new byte[ends.length];
+    byte[] lanes = new byte[inside + portals.size()];
+    long before = 0;
+    for (int slot : IntStream.range(0, ends.length).boxed().sorted(along).toList()) {
+      slotLanes[slot] = (byte) (before * count / (inside + 1));
+      Arrays.fill(lanes, offsets[slot], offsets[slot + 1], slotLanes[slot]);
+      before += offsets[slot + 1] - offsets[slot];
+    }
+    for (int portal = 0; portal < portals.size(); portal++) {
+      lanes[inside + portal] = slotLanes[territory.slotOf(portals.get(portal))];
+    }
+    return lanes;
   }
 
   private Flow flow() {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.IntBinaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.cut.Dissection;
@@ -174,16 +175,11 @@ final class Assembly {
     if (plan.sizes().level(territory.size()) < level) {
       return new Cuts(new int[0], territory.size() == 0 ? List.of() : List.of(territory));
     }
+    Strip.Sides straight = bestCut(territory, Strip.AXES, Double.MAX_VALUE).orElseThrow();
     Strip.Sides best =
-        crew
-            .each(
-                Strip.DIRECTIONS,
-                direction ->
-                    crew.withRoom(
-                        Strip.bytes(territory), () -> Strip.cut(overview, territory, direction)))
-            .stream()
-            .min(Comparator.comparingDouble(Strip.Sides::cost))
-            .orElseThrow();
+        bestCut(territory, Strip.DIAGONALS, straight.cost())
+            .filter(slanted -> slanted.cost() < straight.cost())
+            .orElse(straight);
     pace.mention(
         "cut %,d vertices in two along %,d".formatted(territory.size(), best.middle().length));
     List<Cuts> sides = crew.each(List.of(best.left(), best.right()), side -> cut(side, level));
@@ -192,6 +188,20 @@ final class Assembly {
             .flatMapToInt(IntStream::of)
             .toArray(),
         sides.stream().flatMap(side -> side.lower().stream()).toList());
+  }
+
+  private Optional<Strip.Sides> bestCut(
+      Territory territory, List<IntBinaryOperator> directions, double toBeat) {
+    return crew
+        .each(
+            directions,
+            direction ->
+                crew.withRoom(
+                    Strip.bytes(territory),
+                    () -> Strip.cut(overview, territory, direction, toBeat)))
+        .stream()
+        .flatMap(Optional::stream)
+        .min(Comparator.comparingDouble(Strip.Sides::cost));
   }
 
   private Finished save(Builder builder, CellTree cells, long parent, List<Finished> below) {
