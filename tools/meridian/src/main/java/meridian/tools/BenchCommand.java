@@ -211,6 +211,7 @@ public final class BenchCommand implements Callable<Integer> {
     var services = urls.stream().map(url -> new ServiceClient(url, cluster.credentials())).toList();
     services.forEach(service -> service.get("/v1/status"));
     var progress = new Progress();
+    Heap.follow(() -> 0);
     if (first != null) {
       var leader = new ServiceClient(first, cluster.credentials());
       Bench.assist(subject(progress, 0), services, leader, progress);
@@ -263,11 +264,11 @@ public final class BenchCommand implements Callable<Integer> {
         progress.accept("Drawing stretches of road");
         var _ = subject.workload().traffic(0);
       }
-      Heap.prepareForGood(country.vertexCount() * 2L + rowBytes);
+      Heap.prepare(country.vertexCount() * 2L + rowBytes);
       return subject;
     }
     Graph graph = graphs.read(file, progress);
-    Heap.prepareForGood(graph.edgeCount() * 30L + rowBytes);
+    Heap.prepare(graph.edgeCount() * 30L + rowBytes);
     return Subject.of(graph, Workload.of(graph, seed));
   }
 

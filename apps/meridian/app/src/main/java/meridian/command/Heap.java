@@ -1,98 +1,74 @@
 package meridian.command;
 
-import com.sun.management.HotSpotDiagnosticMXBean;
-import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
-/** Keeps the concurrent collector from filling all the heap it may have with garbage. */
+/**
+ * Says when ZGC collects its old generation; the launcher has a timer collect the young one. Left
+ * to its own rules, ZGC fills the whole heap with garbage, or under a soft limit never rests.
+ */
 public final class Heap {
   private static final long LEAST_ROOM_BYTES = 128L << 20;
   private static final long USUAL_ROOM_BYTES = 1L << 30;
-
-  /** Under a heavy load the room holds the garbage of this long, so collections stay apart. */
-  private static final double ROOM_SECONDS = 1.5;
-
   private static final int BLOCK_BYTES = 64 << 10;
-  private static final int FOLLOW_MILLIS = 200;
+  private static final int LOOK_MILLIS = 200;
 
-  /** Each look counts for this much of the rate, which so forgets in some ten seconds. */
-  private static final double SMOOTHING = 0.02;
+  private final MemoryPoolMXBean old;
+  private final LongSupplier cacheBytes;
 
-  private final LongSupplier liveBytes;
-  private long allocatedBytes = allocatedBytes();
-  private long lastLiveBytes;
-  private double garbageBytesPerSecond;
+  /** The least that the old generation has held beside the cache since it was collected. */
+  private long leastOtherBytes = Long.MAX_VALUE;
 
-  private Heap(LongSupplier liveBytes) {
-    this.liveBytes = liveBytes;
+  private Heap(MemoryPoolMXBean old, LongSupplier cacheBytes) {
+    this.old = old;
+    this.cacheBytes = cacheBytes;
   }
 
-  /** Keeps the heap suited to an amount of live data, and to the garbage, from now on. */
-  static void follow(LongSupplier liveBytes) {
-    var _ =
-        Executors.newSingleThreadScheduledExecutor(
-                Thread.ofPlatform().daemon().name("suit-heap").factory())
-            .scheduleAtFixedRate(
-                new Heap(liveBytes)::look, 0, FOLLOW_MILLIS, TimeUnit.MILLISECONDS);
+  /** From now on collects whenever the old generation has outgrown a cache by enough. */
+  public static void follow(LongSupplier cacheBytes) {
+    for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
+      if (pool.getName().equals("ZGC Old Generation")) {
+        var _ =
+            Executors.newSingleThreadScheduledExecutor(
+                    Thread.ofPlatform().daemon().name("watch-heap").factory())
+                .scheduleWithFixedDelay(
+                    new Heap(pool, cacheBytes)::look, 0, LOOK_MILLIS, TimeUnit.MILLISECONDS);
+      }
+    }
   }
 
   private void look() {
-    long live = liveBytes.getAsLong();
-    long allocated = allocatedBytes();
-    // What a cache allocates while it fills says nothing of the load to come.
-    if (live - lastLiveBytes < live / 1000) {
-      double rate = (double) (allocated - allocatedBytes) * 1000 / FOLLOW_MILLIS;
-      garbageBytesPerSecond += SMOOTHING * (rate - garbageBytesPerSecond);
+    long used = old.getUsage().getUsed();
+    long cached = cacheBytes.getAsLong();
+    // Records take an eighth more than the cache counts. Those of a filling cache are still young.
+    long other = Math.max(0, used - cached / 8 * 9);
+    leastOtherBytes = Math.min(leastOtherBytes, other);
+    long free = Runtime.getRuntime().maxMemory() - used;
+    long allowed = Math.min(Math.max(room(cached) / 2, leastOtherBytes / 4), free / 4);
+    if (other - leastOtherBytes > allowed) {
+      System.gc();
+      leastOtherBytes = Long.MAX_VALUE;
     }
-    allocatedBytes = allocated;
-    lastLiveBytes = live;
-    long room = Math.max(room(live), (long) (garbageBytesPerSecond * ROOM_SECONDS));
-    suit(bytesFor(live, room));
-  }
-
-  private static long allocatedBytes() {
-    return ManagementFactory.getPlatformMXBean(ThreadMXBean.class).getTotalThreadAllocatedBytes();
-  }
-
-  /** Asks for a heap of this size. It can still grow to its maximum. */
-  private static void suit(long bytes) {
-    ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-        .setVMOption("SoftMaxHeapSize", Long.toString(bytes));
   }
 
   /**
-   * Uses the heap for this much live data once, and as much more as the collector overshoots by. In
-   * a virtual machine the first touch of a gigabyte can take seconds, which requests would wait
-   * for.
+   * Uses the heap once, as far as a load will fill it with garbage. In a virtual machine the first
+   * touch of a gigabyte can take seconds, which requests would wait for.
+   *
+   * @param liveBytes roughly what the process holds, which tells a trial from real work
    */
-  static void prepare(long liveBytes) {
-    prepare(liveBytes, room(liveBytes));
-  }
-
-  /** The same for a process whose heap will not follow its garbage, and so needs more room. */
-  public static void prepareForGood(long liveBytes) {
-    prepare(liveBytes, 3 * room(liveBytes));
-  }
-
-  private static void prepare(long liveBytes, long roomBytes) {
-    long bytes = bytesFor(liveBytes, roomBytes);
-    suit(bytes);
+  public static void prepare(long liveBytes) {
     System.gc();
     Runtime runtime = Runtime.getRuntime();
-    long wanted = Math.min(bytes + roomBytes / 4, runtime.maxMemory() / 4 * 3);
-    long unused = wanted - (runtime.totalMemory() - runtime.freeMemory());
+    long used = runtime.totalMemory() - runtime.freeMemory();
+    long unused = Math.min(room(liveBytes), runtime.maxMemory() / 4 * 3 - used);
     byte[][] blocks = new byte[(int) (Math.max(0, unused) / BLOCK_BYTES)][];
     IntStream.range(0, blocks.length).parallel().forEach(i -> blocks[i] = new byte[BLOCK_BYTES]);
     HugePages.request();
-  }
-
-  /** Records take an eighth more than the cache counts, and the rest of the process a little. */
-  private static long bytesFor(long liveBytes, long roomBytes) {
-    return Math.min(Runtime.getRuntime().maxMemory(), liveBytes / 5 * 6 + roomBytes);
   }
 
   private static long room(long liveBytes) {
