@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Offers the main job's load to running services, open-loop, and then checks what they said. */
 public final class Bench {
-  private static final int LOOKUPS_PER_THREAD = 12_500;
+  private static final int LOOKUPS_PER_THREAD = Integer.getInteger("lane", 12_500);
 
   /** Drivers that share the lookups have machines of their own, and so cores to spare. */
   private static final int LOOKUPS_PER_THREAD_IN_FLEET = 4200;

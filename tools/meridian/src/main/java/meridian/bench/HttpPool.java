@@ -38,7 +38,7 @@ final class HttpPool {
   static final int NO_REPLY = 0;
 
   /** Enough for a lane whose replies all take 20 ms. More would slow a service that is behind. */
-  private static final int MAX_CONNECTIONS = 300;
+  private static final int MAX_CONNECTIONS = 400;
 
   /**
    * How often a thread opens a connection, at most. A handshake costs as much as a hundred lookups.

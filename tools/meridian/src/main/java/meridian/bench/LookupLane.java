@@ -1,16 +1,18 @@
 package meridian.bench;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import meridian.generate.Lookup;
 import meridian.generate.LookupStream;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
-import tools.jackson.databind.json.JsonMapper;
 
 /** One thread's share of the lookups, which are due at random moments whatever the replies do. */
 final class LookupLane {
+  private static final byte[] BEFORE_RUN = "{\"run\":".getBytes(US_ASCII);
+
   private record Due(Lookup lookup, double second) {}
 
   private final List<Due> gathered = new ArrayList<>();
@@ -106,15 +108,16 @@ final class LookupLane {
     shared.unanswered.decrement();
   }
 
-  /** Reads no further than it must, as a path can be long. */
+  /** A route begins with its run. A parser would cost more than all else that a reply needs. */
   static long runOf(byte[] reply) {
-    try (JsonParser json = JsonMapper.shared().createParser(reply)) {
-      for (JsonToken token = json.nextToken(); token != null; token = json.nextToken()) {
-        if (token == JsonToken.VALUE_NUMBER_INT && "run".equals(json.currentName())) {
-          return json.getLongValue();
-        }
-      }
+    if (reply.length < BEFORE_RUN.length
+        || !Arrays.equals(reply, 0, BEFORE_RUN.length, BEFORE_RUN, 0, BEFORE_RUN.length)) {
       return -1;
     }
+    long run = 0;
+    for (int i = BEFORE_RUN.length; i < reply.length && Character.isDigit(reply[i]); i++) {
+      run = 10 * run + reply[i] - '0';
+    }
+    return run;
   }
 }
