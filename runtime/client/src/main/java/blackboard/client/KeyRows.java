@@ -36,6 +36,9 @@ final class KeyRows<R> implements View<R> {
   /** The last version that they are right for; unbounded until the key is known to have changed. */
   volatile long throughVersion = Long.MAX_VALUE;
 
+  /** Whether they are in the cache and right for its newest version, so that it sees them change. */
+  volatile boolean followed;
+
   /**
    * When they were last read, in the mirror's seconds. A lost update only blurs the order of
    * eviction.

@@ -69,6 +69,7 @@ public final class Mirror implements AutoCloseable {
   private volatile String trouble = "";
   private volatile Reply.Version announced = new Reply.Version(-1, 0);
   private volatile @Nullable Following following;
+  private volatile Shelf[] shelves = {};
 
   /** On the loop thread. */
   private Mirror(
@@ -249,6 +250,38 @@ public final class Mirror implements AutoCloseable {
       }
     }
     Futures.pipe(Futures.guarded(() -> completedFuture(latest())), waiter);
+  }
+
+  Shelf shelf(Digest.Recipe<?> recipe) {
+    Shelf known = knownShelf(recipe);
+    return known != null ? known : addShelf(recipe);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A recipe's functions cannot be compared.
+  private @Nullable Shelf knownShelf(Digest.Recipe<?> recipe) {
+    for (Shelf shelf : shelves) {
+      if (shelf.recipe == recipe) return shelf;
+    }
+    return null;
+  }
+
+  private synchronized Shelf addShelf(Digest.Recipe<?> recipe) {
+    Shelf known = knownShelf(recipe);
+    if (known != null) return known;
+    var shelf = new Shelf(recipe);
+    for (Class<?> table : recipe.tables()) tables[indexOf(table)].shelves.add(shelf);
+    Shelf[] more = Arrays.copyOf(shelves, shelves.length + 1);
+    more[shelves.length] = shelf;
+    shelves = more;
+    return shelf;
+  }
+
+  int indexOf(Class<?> table) {
+    for (int i = 0; i < tables.length; i++) {
+      if (tables[i].recordClass == table) return i;
+    }
+    throw new IllegalArgumentException(
+        table.getSimpleName() + " is not one of this mirror's tables");
   }
 
   /** Roughly the heap that the cached rows take. */

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,7 @@ final class MirrorTable {
       Key key, @Nullable KeyRows<Object> before, CompletableFuture<KeyRows<Object>> rows) {}
 
   final Types.Binding binding;
+  final Class<?> recordClass;
   private final int index;
   private final Mirror mirror;
   private final OpenSpace open;
@@ -64,11 +66,15 @@ final class MirrorTable {
   final Guests guests = new Guests();
   private final AtomicLong weightBytes = new AtomicLong();
 
+  /** Those whose digests are made from this table's rows. */
+  final List<Shelf> shelves = new CopyOnWriteArrayList<>();
+
   MirrorTable(Mirror mirror, int index, OpenSpace open, Types.Binding binding) {
     this.index = index;
     this.mirror = mirror;
     this.open = open;
     this.binding = binding;
+    this.recordClass = binding.recordClass();
   }
 
   long weightBytes() {
@@ -158,6 +164,7 @@ final class MirrorTable {
         for (KeyRows<Object> rows : changed.get(partition)) {
           Key key = rows.key();
           boolean current = rows.covers(old.version);
+          unfollow(rows);
           if (current) {
             rows.throughVersion = old.version;
             old.replaced.put(key, rows);
@@ -302,6 +309,8 @@ final class MirrorTable {
         : guests.contains(rows.key())) {
       guests.put(rows.key(), rows.weightBytes);
     }
+    if (held != null) unfollow(held);
+    rows.followed = rows.throughVersion == Long.MAX_VALUE;
     cache.put(rows);
     weightBytes.addAndGet(rows.weightBytes - (held == null ? 0 : held.weightBytes));
   }
@@ -313,9 +322,16 @@ final class MirrorTable {
   private void evict(Key key) {
     KeyRows<Object> rows = cache.remove(key);
     if (rows == null) return;
+    unfollow(rows);
     weightBytes.addAndGet(-rows.weightBytes);
     guests.remove(key);
     tellLeader(key, false);
+  }
+
+  private void unfollow(KeyRows<Object> rows) {
+    if (!rows.followed) return;
+    rows.followed = false;
+    for (Shelf shelf : shelves) shelf.forget(rows.key().high());
   }
 
   /** Evicts guests last read in or before a second, oldest first, until so few bytes are left. */

@@ -96,34 +96,56 @@ public final class MirrorView {
 
   /** One of the rows at an integer key. */
   public <R extends Record> @Nullable R get(Class<R> table, long key, long row) {
-    return table.cast(rows(indexOf(table), new Key(key, 0)).row(row));
+    return table.cast(rows(mirror.indexOf(table), new Key(key, 0)).row(row));
   }
 
   /** The rows at an integer key. */
   @SuppressWarnings("unchecked") // The table's codec was made for this class.
   public <R extends Record> View<R> at(Class<R> table, long key) {
-    return (View<R>) (View<?>) rows(indexOf(table), new Key(key, 0));
+    return (View<R>) (View<?>) rows(mirror.indexOf(table), new Key(key, 0));
   }
 
   /** The rows at a key of any type. */
   @SuppressWarnings("unchecked") // The table's codec was made for this class.
   public <R extends Record> View<R> at(Class<R> table, Object key) {
-    int index = indexOf(table);
+    int index = mirror.indexOf(table);
     return (View<R>)
         (View<?>) rows(index, mirror.space.types().key(mirror.tables[index].binding.type(), key));
+  }
+
+  /**
+   * The digest of the rows at an integer key, made now if need be. It never waits: it is null if
+   * one of the rows is not cached, or does not exist.
+   */
+  @SuppressWarnings("unchecked") // The shelf holds only what this recipe has made.
+  public <D extends Digest> @Nullable D digest(Digest.Recipe<D> recipe, long key) {
+    Shelf shelf = mirror.shelf(recipe);
+    Digest kept = shelf.find(key, version(), mirror.second);
+    return (D) (kept != null ? kept : makeDigest(shelf, key));
+  }
+
+  private @Nullable Digest makeDigest(Shelf shelf, long key) {
+    List<KeyRows<Object>> sources = new ArrayList<>(2);
+    for (Class<?> table : shelf.recipe.tables()) {
+      int index = mirror.indexOf(table);
+      KeyRows<Object> rows = mirror.tables[index].cached(new Key(key, 0), epochs[index]);
+      if (rows == null) return null;
+      sources.add(rows);
+    }
+    return shelf.make(key, sources);
   }
 
   /** As {@link #at(Class, long)}, without blocking. A miss completes on the client's threads. */
   @SuppressWarnings("unchecked") // The table's codec was made for this class.
   public <R extends Record> CompletableFuture<View<R>> load(Class<R> table, long key) {
-    return fetch(indexOf(table), new Key(key, 0)).thenApply(rows -> (View<R>) (View<?>) rows);
+    return fetch(mirror.indexOf(table), new Key(key, 0)).thenApply(rows -> (View<R>) (View<?>) rows);
   }
 
   /**
    * Starts to fetch those of the keys that are missing, all in one round trip. It does not wait.
    */
   public void prefetch(Class<? extends Record> table, long... keys) {
-    int index = indexOf(table);
+    int index = mirror.indexOf(table);
     MirrorTable cache = mirror.tables[index];
     List<Key> missing = null;
     for (long each : keys) {
@@ -170,7 +192,7 @@ public final class MirrorView {
 
   /** Drops keys from the cache, for a reader that keeps what it needs of them in its own form. */
   public void evict(Class<? extends Record> table, long... keys) {
-    mirror.tables[indexOf(table)].evict(keys);
+    mirror.tables[mirror.indexOf(table)].evict(keys);
   }
 
   /** Keeps this view from being {@link Mirror#releaseViewsAfter released} until some work ends. */
@@ -211,15 +233,6 @@ public final class MirrorView {
                 mirror.atLeast(view.version() + 1, Duration.ofMillis(mirror.space.timeoutMillis)));
       }
     }
-  }
-
-  private int indexOf(Class<?> table) {
-    MirrorTable[] tables = mirror.tables;
-    for (int i = 0; i < tables.length; i++) {
-      if (tables[i].binding.recordClass() == table) return i;
-    }
-    throw new IllegalArgumentException(
-        table.getSimpleName() + " is not one of this mirror's tables");
   }
 
   private KeyRows<Object> rows(int index, Key key) {

@@ -8,6 +8,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import blackboard.check.Feature;
 import blackboard.check.Session;
 import blackboard.client.AsyncSpace;
+import blackboard.client.Digest;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
 import blackboard.program.TupleType;
@@ -41,6 +42,15 @@ final class MirrorAudit {
 
   private record Shown(MirrorView view, Map<Place, List<ByteBuffer>> truth) {}
 
+  private static final class Kept extends Digest {
+    final Record row;
+
+    Kept(List<Record> rows) {
+      row = rows.getFirst();
+    }
+  }
+
+  private final Map<TupleType, Digest.Recipe<Kept>> recipes = new HashMap<>();
   private final World world;
   private final Dice dice;
   private final SimClients clients;
@@ -186,7 +196,30 @@ final class MirrorAudit {
                 .formatted(view.version(), view.parked(), truth));
   }
 
+  /** Keys share so few numbers that some displace each other. */
+  private void checkDigest(Shown shown, Place place) {
+    Digest.Recipe<Kept> recipe =
+        recipes.computeIfAbsent(
+            place.table,
+            table ->
+                new Digest.Recipe<>(
+                    List.of(classOf(table)), key -> Math.floorMod(key, KEYS_FOLLOWED), Kept::new));
+    Kept kept = shown.view.digest(recipe, place.key);
+    if (kept != null) {
+      world.coverage().count("mirror: digests checked");
+      session.verdict.check(
+          SERIAL,
+          shown
+              .truth
+              .getOrDefault(place, List.of())
+              .contains(ByteBuffer.wrap(place.table.codec().encode(kept.row))),
+          () ->
+              "a mirror's digest at %s is not of version %d".formatted(place, shown.view.version()));
+    }
+  }
+
   private void read(Shown shown, Place place) {
+    checkDigest(shown, place);
     var rows = shown.view.load(classOf(place.table), place.key);
     String kind =
         (rows.isDone() ? "hit" : "miss") + (shown.equals(held.getLast()) ? "" : " in an old view");

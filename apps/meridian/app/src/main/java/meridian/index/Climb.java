@@ -7,7 +7,6 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import meridian.rules.Names;
 import meridian.rules.Shape;
 import meridian.rules.Times;
-import meridian.rules.Weights;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,15 +17,18 @@ final class Climb {
   /**
    * The times between the climb's vertex and the vertices of one cell, over lower vertices only.
    *
-   * @param times those of the cell's arcs, in the climb's direction
    * @param labels may go on past the cell's vertices
    * @param entry the lowest vertex at which the climb came in
    * @param child which of the cell's children the climb came through; if there is one but no step
    *     {@code below}, it is in another region
    */
-  record Step(Shape shape, Times times, long[] labels, int entry, @Nullable Step below, int child) {
+  record Step(CellRows rows, long[] labels, int entry, @Nullable Step below, int child) {
+    Shape shape() {
+      return rows.shape;
+    }
+
     int size() {
-      return shape.vertices().length;
+      return rows.size;
     }
   }
 
@@ -74,48 +76,53 @@ final class Climb {
   private Step first(long vertex, @Nullable Far far) {
     if (far != null) {
       Far.Entrance entrance = far.enter(vertex);
-      return entered(entrance.parent(), entrance.child(), entrance.labels(), 0, null);
+      CellRows parent = touched(entrance.parent().cell());
+      return entered(parent, entrance.child(), entrance.labels(), 0, null);
     }
-    Shape home = tables.shape(Names.home(vertex));
-    Times times = times(tables.weights(Names.home(vertex)));
-    int entry = home.local(vertex);
-    scratch.touched = Touch.forSweep(home, times, entry);
+    CellRows home = touched(Names.home(vertex));
     long[] labels = labelsFor(home);
+    int entry = home.natives[Names.index(vertex)];
     labels[entry] = 0;
-    return new Step(home, times, labels, entry, null, -1);
+    scratch.touched = Touch.forSweep(home, forward, entry);
+    return new Step(home, labels, entry, null, -1);
   }
 
   private Step above(Step below) {
-    Shape shape = below.shape;
-    Shape parent = tables.shape(shape.site().parent());
-    return entered(
-        parent, parent.children().indexOf(shape.cell()), below.labels, shape.own(), below);
+    CellRows parent = touched(below.rows.parent);
+    int child = Arrays.binarySearch(parent.childCells, below.rows.cell);
+    return entered(parent, child, below.labels, below.rows.own, below);
+  }
+
+  private CellRows touched(long cell) {
+    CellRows rows = tables.cell(cell);
+    scratch.touched = Touch.forClimb(rows, forward);
+    return rows;
   }
 
   /** A cell with the labels of one child's boundary, which begin at an offset. */
-  private Step entered(Shape parent, int child, long[] boundary, int offset, @Nullable Step below) {
-    Times times = times(tables.weights(parent.cell()));
-    Shape.Children children = parent.children();
+  private Step entered(
+      CellRows parent, int child, long[] boundary, int offset, @Nullable Step below) {
     long[] labels = labelsFor(parent);
     int entry = Integer.MAX_VALUE;
-    for (int i = 0, first = children.start()[child], size = children.size(child); i < size; i++) {
-      int vertex = children.vertices()[first + i];
+    int first = parent.childStart[child];
+    for (int i = 0, size = parent.childStart[child + 1] - first; i < size; i++) {
+      int vertex = parent.childVertices[first + i];
       labels[vertex] = boundary[offset + i];
       entry = Math.min(entry, vertex);
     }
-    scratch.touched = Touch.forSweep(parent, times, entry);
-    return new Step(parent, times, labels, entry, below, child);
+    scratch.touched = Touch.forSweep(parent, forward, entry);
+    return new Step(parent, labels, entry, below, child);
   }
 
-  private long[] labelsFor(Shape shape) {
-    return kept == null ? scratch.unreached(shape) : unreached(shape);
+  private long[] labelsFor(CellRows rows) {
+    return kept == null ? scratch.unreached(rows) : unreached(rows.shape);
   }
 
   private Step keep(Step step, AtomicReferenceArray<Step> steps) {
-    if (!step.shape.open()) {
-      Sweep.run(step.shape, step.times, step.labels, step.entry, keptBound, scratch);
+    if (!step.rows.open) {
+      Sweep.run(step.rows, forward, step.labels, step.entry, keptBound, scratch);
     }
-    steps.set(Names.level(step.shape.cell()), step);
+    steps.set(Names.level(step.rows.cell), step);
     return step;
   }
 
@@ -130,7 +137,7 @@ final class Climb {
   }
 
   long cell() {
-    return top.shape.cell();
+    return top.rows.cell;
   }
 
   int level() {
@@ -138,7 +145,7 @@ final class Climb {
   }
 
   boolean isAtOpenCell() {
-    return top.shape.open();
+    return top.rows.open;
   }
 
   /** No label that it has yet to find is less than this. */
@@ -146,22 +153,23 @@ final class Climb {
     return least;
   }
 
-  private Times times(Weights weights) {
-    return forward ? weights.up() : weights.down();
+  /** How many arcs the top cell has. */
+  int arcCount() {
+    return top.rows.arcCount;
   }
 
   /** Settles the top cell, as far as labels below a bound go. */
   void sweep(long bound) {
     if (kept == null) {
-      Sweep.run(top.shape, top.times, top.labels, top.entry, bound, scratch);
+      Sweep.run(top.rows, forward, top.labels, top.entry, bound, scratch);
     }
   }
 
   /** Moves on from a settled cell, unless none of its boundary has a label below the bound. */
   boolean ascend(long bound) {
-    Shape shape = top.shape;
+    CellRows rows = top.rows;
     long lowest = Times.NEVER;
-    for (int vertex = shape.own(); vertex < shape.real(); vertex++) {
+    for (int vertex = rows.own; vertex < rows.real; vertex++) {
       lowest = Math.min(lowest, top.labels[vertex]);
     }
     if (lowest >= bound) {
@@ -171,7 +179,7 @@ final class Climb {
     if (kept == null) {
       top = above(top);
     } else {
-      Step known = kept.get(Names.level(shape.site().parent()));
+      Step known = kept.get(Names.level(rows.parent));
       top = known != null ? known : keep(above(top), kept);
     }
     return true;
@@ -195,14 +203,14 @@ final class Climb {
     int vertex = local;
     while (step.child >= 0 || vertex != step.entry) {
       Step below = step.below;
-      int position = below == null ? -1 : step.shape.positionIn(step.child, vertex);
+      int position = below == null ? -1 : step.shape().positionIn(step.child, vertex);
       if (below != null
           && position >= 0
-          && below.labels[below.shape.own() + position] == step.labels[vertex]) {
-        vertex = below.shape.own() + position;
+          && below.labels[below.rows.own + position] == step.labels[vertex]) {
+        vertex = below.rows.own + position;
         step = below;
       } else {
-        int lower = step.shape.open() ? -1 : labelledBy(step, vertex);
+        int lower = step.shape().open() ? -1 : labelledBy(step, vertex);
         if (lower < 0) {
           hops.add(entranceTo(step, vertex));
           break;
@@ -210,8 +218,8 @@ final class Climb {
         long time = step.labels[vertex] - step.labels[lower];
         hops.add(
             forward
-                ? new Hop(step.shape, lower, vertex, time)
-                : new Hop(step.shape, vertex, lower, time));
+                ? new Hop(step.shape(), lower, vertex, time)
+                : new Hop(step.shape(), vertex, lower, time));
         vertex = lower;
       }
     }
@@ -222,15 +230,15 @@ final class Climb {
     long label = step.labels[vertex];
     if (step.below != null || step.child < 0) {
       throw new IllegalStateException(
-          "no arc gives vertex " + vertex + " of cell " + step.shape.cell() + " its time " + label);
+          "no arc gives vertex " + vertex + " of cell " + step.shape().cell() + " its time " + label);
     }
-    return new Hop(step.shape, ~step.child, vertex, label);
+    return new Hop(step.shape(), ~step.child, vertex, label);
   }
 
   /** Finding this afterwards spares the nine lookups in ten that want no path from noting it. */
   private int labelledBy(Step step, int vertex) {
-    Shape.Arcs arcs = step.shape.arcs();
-    Times times = step.times;
+    Shape.Arcs arcs = step.shape().arcs();
+    Times times = step.rows.times(forward);
     long label = step.labels[vertex];
     for (int i = arcs.belowStart()[vertex]; i < arcs.belowStart()[vertex + 1]; i++) {
       int group = arcs.below()[i];

@@ -2,7 +2,6 @@ package meridian.index;
 
 import java.util.Arrays;
 import meridian.rules.Names;
-import meridian.rules.Shape;
 import meridian.rules.Times;
 
 /**
@@ -29,9 +28,9 @@ final class Scratch {
   }
 
   /** Labels for a cell, none of them reached. The array may be longer than the cell needs. */
-  long[] unreached(Shape shape) {
-    int level = Names.level(shape.cell());
-    int size = shape.vertices().length;
+  long[] unreached(CellRows rows) {
+    int level = Names.level(rows.cell);
+    int size = rows.size;
     if (labelsByLevel[level].length < size) {
       labelsByLevel[level] = new long[size];
     }

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import meridian.rules.Names;
-import meridian.rules.Shape;
 import meridian.rules.Times;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +13,6 @@ import org.jspecify.annotations.Nullable;
  * search with a queue takes over.
  */
 final class Search {
-  private static final Times NO_ARCS = new Times(new int[0], new long[0]);
-
   private final Tables tables;
   private final @Nullable Far far;
   private final long mostWork;
@@ -93,22 +90,23 @@ final class Search {
         return answer(source, path);
       }
     }
-    searchOpenCells(atSource(tables.shape(root), source), _ -> List.of(), back);
+    searchOpenCells(atSource(tables.cell(root), source), _ -> List.of(), back);
     return answer(source, path);
   }
 
   /** With no route known yet, nothing cuts the sweep of a wide cell short. */
   private void leaveIfLong(Climb climb) {
-    if (best == Times.NEVER && climb.top().times().narrow().length > mostWork) {
+    if (best == Times.NEVER && climb.arcCount() > mostWork) {
       throw new LongSearchException();
     }
   }
 
   /** The root's labels for a search that starts from a source. */
-  static Climb.Step atSource(Shape root, long source) {
-    long[] labels = Climb.unreached(root);
-    labels[root.local(source)] = 0;
-    return new Climb.Step(root, NO_ARCS, labels, root.local(source), null, -1);
+  static Climb.Step atSource(CellRows root, long source) {
+    long[] labels = Climb.unreached(root.shape);
+    int local = root.shape.local(source);
+    labels[local] = 0;
+    return new Climb.Step(root, labels, local, null, -1);
   }
 
   /**
@@ -116,13 +114,13 @@ final class Search {
    * border that cut, which shows how long the route can be before the large cells are swept.
    */
   private void boundByBoundaries(Climb.@Nullable Step one, Climb.@Nullable Step other) {
-    if (one == null || other == null || Names.level(one.shape().cell()) == 0) {
+    if (one == null || other == null || Names.level(one.rows().cell) == 0) {
       return;
     }
-    long[] names = one.shape().vertices();
-    long[] otherNames = other.shape().vertices();
-    int i = one.shape().own();
-    int j = other.shape().own();
+    long[] names = one.rows().vertices;
+    long[] otherNames = other.rows().vertices;
+    int i = one.rows().own;
+    int j = other.rows().own;
     while (i < names.length && j < otherNames.length) {
       int order = Long.compare(names[i], otherNames[j]);
       if (order == 0) {

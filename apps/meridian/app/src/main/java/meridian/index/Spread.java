@@ -25,7 +25,7 @@ final class Spread {
   }
 
   static Spread fromSet(Tables tables, long source, long root, long bound) {
-    return new Spread(tables, Search.atSource(tables.shape(root), source), bound);
+    return new Spread(tables, Search.atSource(tables.cell(root), source), bound);
   }
 
   /** A cell's labels, which are final in an open cell; null for a closed one off the climb. */

@@ -14,29 +14,42 @@ final class Sweep {
   private Sweep() {}
 
   /** Follows the arcs of every vertex from {@code entry} on whose label is below a bound. */
-  static void run(Shape shape, Times times, long[] labels, int entry, long bound, Scratch scratch) {
-    Shape.Arcs arcs = shape.arcs();
-    int own = shape.own();
+  static void run(
+      CellRows cell, boolean forward, long[] labels, int entry, long bound, Scratch scratch) {
+    int[] narrow = cell.narrowTimes(forward);
+    int own = cell.own;
     int vertex = entry;
     while (vertex < own) {
       int rows = 1;
-      if (labels[vertex] < bound) {
-        int count = arcs.count(vertex);
-        int start = arcs.start()[vertex];
-        boolean grouped = count >= SHORTEST_VECTOR_ROW && arcs.joined()[vertex + 1];
-        if (IN_VECTORS && grouped && times.wide().length == 0 && start >= VectorSweep.LANES) {
-          rows = arcs.groupEnd(vertex, own) - vertex;
+      long label = labels[vertex];
+      if (label < bound) {
+        int start = cell.start[vertex];
+        int count = cell.start[vertex + 1] - start;
+        boolean grouped = count >= SHORTEST_VECTOR_ROW && cell.joined[vertex + 1];
+        if (IN_VECTORS && grouped && narrow.length > 0 && start >= VectorSweep.LANES) {
+          rows = cell.groupEnd(vertex, own) - vertex;
           long[] lined = scratch.row(count + VectorSweep.LANES);
-          VectorSweep.run(arcs, vertex, rows, times.narrow(), labels, bound, lined);
+          VectorSweep.run(cell, vertex, rows, narrow, labels, bound, lined);
         } else if (grouped && count > Times.LONG_ROW) {
           int limit = Math.min(own, vertex + count - Times.LONG_ROW + 1);
-          rows = (arcs.groupEnd(vertex, limit) - vertex) / 2 * 2;
-          block(arcs, vertex, rows, times, labels, bound, scratch.row(count));
+          rows = (cell.groupEnd(vertex, limit) - vertex) / 2 * 2;
+          Times times = cell.times(forward);
+          block(cell.shape.arcs(), vertex, rows, times, labels, bound, scratch.row(count));
+        } else if (narrow.length > 0) {
+          relax(narrow, start, count, label, cell.heads, cell.headAt[vertex], labels);
         } else {
-          times.relax(start, count, labels[vertex], arcs.heads(), arcs.headAt()[vertex], labels);
+          cell.times(forward).relax(start, count, label, cell.heads, cell.headAt[vertex], labels);
         }
       }
       vertex += rows;
+    }
+  }
+
+  private static void relax(
+      int[] times, int first, int count, long base, int[] heads, int firstHead, long[] labels) {
+    for (int j = 0; j < count; j++) {
+      int head = heads[firstHead + j];
+      labels[head] = Math.min(labels[head], base + (times[first + j] & Times.NEVER));
     }
   }
 

@@ -63,6 +63,10 @@ interface Tables {
     return require(Weights.class, Names.key(cell));
   }
 
+  default CellRows cell(long cell) {
+    return new CellRows(shape(cell), weights(cell));
+  }
+
   default Places places(long cell) {
     return require(Places.class, Names.key(cell));
   }
@@ -88,6 +92,12 @@ interface Tables {
     public <R extends Record> @Nullable R get(Class<R> table, long key) {
       R lent = view.mayWait() ? Borrowing.row(view, table, key, 0) : null;
       return lent != null ? lent : view.get(table, key);
+    }
+
+    @Override
+    public CellRows cell(long cell) {
+      CellRows cached = view.digest(CellRows.RECIPE, Names.key(cell));
+      return cached != null ? cached : Tables.super.cell(cell);
     }
 
     @Override

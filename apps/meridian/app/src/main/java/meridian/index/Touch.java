@@ -1,7 +1,7 @@
 package meridian.index;
 
+import meridian.rules.Names;
 import meridian.rules.Shape;
-import meridian.rules.Times;
 import meridian.rules.Weights;
 
 /**
@@ -17,17 +17,31 @@ final class Touch {
 
   private Touch() {}
 
+  /** For a climb that comes to a cell: the first line of each array, which has its length. */
+  static int forClimb(CellRows cell, boolean forward) {
+    int sum =
+        cell.narrowTimes(forward).length
+            + cell.heads.length
+            + cell.start.length
+            + cell.headAt.length
+            + cell.joined.length
+            + cell.vertices.length;
+    return Names.level(cell.cell) == 0
+        ? sum + cell.natives.length
+        : sum + cell.childCells.length + cell.childStart.length + cell.childVertices.length;
+  }
+
   /** For a sweep that begins at a vertex. */
-  static int forSweep(Shape shape, Times times, int entry) {
-    if (shape.open() || entry >= shape.own()) {
+  static int forSweep(CellRows cell, boolean forward, int entry) {
+    if (cell.open || entry >= cell.own) {
       return 0;
     }
-    Shape.Arcs arcs = shape.arcs();
-    return lines(arcs.start(), entry)
-        + lines(arcs.headAt(), entry)
-        + (arcs.joined()[entry] == arcs.joined()[shape.own()] ? 1 : 0)
-        + lines(arcs.heads(), arcs.headAt()[entry])
-        + lines(times.narrow(), arcs.start()[entry]);
+    return lines(cell.start, entry)
+        + lines(cell.headAt, entry)
+        + (cell.joined[entry] == cell.joined[cell.own] ? 1 : 0)
+        + (int) (cell.vertices[Math.min(cell.own, cell.size - 1)] + cell.vertices[cell.size - 1])
+        + lines(cell.heads, cell.headAt[entry])
+        + lines(cell.narrowTimes(forward), cell.start[entry]);
   }
 
   /** For a path through a cell. It passes through much of a leaf, and little of any other. */

@@ -95,7 +95,7 @@ final class Unpacking {
     for (Hop hop : hops) {
       Shape shape = hop.shape();
       if (hop.from() >= 0) {
-        expand(shape, tables.weights(shape.cell()), hop.from(), hop.to(), hop.time());
+        expand(shape, tables.cell(shape.cell()).weights, hop.from(), hop.to(), hop.time());
       } else {
         long cell = shape.children().cells()[~hop.from()];
         var _ =
@@ -195,8 +195,9 @@ final class Unpacking {
     if (far != null && far.isServed(cell)) {
       return ask(cell, new Errand.Passage(cell, first, second, time));
     }
-    Shape below = tables.shape(cell);
-    Weights weights = tables.weights(cell);
+    CellRows rows = tables.cell(cell);
+    Shape below = rows.shape;
+    Weights weights = rows.weights;
     scratch.touched = Touch.forPath(below, weights);
     return tryExpand(below, weights, below.own() + first, below.own() + second, time);
   }

@@ -5,7 +5,6 @@ import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
-import meridian.rules.Shape;
 import meridian.rules.Times;
 
 /** A {@link Sweep}'s way through a group of rows, where the JVM has the module for vectors. */
@@ -26,12 +25,12 @@ final class VectorSweep {
    * @param lined room for the first row and one vector
    */
   static void run(
-      Shape.Arcs arcs, int first, int rows, int[] times, long[] labels, long bound, long[] lined) {
-    int[] heads = arcs.heads();
-    int count = arcs.count(first);
+      CellRows cell, int first, int rows, int[] times, long[] labels, long bound, long[] lined) {
+    int[] heads = cell.heads;
+    int count = cell.start[first + 1] - cell.start[first];
     int pad = -count & (LANES - 1);
     int end = pad + count;
-    int head = arcs.headAt()[first] - pad;
+    int head = cell.headAt[first] - pad;
     for (int j = pad; j < end; j++) {
       lined[j] = labels[heads[head + j]];
     }
@@ -41,7 +40,7 @@ final class VectorSweep {
       }
       long label = labels[first + row];
       if (label < bound) {
-        int offset = arcs.start()[first + row + 1] - end;
+        int offset = cell.start[first + row + 1] - end;
         for (int j = (pad + row) & -LANES; j < end; j += LANES) {
           var widened =
               (LongVector)

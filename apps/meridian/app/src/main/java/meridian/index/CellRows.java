@@ -1,0 +1,85 @@
+package meridian.index;
+
+import blackboard.client.Digest;
+import java.util.List;
+import meridian.rules.Names;
+import meridian.rules.Shape;
+import meridian.rules.Times;
+import meridian.rules.Weights;
+
+/**
+ * A cell's two rows, with direct references to the parts that a climb reads. Each step from a
+ * record to its part would be a wait for memory, and from here the processor can wait for all at
+ * once.
+ */
+final class CellRows extends Digest {
+  static final Recipe<CellRows> RECIPE =
+      new Recipe<>(
+          List.of(Shape.class, Weights.class),
+          key -> Names.number(Names.cellAt(key)),
+          rows -> new CellRows((Shape) rows.get(0), (Weights) rows.get(1)));
+
+  final Shape shape;
+  final Weights weights;
+  final long cell;
+  final long parent;
+  final boolean open;
+  final int own;
+  final int real;
+  final int size;
+  final int arcCount;
+  final long[] vertices;
+  final int[] natives;
+  final long[] childCells;
+  final int[] childStart;
+  final int[] childVertices;
+  final int[] start;
+  final int[] headAt;
+  final int[] heads;
+  final boolean[] joined;
+
+  /** Empty if the times are wide. */
+  private final int[] up;
+
+  private final int[] down;
+
+  CellRows(Shape shape, Weights weights) {
+    this.shape = shape;
+    this.weights = weights;
+    cell = shape.cell();
+    parent = shape.site().parent();
+    open = shape.open();
+    own = shape.own();
+    real = shape.real();
+    vertices = shape.vertices();
+    size = vertices.length;
+    natives = shape.natives();
+    childCells = shape.children().cells();
+    childStart = shape.children().start();
+    childVertices = shape.children().vertices();
+    start = shape.arcs().start();
+    headAt = shape.arcs().headAt();
+    heads = shape.arcs().heads();
+    joined = shape.arcs().joined();
+    arcCount = weights.up().size();
+    up = weights.up().narrow();
+    down = weights.down().narrow();
+  }
+
+  /** Where the vertices of a group that are lower than {@code limit} end. */
+  int groupEnd(int group, int limit) {
+    int end = group + 1;
+    while (end < limit && joined[end]) {
+      end++;
+    }
+    return end;
+  }
+
+  Times times(boolean forward) {
+    return forward ? weights.up() : weights.down();
+  }
+
+  int[] narrowTimes(boolean forward) {
+    return forward ? up : down;
+  }
+}
