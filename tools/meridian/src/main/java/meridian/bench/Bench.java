@@ -26,7 +26,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Offers the main job's load to running services, open-loop, and then checks what they said. */
 public final class Bench {
-  private static final int LOOKUPS_PER_THREAD = Integer.getInteger("lane", 12_500);
+  private static final int LOOKUPS_PER_THREAD = 12_500;
+
+  /** Busier threads are woken less often, and under a heavy load cores are scarce. */
+  private static final int LOOKUPS_PER_FURTHER_THREAD = 25_000;
+
+  private static final int FIRST_THREADS = 4;
 
   /** Drivers that share the lookups have machines of their own, and so cores to spare. */
   private static final int LOOKUPS_PER_THREAD_IN_FLEET = 4200;
@@ -218,7 +223,7 @@ public final class Bench {
       throws InterruptedException {
     double lookups = shared.plan.lookupsPerSecond();
     int laneCount =
-        (int) Math.ceil(lookups / (inFleet ? LOOKUPS_PER_THREAD_IN_FLEET : LOOKUPS_PER_THREAD));
+        (int) Math.ceil(inFleet ? lookups / LOOKUPS_PER_THREAD_IN_FLEET : threadsFor(lookups));
     int senders = (int) Math.ceil(plan.updatesPerSecond() / UPDATES_PER_THREAD);
     EventLoopGroup threads =
         new MultiThreadIoEventLoopGroup(
@@ -284,6 +289,11 @@ public final class Bench {
     return services.stream()
         .map(service -> new HttpPool(loop, service, connections, services.size()))
         .toList();
+  }
+
+  private static double threadsFor(double lookupsPerSecond) {
+    double first = Math.min(lookupsPerSecond, FIRST_THREADS * LOOKUPS_PER_THREAD);
+    return first / LOOKUPS_PER_THREAD + (lookupsPerSecond - first) / LOOKUPS_PER_FURTHER_THREAD;
   }
 
   private void tick(EventLoop loop, Runnable task) {
