@@ -26,7 +26,8 @@ final class KeyRows<R> implements View<R> {
   private static final int ROW_OVERHEAD_BYTES = 64;
 
   /** A thread keeps no larger buffer. */
-  private static final int MOST_SCRATCH_BYTES = 1 << 20;
+  private static final long MOST_SCRATCH_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 512, 1 << 20, 32 << 20);
 
   private static final ThreadLocal<Output> FOR_PATCHING = ThreadLocal.withInitial(Output::new);
   private static final ThreadLocal<Output> FOR_COMPARING = ThreadLocal.withInitial(Output::new);
