@@ -37,7 +37,9 @@ final class KeyRows<R> implements View<R> {
   /** The last version that they are right for; unbounded until the key is known to have changed. */
   volatile long throughVersion = Long.MAX_VALUE;
 
-  /** Whether they are in the cache and right for its newest version, so that it sees them change. */
+  /**
+   * Whether they are in the cache and right for its newest version, so that it sees them change.
+   */
   volatile boolean followed;
 
   /**

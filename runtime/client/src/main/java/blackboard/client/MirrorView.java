@@ -138,7 +138,8 @@ public final class MirrorView {
   /** As {@link #at(Class, long)}, without blocking. A miss completes on the client's threads. */
   @SuppressWarnings("unchecked") // The table's codec was made for this class.
   public <R extends Record> CompletableFuture<View<R>> load(Class<R> table, long key) {
-    return fetch(mirror.indexOf(table), new Key(key, 0)).thenApply(rows -> (View<R>) (View<?>) rows);
+    return fetch(mirror.indexOf(table), new Key(key, 0))
+        .thenApply(rows -> (View<R>) (View<?>) rows);
   }
 
   /**

@@ -62,7 +62,8 @@ final class Shelf {
     if (page == null) {
       var _ =
           (boolean)
-              PAGE.compareAndSet(pages, pageNumber(number), (Digest[]) null, new Digest[IN_PAGE + 1]);
+              PAGE.compareAndSet(
+                  pages, pageNumber(number), (Digest[]) null, new Digest[IN_PAGE + 1]);
       keepIfFollowed(digest);
       return;
     }

@@ -214,7 +214,8 @@ final class MirrorAudit {
               .getOrDefault(place, List.of())
               .contains(ByteBuffer.wrap(place.table.codec().encode(kept.row))),
           () ->
-              "a mirror's digest at %s is not of version %d".formatted(place, shown.view.version()));
+              "a mirror's digest at %s is not of version %d"
+                  .formatted(place, shown.view.version()));
     }
   }
 

@@ -53,6 +53,7 @@ public final class Heap {
       System.gc();
       leastOtherBytes = Long.MAX_VALUE;
     }
+    HugePages.followGrowth();
   }
 
   /**

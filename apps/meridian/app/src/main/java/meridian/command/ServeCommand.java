@@ -29,7 +29,7 @@ public final class ServeCommand implements Callable<Integer> {
   private String host = "127.0.0.1";
 
   @Option(names = "--threads", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
-  private int threads = Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
+  private int threads = Math.max(2, Runtime.getRuntime().availableProcessors() * 3 / 4);
 
   @Option(
       names = "--cache-mib",

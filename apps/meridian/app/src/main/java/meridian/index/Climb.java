@@ -230,7 +230,12 @@ final class Climb {
     long label = step.labels[vertex];
     if (step.below != null || step.child < 0) {
       throw new IllegalStateException(
-          "no arc gives vertex " + vertex + " of cell " + step.shape().cell() + " its time " + label);
+          "no arc gives vertex "
+              + vertex
+              + " of cell "
+              + step.shape().cell()
+              + " its time "
+              + label);
     }
     return new Hop(step.shape(), ~step.child, vertex, label);
   }
