@@ -79,4 +79,4 @@ to five partitions, and released again. None of 960 routes was wrong, no traffic
 - That restoring a partition's state could empty a live one. It runs only from a local checkpoint, before anything is served.
 - That a follower with a full heap no longer pushed back. Its test failed because of the crowded heap above.
 
-The later readings, mostly of newer code, found five of these faults, so no whole reading has yet come up empty.
+The later readings, mostly of newer code, found five of these faults. [Further ones](reading-0.3.md) followed.

@@ -1,4 +1,10 @@
 package blackboard.sim;
+import static blackboard.check.Promise.SERIAL;
+import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.Comparator;
+import blackboard.program.Layout;
+import blackboard.wire.space.Found;
 
 import static blackboard.check.Promise.ATOMIC;
 import static blackboard.check.Promise.FRESH;
@@ -37,9 +43,7 @@ record CopyAudit(World world, SimClients clients, Session session, Snapshots sna
               FRESH,
               file.version() >= acknowledged,
               () -> "a backup was older than a write to version " + acknowledged);
-          List<Stored> truth;
-          try {
-            truth = truthAt(file.version());
+          List<Stored> truth; List<List<Stored>> queues; try { truth = truthAt(file.version()); queues = queuesAt(file.version());
           } catch (Snapshots.UnavailableException _) {
             return completedFuture(true);
           }
@@ -47,7 +51,7 @@ record CopyAudit(World world, SimClients clients, Session session, Snapshots sna
               .restore(file, COPY)
               .thenCompose(_ -> clients.insist(() -> clients.operator().space(COPY)))
               .thenCompose(copy -> resumeAll(copy.storedSpec()).thenCompose(_ -> written(copy)))
-              .thenAccept(written -> compare(truth, written, file.waiting()))
+              .thenAccept(written -> { queues.forEach(queue -> checkOrder(queue, written)); compare(truth, written, file.waiting()); })
               .thenCompose(_ -> backups.drop(COPY))
               .thenApply(_ -> true);
         });
@@ -63,7 +67,31 @@ record CopyAudit(World world, SimClients clients, Session session, Snapshots sna
     return truth;
   }
 
-  /** A paused rule would keep the copy's run from ending, and so its trace from being read. */
+  /** For each key, the tuples of all its plain bags in the order of their arrival. */
+private List<List<Stored>> queuesAt(long version) {
+record Queued(long row, Stored tuple) {}
+Map<List<Object>, List<Queued>> byKey = new LinkedHashMap<>();
+Schema schema = session.any().schema();
+for (TupleType type : schema.types()) {
+Layout.Type stored = schema.layout().types().get(type.id());
+if (stored.kind() == Layout.Kind.BAG) {
+for (Found found : snapshots.scanAll(version, type.id(), false)) {
+byKey.computeIfAbsent(List.of(stored.keys(), found.position().key()), _ -> new ArrayList<>())
+.add(new Queued(found.position().row(), new Stored(type.id(), ByteBuffer.wrap(found.bytes()))));
+}}}
+return byKey.values().stream().map(all -> all.stream().sorted(Comparator.comparingLong(Queued::row)).map(Queued::tuple).toList()).toList();
+}
+
+private void checkOrder(List<Stored> queue, List<Stored> written) {
+List<Stored> left = new ArrayList<>(queue);
+left.removeIf(this::mayBeCompleted);
+for (Stored tuple : written) {
+if (!left.isEmpty() && left.getFirst().equals(tuple)) { left.removeFirst(); }
+}
+session.verdict.check(SERIAL, left.isEmpty(), () -> "a restore changed the order at a key");
+}
+
+/** A paused rule would keep the copy's run from ending, and so its trace from being read. */
   private CompletableFuture<?> resumeAll(SpaceSpec copy) {
     return CompletableFuture.allOf(
         copy.pausedRules().stream()
