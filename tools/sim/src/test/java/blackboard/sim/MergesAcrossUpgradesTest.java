@@ -1,4 +1,5 @@
 package blackboard.sim;
+import blackboard.wire.space.Key;
 
 import static blackboard.sim.Timeline.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,7 +11,8 @@ import blackboard.wire.space.SpaceSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A snapshot folds its late tuples in with the merge that the partition used for them. */
 class MergesAcrossUpgradesTest {
@@ -33,21 +35,24 @@ class MergesAcrossUpgradesTest {
     }
   }
 
-  @Test
-  void noReadShowsAMergeThatNeverHappened() {
+  /** A leader that takes over in mid-deploy has only the newer program, and drains with that. */
+@ParameterizedTest @ValueSource(booleans = {false, true}) void noReadShowsAMergeThatNeverHappened(boolean failsOver) {
     Script script = new Script(5, 8, new Counting(0));
     script.await(script.space.write(new Count(0, 0, 0)));
     SpaceSpec spec = script.spec;
-    for (int edition = 1; edition <= 10; edition++) {
+    for (int edition = 1; edition <= 40; edition++) {
       Count before = script.readAll(Count.class).getFirst();
       List<Count> seen = new ArrayList<>();
-      var upgrade = script.clients.upgrade(spec, new Counting(edition));
+      SimNode leader = script.leader(script.partition(script.space.type("Count").partitionOf(new Key(0, 0), 8)));
+var upgrade = script.clients.upgrade(spec, new Counting(edition));
       for (int step = 0; step < 200; step++) {
         var _ = script.space.write(LongStream.range(0, 16).mapToObj(Hit::new).toList());
         var _ = script.space.readAll(Match.of(Count.class)).thenAccept(seen::addAll);
-        script.runFor(3 * MILLIS);
+        if (failsOver && step == edition) { leader.cutPower(); }
+script.runFor(3 * MILLIS);
       }
-      spec = script.await(upgrade);
+      if (failsOver) { leader.start(); script.rest(); }
+spec = script.await(upgrade);
       script.finish();
 
       Count after = script.readAll(Count.class).getFirst();
