@@ -26,7 +26,7 @@ The last two went over code that the first four had already shown, and ran no ne
 | Joint runs, a new revision or a restart | A partition that had yet to load the program reported that it wanted no joint run, and the run was made apart. In a release, Meridian's cells would then not have handed their traffic over. | `TiersAcrossRevisionsTest` |
 | Tiers, a changed key | A snapshot's export leaves out the chunks that wait for a later tier, and the check under the hold left out whatever that snapshot had. So nobody judged them. | `TiersAcrossRevisionsTest` |
 | Order at a key, restore | A backup listed each type by itself, so a copy fired all of one type's triggers first. The manual admitted it. | `RestoredOrderTest`, and `CopyAudit` in the storms |
-| Snapshots, a changed merge | A replica folded a version's late tuples in with the newest program that it had, so a read showed a tuple that never existed. | `MergesAcrossUpgradesTest` |
+| Snapshots, a changed merge | A replica folded a version's late tuples in with the newest program that it had, so a read showed a tuple that never existed. Using the version's own program was half a fix: a leader that takes over in mid-deploy drains with the newer. That one version is now refused, and its readers take the next. | `MergesAcrossUpgradesTest` |
 | A release without a file, closures | An added edge that was closed was left out, and `open` then did nothing. | `ReleaseTest` |
 
 The first was out of the storms' reach, and its first script passed: simulated programs loaded as fast as a task runs, so every node had
@@ -42,9 +42,7 @@ a revision before the space had drained for it. A node that is short of processo
 
 ## Still open
 
-- A leader that restarts in mid-deploy has only the newer program, and drains with its merges. Other replicas complete that one version
-  with the older merge, so a read of it could differ from what the leader made. We did not reproduce this.
-- Half a surrogate pair in a Java string is stored as `?`, as the JDK encodes it. Refusing it would park the tasks of deployed programs that cut text to a length.
+Half a surrogate pair in a Java string is stored as `?`, as the JDK encodes it. Refusing it would park the tasks of deployed programs that cut text to a length.
 
 ## Wrong guesses
 

@@ -1,26 +1,26 @@
 package blackboard.sim;
-import static blackboard.check.Promise.SERIAL;
-import java.util.Map;
-import java.util.LinkedHashMap;
-import java.util.Comparator;
-import blackboard.program.Layout;
-import blackboard.wire.space.Found;
 
 import static blackboard.check.Promise.ATOMIC;
 import static blackboard.check.Promise.FRESH;
 import static blackboard.check.Promise.ONCE;
+import static blackboard.check.Promise.SERIAL;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.check.Feature;
 import blackboard.check.Session;
 import blackboard.client.AsyncSpace;
+import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
+import blackboard.wire.space.Found;
 import blackboard.wire.space.SpaceSpec;
 import blackboard.wire.space.TraceEvent;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
@@ -43,7 +43,11 @@ record CopyAudit(World world, SimClients clients, Session session, Snapshots sna
               FRESH,
               file.version() >= acknowledged,
               () -> "a backup was older than a write to version " + acknowledged);
-          List<Stored> truth; List<List<Stored>> queues; try { truth = truthAt(file.version()); queues = queuesAt(file.version());
+          List<Stored> truth;
+          List<List<Stored>> queues;
+          try {
+            truth = truthAt(file.version());
+            queues = queuesAt(file.version());
           } catch (Snapshots.UnavailableException _) {
             return completedFuture(true);
           }
@@ -51,7 +55,10 @@ record CopyAudit(World world, SimClients clients, Session session, Snapshots sna
               .restore(file, COPY)
               .thenCompose(_ -> clients.insist(() -> clients.operator().space(COPY)))
               .thenCompose(copy -> resumeAll(copy.storedSpec()).thenCompose(_ -> written(copy)))
-              .thenAccept(written -> { queues.forEach(queue -> checkOrder(queue, written)); compare(truth, written, file.waiting()); })
+              .thenAccept(written -> {
+                queues.forEach(queue -> checkOrder(queue, written));
+                compare(truth, written, file.waiting());
+              })
               .thenCompose(_ -> backups.drop(COPY))
               .thenApply(_ -> true);
         });
@@ -68,30 +75,42 @@ record CopyAudit(World world, SimClients clients, Session session, Snapshots sna
   }
 
   /** For each key, the tuples of all its plain bags in the order of their arrival. */
-private List<List<Stored>> queuesAt(long version) {
-record Queued(long row, Stored tuple) {}
-Map<List<Object>, List<Queued>> byKey = new LinkedHashMap<>();
-Schema schema = session.any().schema();
-for (TupleType type : schema.types()) {
-Layout.Type stored = schema.layout().types().get(type.id());
-if (stored.kind() == Layout.Kind.BAG) {
-for (Found found : snapshots.scanAll(version, type.id(), false)) {
-byKey.computeIfAbsent(List.of(stored.keys(), found.position().key()), _ -> new ArrayList<>())
-.add(new Queued(found.position().row(), new Stored(type.id(), ByteBuffer.wrap(found.bytes()))));
-}}}
-return byKey.values().stream().map(all -> all.stream().sorted(Comparator.comparingLong(Queued::row)).map(Queued::tuple).toList()).toList();
-}
+  private List<List<Stored>> queuesAt(long version) {
+    record Queued(long row, Stored tuple) {}
+    Map<List<Object>, List<Queued>> byKey = new LinkedHashMap<>();
+    Schema schema = session.any().schema();
+    for (TupleType type : schema.types()) {
+      Layout.Type stored = schema.layout().types().get(type.id());
+      if (stored.kind() == Layout.Kind.BAG) {
+        for (Found found : snapshots.scanAll(version, type.id(), false)) {
+          byKey
+              .computeIfAbsent(
+                  List.of(stored.keys(), found.position().key()), _ -> new ArrayList<>())
+              .add(
+                  new Queued(
+                      found.position().row(),
+                      new Stored(type.id(), ByteBuffer.wrap(found.bytes()))));
+        }
+      }
+    }
+    return byKey.values().stream()
+        .map(all ->
+            all.stream().sorted(Comparator.comparingLong(Queued::row)).map(Queued::tuple).toList())
+        .toList();
+  }
 
-private void checkOrder(List<Stored> queue, List<Stored> written) {
-List<Stored> left = new ArrayList<>(queue);
-left.removeIf(this::mayBeCompleted);
-for (Stored tuple : written) {
-if (!left.isEmpty() && left.getFirst().equals(tuple)) { left.removeFirst(); }
-}
-session.verdict.check(SERIAL, left.isEmpty(), () -> "a restore changed the order at a key");
-}
+  private void checkOrder(List<Stored> queue, List<Stored> written) {
+    List<Stored> left = new ArrayList<>(queue);
+    left.removeIf(this::mayBeCompleted);
+    for (Stored tuple : written) {
+      if (!left.isEmpty() && left.getFirst().equals(tuple)) {
+        left.removeFirst();
+      }
+    }
+    session.verdict.check(SERIAL, left.isEmpty(), () -> "a restore changed the order at a key");
+  }
 
-/** A paused rule would keep the copy's run from ending, and so its trace from being read. */
+  /** A paused rule would keep the copy's run from ending, and so its trace from being read. */
   private CompletableFuture<?> resumeAll(SpaceSpec copy) {
     return CompletableFuture.allOf(
         copy.pausedRules().stream()

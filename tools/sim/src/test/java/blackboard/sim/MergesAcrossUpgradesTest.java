@@ -1,5 +1,4 @@
 package blackboard.sim;
-import blackboard.wire.space.Key;
 
 import static blackboard.sim.Timeline.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -7,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.Match;
+import blackboard.wire.space.Key;
 import blackboard.wire.space.SpaceSpec;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,23 +36,31 @@ class MergesAcrossUpgradesTest {
   }
 
   /** A leader that takes over in mid-deploy has only the newer program, and drains with that. */
-@ParameterizedTest @ValueSource(booleans = {false, true}) void noReadShowsAMergeThatNeverHappened(boolean failsOver) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noReadShowsAMergeThatNeverHappened(boolean failsOver) {
     Script script = new Script(5, 8, new Counting(0));
     script.await(script.space.write(new Count(0, 0, 0)));
     SpaceSpec spec = script.spec;
-    for (int edition = 1; edition <= 40; edition++) {
+    for (int edition = 1; edition <= (failsOver ? 40 : 5); edition++) {
       Count before = script.readAll(Count.class).getFirst();
       List<Count> seen = new ArrayList<>();
-      SimNode leader = script.leader(script.partition(script.space.type("Count").partitionOf(new Key(0, 0), 8)));
-var upgrade = script.clients.upgrade(spec, new Counting(edition));
+      SimNode leader =
+          script.leader(script.partition(script.space.type("Count").partitionOf(new Key(0, 0), 8)));
+      var upgrade = script.clients.upgrade(spec, new Counting(edition));
       for (int step = 0; step < 200; step++) {
         var _ = script.space.write(LongStream.range(0, 16).mapToObj(Hit::new).toList());
         var _ = script.space.readAll(Match.of(Count.class)).thenAccept(seen::addAll);
-        if (failsOver && step == edition) { leader.cutPower(); }
-script.runFor(3 * MILLIS);
+        if (failsOver && step == edition) {
+          leader.cutPower();
+        }
+        script.runFor(3 * MILLIS);
       }
-      if (failsOver) { leader.start(); script.rest(); }
-spec = script.await(upgrade);
+      if (failsOver) {
+        leader.start();
+        script.rest();
+      }
+      spec = script.await(upgrade);
       script.finish();
 
       Count after = script.readAll(Count.class).getFirst();

@@ -1,5 +1,4 @@
 package meridian.index;
-import meridian.rules.Closure;
 
 import blackboard.client.Match;
 import blackboard.client.Mirror;
@@ -13,6 +12,7 @@ import meridian.graph.Copy;
 import meridian.graph.EdgeList;
 import meridian.graph.Graph;
 import meridian.rules.Catalog;
+import meridian.rules.Closure;
 import meridian.rules.Names;
 import meridian.rules.Places;
 import meridian.rules.Shape;
@@ -20,7 +20,8 @@ import meridian.rules.Weights;
 
 /**
  * The graph that a space serves, read back into the heap with the weights that it was loaded with.
- * An edge that traffic has added is in it too, with the weight that it has now, or has beneath a closure.
+ * An edge that traffic has added is in it too, with the weight that it has now, or has beneath a
+ * closure.
  *
  * @param map which of the space's maps it is
  */
@@ -75,9 +76,11 @@ public record ServedGraph(long map, Graph graph) {
             Arrays.copyOfRange(cells, first, Math.min(cells.length, first + CELLS_AT_ONCE));
         for (Cell cell : Release.read(mirror, view -> fetch(new Tables.Mirrored(view), some))) {
           EdgeVisitor.visit(cell.shape(), cell.weights(), adder);
-for (Closure closed : cell.weights().closures()) {
-if (closed.beneath() >= 0 && cell.shape().loaded(closed.from(), closed.to()) < 0) { adder.edge(closed.from(), closed.to(), closed.beneath(), -1); }
-}
+          for (Closure closed : cell.weights().closures()) {
+            if (closed.beneath() >= 0 && cell.shape().loaded(closed.from(), closed.to()) < 0) {
+              adder.edge(closed.from(), closed.to(), closed.beneath(), -1);
+            }
+          }
         }
       }
     }

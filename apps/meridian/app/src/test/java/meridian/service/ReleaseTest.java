@@ -189,15 +189,17 @@ class ReleaseTest {
     assertThat(leftOver).isEmpty();
   }
 
-  @Test void anAddedEdgeThatIsClosedCanBeOpenedAfterTheMapIsReadBack() {
-post("traffic", "1,900,3 1,900,closed");
-load(new Loader(node.client(), name, Deployment.DEFAULT, _ -> {}).readBack().graph());
-assertThat(time(1, 900)).isEqualTo(899 * 10);
-post("traffic", "1,900,open");
-assertThat(time(1, 900)).isEqualTo(3);
-}
+  @Test
+  void anAddedEdgeThatIsClosedCanBeOpenedAfterTheMapIsReadBack() {
+    post("traffic", "1,900,3 1,900,closed");
+    load(new Loader(node.client(), name, Deployment.DEFAULT, _ -> {}).readBack().graph());
+    assertThat(time(1, 900)).isEqualTo(899 * 10);
+    post("traffic", "1,900,open");
+    assertThat(time(1, 900)).isEqualTo(3);
+  }
 
-@Test void whatDoesNotFitIsReportedAndAppliedNowhere() {
+  @Test
+  void whatDoesNotFitIsReportedAndAppliedNowhere() {
     post("traffic", "1,2,7 1200,1201,closed 999,1000,3 1,900,1");
     post("origins", "kept,5,100 set,2, set,1400, gone,1300, twice,1,");
     load(road(1000, 20, 0), new Origin("twice", new long[] {9}, OptionalLong.empty()));

@@ -10,6 +10,7 @@ import blackboard.core.room.Surroundings;
 import blackboard.core.store.Retained;
 import blackboard.core.store.Store;
 import blackboard.core.verbs.Refusal;
+import blackboard.core.verbs.Regrouping;
 import blackboard.program.Schema;
 import blackboard.wire.space.Reply;
 import java.util.function.Consumer;
@@ -26,6 +27,10 @@ final class Snapshot {
 
   final long version;
   private final int revision;
+
+  /** A leader that takes over in mid-deploy accepts late chunks with a newer program. */
+  private final int lateRevision;
+
   private final long lateBytes;
   private volatile Store state;
   private @Nullable Store late;
@@ -36,6 +41,7 @@ final class Snapshot {
     this.version = version;
     this.state = left;
     this.late = late == null || late.isEmpty(Trees.LATE) ? null : chunksOf(late);
+    lateRevision = late == null ? 0 : Regrouping.newestRevision(late);
     lateBytes = late == null ? 0 : late.sizeBytes(Trees.LATE);
     revision = Meta.of(left, 0).phase().revision();
   }
@@ -76,7 +82,7 @@ final class Snapshot {
     if (late != null) {
       // A newer program's merges would make tuples that the partition never had.
       Schema schema = program.recent().get(Math.max(1, revision));
-      if (schema == null) {
+      if (schema == null || mayHaveMergedOtherwise(schema, program)) {
         throw new Refusal(
             Reply.Why.DROPPED,
             "version %d is of an earlier program; read a newer one".formatted(version));
@@ -85,6 +91,18 @@ final class Snapshot {
       late = null;
     }
     return state;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Revisions that keep the program share its schema.
+  private boolean mayHaveMergedOtherwise(Schema own, Surroundings.Loaded program) {
+    Schema newer = program.recent().get(lateRevision);
+    return lateRevision > Math.max(1, revision)
+        && newer != own
+        && (newer == null || hasMerge(own) || hasMerge(newer));
+  }
+
+  private static boolean hasMerge(Schema schema) {
+    return schema.types().stream().anyMatch(type -> type.merge() != null);
   }
 
   private Store withLateChunks(Store chunks, Schema schema) {

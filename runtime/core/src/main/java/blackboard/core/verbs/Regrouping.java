@@ -22,6 +22,10 @@ import java.util.List;
  */
 public record Regrouping(Context context, Schema schema, TupleType type) {
   private static final Codec<Boolean> MERGED = Codec.of(Boolean.class);
+  private static final Codec<Integer> REVISIONS = Codec.of(Integer.class);
+
+  /** Beside the row of {@link Regrouped}. */
+  private static final long NEWEST_ROW = 1;
 
   /**
    * The oldest revision that may see a store. A leader that restarts can be ahead of its space, and
@@ -31,9 +35,18 @@ public record Regrouping(Context context, Schema schema, TupleType type) {
     return Regrouped.of(store).revision();
   }
 
+  /** The newest revision whose merges may have touched a store. */
+  public static int newestRevision(Store store) {
+    byte[] noted = store.get(Trees.META, Trees.META_REGROUPED, 0, NEWEST_ROW);
+    return noted == null ? 0 : REVISIONS.decode(noted);
+  }
+
   /** To be called before an engine of this program sees the store. */
   public static void prepare(Context context, Schema schema, int revision, long version) {
     Store store = context.store;
+    if (revision > newestRevision(store)) {
+      store.put(Trees.META, Trees.META_REGROUPED, 0, NEWEST_ROW, REVISIONS.encode(revision));
+    }
     // A bag that the program has left out is noted too, since it may come back as the other kind.
     for (Layout.Type stored : schema.layout().types()) {
       boolean merged = stored.kind() != Layout.Kind.BAG;
