@@ -3,7 +3,6 @@ package meridian.rules;
 import blackboard.api.InPlace;
 import blackboard.api.Vectors;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 
@@ -25,8 +24,11 @@ final class Ripple {
 
   private static final int LEAST_WIDE = 256;
 
-  /** {@link Dense} is faster once one of so many times is in doubt. */
+  /** It gives up once one of so many times is in doubt. {@link Dense} is as fast at half that. */
   private static final int DOUBTED_SHARE = 5;
+
+  /** It does not start unless it could afford this many doubts for each changed entry. */
+  private static final int DOUBTS_PER_ENTRY = 3;
 
   /** So many own vertices are settled before the later columns are tested for all of them. */
   private static final int BAND = 96;
@@ -75,7 +77,7 @@ final class Ripple {
     final int[] times;
 
     /** By the same places. A pair is listed under its lower vertex, if that is own. */
-    final BitSet doubts = new BitSet();
+    final Marks doubts = new Marks(size * stride);
 
     /** For each vertex, the rows of the lower ones whose arc with it has changed, and its time. */
     final Entries[] legs = new Entries[size];
@@ -123,7 +125,7 @@ final class Ripple {
     long size = shape.vertices().length;
     return size >= Math.min(LEAST_WIDE, shape.site().widestBoundary() / 3)
         && Dense.fits(shape)
-        && 2 * changedEntries <= mostDoubts(shape);
+        && DOUBTS_PER_ENTRY * changedEntries <= mostDoubts(shape);
   }
 
   private static int mostDoubts(Shape shape) {
@@ -195,7 +197,9 @@ final class Ripple {
     in.changedArcs.storeIn(stored.down());
     entries.storeIn(stored.clique());
     var marks = new Marks(shape.cliqueSize());
-    Arrays.stream(entries.indexes, 0, entries.count).forEach(marks::set);
+    for (int i = 0; i < entries.count; i++) {
+      marks.set(entries.indexes[i]);
+    }
     Times times = Times.of(Arrays.copyOf(entries.times, entries.count));
     return Optional.of(new Edit.Retimed(shape.cell(), marks.bits(), times));
   }
@@ -246,9 +250,8 @@ final class Ripple {
     var changed = new Entries();
     int row = v * stride;
     int[] across = side.other().times;
-    for (int at = side.doubts.nextSetBit(row);
-        at >= 0 && at < row + size;
-        at = side.doubts.nextSetBit(at + 1)) {
+    int end = row + size;
+    for (int at = side.doubts.next(row, end); at < end; at = side.doubts.next(at + 1, end)) {
       int head = at - row;
       doubtsLeft--;
       int time = side.outward ? recompute(v, head) : recompute(head, v);
@@ -263,7 +266,8 @@ final class Ripple {
   }
 
   private Entries settleClique() {
-    int[] places = out.doubts.stream().dropWhile(at -> at < own * stride).toArray();
+    out.doubts.clearBefore(own * stride);
+    int[] places = out.doubts.indexes();
     int[] times = new int[places.length];
     doubtsLeft -= places.length;
     int block = Math.max(BLOCK_INTS / (own + 1), 1);

@@ -2,8 +2,8 @@ package meridian.rules;
 
 /** Two square matrices, of which each is the other's transpose. */
 final class Squares {
-  /** A block's rows are a cache line each. */
-  private static final int BLOCK = 16;
+  /** A cache line from each of so many rows stays in the first cache. */
+  private static final int BLOCK = 256;
 
   private Squares() {}
 
