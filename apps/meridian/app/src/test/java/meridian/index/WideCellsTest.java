@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A cube has cuts of hundreds of vertices, which roads have only at 100 million edges. */
 class WideCellsTest {
   private static final int SIDE = 18;
+  private static final int WIDEST = 480;
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final Interpreter space = new Interpreter();
@@ -34,11 +35,13 @@ class WideCellsTest {
   void answersAreExactAfterFewChangesOrManyAndEveryArcComesBack(int bound) {
     Graph graph = cube(bound);
     var depots = new Origin("depots", new long[] {1, 2000, 5000}, OptionalLong.empty());
-    space.load(graph, List.of(depots), new CellTree.Sizes(64, 3, 1000));
+    space.load(graph, List.of(depots), new CellTree.Sizes(64, 3, WIDEST));
     assertThat(space.rows())
-        .filteredOn(row -> row instanceof Shape shape && shape.vertices().length > 400)
-        .isNotEmpty()
-        .noneMatch(row -> ((Shape) row).open());
+        .noneMatch(row -> row instanceof Shape shape && shape.open())
+        .anyMatch(row ->
+            row instanceof Shape shape
+                && shape.own() > 128
+                && shape.arcs().start()[shape.own()] > WIDEST * WIDEST / 2);
     List<long[]> loaded = arcs();
     var reference = new Reference(graph);
 

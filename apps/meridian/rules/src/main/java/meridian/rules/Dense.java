@@ -30,10 +30,12 @@ final class Dense {
 
   private static final int SMALL_ELEMENTS = 1 << 14;
 
-  /** From this size, rows are built in bands, and a band of own rows in parts. */
-  private static final int LEAST_SIZE_FOR_BANDS = 384;
+  /** With fewer arcs, all of a cell's own rows fit a core's cache. */
+  private static final int LEAST_ARCS_FOR_BANDS = 300_000;
 
+  /** With more, own rows are built in bands, and each band in parts. */
   private static final int BAND = 128;
+
   private static final int PART = 32;
   private static final int BOUNDARY_BAND = 512;
 
@@ -92,7 +94,9 @@ final class Dense {
     size = shape.vertices().length;
     own = shape.own();
     real = shape.real();
-    band = size < LEAST_SIZE_FOR_BANDS ? 1 : BAND;
+    // The limit follows the boundary's, so that tests of small graphs reach it.
+    long widest = shape.site().widestBoundary();
+    band = shape.arcCount() < Math.min(LEAST_ARCS_FOR_BANDS, widest * widest / 2) ? 1 : BAND;
     rowAt = new int[size];
     int end = 0;
     for (int v = 0; v < own; v++) {
