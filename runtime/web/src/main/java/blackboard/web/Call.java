@@ -2,6 +2,7 @@ package blackboard.web;
 
 import blackboard.wire.memory.Charge;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.handler.codec.http.HttpRequest;
@@ -150,10 +151,14 @@ public final class Call {
    */
   public void probeClient() {
     var config = caller.channel().config();
-    if (config.getOption(ChannelOption.SO_KEEPALIVE)) return;
-    config.setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), 1);
-    config.setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL), 1);
-    config.setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT), UNANSWERED_PROBES);
-    config.setOption(ChannelOption.SO_KEEPALIVE, true);
+    try {
+      if (config.getOption(ChannelOption.SO_KEEPALIVE)) return;
+      config.setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), 1);
+      config.setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL), 1);
+      config.setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT), UNANSWERED_PROBES);
+      config.setOption(ChannelOption.SO_KEEPALIVE, true);
+    } catch (ChannelException _) {
+      // It has hung up already, which onAbandoned tells.
+    }
   }
 }

@@ -2,6 +2,7 @@ package blackboard.web;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import java.net.InetAddress;
 import java.net.Socket;
@@ -45,6 +46,31 @@ class ProbingTest {
       List<String> timer = timerOf(server.port(), client.getLocalPort());
       assertThat(timer.getFirst()).isEqualTo(KEEPALIVE_TIMER);
       assertThat(Long.parseLong(timer.getLast(), 16)).isLessThanOrEqualTo(2 * TICKS_PER_SECOND);
+    }
+  }
+
+  @Test
+  void aClientThatHasHungUpNeedsNoProbe() throws Exception {
+    var abandoned = new CompletableFuture<Call>();
+    var arrived = new CompletableFuture<Void>();
+    Routes routes =
+        new Routes()
+            .get(
+                "/wait",
+                call -> {
+                  call.onAbandoned(() -> abandoned.complete(call));
+                  arrived.complete(null);
+                  return new CompletableFuture<>();
+                });
+    var options = new WebServer.Options("127.0.0.1", 0, 1, 1000, Optional.empty());
+    try (var server = WebServer.start(options, routes)) {
+      try (var client = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
+        client
+            .getOutputStream()
+            .write("GET /wait HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n".getBytes(US_ASCII));
+        arrived.get();
+      }
+      assertThatNoException().isThrownBy(abandoned.get()::probeClient);
     }
   }
 
