@@ -292,10 +292,20 @@ final class Auditor {
 
       @Override
       public void propose(byte[] entry) {
+        note(entry);
+        leadership.propose(entry);
+      }
+
+      @Override
+      public void proposeQuietly(byte[] entry) {
+        note(entry);
+        leadership.proposeQuietly(entry);
+      }
+
+      private void note(byte[] entry) {
         node.step();
         require(leading, "a follower proposed an entry");
         proposals.add(new Proposal(entry, world.timeline().nanos()));
-        leadership.propose(entry);
       }
 
       @Override

@@ -22,7 +22,7 @@ final class Tenure implements Leadership {
 
   private sealed interface Wish {}
 
-  private record Propose(byte[] entry) implements Wish {}
+  private record Propose(byte[] entry, boolean quiet) implements Wish {}
 
   private record Now(Runnable effect) implements Wish {}
 
@@ -86,9 +86,18 @@ final class Tenure implements Leadership {
 
   @Override
   public void propose(byte[] entry) {
-    uncommittedSizes.add(entry.length);
-    uncommittedBytes += entry.length;
-    gathered.add(new Propose(entry));
+    propose(new Propose(entry, false));
+  }
+
+  @Override
+  public void proposeQuietly(byte[] entry) {
+    propose(new Propose(entry, true));
+  }
+
+  private void propose(Propose wish) {
+    uncommittedSizes.add(wish.entry().length);
+    uncommittedBytes += wish.entry().length;
+    gathered.add(wish);
   }
 
   @Override
@@ -154,8 +163,8 @@ final class Tenure implements Leadership {
     }
     for (Wish wish : wishes) {
       switch (wish) {
-        case Propose(byte[] entry) -> {
-          lastProposedIndex = raft.propose(entry);
+        case Propose(byte[] entry, boolean quiet) -> {
+          lastProposedIndex = quiet ? raft.proposeQuietly(entry) : raft.propose(entry);
           proposals.add(lastProposedIndex);
         }
         case Now(Runnable effect) -> effect.run();

@@ -25,6 +25,14 @@ public interface Leadership {
   void propose(byte[] entry);
 
   /**
+   * The same for an entry that no reader at a follower waits for. Followers hear of its commit with
+   * the next entry, or after a while.
+   */
+  default void proposeQuietly(byte[] entry) {
+    propose(entry);
+  }
+
+  /**
    * Sends to another group's leader once every entry proposed so far has committed, in the order of
    * these calls.
    *

@@ -79,6 +79,9 @@ final class Leader {
   private long loggedMillis;
   private long busyNanos;
 
+  /** Whether the last batch has left its effects to be proposed with those of the next. */
+  private boolean entryIsOpen;
+
   Leader(
       Group group,
       SpaceSpec spec,
@@ -153,13 +156,13 @@ final class Leader {
   /** Runs one batch, and returns the milliseconds until the next is due. */
   long step() {
     boolean awaited = isInRuns() && (tracker.hasNews() || opening.isReady(ledger.phase()));
-    if (!log.hasRoom(surroundings.queueBytes(), awaited)) {
+    if (!entryIsOpen && !log.hasRoom(surroundings.queueBytes(), awaited)) {
       return Long.MAX_VALUE;
     }
     long startNanos = readClock();
     Standing before = ledger.standing();
     boolean admits =
-        !tracker.heard().equals(before) && ledger.enter(tracker.heard(), senders::isAcknowledged);
+        !entryIsOpen && !tracker.heard().equals(before) && ledger.enter(tracker.heard(), senders::isAcknowledged);
     boolean phaseMustBeLogged = before.mustLog(ledger.standing());
     Phase phase = ledger.phase();
     Optional<Loaded> loaded = surroundings.program();
@@ -173,6 +176,11 @@ final class Leader {
       var batch = new Batch(surroundings, context.store, startNanos, pace.spanMillis());
       runBatch(current, batch, admits, !decides);
       dueMillis = calls.endBatch(current);
+      entryIsOpen = !phaseMustBeLogged && sharesEntryWithNext(current);
+      if (entryIsOpen) {
+        busyNanos += surroundings.nanos() - startNanos;
+        return 0;
+      }
       if (senders.endBatch()) {
         pace.sent(context.clockMillis, senders.busyCount());
       }
@@ -293,6 +301,18 @@ final class Leader {
       }
     }
     engine.endBatch();
+  }
+
+  /**
+   * Nobody waits for the middle of a stage, and each entry costs three syncs and four frames. The
+   * batches stay short all the same, so that other partitions get their turns.
+   */
+  private boolean sharesEntryWithNext(Engine engine) {
+    return isInRuns()
+        && !tracker.hasNews()
+        && (!admission.isDone() || (isOpen() && engine.hasWork()))
+        && context.clockMillis - loggedMillis < calls.entryMillis()
+        && context.store.putBytes() - log.newest().putBytes() < surroundings.limits().batchBytes();
   }
 
   private boolean mayStartTasks() {

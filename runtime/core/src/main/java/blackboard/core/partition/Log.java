@@ -30,6 +30,7 @@ final class Log {
   private Store newest;
   private long bytesInFlight;
   private long committedCount;
+  private long closed = Long.MIN_VALUE;
   private boolean workIsLeft;
 
   Log(Leadership leadership, Store committed) {
@@ -63,7 +64,8 @@ final class Log {
 
   void propose(Store live, Phase phase, boolean hasWorkLeft) {
     buffer.reset();
-    new EntryHeader(phase).write(buffer);
+    var header = new EntryHeader(phase);
+    header.write(buffer);
     new Delta(buffer).addDifferences(newest, live);
     Store state = live.fork();
     byte[] entry = buffer.toArray();
@@ -74,7 +76,13 @@ final class Log {
     workIsLeft = hasWorkLeft;
     proposals.add(new Proposal(state, phase, entry.length));
     bytesInFlight += entry.length;
-    leadership.propose(entry);
+    // Followers serve only snapshots, and so only an entry that closes a version is news to readers.
+    if (header.closed() == closed) {
+      leadership.proposeQuietly(entry);
+    } else {
+      leadership.propose(entry);
+    }
+    closed = header.closed();
   }
 
   Proposal committed() {

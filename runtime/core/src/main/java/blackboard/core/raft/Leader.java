@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * member owes it an answer, so a group at rest costs nothing.
  */
 final class Leader {
-  private static final int COMMIT_NOTICE_MILLIS = 1;
   private static final int PATIENCE_TICKS =
       HostTimings.SILENT_FOLLOWER_MILLIS / HostTimings.LEADER_TICK_MILLIS;
   private static final int NO_QUORUM_TICKS = 2;
@@ -43,12 +42,12 @@ final class Leader {
   /** The index of this term's first entry. */
   final long startIndex;
 
+  final Notices notices;
+
   private long round;
   private boolean roundWanted;
   private long confirmedRound;
   private boolean ticking;
-  private boolean noticeScheduled;
-  private boolean noticeDue;
   private int noQuorumTicks;
   private long durableAtLastTick;
   private int stalledDiskTicks;
@@ -63,6 +62,7 @@ final class Leader {
     this.environment = environment;
     this.windowBytes = windowBytes;
     startIndex = log.lastIndex() + 1;
+    notices = new Notices(environment);
     own = new Progress(raft.self, startIndex);
     members.add(own);
     adopt(raft.members());
@@ -269,7 +269,7 @@ final class Leader {
         restless |= owesAnswer(follower);
       }
     }
-    noticeDue = false;
+    notices.flushed();
     tellSuccessor();
     if (!ticking && (restless || !hasQuorum())) {
       ticking = true;
@@ -294,10 +294,10 @@ final class Leader {
         follower.mode == Mode.STREAMING && follower.toldCommitIndex < raft.commitIndex();
     if (follower.probeDue
         || (follower.voter && follower.toldRound < round)
-        || (owedNotice && noticeDue)) {
+        || (owedNotice && notices.areDue())) {
       send(follower, List.of());
     } else if (owedNotice) {
-      scheduleNotice();
+      notices.owe(follower.toldCommitIndex, raft.commitIndex());
     }
   }
 
@@ -335,22 +335,6 @@ final class Leader {
     follower.probeDue = false;
     follower.toldCommitIndex = commit;
     follower.toldRound = round;
-  }
-
-  /**
-   * A commit waits a moment for entries to travel with, which under load it nearly always finds.
-   */
-  private void scheduleNotice() {
-    if (!noticeScheduled) {
-      noticeScheduled = true;
-      environment.schedule(
-          COMMIT_NOTICE_MILLIS,
-          () -> {
-            noticeScheduled = false;
-            noticeDue = true;
-            environment.flushSoon();
-          });
-    }
   }
 
   private void tellSuccessor() {

@@ -16,6 +16,7 @@ import blackboard.core.raft.Message.TakeOver;
 import blackboard.core.raft.Message.Vote;
 import blackboard.wire.codec.Codec;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -157,6 +158,13 @@ public final class Raft {
     check(isEstablished() && !isHandingOver(), "proposed without leading");
     append(new Entry(term(), DATA, body));
     return log.lastIndex();
+  }
+
+  /** The same for an entry of whose commit the followers need not hear at once. */
+  public long proposeQuietly(byte[] body) {
+    long index = propose(body);
+    Objects.requireNonNull(leader).notices.quiet(index);
+    return index;
   }
 
   /** Returns a round that starts after this call. See {@link #confirmedRound}. */

@@ -347,6 +347,11 @@ public final class Calls implements Audience {
             || heldBytes > limits.gatheredCallBytes());
   }
 
+  /** For how long the work of a run may be gathered into one entry. */
+  public long entryMillis() {
+    return gathering.entryMillis();
+  }
+
   public boolean hasArrivals() {
     return hasDueCall() || !searching.isEmpty();
   }

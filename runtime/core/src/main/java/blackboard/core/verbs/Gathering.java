@@ -14,6 +14,7 @@ final class Gathering {
   private static final int CROWDED_MILLIS = 200;
   private static final int RESTS_PER_RUN = 8;
   private static final int LONGEST_MILLIS = 16;
+  private static final int LONGEST_ENTRY_MILLIS = 48;
   private static final int PARTS_PER_REST = 4;
 
   private long admittedMillis = Long.MAX_VALUE;
@@ -50,6 +51,10 @@ final class Gathering {
 
   private long restMillis() {
     return Long.highestOneBit(Math.min(LONGEST_MILLIS, runMillis / RESTS_PER_RUN));
+  }
+
+  long entryMillis() {
+    return Math.min(LONGEST_ENTRY_MILLIS, runMillis / RESTS_PER_RUN);
   }
 
   long restEndMillis() {
