@@ -77,7 +77,7 @@ public final class NioNetwork implements Network, AutoCloseable {
   private final Queue<NioConnection> unflushed = new ArrayDeque<>();
   private final ByteBuffer readBuffer = ByteBuffer.allocate(BUFFER_BYTES);
   private final ByteBuffer writeBuffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
-  private final ByteBuffer records;
+  private final TlsBuffers tlsBuffers;
   private long timerCount;
   private int greetingsLeft;
   private boolean running = true;
@@ -92,7 +92,7 @@ public final class NioNetwork implements Network, AutoCloseable {
       throw new UncheckedIOException(e);
     }
     this.credentials = credentials;
-    this.records = ByteBuffer.allocateDirect(credentials.isPresent() ? BUFFER_BYTES : 0);
+    this.tlsBuffers = new TlsBuffers(credentials.isPresent() ? BUFFER_BYTES : 0);
     this.failed = failed;
     this.thread = Thread.ofPlatform().name(threadName).daemon().unstarted(this::run);
   }
@@ -217,7 +217,7 @@ public final class NioNetwork implements Network, AutoCloseable {
 
   Transport transport(SocketChannel socket, boolean accepted) {
     return credentials.isPresent()
-        ? new TlsTransport(socket, credentials.get(), accepted, records)
+        ? new TlsTransport(socket, credentials.get(), accepted, tlsBuffers)
         : new Transport.Plain(socket);
   }
 

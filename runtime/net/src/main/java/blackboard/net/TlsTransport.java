@@ -24,22 +24,19 @@ final class TlsTransport implements Transport {
    */
   private final Overflow overflow;
 
-  /**
-   * The loop's. The library writes each record of 16 KB by itself, which would be a packet each.
-   */
-  private final ByteBuffer records;
+  private final TlsBuffers buffers;
 
   TlsTransport(
-      SocketChannel socket, Credentials credentials, boolean accepted, ByteBuffer records) {
-    this.records = records;
+      SocketChannel socket, Credentials credentials, boolean accepted, TlsBuffers buffers) {
+    this.buffers = buffers;
     SSLContext context = credentials.sslContext();
     this.overflow = new Overflow(socket);
     this.channel =
         accepted
             ? ServerTlsChannel.newBuilder(overflow, context)
                 .withEngineFactory(_ -> engine(context, true))
-                .build()
-            : ClientTlsChannel.newBuilder(overflow, engine(context, false)).build();
+                .withPlainBufferAllocator(buffers).withEncryptedBufferAllocator(buffers).build()
+            : ClientTlsChannel.newBuilder(overflow, engine(context, false)).withPlainBufferAllocator(buffers).withEncryptedBufferAllocator(buffers).build();
   }
 
   private static SSLEngine engine(SSLContext context, boolean accepted) {
@@ -78,7 +75,7 @@ final class TlsTransport implements Transport {
     if (!overflow.drain()) {
       return false;
     }
-    overflow.hold(records.clear());
+    overflow.hold(buffers.records());
     try {
       channel.write(from);
     } catch (NeedsReadException _) {
