@@ -62,7 +62,7 @@ final class Leader {
     this.environment = environment;
     this.windowBytes = windowBytes;
     startIndex = log.lastIndex() + 1;
-    notices = new Notices(environment);
+    notices = new Notices(environment::schedule, environment::flushSoon);
     own = new Progress(raft.self, startIndex);
     members.add(own);
     adopt(raft.members());

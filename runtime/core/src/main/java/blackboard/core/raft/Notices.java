@@ -1,5 +1,7 @@
 package blackboard.core.raft;
 
+import java.util.function.BiConsumer;
+
 /**
  * When a leader tells its followers of commits. A notice waits for entries to travel with: for a
  * moment as a rule, and for longer than a busy group's pause between entries if it would be only of
@@ -9,7 +11,8 @@ final class Notices {
   private static final int PROMPT_MILLIS = 1;
   private static final int QUIET_MILLIS = 50;
 
-  private final Environment environment;
+  private final BiConsumer<Integer, Runnable> schedule;
+  private final Runnable flushSoon;
 
   // The latest unbroken stretch of quiet entries lies after the one, and ends with the other.
   private long beforeQuietIndex;
@@ -19,8 +22,8 @@ final class Notices {
   private boolean quietScheduled;
   private boolean due;
 
-  Notices(Environment environment) {
-    this.environment = environment;
+  Notices(BiConsumer<Integer, Runnable> schedule, Runnable flushSoon) {
+    this.schedule = schedule; this.flushSoon = flushSoon;
   }
 
   void quiet(long index) {
@@ -52,12 +55,12 @@ final class Notices {
   }
 
   private void fallDue(int millis, Runnable then) {
-    environment.schedule(
+    schedule.accept(
         millis,
         () -> {
           then.run();
           due = true;
-          environment.flushSoon();
+          flushSoon.run();
         });
   }
 }

@@ -26,13 +26,19 @@ final class Alone implements Surroundings, Leadership {
   final List<byte[]> entries = new ArrayList<>();
   final List<byte[]> answers = new ArrayList<>();
 
+  /** How far the clock moves each time that it is read. */
+  long tickNanos;
+
+  private long nanos;
+
   Alone(Program program) {
     schema = Schema.of(program, null);
   }
 
   @Override
   public long nanos() {
-    return 0;
+    nanos += tickNanos;
+    return nanos;
   }
 
   @Override
