@@ -6,8 +6,8 @@ import java.util.List;
 import tlschannel.BufferAllocator;
 
 /**
- * What one loop's TLS connections share. The library gives its buffers back after each call, so that
- * an idle connection holds none, and would make new ones for the next.
+ * What one loop's TLS connections share. The library gives its buffers back after each call, so
+ * that an idle connection holds none, and would make new ones for the next.
  */
 final class TlsBuffers implements BufferAllocator {
   /** A call needs three, and they come in four sizes. */

@@ -35,8 +35,13 @@ final class TlsTransport implements Transport {
         accepted
             ? ServerTlsChannel.newBuilder(overflow, context)
                 .withEngineFactory(_ -> engine(context, true))
-                .withPlainBufferAllocator(buffers).withEncryptedBufferAllocator(buffers).build()
-            : ClientTlsChannel.newBuilder(overflow, engine(context, false)).withPlainBufferAllocator(buffers).withEncryptedBufferAllocator(buffers).build();
+                .withPlainBufferAllocator(buffers)
+                .withEncryptedBufferAllocator(buffers)
+                .build()
+            : ClientTlsChannel.newBuilder(overflow, engine(context, false))
+                .withPlainBufferAllocator(buffers)
+                .withEncryptedBufferAllocator(buffers)
+                .build();
   }
 
   private static SSLEngine engine(SSLContext context, boolean accepted) {

@@ -162,7 +162,9 @@ final class Leader {
     long startNanos = readClock();
     Standing before = ledger.standing();
     boolean admits =
-        !entryIsOpen && !tracker.heard().equals(before) && ledger.enter(tracker.heard(), senders::isAcknowledged);
+        !entryIsOpen
+            && !tracker.heard().equals(before)
+            && ledger.enter(tracker.heard(), senders::isAcknowledged);
     boolean phaseMustBeLogged = before.mustLog(ledger.standing());
     Phase phase = ledger.phase();
     Optional<Loaded> loaded = surroundings.program();

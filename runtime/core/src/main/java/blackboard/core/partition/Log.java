@@ -76,7 +76,8 @@ final class Log {
     workIsLeft = hasWorkLeft;
     proposals.add(new Proposal(state, phase, entry.length));
     bytesInFlight += entry.length;
-    // Followers serve only snapshots, and so only an entry that closes a version is news to readers.
+    // Followers serve only snapshots, and so only an entry that closes a version is news to
+    // readers.
     if (header.closed() == closed) {
       leadership.proposeQuietly(entry);
     } else {

@@ -23,7 +23,8 @@ final class Notices {
   private boolean due;
 
   Notices(BiConsumer<Integer, Runnable> schedule, Runnable flushSoon) {
-    this.schedule = schedule; this.flushSoon = flushSoon;
+    this.schedule = schedule;
+    this.flushSoon = flushSoon;
   }
 
   void quiet(long index) {

@@ -39,11 +39,27 @@ public final class JvmFlags {
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     // The rest is for the page cache, through which the log is written and read back.
     List<String> flags =
-        forNode(
+        forOnlyNode(
             machineBytes * 3 / 4,
             Runtime.getRuntime().availableProcessors(),
             System.getenv().getOrDefault("BLACKBOARD_JAVA_OPTS", ""));
     System.out.println(String.join(" ", flags));
+  }
+
+  /**
+   * A run waits for whichever node is paused, and a pause that copies into untouched pages is five
+   * times as long. So on a small machine of its own a node takes its usual heap as it starts.
+   */
+  static List<String> forOnlyNode(long memoryBytes, int cores, String usersOptions) {
+    List<String> flags = new ArrayList<>(forNode(memoryBytes, cores, usersOptions));
+    long heapBytes = largeHeapBytes(memoryBytes);
+    if (memoryBytes >= OPTIMIZING_BYTES
+        && heapBytes < 4 * AMPLE_HEAP_BYTES
+        && heapBytesIn(usersOptions).isEmpty()) {
+      flags.add("-Xms" + megabytes(Math.min(heapBytes * 3 / 8, AMPLE_HEAP_BYTES)));
+      flags.add("-XX:+AlwaysPreTouch");
+    }
+    return flags;
   }
 
   /**
@@ -70,7 +86,7 @@ public final class JvmFlags {
           small(
               usersHeapBytes.orElse(Math.max(memoryBytes - SMALL_OVERHEAD_BYTES, MIN_HEAP_BYTES))));
     } else {
-      flags.addAll(large(usersHeapBytes.orElse((memoryBytes - LARGE_OVERHEAD_BYTES) * 15 / 16)));
+      flags.addAll(large(usersHeapBytes.orElse(largeHeapBytes(memoryBytes))));
       // Only the optimizing compiler turns this module's calls into vector instructions.
       flags.add("--add-modules=jdk.incubator.vector");
       if (Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage"))) {
@@ -78,6 +94,10 @@ public final class JvmFlags {
       }
     }
     return flags;
+  }
+
+  private static long largeHeapBytes(long memoryBytes) {
+    return (memoryBytes - LARGE_OVERHEAD_BYTES) * 15 / 16;
   }
 
   private static Optional<Long> heapBytesIn(String options) {

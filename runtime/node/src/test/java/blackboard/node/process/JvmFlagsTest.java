@@ -16,13 +16,15 @@ class JvmFlagsTest {
     "65536, -Xmx500m",
     "65536, -Xmx8g -Xmx131072K",
     "500, -Xmx67108864",
-    "65536, -Xmx12g"
+    "65536, -Xmx12g",
+    "6000, -Xmx200m",
+    "700, -Xss1m"
   })
   void aJvmStartsQuietlyWithASmallerHeapOfTheUsersChoice(long memoryMib, String options)
       throws IOException {
     var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(JvmFlags.forNode(memoryMib << 20, 2, options));
+    command.addAll(JvmFlags.forOnlyNode(memoryMib << 20, 2, options));
     command.addAll(List.of(options.split(" ", -1)));
     command.add("--version");
     Process java = new ProcessBuilder(command).redirectErrorStream(true).start();
