@@ -107,9 +107,8 @@ final class Answering implements Network.Receiver {
   }
 
   private static boolean isBusy(Throwable failure) {
-    return failure instanceof CompletionException && failure.getCause() != null
-        ? isBusy(failure.getCause())
-        : failure instanceof HttpError error && error.code().equals("busy");
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    return cause instanceof HttpError error && error.code().equals("busy");
   }
 
   private void start() {
