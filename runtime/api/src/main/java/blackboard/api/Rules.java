@@ -28,6 +28,16 @@ public interface Rules {
    */
   Tiers inTiers(int... shares);
 
+  /**
+   * Divides the partitions into tiers as {@link #inTiers} does, but leaves every key where it lies
+   * without them. So a space that works in runs can gain these by a deploy. A range of keys passes
+   * through the tiers in their order.
+   *
+   * @param joinWhile as for {@link Tiers#joinWhile}: runs stay joint until the program has moved
+   *     its work to the right tiers, and removes this table's rows
+   */
+  void inTiersInPlace(Table<?, ?> joinWhile, int... shares);
+
   /** A multiset of tuples. */
   <K, T extends Record> Bag<K, T> bag(Class<T> type, Keys<K> keys, Field<T, K> key);
 

@@ -130,7 +130,8 @@ public final class Restore {
       Client client, BackupFile.Head head, String name, int partitions, int replicas) {
     SpaceSpec old = head.spec();
     // The writes that waited belong to the run after the backup's, in the copy too.
-    long firstVersion = head.version() + (Layout.decode(old.layout()).inRuns() ? 1 : 0);
+    Layout layout = Layout.decode(old.layout());
+    long firstVersion = head.version() + (layout.inRuns() ? 1 : 0);
     return client
         .change(token ->
             new ControlRequest.StartRestore(
@@ -141,7 +142,9 @@ public final class Restore {
                     old.traced(),
                     firstVersion,
                     head.jar(),
-                    old.layout(),
+                    partitions == old.partitions()
+                        ? old.layout()
+                        : layout.withoutTiersInPlace().encode(),
                     old.rulesPausedByName(),
                     replicas)))
         .thenApply(reply -> ((ControlReply.Deployed) reply).spec())

@@ -143,14 +143,20 @@ public final class Upgrade {
     return stored.get(type).kind() != next.layout().types().get(type).kind();
   }
 
+  /** Partitions can regroup only from a hold, in which nothing is sent between them. */
+  private boolean gainsTiers() {
+    return !next.layout().sharesInPlace().equals(Layout.decode(old.layout()).sharesInPlace());
+  }
+
   private List<Integer> doubted(boolean regrouped) {
     return doubted.stream().filter(type -> regroups(type) == regrouped).toList();
   }
 
   private CompletableFuture<SpaceSpec> run() {
-    if (doubted.isEmpty()) return commit(old);
+    if (doubted.isEmpty() && !gainsTiers()) return commit(old);
     // No partition can be held or read with a program that does not load, yet it must be replaced.
-    if (present == null && doubted.stream().noneMatch(this::regroups)) return commit(old);
+    if (present == null && doubted.stream().noneMatch(this::regroups) && !gainsTiers())
+      return commit(old);
     return client
         .currentMap()
         .thenCompose(_ ->
@@ -158,7 +164,7 @@ public final class Upgrade {
               OpenSpace open = client.open(old);
               return recentVersion(open)
                   .thenCompose(version ->
-                      version == NO_VERSION
+                      version == NO_VERSION || doubted.isEmpty()
                           ? judgeHeld(open, NO_VERSION)
                           : judgeFrom(open, version));
             }));

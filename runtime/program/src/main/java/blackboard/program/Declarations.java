@@ -34,6 +34,7 @@ final class Declarations implements Rules {
   private int nextId;
   private boolean inRuns;
   private List<Integer> shares = PartitionTable.ONE_TIER;
+  private List<Integer> sharesInPlace = List.of();
   private boolean madeKeys;
   private final List<TupleType> joiners = new ArrayList<>();
   private boolean closed;
@@ -94,7 +95,19 @@ final class Declarations implements Rules {
         throw new ProgramException(typeLines.get(type) + ": " + e.getMessage(), e);
       }
     }
-    return new Layout(inRuns, List.copyOf(all));
+    return new Layout(inRuns, List.copyOf(all), keptSharesInPlace());
+  }
+
+  /** Under a program that declares none, the tiers stay and every run is joint. */
+  private List<Integer> keptSharesInPlace() {
+    if (previous == null || previous.sharesInPlace().isEmpty()) {
+      return sharesInPlace;
+    }
+    if (!sharesInPlace.isEmpty() && !sharesInPlace.equals(previous.sharesInPlace())) {
+      throw new ProgramException(
+          "a space's tiers cannot change; keep inTiersInPlace() as it was, or use a new space");
+    }
+    return previous.sharesInPlace();
   }
 
   private static Layout.Type describe(TupleType type) {
@@ -161,15 +174,27 @@ final class Declarations implements Rules {
   @Override
   public Tiers inTiers(int... wanted) {
     require(!madeKeys && shares.size() == 1, "inTiers must come once, and before any keys");
+    shares = sharesOf(wanted);
+    return new DeclaredTiers();
+  }
+
+  @Override
+  public void inTiersInPlace(Table<?, ?> joinWhile, int... wanted) {
+    require(shares.size() == 1 && sharesInPlace.isEmpty(), "a program declares its tiers once");
+    sharesInPlace = sharesOf(wanted);
+    new DeclaredTiers().joinWhile(joinWhile);
+  }
+
+  private List<Integer> sharesOf(int[] wanted) {
     require(
         wanted.length >= 2 && wanted.length <= Schema.MAX_TIERS,
         "a space can have 2 to " + Schema.MAX_TIERS + " tiers, not " + wanted.length);
-    shares = Arrays.stream(wanted).boxed().toList();
+    List<Integer> all = Arrays.stream(wanted).boxed().toList();
     require(
-        shares.stream().allMatch(share -> share >= 1 && share <= Schema.MAX_SHARE),
-        "a tier's share is from 1 to " + Schema.MAX_SHARE + ", unlike those in " + shares);
+        all.stream().allMatch(share -> share >= 1 && share <= Schema.MAX_SHARE),
+        "a tier's share is from 1 to " + Schema.MAX_SHARE + ", unlike those in " + all);
     inRuns = true;
-    return new DeclaredTiers();
+    return all;
   }
 
   private final class DeclaredTiers implements Tiers {

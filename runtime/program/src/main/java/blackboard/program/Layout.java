@@ -17,8 +17,12 @@ import java.util.stream.IntStream;
  * after a rollback has removed it from the program, because tuples may still hold it.
  *
  * @param types indexed by id
+ * @param sharesInPlace those of tiers that no key's place depends on, or none
  */
-public record Layout(boolean inRuns, List<Type> types) {
+public record Layout(boolean inRuns, List<Type> types, List<Integer> sharesInPlace) {
+  /** Earlier releases stored only the first two fields. */
+  private static final Codec<Object> STORED = Codec.ofTuple(Layout.class, false, 2);
+
   /**
    * One bag or table.
    *
@@ -172,7 +176,14 @@ public record Layout(boolean inRuns, List<Type> types) {
   }
 
   public PartitionTable table(int partitions) {
-    return new PartitionTable(shares(), partitions);
+    return sharesInPlace.isEmpty()
+        ? new PartitionTable(shares(), partitions)
+        : new PartitionTable(sharesInPlace, partitions, true);
+  }
+
+  /** For another count of partitions, among which tiers in place would hold other keys. */
+  public Layout withoutTiersInPlace() {
+    return new Layout(inRuns, types, List.of());
   }
 
   /** A space whose layout makes no sense loads no program, and must not stop its nodes. */
@@ -193,6 +204,6 @@ public record Layout(boolean inRuns, List<Type> types) {
   }
 
   public static Layout decode(byte[] bytes) {
-    return Codec.of(Layout.class).decode(bytes);
+    return (Layout) STORED.decode(bytes);
   }
 }

@@ -56,7 +56,9 @@ final class Dealer {
   Dealer(PartitionTable space, int vertexCount, CellTree.Sizes sizes) {
     // Cells keep to their tiers even where those share partitions, which a restore may change.
     List<Integer> shares = space.shares();
-    table = new PartitionTable(shares, Math.clamp(space.partitions(), shares.size(), PLACES));
+    table =
+        new PartitionTable(
+            shares, Math.clamp(space.partitions(), shares.size(), PLACES), space.inPlace());
     firstPlaces = new int[table.partitions() + 1];
     int place = 0;
     for (int partition = 0; partition <= table.partitions(); partition++) {

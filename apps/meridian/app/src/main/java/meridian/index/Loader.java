@@ -30,6 +30,7 @@ import meridian.graph.Pace;
 import meridian.graph.StoredParts;
 import meridian.rules.Catalog;
 import meridian.rules.Meridian;
+import meridian.rules.Names;
 import meridian.rules.TallMeridian;
 import meridian.rules.TieredMeridian;
 
@@ -124,10 +125,7 @@ public final class Loader {
         loaded
             .orElseGet(() -> spaceFor(fingerprint(overview, job), job.share(), rules(job, sizes)))
             .within(PATIENCE);
-    SpaceInfo spec = space.spec();
-    if (loaded.isPresent()) {
-      MeridianSpace.deployRules(cluster, spec);
-    }
+    SpaceInfo spec = loaded.isPresent() ? readyForRelease(space, job.tiers()) : space.spec();
     var plan = new Assembly.Plan(overview, sizes, MeridianSpace.table(spec), job.share());
     if (loaded.isPresent()) {
       Release.run(space, new Headroom(cluster.client(), space.spec()), plan, job, progress);
@@ -152,6 +150,21 @@ public final class Loader {
       throw new BadInputException(
           "the space " + name + " has tiers, and keeps them; leave out --no-tiers");
     }
+    if (!has && wanted.orElse(false) && spec.partitions() > 1 << Names.PLACE_BITS) {
+      throw new BadInputException(
+          "a space of more than %d partitions cannot move to tiers"
+              .formatted(1 << Names.PLACE_BITS));
+    }
+  }
+
+  private SpaceInfo readyForRelease(Space space, Optional<Boolean> tiers) {
+    SpaceInfo spec = space.spec();
+    MeridianSpace.deployRules(cluster, spec);
+    if (!tiers.orElse(false) || MeridianSpace.table(spec).shares().size() > 1) {
+      return spec;
+    }
+    progress.accept("dividing the partitions into tiers");
+    return MeridianSpace.addTiers(cluster, space);
   }
 
   /** Loads agree in this only if they make the same tuples. Another version may cut otherwise. */

@@ -3,6 +3,7 @@ package meridian.index;
 import blackboard.api.Program;
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
+import blackboard.client.Match;
 import blackboard.client.Space;
 import blackboard.client.SpaceInfo;
 import blackboard.program.Layout;
@@ -15,8 +16,11 @@ import meridian.graph.BadInputException;
 import meridian.rules.Catalog;
 import meridian.rules.Change;
 import meridian.rules.Meridian;
+import meridian.rules.MeridianInPlace;
 import meridian.rules.Outpost;
+import meridian.rules.Releasing;
 import meridian.rules.Shape;
+import meridian.rules.Steer;
 import meridian.rules.TallMeridian;
 import meridian.rules.TieredMeridian;
 
@@ -46,13 +50,24 @@ public final class MeridianSpace {
     return Layout.decode(spec.layout()).table(spec.partitions());
   }
 
-  /** A space keeps the tiers that it was made with. */
   private static Program rules(SpaceInfo spec) {
-    return switch (table(spec).shares().size()) {
+    PartitionTable table = table(spec);
+    return switch (table.shares().size()) {
       case 1 -> new Meridian();
       case TallMeridian.TIERS -> new TallMeridian();
-      default -> new TieredMeridian();
+      default -> table.inPlace() ? new MeridianInPlace() : new TieredMeridian();
     };
+  }
+
+  /** Gives a space tiers, which work as one until a release has dealt its cells to them. */
+  static SpaceInfo addTiers(Blackboard cluster, Space space) {
+    space.write(new Steer(new Steer.Dealt(false)));
+    space.freshVersion();
+    if (space.read(Match.of(Releasing.Building.class).at(Catalog.KEY)).isEmpty()) {
+      throw new BadInputException(
+          "the space cannot move to tiers while tasks of its last release are parked");
+    }
+    return cluster.deploy(space.spec().name(), MeridianInPlace.class, Deployment.DEFAULT);
   }
 
   /** Deploys this build's rules unless they run already, since nodes compile new ones afresh. */

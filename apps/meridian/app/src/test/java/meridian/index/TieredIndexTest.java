@@ -2,14 +2,19 @@ package meridian.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.client.Backup;
 import blackboard.client.Deployment;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
+import blackboard.client.Restore;
 import blackboard.client.Space;
 import blackboard.node.Embedded;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.stream.LongStream;
 import meridian.graph.Columns;
 import meridian.graph.EdgeList;
@@ -18,10 +23,12 @@ import meridian.graph.Origin;
 import meridian.graph.StoredParts;
 import meridian.graph.TrafficRow;
 import meridian.rules.Releasing;
+import meridian.rules.Steer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -42,8 +49,18 @@ class TieredIndexTest {
   }
 
   private static Space load(String name, Graph graph, List<Origin> origins, CellTree.Sizes sizes) {
+    return load(name, graph, origins, sizes, true, 6);
+  }
+
+  private static Space load(
+      String name,
+      Graph graph,
+      List<Origin> origins,
+      CellTree.Sizes sizes,
+      boolean tiers,
+      int partitions) {
     var parts = StoredParts.of(graph, 16, Columns.TEMPORARY);
-    new Loader(node.client(), name, Deployment.withPartitions(6), _ -> {})
+    new Loader(node.client(), name, Deployment.withPartitions(partitions), _ -> {})
         .load(
             new Loader.Job(
                 parts,
@@ -52,7 +69,7 @@ class TieredIndexTest {
                 Leftovers.IGNORED,
                 Share.ALL,
                 Columns.TEMPORARY,
-                Optional.of(true)),
+                Optional.of(tiers)),
             sizes);
     return MeridianSpace.open(node.client(), node.client().find(name).orElseThrow());
   }
@@ -96,6 +113,77 @@ class TieredIndexTest {
 
       space.write(fresh(mirror).traffic(everyEdge(5)).tuples());
       assertThat(fresh(mirror).route(1, 1000, false).time()).isEqualTo(5 * 999);
+    }
+  }
+
+  /** The space stays open under the rules without tiers, as a running service has it. */
+  @Test
+  void aSpaceWithoutTiersMovesToThemByARelease() {
+    for (int seed = 0; seed < 12; seed++) {
+      var trial = new Trial(seed);
+      String name = "moved" + seed;
+      int partitions = 3 + 2 * seed;
+      List<Origin> origins = List.copyOf(trial.origins.values());
+      Space space = load(name, trial.graph, origins, trial.sizes, false, partitions);
+      try (Mirror mirror = space.mirror(16 << 20, RoadIndex.TABLES)) {
+        Graph served = ServedGraph.read(space, _ -> {}).graph();
+        assertThat(served).usingRecursiveComparison().isEqualTo(trial.graph);
+        Record late = fresh(mirror).define(origins.getFirst());
+
+        load(name, served, List.of(), trial.sizes, true, partitions);
+        assertThat(MeridianSpace.table(node.client().find(name).orElseThrow()).tiers())
+            .isEqualTo(3);
+        assertThat(space.count(Match.of(Releasing.Building.class))).isZero();
+        space.write(late);
+        for (int round = 0; round < 8; round++) {
+          space.write(trial.change(fresh(mirror)));
+          trial.check(fresh(mirror));
+        }
+        // The retired map is deleted while runs overlap.
+        node.advance(Duration.ofMinutes(12));
+        trial.check(fresh(mirror));
+        assertThat(space.parked(1).tasks()).isEmpty();
+      }
+      node.client().drop(name);
+    }
+  }
+
+  @Test
+  void aMoveThatIsCutShortLeavesTheOldMapServedInJointRuns() {
+    for (int seed = 0; seed < 4; seed++) {
+      var trial = new Trial(seed);
+      List<Origin> origins = List.copyOf(trial.origins.values());
+      Space space = load("short" + seed, trial.graph, origins, trial.sizes, false, 16);
+      MeridianSpace.addTiers(node.client(), space);
+      space.write(new Steer(new Steer.Begin(1, 7, 1000)));
+      space.write(new Steer(new Steer.Abandon(1)));
+      try (Mirror mirror = space.mirror(16 << 20, RoadIndex.TABLES)) {
+        for (int round = 0; round < 8; round++) {
+          space.write(trial.change(fresh(mirror)));
+          trial.check(fresh(mirror));
+        }
+      }
+      assertThat(space.parked(1).tasks()).isEmpty();
+      node.client().drop("short" + seed);
+    }
+  }
+
+  @Test
+  void aMovedSpaceThatIsRestoredOnOtherPartitionsHasNoTiersUntilItMovesAgain(@TempDir Path folder)
+      throws IOException {
+    var trial = new Trial(3);
+    load("before", trial.graph, List.copyOf(trial.origins.values()), trial.sizes, false, 16);
+    load("before", trial.graph, List.of(), trial.sizes, true, 16);
+    Backup.save(node.client(), "before", folder.resolve("backup"));
+    Restore.from(folder.resolve("backup"), node.client(), Optional.of("after"), OptionalInt.of(5));
+    assertThat(MeridianSpace.table(node.client().find("after").orElseThrow()).tiers()).isOne();
+
+    Space space = load("after", trial.graph, List.of(), trial.sizes, true, 5);
+    try (Mirror mirror = space.mirror(16 << 20, RoadIndex.TABLES)) {
+      for (int round = 0; round < 8; round++) {
+        space.write(trial.change(fresh(mirror)));
+        trial.check(fresh(mirror));
+      }
     }
   }
 

@@ -86,7 +86,7 @@ class ReleasedSpaceTest {
 
   /** Here the edge that traffic added stays, but as part of the map, so it is no longer listed. */
   @Test
-  void aReleaseWithoutTheFileKeepsEveryAnswer() throws Exception {
+  void itMovesToTiersWithoutItsFileAndKeepsEveryAnswer() throws Exception {
     Path zip = Path.of(getClass().getResource("/" + FIXTURE).toURI());
     try (FileSystem fixture = FileSystems.newFileSystem(zip);
         Embedded node = Embedded.start()) {
@@ -95,11 +95,12 @@ class ReleasedSpaceTest {
       try (Service service = serve(node)) {
         String launcher = Path.of(System.getProperty("blackboard.home"), "meridian").toString();
         Process load =
-            new ProcessBuilder(launcher, "load", "--cluster=" + node.address(), "--replace")
+            new ProcessBuilder(
+                    launcher, "load", "--cluster=" + node.address(), "--replace", "--tiers")
                 .redirectErrorStream(true)
                 .start();
         assertThat(new String(load.getInputStream().readAllBytes(), UTF_8))
-            .contains("that traffic added: 1", "Loaded 2,025 vertices");
+            .contains("into tiers", "that traffic added: 1", "Loaded 2,025 vertices");
         for (int i = 0; i < lines.size(); i += 2) {
           if (!lines.get(i).startsWith("GET /v1/traffic")) {
             assertThat(sorted(answer(service, lines.get(i)), lines.get(i)))

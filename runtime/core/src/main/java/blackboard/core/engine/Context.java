@@ -14,10 +14,10 @@ public final class Context {
   public final int partition;
   public final int partitions;
   public final boolean traced;
-  public final PartitionTable table;
-  public final int tier;
-  private final int firstOfTier;
-  private final int endOfTier;
+  public PartitionTable table;
+  public int tier;
+  private int firstOfTier;
+  private int endOfTier;
 
   /** Whether all tiers work through the present run together. */
   public boolean joint;
@@ -42,10 +42,16 @@ public final class Context {
     this.partition = partition;
     this.table = table;
     partitions = table.partitions();
+    this.traced = traced;
+    useTiers(table);
+  }
+
+  /** Takes up a table in which all keys lie as before. */
+  public void useTiers(PartitionTable next) {
+    table = next;
     tier = table.tierOf(partition);
     firstOfTier = table.first(tier);
     endOfTier = table.first(tier + 1);
-    this.traced = traced;
   }
 
   public boolean isInTier(int other) {

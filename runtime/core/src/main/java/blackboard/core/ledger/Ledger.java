@@ -11,7 +11,9 @@ import blackboard.core.progress.Phase;
 import blackboard.core.progress.Report;
 import blackboard.core.progress.Standing;
 import blackboard.wire.codec.Codec;
+import blackboard.wire.space.PartitionTable;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -129,6 +131,27 @@ public final class Ledger {
     }
     phase = next;
     return admits;
+  }
+
+  /**
+   * Takes up tiers, with nothing in flight anywhere. A run that is under way goes on as a joint
+   * one. Earlier chunks cancel only over the whole space, so they all count as crossing.
+   */
+  public void gainTiers(PartitionTable table) {
+    context.useTiers(table);
+    if (phase.isAdmitted() && table.tiers() > 1) {
+      phase =
+          new Phase(
+              phase.version(),
+              phase.stage(),
+              phase.closed(),
+              phase.revision(),
+              phase.paused(),
+              true);
+    }
+    phases = Collections.nCopies(context.partition == 0 ? table.tiers() : 1, phase);
+    context.joint = phase.joint() || table.tiers() == 1;
+    crossing = unsettled.minus(deferred);
   }
 
   /**

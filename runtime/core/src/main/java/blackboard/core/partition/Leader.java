@@ -30,7 +30,6 @@ import blackboard.core.verbs.Calls;
 import blackboard.core.verbs.Inspection;
 import blackboard.core.verbs.Refusal;
 import blackboard.core.verbs.Regrouping;
-import blackboard.program.Layout;
 import blackboard.wire.Group;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.SpaceSpec;
@@ -62,6 +61,7 @@ final class Leader {
   private final LeadersRoom room;
   private final long term;
   private final Log log;
+  private final Tiering tiering;
   private final Context context;
   private final Ledger ledger;
   private final Outgoing outgoing;
@@ -93,7 +93,8 @@ final class Leader {
     this.term = leadership.term();
     this.log = log;
     Store store = log.newest().fork();
-    context = new Context(store, group.partition(), Layout.tableOf(spec), spec.traced());
+    tiering = new Tiering(store, spec);
+    context = new Context(store, group.partition(), tiering.table(), spec.traced());
     ledger = new Ledger(context, Meta.of(store, spec.firstVersion()));
     zeroNanos = surroundings.nanos() - context.clockMillis * 1_000_000;
     loggedMillis = context.clockMillis;
@@ -111,6 +112,9 @@ final class Leader {
   }
 
   void receive(int from, Message.Mail mail) {
+    if (tiering.cannotFollow(ledger.phase(), mail.phase(), surroundings.program())) {
+      return;
+    }
     boolean bringsWork = false;
     switch (mail.message()) {
       case Message.Data data -> {
@@ -166,8 +170,11 @@ final class Leader {
             && !tracker.heard().equals(before)
             && ledger.enter(tracker.heard(), senders::isAcknowledged);
     boolean phaseMustBeLogged = before.mustLog(ledger.standing());
-    Phase phase = ledger.phase();
     Optional<Loaded> loaded = surroundings.program();
+    if (ledger.phase().revision() > before.first().revision() && before.first().paused()) {
+      loaded.ifPresent(this::followTiers);
+    }
+    Phase phase = ledger.phase();
     loaded.ifPresent(this::follow);
     long dueMillis = Long.MAX_VALUE;
     Engine current = currentEngine();
@@ -261,6 +268,13 @@ final class Leader {
       engineRevision = loaded.spec().revision();
       context.held = loaded.spec().isHeld();
       calls.use(next);
+    }
+  }
+
+  private void followTiers(Loaded loaded) {
+    if (tiering.follow(ledger.phase(), loaded)) {
+      ledger.gainTiers(tiering.table());
+      tracker.regroup(loaded);
     }
   }
 
@@ -372,7 +386,8 @@ final class Leader {
         current != null
             && current.schema().joiners().stream()
                 .anyMatch(type -> !context.store.isEmpty(Trees.tuples(type.id())));
-    return ledger.crossing(wantsJoint);
+    boolean hasTiers = current == null || !current.schema().joiners().isEmpty();
+    return ledger.crossing(wantsJoint || tiering.needsJoint(ledger.phase(), hasTiers));
   }
 
   /** What keeps this partition from being quiet, or nothing. */

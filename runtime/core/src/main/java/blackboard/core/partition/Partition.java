@@ -248,6 +248,7 @@ public final class Partition implements Machine {
     Schema schema = surroundings.program().map(Surroundings.Loaded::schema).orElse(null);
     if (schema != null && schema != weighed) {
       weighed = schema;
+      snapshots.allowAhead(schema.layout().table(spec.partitions()).runsAhead(group.partition()));
       weights = new Weights(schema);
     }
     return store.heapBytes(surroundings.memory().regionBytes())

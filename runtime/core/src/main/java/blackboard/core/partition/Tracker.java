@@ -33,6 +33,7 @@ final class Tracker {
   private final Context context;
   private final Log log;
   private final Ledger ledger;
+  private final Outgoing outgoing;
   private final long term;
 
   /** For this partition's tier and, at the coordinator, for each later one. */
@@ -48,7 +49,7 @@ final class Tracker {
    * For each tier, how many of the coordinator's entries its probes depend on. Once those have
    * committed, a stage opens without waiting for whatever else this partition has in flight.
    */
-  private final long[] neededEntries;
+  private long[] neededEntries;
 
   private Standing lastStanding;
   private Reporter.@Nullable Heard lastOwn;
@@ -59,11 +60,28 @@ final class Tracker {
     this.ledger = ledger;
     this.term = term;
     waiters = new Waiters(outgoing);
+    this.outgoing = outgoing;
+    begin();
+  }
+
+  /** Begins as a new leader does, in the tiers that the ledger has now. */
+  private void begin() {
     heard = ledger.standing();
     lastStanding = heard;
     neededEntries = new long[heard.tiers()];
+    reporters.clear();
     for (int i = 0; i < heard.phases().size(); i++) {
       reporters.add(new Reporter(context.partition, context.table, context.tier + i, outgoing));
+    }
+  }
+
+  /** Forgets all reports, which were gathered along another tree. Those who wait go on waiting. */
+  void regroup(Loaded loaded) {
+    begin();
+    lastOwn = null;
+    coordinator = null;
+    if (coordinates()) {
+      Goal _ = coordinator(loaded).fresh(heard);
     }
   }
 

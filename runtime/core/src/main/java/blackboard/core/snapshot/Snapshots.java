@@ -29,7 +29,7 @@ public final class Snapshots {
   private final Pins pins;
 
   /** How many runs it may have left that later tiers have not, and that nobody has read yet. */
-  private final int ahead;
+  private volatile int ahead;
 
   private final EarlyReads early;
   private long newestClosed = -1;
@@ -43,6 +43,11 @@ public final class Snapshots {
     this.early = new EarlyReads(memory);
     this.nanos = nanos;
     this.turnover = turnover;
+  }
+
+  /** For a space that has gained tiers. */
+  public void allowAhead(int runs) {
+    ahead = runs;
   }
 
   /** Notes a committed entry that moves the replica on from a frozen state. */

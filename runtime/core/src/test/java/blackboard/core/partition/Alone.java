@@ -19,7 +19,15 @@ import java.util.Optional;
 final class Alone implements Surroundings, Leadership {
   static final SpaceSpec SPEC =
       new SpaceSpec(
-          1, "boxes", 1, false, 0, 1, "", new Layout(false, List.of()).encode(), List.of());
+          1,
+          "boxes",
+          1,
+          false,
+          0,
+          1,
+          "",
+          new Layout(false, List.of(), List.of()).encode(),
+          List.of());
 
   final Schema schema;
   final Quota quota = new Quota(Account.forHeap(8L << 30));

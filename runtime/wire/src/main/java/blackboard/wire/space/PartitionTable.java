@@ -10,12 +10,17 @@ import java.util.List;
  * than shares has one tier.
  *
  * @param shares one for each tier that the program declares
+ * @param inPlace whether keys lie as they would without tiers
  */
-public record PartitionTable(List<Integer> shares, int partitions) {
+public record PartitionTable(List<Integer> shares, int partitions, boolean inPlace) {
   public static final List<Integer> ONE_TIER = List.of(1);
 
   /** In place of a tier, for a range of keys that is cut among all tiers by their shares. */
   public static final int ACROSS_TIERS = -1;
+
+  public PartitionTable(List<Integer> shares, int partitions) {
+    this(shares, partitions, false);
+  }
 
   public int tiers() {
     return partitions < shares.size() ? 1 : shares.size();
@@ -45,12 +50,14 @@ public record PartitionTable(List<Integer> shares, int partitions) {
 
   /** The partition of a hashed key that the program has put in a tier. */
   public int ofHashed(long key, int tier) {
-    return tiers() == 1 ? spread(key, partitions) : first(tier) + spread(key, size(tier));
+    return tiers() == 1 || inPlace
+        ? spread(key, partitions)
+        : first(tier) + spread(key, size(tier));
   }
 
   /** The partition of a key in a range that the program has put in a tier, or across all. */
   public int ofRanged(long key, long end, int tier) {
-    if (tiers() == 1) {
+    if (tiers() == 1 || inPlace) {
       return cut(key, end, partitions);
     }
     if (tier != ACROSS_TIERS) {

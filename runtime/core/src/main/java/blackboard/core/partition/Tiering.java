@@ -1,0 +1,90 @@
+package blackboard.core.partition;
+
+import blackboard.core.engine.Trees;
+import blackboard.core.ledger.Meta;
+import blackboard.core.progress.Phase;
+import blackboard.core.room.Surroundings.Loaded;
+import blackboard.core.store.Store;
+import blackboard.program.Layout;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.space.PartitionTable;
+import blackboard.wire.space.SpaceSpec;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * When a partition takes up tiers that its space gains by a deploy. It does so on leaving the
+ * revision in which the deploy held the space, and stores the fact in the same entry. All
+ * partitions have logged that hold, and the coordinator leaves it only once nothing is in flight,
+ * so no chunk is sent under one table and accepted under the other.
+ */
+final class Tiering {
+  /**
+   * Stored once the tiers are taken up, since a later leader's node may have an older map.
+   *
+   * @param lastJointRun the last run with work that was accepted before there were tiers
+   */
+  record Gained(List<Integer> shares, long lastJointRun) {}
+
+  private static final Codec<Gained> CODEC = Codec.of(Gained.class);
+
+  private final Store store;
+  private PartitionTable table;
+  private @Nullable Gained gained;
+
+  /** The spec may be of any revision. */
+  Tiering(Store store, SpaceSpec spec) {
+    this.store = store;
+    table = Layout.tableOf(spec);
+    byte[] stored = store.get(Trees.META, Trees.META_TIERS, 0, 0);
+    if (stored != null) {
+      gained = CODEC.decode(stored);
+      table = new PartitionTable(gained.shares(), spec.partitions(), true);
+    } else if (table.inPlace() && Meta.of(store, spec.firstVersion()).phase().revision() == 0) {
+      save(new Gained(table.shares(), -1));
+    } else if (table.inPlace()) {
+      table = new PartitionTable(PartitionTable.ONE_TIER, spec.partitions());
+    }
+  }
+
+  PartitionTable table() {
+    return table;
+  }
+
+  /** Whether a mail must count as lost, because it may end a hold with tiers that are unknown. */
+  boolean cannotFollow(Phase ours, Phase theirs, Optional<Loaded> loaded) {
+    if (!ours.paused() || theirs.revision() <= ours.revision() || table.shares().size() > 1) {
+      return false;
+    }
+    return loaded
+        .map(it ->
+            it.schema().inRuns()
+                && it.spec().revision() < theirs.revision()
+                && (it.spec().revision() != ours.revision() || it.spec().isHeld()))
+        .orElse(true);
+  }
+
+  /** Called as a new revision is entered. Returns whether the table has changed. */
+  boolean follow(Phase entered, Loaded loaded) {
+    if (table.shares().size() > 1) {
+      return false;
+    }
+    PartitionTable declared = Layout.tableOf(loaded.spec());
+    if (declared.inPlace()) {
+      table = declared;
+      save(new Gained(table.shares(), entered.nextRun()));
+    }
+    return declared.inPlace();
+  }
+
+  /** Whether the next run must be joint, whatever the program's tables hold. */
+  boolean needsJoint(Phase phase, boolean programHasTiers) {
+    return gained != null && (!programHasTiers || phase.nextRun() <= gained.lastJointRun());
+  }
+
+  private void save(Gained now) {
+    gained = now;
+    store.put(Trees.META, Trees.META_TIERS, 0, 0, CODEC.encode(now));
+  }
+}

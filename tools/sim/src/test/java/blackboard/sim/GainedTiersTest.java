@@ -1,0 +1,162 @@
+package blackboard.sim;
+
+import static blackboard.sim.Timeline.MILLIS;
+import static blackboard.sim.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import blackboard.api.Program;
+import blackboard.api.Rules;
+import blackboard.client.Match;
+import blackboard.program.Layout;
+import blackboard.program.Schema;
+import blackboard.wire.space.SpaceSpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A space without tiers gains them by a deploy, while tuples walk along its range of keys. */
+class GainedTiersTest {
+  private static final int KEYS = 24;
+  private static final int PARTITIONS = 8;
+  private static final int HOPS = 5;
+
+  /** Counts itself at each key that it passes. A step backwards needs a joint run. */
+  record Walker(long key, int step, int hops) {}
+
+  record Visits(long key, long count, boolean joint) {}
+
+  /** Reads a far key, and so leaves its partition with dealings in another tier. */
+  record Survey(long key) {}
+
+  record Unsorted(long key) {}
+
+  record Road(int... shares) implements Program {
+    @Override
+    public void define(Rules rules) {
+      rules.inRuns();
+      var keys = rules.ranged(KEYS);
+      var walkers = rules.bag(Walker.class, keys, Walker::key);
+      var visits = rules.table(Visits.class, keys, Visits::key);
+      var unsorted = rules.table(Unsorted.class, keys, Unsorted::key);
+      rules
+          .rule("walk", walkers)
+          .stage(walker -> (HOPS - walker.hops) / 2)
+          .with(visits.slot())
+          .fire((walker, slot, out) -> {
+            long before = slot.exists() ? slot.get().count : 0;
+            slot.set(new Visits(walker.key, before + 1, out.joint()));
+            if (walker.hops > 1) {
+              out.emit(walkers, new Walker(walker.key + walker.step, walker.step, walker.hops - 1));
+            }
+          });
+      rules
+          .rule("survey", rules.bag(Survey.class, keys, Survey::key))
+          .with(visits.slot(survey -> KEYS - 1 - survey.key))
+          .fire((_, _, _) -> {});
+      if (shares.length > 0) {
+        rules.inTiersInPlace(unsorted, shares);
+      }
+    }
+  }
+
+  private Script script;
+  private final List<Long> stamps = new ArrayList<>();
+  private final TreeMap<Long, Long> seen = new TreeMap<>();
+  private final List<CompletableFuture<?>> writes = new ArrayList<>();
+
+  static IntStream moments() {
+    return IntStream.range(0, 24);
+  }
+
+  /** Each case begins the deploy at another point of a run, and loses a leader a little later. */
+  @ParameterizedTest
+  @MethodSource("moments")
+  void everyRunHasJustItsWritesBeforeDuringAndAfterTheGain(int moment) {
+    script = new Script(5, PARTITIONS, new Road());
+    script.await(script.space.write(new Unsorted(0), new Survey(1), new Survey(KEYS - 2)));
+    walk(20 + moment, true);
+    // This one hears of the new revision long before it has loaded it.
+    SimNode slow = script.leader(script.partition(PARTITIONS - 1 - moment % 4));
+    slow.starveOfProcessor(moment < 12 ? 10 : 1);
+    CompletableFuture<SpaceSpec> gain =
+        script.clients.upgradeJudged(script.spec.id(), new Road(2, 1, 1));
+    walk(moment * 3, true);
+    SimNode victim = script.leader(script.partition(moment % 3 * 3));
+    Runnable mend = moment % 2 == 0 ? script.isolate(victim) : victim::start;
+    if (moment % 2 == 1) {
+      victim.kill();
+    }
+    walk(150, true);
+    mend.run();
+    while (!gain.isDone()) {
+      walk(10, true);
+    }
+    script.await(script.clients.operator().awaitRevision(script.await(gain)));
+    slow.starveOfProcessor(1);
+    walk(30, true);
+    assertExact();
+    assertThat(script.readAll(Visits.class)).allMatch(Visits::joint);
+
+    script.await(script.space.remove(Match.of(Unsorted.class).at(0L), 0));
+    script.finish();
+    walk(50, false);
+    script.cluster.nodes().forEach(SimNode::kill);
+    script.cluster.nodes().forEach(SimNode::start);
+    walk(50, false);
+    assertExact();
+    assertThat(script.readAll(Visits.class)).anyMatch(visits -> !visits.joint());
+  }
+
+  @Test
+  void underAProgramWithoutThemTheTiersWorkAsOneAndTheyCannotChange() {
+    script = new Script(3, PARTITIONS, new Road(2, 1, 1));
+    walk(30, false);
+    assertExact();
+    assertThat(script.readAll(Visits.class)).noneMatch(Visits::joint);
+
+    SpaceSpec back = script.await(script.clients.upgradeJudged(script.spec.id(), new Road()));
+    script.await(script.clients.operator().awaitRevision(back));
+    walk(30, true);
+    assertExact();
+    assertThatThrownBy(() -> Schema.of(new Road(1, 1), Layout.decode(back.layout())))
+        .hasMessageContaining("tiers cannot change");
+  }
+
+  private void walk(int count, boolean bothWays) {
+    for (int i = 0; i < count; i++) {
+      Walker walker =
+          bothWays && i % 2 == 0
+              ? new Walker(KEYS - 1 - i % 4, -5, HOPS)
+              : new Walker(i % 4, 5, HOPS);
+      writes.add(script.space.write(walker).thenAccept(saved -> stamps.add(saved.version())));
+      var _ =
+          script
+              .space
+              .page(Match.of(Visits.class), KEYS, Optional.empty())
+              .thenAccept(page ->
+                  seen.put(page.version(), page.tuples().stream().mapToLong(Visits::count).sum()));
+      script.runFor(2 * MILLIS);
+    }
+  }
+
+  private void assertExact() {
+    writes.forEach(script::await);
+    script.finish();
+    script.runFor(SECONDS);
+    assertThat(script.await(script.space.parked(1)).tasks()).isEmpty();
+    assertThat(script.readAll(Visits.class).stream().mapToLong(Visits::count).sum())
+        .isEqualTo((long) HOPS * writes.size());
+    assertThat(seen).isNotEmpty();
+    seen.forEach((run, visits) ->
+        assertThat(visits)
+            .as("run " + run)
+            .isEqualTo(HOPS * stamps.stream().filter(stamp -> stamp <= run).count()));
+  }
+}
