@@ -15,7 +15,8 @@ import tools.jackson.databind.JsonNode;
 /** Learns what a cluster holds before the load starts, which may include earlier traffic. */
 final class StartingState {
   private static final int ROWS_PER_REQUEST = 10_000;
-  private static final int WARMING_SECONDS = 120;
+  private static final int WARMING_SECONDS = 300;
+  private static final int STARTING_SECONDS = 1800;
 
   private final Subject subject;
   private final List<ServiceClient> services;
@@ -28,6 +29,7 @@ final class StartingState {
     this.services = services;
     this.service = services.getFirst();
     this.progress = progress;
+    services.forEach(this::awaitService);
   }
 
   /**
@@ -75,6 +77,23 @@ final class StartingState {
     String fresh = "/v1/route?from=%1$d&to=%1$d&wait_ms=60000".formatted(subject.anyId());
     services.forEach(each -> run = each.get(fresh).path("run").asLong());
     return history;
+  }
+
+  private void awaitService(ServiceClient awaited) {
+    var clock = Clock.startingAt(0);
+    for (int attempt = 0; ; attempt++) {
+      try {
+        awaited.get("/v1/status");
+        return;
+      } catch (BadInputException e) {
+        if (clock.now() > STARTING_SECONDS) {
+          throw e;
+        } else if (attempt == 0) {
+          progress.accept("Waiting for a service: " + e.getMessage());
+        }
+        clock.sleepUntil(clock.now() + 1);
+      }
+    }
   }
 
   private void awaitWarmCaches() {

@@ -209,7 +209,10 @@ public final class BenchCommand implements Callable<Integer> {
     }
     List<Plan> plans = rates.stream().map(this::plan).toList();
     var services = urls.stream().map(url -> new ServiceClient(url, cluster.credentials())).toList();
-    services.forEach(service -> service.get("/v1/status"));
+    // Several drivers mean a graph so large that they had better prepare while it is loaded.
+    if (first == null && drivers == 1) {
+      services.forEach(service -> service.get("/v1/status"));
+    }
     var progress = new Progress();
     Heap.follow(() -> 0);
     if (first != null) {
