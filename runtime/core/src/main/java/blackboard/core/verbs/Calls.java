@@ -36,15 +36,6 @@ public final class Calls implements Audience {
   /** What a call costs in memory besides its bytes. */
   private static final int CALL_BYTES = 100;
 
-  /**
-   * A trigger that must wait in the store costs five times one that runs at once. So behind a
-   * backlog a batch serves only so much, unless it has been {@link #BACKLOG_MILLIS} since it did
-   * more.
-   */
-  private static final int BACKLOG_BYTES = 16 << 10;
-
-  private static final long BACKLOG_MILLIS = 50;
-
   /** Many calls may arrive in one batch, so a first look is this many times shorter. */
   private static final int FIRST_LOOKS = 16;
 
@@ -65,6 +56,7 @@ public final class Calls implements Audience {
   private final Watches watches;
   private final Peeks peeks = new Peeks();
   private final Gathering gathering = new Gathering();
+  private final HoldingBack holdingBack = new HoldingBack();
   private final Changes changes;
   private final ArrayDeque<Call> arrived = new ArrayDeque<>();
   private final Set<Call> queuingForKeys = new LinkedHashSet<>();
@@ -95,8 +87,6 @@ public final class Calls implements Audience {
 
   /** Of {@link #queuingForKeys}. Those may wait for a lost partition, and must not bar the rest. */
   private long queuingBytes;
-
-  private long servedMuchMillis;
 
   /** Of all replies stored so far. A small take can put megabytes of them into the entry. */
   private long replyBytes;
@@ -245,15 +235,15 @@ public final class Calls implements Audience {
     boolean holdsBack =
         !inRuns
             && !engine.wantsArrivals()
-            && context.clockMillis - servedMuchMillis < BACKLOG_MILLIS;
+            && holdingBack.holds(engine.backlog(), context.clockMillis);
     int before = arrived.size();
     for (long bytes = 0; bytes < mostBytes && replyBytes < mostReplyBytes && hasDueCall(); ) {
       bytes += arrived.element().sizeBytes;
-      if (bytes > BACKLOG_BYTES) {
+      if (bytes > HoldingBack.FREE_BYTES) {
         if (holdsBack) {
           break;
         }
-        servedMuchMillis = context.clockMillis;
+        holdingBack.servedMuch(context.clockMillis);
       }
       keepLeases(engine);
       Call call = arrived.remove();
