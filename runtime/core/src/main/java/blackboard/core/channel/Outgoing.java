@@ -53,6 +53,10 @@ public final class Outgoing implements Peers {
     answers.add(new Answer(caller, REPLIES.encode(reply), true));
   }
 
+  public boolean hasAnswers() {
+    return !answers.isEmpty();
+  }
+
   @Override
   public void signal(int partition, Phase phase, Signal signal) {
     messages.add(new Addressed(partition, new Message.Progress(signal), phase));

@@ -308,6 +308,11 @@ final class Leader {
       calls.admitRun(engine);
     }
     calls.serve(engine, inRuns ? batch.mostBytes : Math.min(batch.mostBytes, CALL_BYTES_PER_BATCH));
+    // An entry that has had its share of tasks leaves with the answers, which need none.
+    if (entryIsOpen && outgoing.hasAnswers()) {
+      engine.endBatch();
+      return;
+    }
     admission.admit(engine, batch);
     // No task, here or elsewhere, may see this partition with only some of its run's writes.
     if (admission.isDone() && mayRunTasks) {
@@ -320,12 +325,13 @@ final class Leader {
   }
 
   /**
-   * Nobody waits for the middle of a stage, and each entry costs three syncs and four frames. The
-   * batches stay short all the same, so that other partitions get their turns.
+   * Only clients wait for the middle of a stage, and each entry costs three syncs and four frames.
+   * The batches stay short all the same, so that other partitions get their turns.
    */
   private boolean sharesEntryWithNext(Engine engine) {
     return isInRuns()
         && !tracker.hasNews()
+        && !outgoing.hasAnswers()
         && (!admission.isDone() || (isOpen() && engine.hasWork()))
         && context.clockMillis - loggedMillis < calls.entryMillis()
         && context.store.putBytes() - log.newest().putBytes() < surroundings.limits().batchBytes();

@@ -52,20 +52,49 @@ class SharedEntriesTest {
     assertThat(partition.load().backlog()).isZero();
   }
 
-  /** Returns the number of batches. */
-  private int run() {
+  @Test
+  void aWriteEndsTheEntryThatIsOpen() {
+    alone.tickNanos = MILLIS / 2;
+    partition.lead(alone);
+    run();
+    run();
+    write();
+    int entries;
+    do {
+      commit();
+      entries = alone.entries.size();
+      partition.step();
+    } while (alone.entries.size() > entries);
+
+    int answers = alone.answers.size();
+    write();
+    partition.step();
+    assertThat(alone.entries).hasSize(entries + 1);
+    assertThat(alone.answers).hasSize(answers + 1);
+  }
+
+  private void write() {
     var token = new Tuple(0, alone.schema.types().getFirst().codec().encode(new Token(HOPS)));
     var write = new Request.Write(new RequestId(new Key(1, 1), calls++, 0, 0), List.of(token));
     partition.call(alone.answers::add, Codec.of(Request.class).encode(write));
+  }
+
+  private void commit() {
+    for (; committed < alone.entries.size(); committed++) {
+      partition.committed();
+    }
+  }
+
+  /** Returns the number of batches. */
+  private int run() {
+    write();
     int steps = 0;
     long waitMillis;
     do {
       steps++;
       waitMillis = partition.step();
-      for (; committed < alone.entries.size(); committed++) {
-        partition.committed();
-        waitMillis = 0;
-      }
+      waitMillis = committed < alone.entries.size() ? 0 : waitMillis;
+      commit();
     } while (waitMillis == 0);
     return steps;
   }

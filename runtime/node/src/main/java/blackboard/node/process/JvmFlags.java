@@ -144,7 +144,8 @@ public final class JvmFlags {
         "-XX:MaxNewSize=" + megabytes(Math.min(heapBytes / 2, 2L << 30)),
         // What outlives two collections is a row or a kept version, and not worth copying again.
         "-XX:MaxTenuringThreshold=1",
-        // Marking costs as much as all the rows, so it should be rare, and the pauses after it short.
+        // Marking costs as much as all the rows, so it should be rare, and the pauses after it
+        // short.
         "-XX:G1MixedGCCountTarget=16",
         // Left to itself, G1 lets garbage reach the level at which the node calls its heap full.
         "-XX:-G1UseAdaptiveIHOP",
