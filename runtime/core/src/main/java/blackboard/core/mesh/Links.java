@@ -242,7 +242,7 @@ public final class Links implements Detours.Direct {
   }
 
   int beatMillis(int node) {
-    return listener.needs(node) ? beatMillis() : rhythm.looseBeatMillis();
+    return listener.needs(node) ? beatMillis() : rhythm.looseBeatMillis(byNode.size());
   }
 
   long nanos() {
