@@ -21,6 +21,8 @@ final class EdgeBudget {
 
   private static final long SMALL_GRAPH_LIMIT = 10_000;
 
+  private static final int DRAFTS_IN_ROOM = 200;
+
   /** The new edges of one request. */
   static final class Taken {
     private final int edges;
@@ -43,6 +45,21 @@ final class EdgeBudget {
     return Math.max(least, edges / LOADED_FOR_EACH);
   }
 
+  /**
+   * Whether a draft may take room for edges that it will hardly add. Each gets only a small part,
+   * and all together half, so that they never cause a refusal.
+   */
+  boolean canSpare(int edges, long room, long run) {
+    return edges <= room / DRAFTS_IN_ROOM && edges + uncountedAt(run) <= room / 2;
+  }
+
+  private long uncountedAt(long run) {
+    synchronized (uncounted) {
+      uncounted.removeIf(earlier -> earlier.run <= run);
+      return uncounted.stream().mapToLong(earlier -> earlier.edges).sum();
+    }
+  }
+
   /** Takes some of the room that there was at a run, or throws the reply. */
   Taken take(int edges, long room, long run) {
     var taken = new Taken(edges);
@@ -55,8 +72,7 @@ final class EdgeBudget {
               .formatted(edges, Math.max(0, room)));
     }
     synchronized (uncounted) {
-      uncounted.removeIf(earlier -> earlier.run <= run);
-      if (edges + uncounted.stream().mapToLong(earlier -> earlier.edges).sum() > room) {
+      if (edges + uncountedAt(run) > room) {
         throw HttpError.busy("other requests are adding many edges; retry soon");
       }
       uncounted.add(taken);

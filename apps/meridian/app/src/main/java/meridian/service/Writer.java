@@ -36,9 +36,6 @@ import org.jspecify.annotations.Nullable;
 final class Writer {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
-  /** A draft takes room for edges that it will hardly add, so it may take only so small a part. */
-  private static final int DRAFTS_IN_ROOM = 200;
-
   /** Makes the tuples of the rows that are wanted. It may be called more than once. */
   interface Translator {
     TrafficBatch translate(RoadIndex index, IntPredicate wanted);
@@ -126,7 +123,7 @@ final class Writer {
     long room =
         EdgeBudget.limit(index.vertexCount(), index.edgeCount()) - RoadIndex.addedEdges(view);
     TrafficBatch draft = translator.draft(index, this::isLeft);
-    boolean drafted = draft != null && draft.newEdges() <= room / DRAFTS_IN_ROOM;
+    boolean drafted = draft != null && open.edgeBudget().canSpare(draft.newEdges(), room, view.version());
     return new Attempt(
         index.catalog().map(),
         true,
