@@ -57,6 +57,18 @@ class LimpingTest {
     assertThat(leaders()).isEqualTo(before);
   }
 
+  /** On small machines at full load, the coordinator's would pass its duty round for ever. */
+  @Test
+  void whereAllWaitForAProcessorTheOneThatWaitsSomewhatLongerKeepsItsWork() {
+    work(8);
+    List<SimNode> before = leaders();
+    script.cluster.nodes().forEach(node -> node.starveOfProcessor(2));
+    script.leader(script.partition(0)).starveOfProcessor(4);
+    work(10);
+    assertThat(health().slowNodes()).isEmpty();
+    assertThat(leaders()).isEqualTo(before);
+  }
+
   @Test
   void aNodeThatKeepsRelapsingIsTriedEverMoreSeldom() {
     SimNode victim = script.leader(script.partition(0));

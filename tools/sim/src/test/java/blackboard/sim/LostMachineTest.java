@@ -31,30 +31,34 @@ class LostMachineTest {
     }
   }
 
-  /** Here all have links to all, most of which beat once a second, so it is the new leaders who must spread the news. */
-@Test
-void inAWideMeshNoRunOverKnownChannelsWaitsForALooseBeat() {
-  Script script = new Script(60, 60, new Walk(true, 4));
-  List<Walk.Walker> walkers = LongStream.range(0, 60).mapToObj(key -> new Walk.Walker(key, 0)).toList();
-  for (int partition : List.of(7, 0)) {
-    for (int run = 0; run < 10; run++) {
+  /**
+   * Here all have links to all, most of which beat once a second, so it is the new leaders who must
+   * spread the news.
+   */
+  @Test
+  void inAWideMeshNoRunOverKnownChannelsWaitsForALooseBeat() {
+    Script script = new Script(60, 60, new Walk(true, 4));
+    List<Walk.Walker> walkers =
+        LongStream.range(0, 60).mapToObj(key -> new Walk.Walker(key, 0)).toList();
+    for (int partition : List.of(7, 0)) {
+      for (int run = 0; run < 10; run++) {
+        script.await(script.space.write(walkers));
+        script.finish();
+      }
+      script.runFor(3 * SECONDS);
+      SimNode lost = script.leader(script.partition(partition));
+      lost.cutPower();
+      long began = script.world.timeline().nanos();
       script.await(script.space.write(walkers));
       script.finish();
+      assertThat(script.world.timeline().nanos() - began).isLessThan(SECONDS);
+      lost.start();
+      script.rest();
+      script.runFor(8 * SECONDS);
     }
-    script.runFor(3 * SECONDS);
-    SimNode lost = script.leader(script.partition(partition));
-    lost.cutPower();
-    long began = script.world.timeline().nanos();
-    script.await(script.space.write(walkers));
-    script.finish();
-    assertThat(script.world.timeline().nanos() - began).isLessThan(SECONDS);
-    lost.start();
-    script.rest();
-    script.runFor(8 * SECONDS);
   }
-}
 
-/** The first is partition 0's leader in the first round. */
+  /** The first is partition 0's leader in the first round. */
   private static List<SimNode> sharingNoGroup(Script script, int round) {
     ClusterMap map = script.cluster.map().orElseThrow();
     List<SimNode> lost = new ArrayList<>();

@@ -123,7 +123,8 @@ final class Writer {
     long room =
         EdgeBudget.limit(index.vertexCount(), index.edgeCount()) - RoadIndex.addedEdges(view);
     TrafficBatch draft = translator.draft(index, this::isLeft);
-    boolean drafted = draft != null && open.edgeBudget().canSpare(draft.newEdges(), room, view.version());
+    boolean drafted =
+        draft != null && open.edgeBudget().canSpare(draft.newEdges(), room, view.version());
     return new Attempt(
         index.catalog().map(),
         true,

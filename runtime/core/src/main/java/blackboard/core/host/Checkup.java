@@ -28,6 +28,12 @@ final class Checkup {
   private static final double STRETCH_FACTOR = 1.7;
 
   /**
+   * Where all wait for a processor, whichever node has the most to do waits somewhat longer, and
+   * would pass that on with its work. So the waits alone are compared too.
+   */
+  private static final int WAIT_FACTOR = 4;
+
+  /**
    * A node this busy is slowed by its own work, which the planner shares out, and has no time for
    * another's.
    */
@@ -129,7 +135,8 @@ final class Checkup {
     int roundTrip = usual(partners, Vitals::roundTripMillis);
     int sync = usual(partners, Vitals::syncMillis);
     if (!busy
-        && own.stretchPercent() >= Math.max(LEAST_STRETCH_PERCENT, STRETCH_FACTOR * stretch)) {
+        && own.stretchPercent() >= Math.max(LEAST_STRETCH_PERCENT, STRETCH_FACTOR * stretch)
+        && own.stretchPercent() - 100 >= WAIT_FACTOR * (stretch - 100)) {
       return Optional.of(
           "it waits for a processor %d%% of the time, and its partners %d%%"
               .formatted(

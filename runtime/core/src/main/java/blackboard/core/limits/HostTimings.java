@@ -11,14 +11,15 @@ public final class HostTimings {
   /** The beat on a link that only carries posts. No election hangs on one, and a node has many. */
   public static final int LOOSE_BEAT_MILLIS = 200;
 
-/**
- * Where every node has a link to every other, each so many links add that much again to the loose beat, since packets
- * are a small machine's main cost. A new leader announces itself, so these beats matter only to a new channel or a detour.
- */
-public static final int LINKS_PER_LOOSE_BEAT = 13;
+  /**
+   * Where every node has a link to every other, each so many links add that much again to the loose
+   * beat, since packets are a small machine's main cost. A new leader announces itself, so these
+   * beats matter only to a new channel or a detour.
+   */
+  public static final int LINKS_PER_LOOSE_BEAT = 13;
 
-/** The slowest that this makes it. */
-public static final int LOOSEST_BEAT_MILLIS = 1000;
+  /** The slowest that this makes it. */
+  public static final int LOOSEST_BEAT_MILLIS = 1000;
 
   /**
    * The beat of small heaps in a large cluster, which share a machine by the hundred and get few
@@ -119,7 +120,9 @@ public static final int LOOSEST_BEAT_MILLIS = 1000;
   public static final int LONGEST_RECOVERY_MILLIS = 320_000;
 
   static {
-require(5 * LOOSEST_BEAT_MILLIS + CLOSING_MILLIS < IDLE_LINK_MILLIS / 2, "a dead loose link fails before it is taken for idle");
+    require(
+        5 * LOOSEST_BEAT_MILLIS + CLOSING_MILLIS < IDLE_LINK_MILLIS / 2,
+        "a dead loose link fails before it is taken for idle");
     require(
         2 * LOOSE_BEAT_MILLIS < CHECKUP_MILLIS && 2 * CHECKUP_MILLIS < LIMP_MILLIS,
         "a verdict rests on several beats and checkups");

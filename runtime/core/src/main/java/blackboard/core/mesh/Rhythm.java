@@ -23,11 +23,15 @@ final class Rhythm {
 
   /** The beat for a node with which this one shares no group. */
   int looseBeatMillis(int links) {
-if (isCrowded()) { return limits.silentBeats() * beatMillis(); }
-// Nobody announces the death of a relay, so a large cluster's links do not slow down.
-int steps = peers.isLargeCluster() ? 1 : Math.ceilDiv(links, HostTimings.LINKS_PER_LOOSE_BEAT);
-return Math.max(beatMillis(), Math.min(steps * HostTimings.LOOSE_BEAT_MILLIS, HostTimings.LOOSEST_BEAT_MILLIS));
-}
+    if (isCrowded()) {
+      return limits.silentBeats() * beatMillis();
+    }
+    // Nobody announces the death of a relay, so a large cluster's links do not slow down.
+    int steps = peers.isLargeCluster() ? 1 : Math.ceilDiv(links, HostTimings.LINKS_PER_LOOSE_BEAT);
+    return Math.max(
+        beatMillis(),
+        Math.min(steps * HostTimings.LOOSE_BEAT_MILLIS, HostTimings.LOOSEST_BEAT_MILLIS));
+  }
 
   void tick(long nanos) {
     int lateMillis =
