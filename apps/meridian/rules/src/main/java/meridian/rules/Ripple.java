@@ -22,7 +22,8 @@ final class Ripple {
   /** One less than what a sweep starts from, so that no route is not as short as no route. */
   private static final int NEVER = Integer.MAX_VALUE - 1;
 
-  private static final int LEAST_WIDE = 256;
+  /** A cell with fewer vertices fits a core's cache, where {@link Dense} is as fast or faster. */
+  private static final int LEAST_WIDE = 600;
 
   /** It gives up once one of so many times is in doubt. {@link Dense} is as fast at half that. */
   private static final int DOUBTED_SHARE = 5;
@@ -123,7 +124,7 @@ final class Ripple {
   /** The limit follows the boundary's, so that tests of small graphs reach it. */
   static boolean suits(Shape shape, long changedEntries) {
     long size = shape.vertices().length;
-    return size >= Math.min(LEAST_WIDE, shape.site().widestBoundary() / 3)
+    return size >= Math.min(LEAST_WIDE, shape.site().widestBoundary() * 3 / 4)
         && Dense.fits(shape)
         && DOUBTS_PER_ENTRY * changedEntries <= mostDoubts(shape);
   }
