@@ -64,3 +64,12 @@ removing three quarters of them lets writes resume.
 
 The rows that a checkpoint's frozen state holds after they have been taken, pages left sparse by removals, and a task's buffers.
 The check on the heap covers these, late.
+
+## Large heaps, and a hundred runs
+
+The nine loads that had killed or wedged 0.2.0 were run again, on builds up to a8d50fbf, with heaps of 8 GB, on a virtual machine of 8 cores and 32 GB. They had 200,000 jobs
+with results of 100 KB, a runaway rule for over eight minutes, 3,200 readers of a table of 80 MB, 12 GB written under a forgotten watch, and graphs of 10 million edges.
+The full disk and the two loads of idle connections kept their sizes, which do not depend on the heap. All nine passed.
+
+`FullHeapTest` passed 100 times in a row on that commit, three at a time. An earlier series had failed 3 times in 27, each time as a node found its port taken.
+That machine gave outgoing connections the ports from 16,384 on, and `FreePorts` had assumed 32,768. It now reads the system's range.

@@ -17,7 +17,11 @@ the checks on a program's code, or Meridian's searches.
 | 5. The same, later | Deferred chunks, against takes, leases, timers, pause, deploy, backup and quotas | Nothing |
 | 6. By what a leader keeps only in memory | The features of the first cut, against failover, restart and moves | Nothing |
 
-The last two went over code that the first four had already shown, and ran no new experiment. They are weak evidence.
+Those two went over code that the first four had already shown, and ran no new experiment. They are weak evidence.
+
+A seventh reading, by another model, took all that had changed in the runtime and Meridian from 75eae042 to ee15a9cb, line by line. It followed deferred chunks
+through pauses, tiers and takes; an open entry through a change of program; a mirror's digests through eviction and late fetches; silent takers through back-pressure;
+and a request that is saved before it is judged through each error. It found no fault, and ran no experiment either.
 
 ## The faults
 

@@ -53,6 +53,10 @@ class ScriptedFaultsTest {
     assertThat(script.readAll(Part.class)).isEmpty();
     long fired = fired(script);
     assertThat(fired).isGreaterThanOrEqualTo(leaves.size());
+    // With the rules paused, work that the restart had lost could not be made good unseen.
+    for (Stats.RuleStats rule : script.await(script.space.stats()).getFirst().rules()) {
+      script.await(script.clients.pause(script.spec, rule.rule(), true));
+    }
     script.cluster.nodes().forEach(SimNode::kill);
     script.cluster.nodes().forEach(SimNode::start);
     script.finish();
