@@ -56,7 +56,7 @@ final class Actor {
     threads = shared.threads();
     waitingBytes = shared.waitingBytes();
     this.machine = machine;
-    turn = new Turn(space, loop.stopOnFailure(this::takeTurn));
+    turn = new Turn(space, machine::isUrgent, loop.stopOnFailure(this::takeTurn));
     handOverLater =
         () -> {
           handOverDue = false;

@@ -1,7 +1,13 @@
 package blackboard.core.host;
 
-/** A machine's job for the workers, which share their time evenly among the spaces that want it. */
-public record Turn(int space, Runnable job) implements Runnable {
+import java.util.function.BooleanSupplier;
+
+/**
+ * A machine's job for the workers, which share their time evenly among the spaces that want it.
+ *
+ * @param urgent whether it should now go before its space's other turns
+ */
+public record Turn(int space, BooleanSupplier urgent, Runnable job) implements Runnable {
   @Override
   public void run() {
     job.run();

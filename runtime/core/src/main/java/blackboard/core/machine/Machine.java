@@ -46,6 +46,11 @@ public interface Machine {
    */
   long step();
 
+  /** Whether its steps hold up its whole space more than others' do. Any thread may ask. */
+  default boolean isUrgent() {
+    return false;
+  }
+
   /** A client's call to any replica. Runs on a reader thread, beside the other methods. */
   void read(Caller caller, byte[] body);
 

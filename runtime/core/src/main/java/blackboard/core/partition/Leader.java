@@ -212,6 +212,11 @@ final class Leader {
     return dueMillis == Long.MAX_VALUE ? dueMillis : Math.max(1, dueMillis - context.clockMillis);
   }
 
+  /** Later tiers work on older runs than the first, and the coordinator is on every run's path. */
+  boolean isUrgent() {
+    return isInRuns() && (context.tier > 0 || context.partition == 0);
+  }
+
   long busyNanos() {
     return busyNanos;
   }

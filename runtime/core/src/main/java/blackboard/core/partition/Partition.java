@@ -76,6 +76,7 @@ public final class Partition implements Machine {
   private @Nullable Schema weighed;
   private @Nullable Weights weights;
   private volatile boolean practiceWanted;
+  private volatile boolean urgent;
   private @Nullable Practice practice;
   private long earlierBusyNanos;
   private long trimNanos;
@@ -200,6 +201,7 @@ public final class Partition implements Machine {
   @Override
   public long step() {
     long dueMillis = term == null ? stepPractice() : term.leader.step();
+    urgent = term != null && term.leader.isUrgent();
     long now = surroundings.nanos();
     if (now - trimNanos >= 0) {
       trimNanos = now + TRIM_MILLIS * 1_000_000;
@@ -220,6 +222,11 @@ public final class Partition implements Machine {
                 footprint.sizeBytes(),
                 term.leader.stall());
     return mayTrimLater || committed.isBehind() ? Math.min(dueMillis, TRIM_MILLIS) : dueMillis;
+  }
+
+  @Override
+  public boolean isUrgent() {
+    return urgent;
   }
 
   /** Settles the account: once for a batch, or for a burst of entries. */

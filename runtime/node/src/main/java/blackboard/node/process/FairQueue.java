@@ -1,5 +1,6 @@
 package blackboard.node.process;
 
+import blackboard.core.host.Turn;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -8,16 +9,33 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Jobs in lanes. Each lane is first come, first served, and the lane that has had the least time
- * goes next. So a space with a hundred busy partitions gets no more than one with a few. Its owner
+ * Jobs in lanes. The lane that has had the least time goes next, and in it the oldest job, urgent
+ * ones first. So a space with a hundred busy partitions gets no more than one with a few. Its owner
  * locks it.
  */
 final class FairQueue {
-  record Waiting(Runnable job, Lane lane, long sinceNanos) {}
+  record Waiting(Runnable job, Lane lane, long sinceNanos) {
+    boolean isUrgent() {
+      return job instanceof Turn turn && turn.urgent().getAsBoolean();
+    }
+  }
+
+  /** After so many urgent jobs another has its turn, so that an endless rule stops no write. */
+  private static final int MOST_URGENT_IN_A_ROW = 4;
 
   static final class Lane {
     private final ArrayDeque<Waiting> jobs = new ArrayDeque<>();
+    private final ArrayDeque<Waiting> urgentJobs = new ArrayDeque<>();
     private final AtomicLong usedNanos = new AtomicLong();
+    private int urgentInARow;
+
+    private boolean isEmpty() {
+      return jobs.isEmpty() && urgentJobs.isEmpty();
+    }
+
+    private boolean isUrgentNext() {
+      return jobs.isEmpty() || (!urgentJobs.isEmpty() && urgentInARow < MOST_URGENT_IN_A_ROW);
+    }
 
     /** Any thread may call this, without the lock. */
     void used(long nanos) {
@@ -34,7 +52,7 @@ final class FairQueue {
   Lane lane(int key) {
     Lane lane = lanes.get(key);
     if (lane == null) {
-      lanes.values().removeIf(old -> old.jobs.isEmpty() && old.usedNanos.get() < levelNanos);
+      lanes.values().removeIf(old -> old.isEmpty() && old.usedNanos.get() < levelNanos);
       lane = new Lane();
       lanes.put(key, lane);
     }
@@ -42,7 +60,7 @@ final class FairQueue {
   }
 
   void add(Waiting job) {
-    if (job.lane.jobs.isEmpty()) {
+    if (job.lane.isEmpty()) {
       // Time that it had while nobody else wanted any is not held against it either.
       if (waiting.isEmpty()) {
         levelNanos = Math.max(levelNanos, job.lane.usedNanos.get());
@@ -50,7 +68,7 @@ final class FairQueue {
       job.lane.usedNanos.accumulateAndGet(levelNanos, Math::max);
       waiting.add(job.lane);
     }
-    job.lane.jobs.add(job);
+    (job.isUrgent() ? job.lane.urgentJobs : job.lane.jobs).add(job);
   }
 
   boolean isEmpty() {
@@ -64,15 +82,18 @@ final class FairQueue {
         least = waiting.get(i);
       }
     }
-    return least.jobs.element();
+    return (least.isUrgentNext() ? least.urgentJobs : least.jobs).element();
   }
 
   Waiting remove() {
     Lane lane = next().lane;
     levelNanos = Math.max(levelNanos, lane.usedNanos.get());
-    if (lane.jobs.size() == 1) {
+    boolean urgent = lane.isUrgentNext();
+    Waiting job = (urgent ? lane.urgentJobs : lane.jobs).remove();
+    lane.urgentInARow = urgent && !lane.jobs.isEmpty() ? lane.urgentInARow + 1 : 0;
+    if (lane.isEmpty()) {
       waiting.remove(lane);
     }
-    return lane.jobs.remove();
+    return job;
   }
 }

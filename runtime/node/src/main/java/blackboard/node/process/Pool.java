@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs jobs on up to a set number of threads, in order of arrival within each space. Unlike the
+ * Runs jobs on up to a set number of threads, in the order of a {@link FairQueue}. Unlike the
  * JDK's pools, it wakes the thread that fell idle last, whose core is still warm, and starts a
  * thread only when all the others are busy. A job that hands itself in again must do so as its last
  * act.
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class Pool implements Executor {
   /**
    * A job that hands itself in again stays on its core, whose cache is full of its data, unless
-   * another has waited this long for some other thread to come free.
+   * another is urgent or has waited this long for some other thread to come free.
    */
   private static final long PATIENCE_NANOS = 2_000_000;
 
@@ -47,7 +47,7 @@ final class Pool implements Executor {
       waiting = new Waiting(job, jobs.lane(job instanceof Turn turn ? turn.space() : 0), now);
       if (Thread.currentThread() instanceof Worker self && self.isRunning(this, job)) {
         if (jobs.isEmpty()
-            || (mostThreads > 1 && now - jobs.next().sinceNanos() < PATIENCE_NANOS)) {
+            || (mostThreads > 1 && !jobs.next().isUrgent() && now - jobs.next().sinceNanos() < PATIENCE_NANOS)) {
           self.handed = waiting;
         } else {
           jobs.add(waiting);

@@ -26,9 +26,22 @@ class FairQueueTest {
     assertThat(nanos[1]).isBetween(48_000L, 52_000L);
   }
 
+  @Test
+  void urgentTurnsGoFirstWithoutStarvingTheRest() {
+    add(1, 1);
+    queue.add(new Waiting(new Turn(1, () -> true, () -> {}), queue.lane(1), 0));
+    var order = new StringBuilder();
+    for (int i = 0; i < 10; i++) {
+      Waiting next = queue.remove();
+      order.append(next.isUrgent() ? '!' : '.');
+      queue.add(next);
+    }
+    assertThat(order).hasToString("!!!!.!!!!.");
+  }
+
   private void add(int space, int turns) {
     for (int i = 0; i < turns; i++) {
-      queue.add(new Waiting(new Turn(space, () -> {}), queue.lane(space), 0));
+      queue.add(new Waiting(new Turn(space, () -> false, () -> {}), queue.lane(space), 0));
     }
   }
 
