@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class Receivers {
   private static final long ACK_MILLIS = 40;
 
+  /** Nothing waits for that of an owed chunk, so one can stand for several runs. */
+  private static final long IDLE_ACK_MILLIS = 500;
+
   /** A paced partition will soon send on most channels, and each chunk acknowledges for free. */
   private static final int ACK_SPANS = 8;
 
@@ -57,6 +60,7 @@ public final class Receivers {
   private final @Nullable Receiver[] receivers;
   private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
   private final SequencedSet<Receiver> owedAck = new LinkedHashSet<>();
+  private final SequencedSet<Receiver> owedIdleAck = new LinkedHashSet<>();
   private final SequencedSet<Receiver> withResting = new LinkedHashSet<>();
   private long restingBytes;
   private long arrivalBytes;
@@ -72,6 +76,7 @@ public final class Receivers {
   private long intakeMillis;
   private Pressure pressure = Pressure.NONE;
   private long nextAckMillis = Long.MAX_VALUE;
+  private long nextIdleAckMillis = Long.MAX_VALUE;
 
   private static final class Receiver {
     final int from;
@@ -318,6 +323,9 @@ public final class Receivers {
     receiver.unacknowledgedBytes += arrival.bytes.length;
     if (receiver.unacknowledgedBytes >= ackBytes || pressure != Pressure.NONE) {
       acknowledge(receiver, false);
+    } else if (beforeTasks && chunk.header.isDeferred()) {
+      owedIdleAck.add(receiver);
+      nextIdleAckMillis = Math.min(nextIdleAckMillis, context.clockMillis + IDLE_ACK_MILLIS);
     } else if (owedAck.add(receiver)) {
       receiver.owedSinceMillis = context.clockMillis;
       nextAckMillis = Math.min(nextAckMillis, context.clockMillis + ACK_MILLIS);
@@ -335,7 +343,13 @@ public final class Receivers {
       nextAckMillis =
           owedAck.isEmpty() ? Long.MAX_VALUE : context.clockMillis + ACK_MILLIS + pace.spanMillis();
     }
-    return nextAckMillis;
+    if (context.clockMillis >= nextIdleAckMillis) {
+      while (!owedIdleAck.isEmpty()) {
+        acknowledge(owedIdleAck.getFirst(), false);
+      }
+      nextIdleAckMillis = Long.MAX_VALUE;
+    }
+    return Math.min(nextAckMillis, nextIdleAckMillis);
   }
 
   /** How many chunks were accepted from a partition, for a message that is going there anyway. */
@@ -344,14 +358,18 @@ public final class Receivers {
     if (receiver == null) {
       return 0;
     }
-    owedAck.remove(receiver);
-    receiver.unacknowledgedBytes = 0;
+    noteAcknowledged(receiver);
     return receiver.accepted;
   }
 
-  private void acknowledge(Receiver receiver, boolean resend) {
+  private void noteAcknowledged(Receiver receiver) {
     owedAck.remove(receiver);
+    owedIdleAck.remove(receiver);
     receiver.unacknowledgedBytes = 0;
+  }
+
+  private void acknowledge(Receiver receiver, boolean resend) {
+    noteAcknowledged(receiver);
     outgoing.send(
         receiver.from, new Message.Ack(receiver.accepted, receiver.held, resend, pressure));
   }
