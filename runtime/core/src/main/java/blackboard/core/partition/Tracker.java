@@ -100,8 +100,9 @@ final class Tracker {
     hasNews |= signal != null;
     if (signal instanceof Signal.Answer answer) {
       int tier = coordinates() ? context.table.tierOf(from) : 0;
-      // Of a later tier's phase, a coordinator that is not deposed can lack only the stage.
-      if (tier == 0 || !heard.phases().get(tier).mustLog(theirs)) {
+      // Of a later tier's phase, a coordinator that is not deposed can lack only what is told early.
+      Phase ours = heard.phases().get(tier);
+      if (tier == 0 || !ours.mustLog(theirs) || ours.isJustBefore(theirs)) {
         heard = heard.hear(tier, theirs);
       }
       reporters.get(tier).heard(from, theirs, answer);
@@ -109,8 +110,11 @@ final class Tracker {
         coordinator.heard(answer.dues());
       }
     } else if (signal instanceof Signal.Probe probe) {
-      heard = heard.hear(0, theirs);
-      reporters.getFirst().probed(theirs, probe);
+      // A deposed coordinator's may begin a run that a new revision has since given more to do.
+      if (!theirs.hasOlderProgram(heard.first())) {
+        heard = heard.hear(0, theirs);
+        reporters.getFirst().probed(theirs, probe);
+      }
     } else if ((theirs.joint() || context.isInTier(from))
         && (bringsWork || heard.first().mustLog(theirs))) {
       heard = heard.hear(0, theirs);
@@ -167,10 +171,16 @@ final class Tracker {
     }
     noteNeeds(own);
     long dueMillis = loaded.isEmpty() ? Long.MAX_VALUE : coordinate(own, loaded.get());
+    boolean allCommitted = true;
     for (int tier = 0; tier < reporters.size(); tier++) {
+      Phase entered = ledger.standing().phases().get(tier);
       Phase decided = heard.phases().get(tier);
-      if (!ledger.standing().phases().get(tier).mustLog(decided)) {
-        reporters.get(tier).probeChildren(decided, neededEntries[tier] <= log.committedCount());
+      boolean committed = neededEntries[tier] <= log.committedCount();
+      allCommitted &= committed;
+      // That the tier before has ended a run is a fact of committed reports, logged here or not.
+      boolean handedOver = tier > 0 && allCommitted && entered.isJustBefore(decided);
+      if (handedOver || !entered.mustLog(decided)) {
+        reporters.get(tier).probeChildren(decided, committed);
       }
     }
     return dueMillis;

@@ -129,6 +129,14 @@ public final class Coordinator {
 
   /** All tiers drain and change their revision together, wherever each is in its run. */
   private Standing next(Standing standing, List<Report> reports, Revision newest, long nowMillis) {
+    int overtaken = standing.overtakenTier();
+    if (overtaken >= 0) {
+      // Its run is over, and a new revision must not give it more to do there.
+      Report report = reports.get(overtaken);
+      return report.current() && question == Signal.NO_QUESTION
+          ? standing.ending(overtaken, report)
+          : standing;
+    }
     Phase phase = standing.first();
     if (newest.number <= phase.revision()) {
       return phase.revision() == 0 ? standing : protocol.next(standing, reports, nowMillis);

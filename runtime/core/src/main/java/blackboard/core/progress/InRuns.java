@@ -93,7 +93,7 @@ final class InRuns implements Protocol {
     }
     return report.lowestStage() != Report.NO_STAGE
         ? standing.with(tier, phase.atStage(report.lowestStage()))
-        : standing.with(tier, phase.ended()).with(standing.ending(phase.version()).plus(report));
+        : standing.ending(tier, report);
   }
 
   private static Standing nextTogether(Standing standing, Report whole) {

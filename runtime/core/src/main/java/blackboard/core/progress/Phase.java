@@ -27,8 +27,7 @@ public record Phase(
     }
     Phase run =
         other.version > version || (other.version == version && other.stage > stage) ? other : this;
-    Phase program =
-        other.revision > revision || (other.revision == revision && other.paused) ? other : this;
+    Phase program = hasOlderProgram(other) ? other : this;
     return new Phase(
         run.version,
         run.stage,
@@ -40,6 +39,15 @@ public record Phase(
 
   boolean isBehind(Phase other) {
     return !orLater(other).equals(this);
+  }
+
+  public boolean hasOlderProgram(Phase other) {
+    return revision < other.revision || (revision == other.revision && other.paused && !paused);
+  }
+
+  /** Whether another phase is in the run that this one is about to begin, and that is not joint. */
+  public boolean isJustBefore(Phase other) {
+    return !isAdmitted() && other.isAdmitted() && version == other.version && !other.joint;
   }
 
   public boolean isSameStage(Phase other) {

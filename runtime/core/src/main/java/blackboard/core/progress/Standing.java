@@ -33,6 +33,26 @@ public record Standing(List<Phase> phases, List<Ending> endings) {
         : with(tier, phases.get(tier).orLater(theirs));
   }
 
+  /**
+   * A tier that has yet to end a run which the next has begun, or -1. A tier is told to begin before
+   * that is logged, so this is what a coordinator's successor may find.
+   */
+  int overtakenTier() {
+    for (int tier = 0; tier + 1 < tiers(); tier++) {
+      Phase next = phases.get(tier + 1);
+      if (next.isAdmitted() && !next.joint() && phases.get(tier).closed() < next.version()) {
+        return tier;
+      }
+    }
+    return -1;
+  }
+
+  /** A tier ends its run, with this report. */
+  Standing ending(int tier, Report report) {
+    Phase phase = phases.get(tier);
+    return with(tier, phase.ended()).with(ending(phase.version()).plus(report));
+  }
+
   Standing with(int tier, Phase phase) {
     var changed = new ArrayList<>(phases);
     changed.set(tier, phase);

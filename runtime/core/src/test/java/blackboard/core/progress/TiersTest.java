@@ -112,6 +112,18 @@ class TiersTest {
   }
 
   @Test
+  void aTierThatTheNextHasOvertakenEndsItsRunBeforeANewRevision() {
+    talk.failOver();
+    talk.standing = talk.standing.hear(1, talk.standing.last().atStage(0));
+    talk.newestRevision = 2;
+
+    assertThat(talk.hears(quiet(), quiet())).isEqualTo("run 0, stage 0 | run 0, stage 0");
+    assertThat(talk.hears(quiet().withParked(0, 3), busy()))
+        .isEqualTo("before run 1 | run 0, stage 0");
+    assertThat(talk.standing.ending(0).parked()).isEqualTo(3);
+  }
+
+  @Test
   void aRulePausedInALaterTierIsResumedWithoutFinishingTheOpenRuns() {
     talk.hears(quiet().withWaitingWrites(), quiet());
     talk.newestRevision = 2;
