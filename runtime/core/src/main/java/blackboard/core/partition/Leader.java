@@ -1,5 +1,6 @@
 package blackboard.core.partition;
 
+import blackboard.core.progress.Signal;
 import blackboard.core.channel.Message;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.channel.Pace;
@@ -127,6 +128,18 @@ final class Leader {
       case Message.Progress _ -> {}
     }
     tracker.receive(from, mail, bringsWork);
+  }
+
+  /**
+   * Whether a mail says that the present run has ended, with this leader's tables just as they are.
+   * A deposed leader's may lack what its successor did.
+   */
+  boolean isFinalIn(Message.Mail mail) {
+    return isInRuns()
+        && ledger.phase().isAdmitted()
+        && mail.phase().closed() == ledger.version()
+        && mail.message() instanceof Message.Progress(Signal.Probe probe)
+        && term >= probe.finalTerm();
   }
 
   /** Takes a call, or throws its {@link Refusal}. */

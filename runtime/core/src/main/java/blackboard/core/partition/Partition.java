@@ -1,5 +1,6 @@
 package blackboard.core.partition;
 
+import blackboard.core.channel.Message;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.engine.Trees;
 import blackboard.core.engine.Tuples;
@@ -192,7 +193,11 @@ public final class Partition implements Machine {
       return;
     }
     try {
-      term.leader.receive(from.partition(), Outgoing.MAIL.decode(body));
+      Message.Mail mail = Outgoing.MAIL.decode(body);
+      if (term.leader.isFinalIn(mail)) {
+        subscriptions.foresee(mail.phase().closed(), term.log.newest().fork());
+      }
+      term.leader.receive(from.partition(), mail);
     } catch (MalformedException _) {
       // It counts as lost, and its sender repeats it.
     }

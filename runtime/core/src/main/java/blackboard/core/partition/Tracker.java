@@ -71,7 +71,7 @@ final class Tracker {
     neededEntries = new long[heard.tiers()];
     reporters.clear();
     for (int i = 0; i < heard.phases().size(); i++) {
-      reporters.add(new Reporter(context.partition, context.table, context.tier + i, outgoing));
+      reporters.add(new Reporter(context.partition, context.table, context.tier + i, term, outgoing));
     }
   }
 

@@ -63,6 +63,7 @@ public final class Reporter {
   }
 
   private final int partition;
+  private final long term;
   private final Peers peers;
   private final int parent;
   private final int firstChild;
@@ -71,12 +72,17 @@ public final class Reporter {
   private final @Nullable Heard[] children;
   private final @Nullable Phase[] probedPhases;
   private final boolean[] probeAgain;
+  private final long[] newestTerms;
 
   /** The stage of the newest opening, which is kept in one part for each child and one for here. */
   private @Nullable Phase opened;
 
   private final Map<Integer, List<Due>> owed = new HashMap<>();
   private boolean reportAgain;
+
+  /** Whether a question was asked, and is no longer. */
+  private boolean wasAnswered;
+
   private long question = NO_QUESTION;
   private long confirmedQuestion = NO_QUESTION;
   private @Nullable Heard reported;
@@ -87,7 +93,8 @@ public final class Reporter {
    *
    * @param partition 0, or one of the tier's
    */
-  public Reporter(int partition, PartitionTable table, int tier, Peers peers) {
+  public Reporter(int partition, PartitionTable table, int tier, long term, Peers peers) {
+    this.term = term;
     this.partition = partition;
     this.peers = peers;
     fanOut = table.tiers() > 1 && table.partitions() <= MOST_UNRELAYED ? MOST_UNRELAYED : FAN_OUT;
@@ -98,6 +105,7 @@ public final class Reporter {
     probedPhases = new Phase[children.length];
     probeAgain = new boolean[children.length];
     Arrays.fill(probeAgain, true);
+    newestTerms = new long[children.length];
   }
 
   private int parentOf(int member) {
@@ -109,6 +117,7 @@ public final class Reporter {
     probe.opening().ifPresent(dues -> open(phase, dues));
     if (probe.question() != question) {
       question = probe.question();
+      wasAnswered = !wantsQuiet();
       Arrays.fill(probedPhases, null);
       if (wantsQuiet()) {
         peers.whenConfirmed(() -> confirmedQuestion = probe.question());
@@ -161,6 +170,7 @@ public final class Reporter {
     if (from < firstChild || from >= firstChild + children.length) {
       return;
     }
+    newestTerms[from - firstChild] = Math.max(newestTerms[from - firstChild], answer.term());
     if (answer.first()) {
       // What its predecessor was told may be lost with it.
       probedPhases[from - firstChild] = null;
@@ -226,7 +236,9 @@ public final class Reporter {
           || probedPhases[i] == null
           || (!phase.equals(probedPhases[i])
               && (heard == null || heard.phase.equals(phase) || !holds(heard, phase, child)))) {
-        var probe = new Probe(question, probeAgain[i], opening(phase, child));
+        // Only a coordinator that has had its question answered knows whose reports ended a run.
+        long finalTerm = partition == 0 && wasAnswered && heard != null ? newestTerms[i] : Signal.NO_TERM;
+        var probe = new Probe(question, probeAgain[i], opening(phase, child), finalTerm);
         if (committed) {
           peers.probeNow(child, phase, probe);
         } else {
@@ -281,7 +293,7 @@ public final class Reporter {
     if (dueMillis > nowMillis) {
       return dueMillis;
     }
-    peers.signal(parent, phase, new Signal.Answer(question, reported == null, report, dues));
+    peers.signal(parent, phase, new Signal.Answer(question, term, reported == null, report, dues));
     reported = new Heard(phase, question, report, dues);
     reportedMillis = nowMillis;
     reportAgain = false;

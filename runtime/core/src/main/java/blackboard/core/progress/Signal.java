@@ -6,6 +6,7 @@ import java.util.Optional;
 /** What leaders tell each other about progress. Any may be lost, late or repeated. */
 public sealed interface Signal {
   long NO_QUESTION = 0;
+  long NO_TERM = Long.MAX_VALUE;
 
   /** A question's high bits are the term, so that no two leaders ask the same. */
   static long beforeQuestionsOf(long term) {
@@ -19,15 +20,22 @@ public sealed interface Signal {
    *     that the space has never used for an earlier question; otherwise {@link #NO_QUESTION}
    * @param again whether to report even if nothing has changed
    * @param opening in a run, what the receiver's subtree is owed in the phase's stage, if known
+   * @param finalTerm the receiver's line in the manifest of the run that the phase has closed: any
+   *     leader of this term or a later one holds all that it did there. Or {@link #NO_TERM}.
    */
-  record Probe(long question, boolean again, Optional<List<Due>> opening) implements Signal {}
+  record Probe(long question, boolean again, Optional<List<Due>> opening, long finalTerm) implements Signal {
+    public Probe(long question, boolean again, Optional<List<Due>> opening) {
+      this(question, again, opening, NO_TERM);
+    }
+  }
 
   /**
    * Goes up. If the report is current, it is only of states from after the question was asked.
    *
+   * @param term its leader's
    * @param first whether it is its leader's first
    * @param dues of the chunks that its subtree has deferred in this stage, and of any earlier ones
    *     that may not have been accepted
    */
-  record Answer(long question, boolean first, Report report, List<Due> dues) implements Signal {}
+  record Answer(long question, long term, boolean first, Report report, List<Due> dues) implements Signal {}
 }

@@ -1,5 +1,6 @@
 package blackboard.core.snapshot;
 
+import blackboard.core.store.Store;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.machine.Caller;
 import blackboard.core.room.Surroundings;
@@ -78,6 +79,10 @@ public final class Subscriptions {
   private final Snapshots snapshots;
   private final Surroundings surroundings;
   private final Map<Long, Subscription> all = new LinkedHashMap<>();
+
+  /** A run that is known to have ended, while the entry that closes it here has yet to commit. */
+  private @Nullable Snapshot foreseen;
+
   private boolean sending;
   private boolean closed;
 
@@ -155,12 +160,29 @@ public final class Subscriptions {
     }
   }
 
+  /** Pushes a run that has ended with the tables of this frozen state, without waiting to log that. */
+  public synchronized void foresee(long run, Store state) {
+    foreseen = new Snapshot(run, state, null);
+    wake();
+  }
+
+  private synchronized long newest() {
+    return Math.max(snapshots.newestClosed(), foreseen == null ? -1 : foreseen.version);
+  }
+
+  private synchronized Snapshot snapshot(long version) {
+    return foreseen != null && foreseen.version == version ? foreseen : snapshots.get(version);
+  }
+
   /** Starts to push, if a version has closed that a subscriber lacks. */
   public synchronized void wake() {
+    if (foreseen != null && foreseen.version <= snapshots.newestClosed()) {
+      foreseen = null;
+    }
     if (sending || all.isEmpty()) {
       return;
     }
-    long newest = snapshots.newestClosed();
+    long newest = newest();
     for (Subscription each : all.values()) {
       if (each.sent < newest) {
         sending = true;
@@ -172,6 +194,7 @@ public final class Subscriptions {
 
   /** Drops them all without an answer: the host sends their calls on to the next leader. */
   public synchronized void clear() {
+    foreseen = null;
     List.copyOf(all.values()).forEach(this::drop);
   }
 
@@ -203,7 +226,7 @@ public final class Subscriptions {
   }
 
   private synchronized long oldestDue(List<Due> due) {
-    long newest = snapshots.newestClosed();
+    long newest = newest();
     long oldest = newest;
     for (Subscription each : List.copyOf(all.values())) {
       if (each.caller.isGone()) {
@@ -226,7 +249,7 @@ public final class Subscriptions {
     try {
       var program = surroundings.program().orElseThrow(Refusal::noProgram);
       return new VersionChanges(
-          snapshots.get(version - 1).state(program), snapshots.get(version).state(program));
+          snapshot(version - 1).state(program), snapshot(version).state(program));
     } catch (Refusal _) {
       return null;
     }
