@@ -1,5 +1,7 @@
 package blackboard.sim;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import blackboard.wire.Group;
 import static blackboard.sim.Timeline.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -35,6 +37,29 @@ class PlantedBugsTest {
         Promise.ATOMIC,
         Fault.POWER_CUT_ALL,
         (_, machine) -> leading(machine, "answerAfterCommit", PlantedBugsTest::answerNow));
+  }
+
+  @Test
+  void sendingAChunkBeforeItsCommitLetsASuccessorReuseItsNumber() {
+    BiFunction<World, Machine, Machine> bug =
+        (_, machine) ->
+            replace(
+                Machine.class,
+                machine,
+                "lead",
+                lead -> {
+                  var real = (Leadership) lead[0];
+                  machine.lead(
+                      replace(
+                          Leadership.class,
+                          real,
+                          "sendAfterCommit",
+                          post -> real.sendNow((Group) post[0], (byte[]) post[1])));
+                });
+
+    assertThatThrownBy(
+            () -> LongStream.rangeClosed(1, MAX_SEEDS).forEach(seed -> run(seed, Fault.ISOLATE, bug)))
+        .hasMessageContaining("tuples are on their way between partitions");
   }
 
   @Test
