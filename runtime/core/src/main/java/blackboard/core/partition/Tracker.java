@@ -227,6 +227,7 @@ final class Tracker {
     Coordinator.Decision decision =
         deciding.decide(standing, reports, revision, waiters.isEndAwaited(), context.clockMillis);
     for (int i = 0; i < reporters.size(); i++) {
+      reporters.get(i).keepEnd(decision.standing().mayKeepEnd(i));
       reporters.get(i).probed(decision.standing().phases().get(i), decision.probes().get(i));
     }
     heard = decision.standing();

@@ -111,7 +111,7 @@ public final class Coordinator {
       boolean unfinished =
           !reports.get(tier).current()
               || question != Signal.NO_QUESTION
-              || (standing.tiers() > 1 && !reports.get(tier).quiet())
+              || (standing.tiers() > 1 && !reports.get(tier).isSettledWithinTier())
               || endAwaited
               || phase.paused()
               || protocol.isUnderWay(standing, tier);

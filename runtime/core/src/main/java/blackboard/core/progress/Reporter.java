@@ -60,6 +60,15 @@ public final class Reporter {
               && !report.rulePaused()
               && report.nextStage() > present.stage());
     }
+
+    /** Whether it is the last report of the run that a phase has closed, under the same program. */
+    boolean isLastBefore(Phase present) {
+      return phase.isAdmitted()
+          && phase.ended().equals(present)
+          && report.quiet()
+          && !report.rulePaused()
+          && report.nextStage() == Report.NO_STAGE;
+    }
   }
 
   private final int partition;
@@ -79,6 +88,7 @@ public final class Reporter {
 
   private final Map<Integer, List<Due>> owed = new HashMap<>();
   private boolean reportAgain;
+  private boolean keepsEnd;
 
   /** Whether a question was asked, and is no longer. */
   private boolean wasAnswered;
@@ -157,7 +167,15 @@ public final class Reporter {
     return isOpen(phase) ? Optional.of(owed.getOrDefault(member, List.of())) : Optional.empty();
   }
 
+  /** Says whether the children may be left in a run that has ended; see {@link Standing}. */
+  public void keepEnd(boolean keeps) {
+    keepsEnd = keeps;
+  }
+
   private boolean holds(Heard heard, Phase phase, int member) {
+    if (keepsEnd && heard.isLastBefore(phase)) {
+      return true;
+    }
     return heard.holdsFor(phase)
         && (heard.phase.equals(phase) || !isOpen(phase) || !owed.containsKey(member));
   }

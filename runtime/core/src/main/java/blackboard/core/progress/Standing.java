@@ -47,6 +47,15 @@ public record Standing(List<Phase> phases, List<Ending> endings) {
     return -1;
   }
 
+  /**
+   * Whether a tier's partitions need not hear yet that it has ended its run. Nobody can read that run
+   * soon, and under load they are first told of the next, which closes it in the same entry.
+   */
+  public boolean mayKeepEnd(int tier) {
+    Phase phase = phases.get(tier);
+    return !phase.isAdmitted() && !phase.paused() && last().nextRun() <= phase.closed();
+  }
+
   /** A tier ends its run, with this report. */
   Standing ending(int tier, Report report) {
     Phase phase = phases.get(tier);
