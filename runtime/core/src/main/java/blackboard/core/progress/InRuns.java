@@ -130,7 +130,7 @@ final class InRuns implements Protocol {
   }
 
   private Standing cut(Standing standing, long nowMillis) {
-    long earliestMillis = spacing.nextCutMillis(standing);
+    long earliestMillis = spacing.nextCutMillis(standing, nowMillis);
     if (nowMillis < earliestMillis) {
       dueMillis = earliestMillis;
       return standing;
