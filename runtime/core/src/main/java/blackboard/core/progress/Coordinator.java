@@ -1,5 +1,6 @@
 package blackboard.core.progress;
 
+import java.util.Optional;
 import blackboard.wire.space.PartitionTable;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -105,6 +106,7 @@ public final class Coordinator {
     Standing next = next(standing, reports, newest, nowMillis);
     check(standing, next);
     long dueMillis = protocol.dueMillis() > nowMillis ? protocol.dueMillis() : Long.MAX_VALUE;
+    List<Optional<List<Due>>> openings = protocol.openings(next);
     var probes = new ArrayList<Signal.Probe>(standing.tiers());
     for (int tier = 0; tier < standing.tiers(); tier++) {
       Phase phase = standing.phases().get(tier);
@@ -120,7 +122,7 @@ public final class Coordinator {
       if (again || !waiting) {
         probeMillis[tier] = nowMillis + repeatMillis;
       }
-      probes.add(new Signal.Probe(question, again, protocol.opening(tier, next)));
+      probes.add(new Signal.Probe(question, again, openings.get(tier)));
       dueMillis = unfinished ? Math.min(dueMillis, probeMillis[tier]) : dueMillis;
     }
     last = standing;

@@ -61,8 +61,8 @@ final class FreeRunning implements Protocol {
   public void heard(List<Due> dues) {}
 
   @Override
-  public Optional<List<Due>> opening(int tier, Standing decided) {
-    return Optional.empty();
+  public List<Optional<List<Due>>> openings(Standing decided) {
+    return List.of(Optional.empty());
   }
 
   @Override

@@ -50,9 +50,8 @@ final class InRuns implements Protocol {
   }
 
   @Override
-  public Optional<List<Due>> opening(int tier, Standing decided) {
-    openings.decided(decided);
-    return openings.of(tier);
+  public List<Optional<List<Due>>> openings(Standing decided) {
+    return openings.decided(decided);
   }
 
   @Override

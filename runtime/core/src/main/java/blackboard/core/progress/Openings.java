@@ -84,17 +84,20 @@ final class Openings {
     return asking;
   }
 
-  /** Notes the coordinator's decision, which may open stages. */
-  void decided(Standing next) {
+  /** Notes the coordinator's decision, which may open stages, and gives each tier's opening. */
+  List<Optional<List<Due>>> decided(Standing next) {
     for (int tier = 0; tier < phases.size(); tier++) {
       Phase before = phases.get(tier);
       Phase after = next.phases().get(tier);
-      if (after.isAdmitted() && !after.isSameStage(before)) {
+      if (!after.isAdmitted()) {
+        openings.set(tier, Optional.empty());
+      } else if (!after.isSameStage(before)) {
         openings.set(
             tier, Optional.of(take(tier, after.joint() || after.nextRun() > before.nextRun())));
       }
     }
     phases = next.phases();
+    return List.copyOf(openings);
   }
 
   /** In mid-run, what earlier tiers send belongs to a later run. */
@@ -110,9 +113,5 @@ final class Openings {
                 && (fromAllTiers || due.from() >= first)
                 && taken.add(due));
     return taken;
-  }
-
-  Optional<List<Due>> of(int tier) {
-    return phases.get(tier).isAdmitted() ? openings.get(tier) : Optional.empty();
   }
 }

@@ -26,8 +26,8 @@ sealed interface Protocol permits FreeRunning, InRuns {
   /** Notes the dues of a report, before the report is acted on. */
   void heard(List<Due> dues);
 
-  /** What a tier is owed in the stage that a decision leaves open. Each decision must be shown. */
-  Optional<List<Due>> opening(int tier, Standing decided);
+  /** Notes a decision, and says what each tier is owed in the stage that it leaves open. */
+  List<Optional<List<Due>>> openings(Standing decided);
 
   /** When {@link #next} may give another answer though nothing has been heard. */
   long dueMillis();

@@ -40,7 +40,7 @@ public final class Reporter {
 
   /**
    * A space in tiers with no more partitions than this reports straight to its coordinator. Each
-   * level of a tree costs a probe and a report the wait for a busy partition's commit.
+   * level of a tree costs a probe a hop, and a report the wait for a busy partition's commit.
    */
   private static final int MOST_UNRELAYED = 256;
 
