@@ -129,7 +129,7 @@ final class InRuns implements Protocol {
   }
 
   private Standing cut(Standing standing, long nowMillis) {
-    long earliestMillis = spacing.nextCutMillis(standing, nowMillis);
+    long earliestMillis = spacing.nextCutMillis(standing);
     if (nowMillis < earliestMillis) {
       dueMillis = earliestMillis;
       return standing;

@@ -72,7 +72,7 @@ class TiersTest {
     talk.nowMillis += 10;
     assertThat(talk.hears(quiet().withWaitingWrites(), quiet()))
         .isEqualTo("before run 2 | run 1, stage 0");
-    talk.nowMillis += 70;
+    talk.nowMillis += 90;
     assertThat(talk.hears(quiet().withWaitingWrites(), busy()))
         .isEqualTo("run 2, stage 0 | run 1, stage 0");
   }
