@@ -71,6 +71,7 @@ final class Auditor {
     private int position;
     private boolean leading;
     private boolean restored;
+    private boolean restoring;
 
     private Replica(SimNode node, Group group, Machine machine, Truth truth) {
       this.node = node;
@@ -90,7 +91,7 @@ final class Auditor {
     }
 
     boolean isCurrent() {
-      return position == truth.entries.size();
+      return !restoring && position == truth.entries.size();
     }
 
     long stateChecksum() {
@@ -239,6 +240,7 @@ final class Auditor {
     public Restore restore() {
       require(!leading, "a leader was told to restore");
       Restore restore = machine.restore();
+      restoring = true;
       return new Restore() {
         private int imagePosition = -1;
 
@@ -263,6 +265,7 @@ final class Auditor {
                       : "log: a follower was overtaken by an image");
           position = imagePosition;
           restored = true;
+          restoring = false;
           restore.finish();
         }
       };
