@@ -1,9 +1,8 @@
 package blackboard.sim;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import blackboard.wire.Group;
 import static blackboard.sim.Timeline.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.check.Promise;
 import blackboard.check.Verdict;
@@ -12,6 +11,7 @@ import blackboard.check.workload.Relay;
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Leadership;
 import blackboard.core.machine.Machine;
+import blackboard.wire.Group;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Reply;
@@ -57,8 +57,8 @@ class PlantedBugsTest {
                           post -> real.sendNow((Group) post[0], (byte[]) post[1])));
                 });
 
-    assertThatThrownBy(
-            () -> LongStream.rangeClosed(1, MAX_SEEDS).forEach(seed -> run(seed, Fault.ISOLATE, bug)))
+    assertThatThrownBy(() ->
+            LongStream.rangeClosed(1, MAX_SEEDS).forEach(seed -> run(seed, Fault.ISOLATE, bug)))
         .hasMessageContaining("tuples are on their way between partitions");
   }
 

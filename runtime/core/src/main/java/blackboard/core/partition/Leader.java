@@ -1,6 +1,5 @@
 package blackboard.core.partition;
 
-import blackboard.core.progress.Signal;
 import blackboard.core.channel.Message;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.channel.Pace;
@@ -21,6 +20,7 @@ import blackboard.core.progress.Balance;
 import blackboard.core.progress.Crossing;
 import blackboard.core.progress.Phase;
 import blackboard.core.progress.Report;
+import blackboard.core.progress.Signal;
 import blackboard.core.progress.Standing;
 import blackboard.core.room.LeadersRoom;
 import blackboard.core.room.LeadersSurroundings;

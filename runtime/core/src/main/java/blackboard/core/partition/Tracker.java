@@ -71,7 +71,8 @@ final class Tracker {
     neededEntries = new long[heard.tiers()];
     reporters.clear();
     for (int i = 0; i < heard.phases().size(); i++) {
-      reporters.add(new Reporter(context.partition, context.table, context.tier + i, term, outgoing));
+      reporters.add(
+          new Reporter(context.partition, context.table, context.tier + i, term, outgoing));
     }
   }
 
@@ -100,7 +101,8 @@ final class Tracker {
     hasNews |= signal != null;
     if (signal instanceof Signal.Answer answer) {
       int tier = coordinates() ? context.table.tierOf(from) : 0;
-      // Of a later tier's phase, a coordinator that is not deposed can lack only what is told early.
+      // Of a later tier's phase, a coordinator that is not deposed can lack only what is told
+      // early.
       Phase ours = heard.phases().get(tier);
       if (tier == 0 || !ours.mustLog(theirs) || ours.isJustBefore(theirs)) {
         heard = heard.hear(tier, theirs);

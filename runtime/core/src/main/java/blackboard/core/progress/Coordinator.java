@@ -1,10 +1,10 @@
 package blackboard.core.progress;
 
-import java.util.Optional;
 import blackboard.wire.space.PartitionTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Moves a space from phase to phase. It is the extra duty of partition 0's leader, and stores only

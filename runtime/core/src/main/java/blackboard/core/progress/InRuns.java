@@ -73,7 +73,8 @@ final class InRuns implements Protocol {
       }
     }
     // A partition that still waits for its program cannot say whether the run must be joint.
-    boolean ready = next.tiers() > 1 ? reports.getFirst().isSettledWithinTier() : reports.getFirst().current();
+    boolean ready =
+        next.tiers() > 1 ? reports.getFirst().isSettledWithinTier() : reports.getFirst().current();
     boolean mayCut = ready && !next.first().isAdmitted() && isWanted(standing, reports);
     spacing.note(standing, next, nowMillis);
     if (!mayCut) {

@@ -255,7 +255,8 @@ public final class Reporter {
           || (!phase.equals(probedPhases[i])
               && (heard == null || heard.phase.equals(phase) || !holds(heard, phase, child)))) {
         // Only a coordinator that has had its question answered knows whose reports ended a run.
-        long finalTerm = partition == 0 && wasAnswered && heard != null ? newestTerms[i] : Signal.NO_TERM;
+        long finalTerm =
+            partition == 0 && wasAnswered && heard != null ? newestTerms[i] : Signal.NO_TERM;
         var probe = new Probe(question, probeAgain[i], opening(phase, child), finalTerm);
         if (committed) {
           peers.probeNow(child, phase, probe);

@@ -23,7 +23,8 @@ public sealed interface Signal {
    * @param finalTerm the receiver's line in the manifest of the run that the phase has closed: any
    *     leader of this term or a later one holds all that it did there. Or {@link #NO_TERM}.
    */
-  record Probe(long question, boolean again, Optional<List<Due>> opening, long finalTerm) implements Signal {
+  record Probe(long question, boolean again, Optional<List<Due>> opening, long finalTerm)
+      implements Signal {
     public Probe(long question, boolean again, Optional<List<Due>> opening) {
       this(question, again, opening, NO_TERM);
     }
@@ -37,5 +38,6 @@ public sealed interface Signal {
    * @param dues of the chunks that its subtree has deferred in this stage, and of any earlier ones
    *     that may not have been accepted
    */
-  record Answer(long question, long term, boolean first, Report report, List<Due> dues) implements Signal {}
+  record Answer(long question, long term, boolean first, Report report, List<Due> dues)
+      implements Signal {}
 }

@@ -34,8 +34,8 @@ public record Standing(List<Phase> phases, List<Ending> endings) {
   }
 
   /**
-   * A tier that has yet to end a run which the next has begun, or -1. A tier is told to begin before
-   * that is logged, so this is what a coordinator's successor may find.
+   * A tier that has yet to end a run which the next has begun, or -1. A tier is told to begin
+   * before that is logged, so this is what a coordinator's successor may find.
    */
   int overtakenTier() {
     for (int tier = 0; tier + 1 < tiers(); tier++) {
@@ -48,8 +48,8 @@ public record Standing(List<Phase> phases, List<Ending> endings) {
   }
 
   /**
-   * Whether a tier's partitions need not hear yet that it has ended its run. Nobody can read that run
-   * soon, and under load they are first told of the next, which closes it in the same entry.
+   * Whether a tier's partitions need not hear yet that it has ended its run. Nobody can read that
+   * run soon, and under load they are first told of the next, which closes it in the same entry.
    */
   public boolean mayKeepEnd(int tier) {
     Phase phase = phases.get(tier);

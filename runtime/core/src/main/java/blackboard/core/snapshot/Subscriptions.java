@@ -1,10 +1,10 @@
 package blackboard.core.snapshot;
 
-import blackboard.core.store.Store;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.machine.Caller;
 import blackboard.core.room.Surroundings;
 import blackboard.core.snapshot.VersionChanges.Table;
+import blackboard.core.store.Store;
 import blackboard.core.verbs.Refusal;
 import blackboard.core.verbs.Search;
 import blackboard.wire.codec.MalformedException;
@@ -160,7 +160,9 @@ public final class Subscriptions {
     }
   }
 
-  /** Pushes a run that has ended with the tables of this frozen state, without waiting to log that. */
+  /**
+   * Pushes a run that has ended with the tables of this frozen state, without waiting to log that.
+   */
   public synchronized void foresee(long run, Store state) {
     foreseen = new Snapshot(run, state, null);
     wake();

@@ -59,7 +59,8 @@ class PublishingTest implements Caller {
   private static void probe(Partition partition, Phase phase, long finalTerm) {
     var probe = new Signal.Probe(Signal.NO_QUESTION, false, Optional.of(List.of()), finalTerm);
     partition.receive(
-        new Group(1, 0), Outgoing.MAIL.encode(new Message.Mail(phase, new Message.Progress(probe))));
+        new Group(1, 0),
+        Outgoing.MAIL.encode(new Message.Mail(phase, new Message.Progress(probe))));
     partition.step();
   }
 
@@ -90,7 +91,9 @@ class PublishingTest implements Caller {
     snapshot.put(Trees.INBOX, 0, 0, 1, Edit.CODEC.encode(new Edit.Add(parcels)));
     snapshot.put(Trees.INBOX, 9, 0, 0, Edit.CODEC.encode(new Edit.Arrive(parcels)));
 
-    var page = (Reply.Exported) Exports.page(snapshot, new Request.Export(7, List.of(0), Optional.empty()));
+    var page =
+        (Reply.Exported)
+            Exports.page(snapshot, new Request.Export(7, List.of(0), Optional.empty()));
     assertThat(page.contents()).hasSize(1);
   }
 }

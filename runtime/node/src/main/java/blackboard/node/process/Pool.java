@@ -11,10 +11,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs jobs on up to a set number of threads, in the order of a {@link FairQueue}. Unlike the
- * JDK's pools, it wakes the thread that fell idle last, whose core is still warm, and starts a
- * thread only when all the others are busy. A job that hands itself in again must do so as its last
- * act.
+ * Runs jobs on up to a set number of threads, in the order of a {@link FairQueue}. Unlike the JDK's
+ * pools, it wakes the thread that fell idle last, whose core is still warm, and starts a thread
+ * only when all the others are busy. A job that hands itself in again must do so as its last act.
  */
 final class Pool implements Executor {
   /**
@@ -47,7 +46,9 @@ final class Pool implements Executor {
       waiting = new Waiting(job, jobs.lane(job instanceof Turn turn ? turn.space() : 0), now);
       if (Thread.currentThread() instanceof Worker self && self.isRunning(this, job)) {
         if (jobs.isEmpty()
-            || (mostThreads > 1 && !jobs.next().isUrgent() && now - jobs.next().sinceNanos() < PATIENCE_NANOS)) {
+            || (mostThreads > 1
+                && !jobs.next().isUrgent()
+                && now - jobs.next().sinceNanos() < PATIENCE_NANOS)) {
           self.handed = waiting;
         } else {
           jobs.add(waiting);
