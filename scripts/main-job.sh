@@ -61,7 +61,8 @@ fi
 
 urls=()
 for ((i = 0; i < ${SERVICES:-1}; i++)); do
-  "$home/meridian" serve --cluster "$work/cluster" --port $((port + i)) >"$work/serve-$i" &
+  # Linux shares the cores among sessions, and each node has its own. So would a deployed service.
+  $(command -v setsid) "$home/meridian" serve --cluster "$work/cluster" --port $((port + i)) >"$work/serve-$i" &
   services+=($!)
   urls+=(--url "http://127.0.0.1:$((port + i))")
   until [[ -s $work/serve-$i ]]; do
