@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 public final class Heap {
   private static final long LEAST_ROOM_BYTES = 128L << 20;
   private static final long USUAL_ROOM_BYTES = 1L << 30;
+  private static final long FILL_STEP_BYTES = 256L << 20;
   private static final int BLOCK_BYTES = 64 << 10;
   private static final int LOOK_MILLIS = 200;
 
@@ -22,6 +23,9 @@ public final class Heap {
 
   /** The least that the old generation has held beside the cache since it was collected. */
   private long leastOtherBytes = Long.MAX_VALUE;
+
+  /** The least that the cache has held since then. */
+  private long leastCachedBytes;
 
   private Heap(MemoryPoolMXBean old, LongSupplier cacheBytes) {
     this.old = old;
@@ -42,18 +46,24 @@ public final class Heap {
   }
 
   private void look() {
-    long used = old.getUsage().getUsed();
     long cached = cacheBytes.getAsLong();
+    // The timer falls behind a cache that fills, and the heap would keep the size that it reached.
+    leastCachedBytes = Math.min(leastCachedBytes, cached);
+    if (cached - leastCachedBytes > Math.max(FILL_STEP_BYTES, cached / 16) || hasOldGarbage(cached)) {
+      System.gc();
+      leastOtherBytes = Long.MAX_VALUE;
+      leastCachedBytes = cached;
+    }
+  }
+
+  private boolean hasOldGarbage(long cached) {
+    long used = old.getUsage().getUsed();
     // Records take an eighth more than the cache counts. Those of a filling cache are still young.
     long other = Math.max(0, used - cached / 8 * 9);
     leastOtherBytes = Math.min(leastOtherBytes, other);
     long free = Runtime.getRuntime().maxMemory() - used;
     long allowed = Math.min(Math.max(room(cached) / 2, leastOtherBytes / 4), free / 4);
-    if (other - leastOtherBytes > allowed) {
-      System.gc();
-      leastOtherBytes = Long.MAX_VALUE;
-    }
-    HugePages.followGrowth();
+    return other - leastOtherBytes > allowed;
   }
 
   /**

@@ -9,9 +9,7 @@ import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.LongStream;
 
 /**
@@ -23,45 +21,26 @@ final class HugePages {
   private static final long PAGE_BYTES = 2 << 20;
   private static final int MADV_COLLAPSE = 25;
 
-  /** Asking again would interrupt every core for nothing. */
-  private static final Set<Long> ASKED = new HashSet<>();
-
-  private static long askedAtBytes = Long.MAX_VALUE;
-
-  /** Looked up at the first page, since another system has none and may lack the call. */
-  private static final class Advice {
-    @SuppressWarnings("restricted") // The call moves pages, and changes no byte or address.
-    static final MethodHandle MADVISE =
-        Linker.nativeLinker()
-            .downcallHandle(
-                Linker.nativeLinker().defaultLookup().findOrThrow("madvise"),
-                FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
-  }
-
   private HugePages() {}
 
   /** Asks for the heap as it is now. A page that the system declines stays as it was. */
-  static synchronized void request() {
-    newPages().parallelStream().forEach(HugePages::collapse);
-  }
-
-  /** Asks for what the heap has gained since, on this thread alone, as requests are running. */
-  static synchronized void followGrowth() {
-    if (Runtime.getRuntime().totalMemory() > askedAtBytes) {
-      newPages().forEach(HugePages::collapse);
+  @SuppressWarnings("restricted") // The call moves pages, and changes no byte or address.
+  static void request() {
+    List<Long> pages = heapPages();
+    if (pages.isEmpty()) {
+      return;
     }
+    Linker linker = Linker.nativeLinker();
+    MethodHandle madvise =
+        linker.downcallHandle(
+            linker.defaultLookup().findOrThrow("madvise"),
+            FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
+    pages.parallelStream().forEach(page -> collapse(madvise, page));
   }
 
-  private static List<Long> newPages() {
-    askedAtBytes = Runtime.getRuntime().totalMemory();
-    List<Long> pages = heapPages().stream().filter(page -> !ASKED.contains(page)).toList();
-    ASKED.addAll(pages);
-    return pages;
-  }
-
-  private static void collapse(long page) {
+  private static void collapse(MethodHandle madvise, long page) {
     try {
-      Advice.MADVISE.invokeExact(page, PAGE_BYTES, MADV_COLLAPSE);
+      madvise.invokeExact(page, PAGE_BYTES, MADV_COLLAPSE);
     } catch (Throwable e) {
       throw new IllegalStateException("madvise could not be called", e);
     }

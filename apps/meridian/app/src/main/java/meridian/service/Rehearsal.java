@@ -36,7 +36,7 @@ import meridian.index.RoadIndex;
  */
 final class Rehearsal {
   /** It begins while the cache fills, and ends this long after. */
-  private static final Duration LAST_PART = Duration.ofSeconds(4);
+  private static final Duration LAST_PART = Duration.ofSeconds(3);
 
   private static final int REPLY_MILLIS = 5000;
   private static final int LOOKUPS_PER_ROUND = 100;

@@ -147,7 +147,7 @@ public final class Service implements AutoCloseable {
     String loopback = InetAddress.getLoopbackAddress().getHostAddress();
     try (WebServer stage = listen(loopback, 0, routes(new Lookups(link), unsaved))) {
       new Rehearsal(link, origins, filled, options.credentials(), stage.port())
-          .run(Math.ceilDiv(options.threads(), 2), () -> lookups.count.sum() == realLookups);
+          .run(Math.ceilDiv(options.threads(), 3), () -> lookups.count.sum() == realLookups);
     } catch (IOException _) {
       // The service works without it, only more slowly at first.
     }
