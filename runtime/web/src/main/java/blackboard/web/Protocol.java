@@ -3,6 +3,8 @@ package blackboard.web;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
@@ -16,6 +18,8 @@ import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.util.AsciiString;
 import java.time.Instant;
 import java.util.Date;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +32,15 @@ final class Protocol {
   private static final Pattern WHOLE_URL = Pattern.compile("(?i)https?://([^/?]*)/?(.*)");
   private static final AsciiString TYPE_OPTIONS = AsciiString.cached("x-content-type-options");
   private static final AsciiString NO_SNIFF = AsciiString.cached("nosniff");
+
+  /** Only a handler's headers can hold what a client has sent, and need checking. */
+  private static final DefaultHttpHeadersFactory ANY_HEADERS =
+      DefaultHttpHeadersFactory.headersFactory();
+
+  private static final DefaultHttpHeadersFactory OWN_HEADERS = ANY_HEADERS.withValidation(false);
+
+  /** The few content types, as bytes; a string is written one character at a time. */
+  private static final Map<String, AsciiString> TYPES = new ConcurrentHashMap<>();
 
   private record Stamp(long second, AsciiString text) {}
 
@@ -78,11 +91,13 @@ final class Protocol {
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1,
             HttpResponseStatus.valueOf(reply.status()),
-            headOnly ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(reply.body()));
+            headOnly ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(reply.body()),
+            (reply.headers().isEmpty() ? OWN_HEADERS : ANY_HEADERS).newHeaders(),
+            EmptyHttpHeaders.INSTANCE);
     HttpHeaders headers =
         response
             .headers()
-            .add(HttpHeaderNames.CONTENT_TYPE, reply.contentType())
+            .add(HttpHeaderNames.CONTENT_TYPE, TYPES.computeIfAbsent(reply.contentType(), AsciiString::of))
             .addInt(HttpHeaderNames.CONTENT_LENGTH, reply.body().length)
             .add(HttpHeaderNames.DATE, date())
             // Told nothing, a proxy may guess that a read stays true for a while.
