@@ -18,6 +18,13 @@ final class Shelf {
   private static final VarHandle PAGE = MethodHandles.arrayElementVarHandle(Digest[][].class);
   private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(Digest[].class);
 
+  /** Too new for any version. */
+  private static final Digest NONE = new Digest() {};
+
+  static {
+    NONE.fromVersion = Long.MAX_VALUE;
+  }
+
   final Digest.Recipe<?> recipe;
 
   /** A page is written only under its own lock. */
@@ -31,7 +38,9 @@ final class Shelf {
     int number = recipe.number().applyAsInt(key);
     Digest[] page = page(number);
     Digest digest = page == null ? null : (Digest) SLOT.getAcquire(page, number & IN_PAGE);
-    if (digest == null || digest.key != key || digest.fromVersion > version) return null;
+    if (digest == null) digest = NONE;
+    // One branch, since the first digest that is too new would otherwise discard compiled readers.
+    if (((digest.key ^ key) | ((version - digest.fromVersion) >>> 63)) != 0) return null;
     if (digest.usedSecond != second) {
       digest.usedSecond = second;
       for (KeyRows<Object> rows : digest.sources) rows.usedSecond = second;

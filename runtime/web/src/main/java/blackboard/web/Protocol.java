@@ -97,7 +97,9 @@ final class Protocol {
     HttpHeaders headers =
         response
             .headers()
-            .add(HttpHeaderNames.CONTENT_TYPE, TYPES.computeIfAbsent(reply.contentType(), AsciiString::of))
+            .add(
+                HttpHeaderNames.CONTENT_TYPE,
+                TYPES.computeIfAbsent(reply.contentType(), AsciiString::of))
             .addInt(HttpHeaderNames.CONTENT_LENGTH, reply.body().length)
             .add(HttpHeaderNames.DATE, date())
             // Told nothing, a proxy may guess that a read stays true for a while.

@@ -49,7 +49,8 @@ public final class Heap {
     long cached = cacheBytes.getAsLong();
     // The timer falls behind a cache that fills, and the heap would keep the size that it reached.
     leastCachedBytes = Math.min(leastCachedBytes, cached);
-    if (cached - leastCachedBytes > Math.max(FILL_STEP_BYTES, cached / 16) || hasOldGarbage(cached)) {
+    if (cached - leastCachedBytes > Math.max(FILL_STEP_BYTES, cached / 16)
+        || hasOldGarbage(cached)) {
       System.gc();
       leastOtherBytes = Long.MAX_VALUE;
       leastCachedBytes = cached;

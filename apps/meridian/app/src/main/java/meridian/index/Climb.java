@@ -40,6 +40,10 @@ final class Climb {
   private final @Nullable AtomicReferenceArray<Step> kept;
 
   private final long keptBound;
+
+  /** The last cell that it has looked ahead to. */
+  private @Nullable CellRows ahead;
+
   private Step top;
   private long least;
 
@@ -83,7 +87,7 @@ final class Climb {
     long[] labels = labelsFor(home);
     int entry = home.natives[Names.index(vertex)];
     labels[entry] = 0;
-    scratch.touched = Touch.forSweep(home, forward, entry);
+    scratch.touched += Touch.forSweep(home, forward, entry);
     return new Step(home, labels, entry, null, -1);
   }
 
@@ -94,8 +98,17 @@ final class Climb {
   }
 
   private CellRows touched(long cell) {
-    CellRows rows = tables.cell(cell);
-    scratch.touched = Touch.forClimb(rows, forward);
+    CellRows rows = ahead;
+    if (rows == null || rows.cell != cell) {
+      rows = tables.cell(cell);
+      scratch.touched += Touch.forClimb(rows, forward);
+    }
+    // The waits for the next cell pass while this one's arrays come in.
+    CellRows next = rows.parent == Names.NO_CELL ? null : tables.cellAtHand(rows.parent);
+    if (next != null) {
+      scratch.touched += Touch.forClimb(next, forward);
+    }
+    ahead = next;
     return rows;
   }
 
@@ -110,7 +123,7 @@ final class Climb {
       labels[vertex] = boundary[offset + i];
       entry = Math.min(entry, vertex);
     }
-    scratch.touched = Touch.forSweep(parent, forward, entry);
+    scratch.touched += Touch.forSweep(parent, forward, entry);
     return new Step(parent, labels, entry, below, child);
   }
 

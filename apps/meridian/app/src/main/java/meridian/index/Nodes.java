@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.stream.LongStream;
 import meridian.graph.Copy;
 import meridian.rules.Catalog;
-import meridian.rules.IdPage;
 import meridian.rules.Names;
 import meridian.rules.Shape;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +68,16 @@ record Nodes(Tables tables, Catalog catalog) implements Segment.Finder {
 
   /** The number of the page that would hold an id, or -1 if it is below them all. */
   static int pageOf(Catalog catalog, long id) {
-    int found = Arrays.binarySearch(catalog.firstIds(), id);
+    long[] firstIds = catalog.firstIds();
+    // Most graphs number their vertices without gaps.
+    long guess = firstIds.length == 0 ? -1 : (id - firstIds[0]) / Register.IDS_PER_PAGE;
+    if (guess >= 0
+        && guess < firstIds.length - 1
+        && firstIds[(int) guess] <= id
+        && id < firstIds[(int) guess + 1]) {
+      return (int) guess;
+    }
+    int found = Arrays.binarySearch(firstIds, id);
     return found >= 0 ? found : -found - 2;
   }
 
@@ -85,9 +93,9 @@ record Nodes(Tables tables, Catalog catalog) implements Segment.Finder {
       int index = indexIn(number, packed.ids(), packed.size(), id);
       return index < 0 ? UNKNOWN : packed.vertex(index);
     }
-    IdPage page = tables.require(IdPage.class, Catalog.pageKey(catalog.map(), number));
-    int index = indexIn(number, page.ids(), page.vertices().length, id);
-    return index < 0 ? UNKNOWN : page.vertices()[index];
+    Ids page = tables.ids(Catalog.pageKey(catalog.map(), number));
+    int index = indexIn(number, page.ids, page.vertices.length, id);
+    return index < 0 ? UNKNOWN : page.vertices[index];
   }
 
   /** Negative if that page lacks the id. */

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * need them all: origins and pages of ids.
  */
 final class Register implements Segment.Finder {
-  private static final int IDS_PER_PAGE = 4096;
+  static final int IDS_PER_PAGE = 4096;
 
   private final GraphParts parts;
   private final long map;

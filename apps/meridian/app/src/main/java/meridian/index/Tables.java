@@ -5,6 +5,7 @@ import java.util.Arrays;
 import meridian.graph.Copy;
 import meridian.rules.Catalog;
 import meridian.rules.Clique;
+import meridian.rules.IdPage;
 import meridian.rules.Names;
 import meridian.rules.Places;
 import meridian.rules.Shape;
@@ -67,6 +68,15 @@ interface Tables {
     return new CellRows(shape(cell), weights(cell));
   }
 
+  /** Null unless its rows can be had without waiting. */
+  default @Nullable CellRows cellAtHand(long cell) {
+    return null;
+  }
+
+  default Ids ids(long pageKey) {
+    return new Ids(require(IdPage.class, pageKey));
+  }
+
   default Places places(long cell) {
     return require(Places.class, Names.key(cell));
   }
@@ -96,8 +106,19 @@ interface Tables {
 
     @Override
     public CellRows cell(long cell) {
-      CellRows cached = view.digest(CellRows.RECIPE, Names.key(cell));
+      CellRows cached = cellAtHand(cell);
       return cached != null ? cached : Tables.super.cell(cell);
+    }
+
+    @Override
+    public @Nullable CellRows cellAtHand(long cell) {
+      return view.digest(CellRows.RECIPE, Names.key(cell));
+    }
+
+    @Override
+    public Ids ids(long pageKey) {
+      Ids cached = view.digest(Ids.RECIPE, pageKey);
+      return cached != null ? cached : Tables.super.ids(pageKey);
     }
 
     @Override
