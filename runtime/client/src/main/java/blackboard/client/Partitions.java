@@ -1,11 +1,13 @@
 package blackboard.client;
 
 import blackboard.client.BlackboardException.Reason;
+import blackboard.program.Layout;
 import blackboard.wire.Group;
 import blackboard.wire.Network;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.control.Placement;
 import blackboard.wire.space.Key;
+import blackboard.wire.space.PartitionTable;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
@@ -39,6 +41,7 @@ final class Partitions {
   final RandomGenerator random;
   final int space;
   final int count;
+  private final PartitionTable table;
   private final Router router;
   private final Directory directory;
   private final Key session;
@@ -64,7 +67,19 @@ final class Partitions {
     this.convoy = new Convoy(network);
     this.space = spec.id();
     this.count = spec.partitions();
+    this.table = Layout.tableOf(spec);
     this.session = new Key(random.nextLong(), random.nextLong());
+  }
+
+  /**
+   * The partition that keeps what is decided about a session. A space that was made with tiers
+   * spares the later ones, and the coordinator.
+   */
+  int home(Key shared) {
+    if (table.tiers() == 1 || table.inPlace()) {
+      return Math.floorMod(shared.low(), count);
+    }
+    return table.size(0) == 1 ? 0 : 1 + Math.floorMod(shared.low(), table.size(0) - 1);
   }
 
   long millis() {

@@ -70,11 +70,6 @@ record Replay(Partitions partitions, String key, Key session) {
     return length;
   }
 
-  /** The partition that keeps what is decided about a session. */
-  static int home(Key session, Partitions partitions) {
-    return Math.floorMod(session.low(), partitions.count);
-  }
-
   /**
    * Refuses the call if its key was first used for another. If the partition that knows does not
    * answer, the call goes on: another call has another session, so at worst both apply.
@@ -86,7 +81,7 @@ record Replay(Partitions partitions, String key, Key session) {
         .changeAs(
             keyAlone,
             1,
-            home(keyAlone, partitions),
+            partitions.home(keyAlone),
             id -> new Request.Remember(id, mine),
             Reply.Remembered.class,
             Math.min(timeoutMillis, CHECK_MILLIS))

@@ -168,7 +168,7 @@ final class Taking {
       int home =
           search.inOnePartition()
               ? search.first()
-              : Replay.home(replay.get().session(), partitions);
+              : partitions.home(replay.get().session());
       byte[] mine = Codec.of(Step.class).encode(new Step(tooEarly ? WAIT : choice, chooser));
       var proposal = new Request.Advance(replay.get().session(), stepNumber, mine);
       Futures.then(

@@ -30,6 +30,7 @@ import meridian.graph.Pace;
 import meridian.graph.StoredParts;
 import meridian.rules.Catalog;
 import meridian.rules.Meridian;
+import meridian.rules.MeridianWithDoors;
 import meridian.rules.Names;
 import meridian.rules.TallMeridian;
 import meridian.rules.TieredMeridian;
@@ -225,9 +226,10 @@ public final class Loader {
     if (!job.tiers().orElseGet(this::suitsTiers)) {
       return Meridian.class;
     }
-    return sizes.level(job.graph().vertexCount()) >= TallMeridian.LEAST_LEVEL
-        ? TallMeridian.class
-        : TieredMeridian.class;
+    if (sizes.level(job.graph().vertexCount()) >= TallMeridian.LEAST_LEVEL) {
+      return TallMeridian.class;
+    }
+    return suitsTiers() ? MeridianWithDoors.class : TieredMeridian.class;
   }
 
   /** Fewer machines have no idle time for a second run to fill (journal/runs-in-tiers.md). */

@@ -17,6 +17,7 @@ import meridian.rules.Catalog;
 import meridian.rules.Change;
 import meridian.rules.Meridian;
 import meridian.rules.MeridianInPlace;
+import meridian.rules.MeridianWithDoors;
 import meridian.rules.Outpost;
 import meridian.rules.Releasing;
 import meridian.rules.Shape;
@@ -46,6 +47,11 @@ public final class MeridianSpace {
     return cluster.space(spec.name(), rules(spec));
   }
 
+  /** Whether its traffic must be written as deliveries. That never changes for a space. */
+  public static boolean hasDoors(SpaceInfo spec) {
+    return table(spec).shares().size() == MeridianWithDoors.TIERS;
+  }
+
   static PartitionTable table(SpaceInfo spec) {
     return Layout.decode(spec.layout()).table(spec.partitions());
   }
@@ -54,6 +60,7 @@ public final class MeridianSpace {
     PartitionTable table = table(spec);
     return switch (table.shares().size()) {
       case 1 -> new Meridian();
+      case MeridianWithDoors.TIERS -> new MeridianWithDoors();
       case TallMeridian.TIERS -> new TallMeridian();
       default -> table.inPlace() ? new MeridianInPlace() : new TieredMeridian();
     };

@@ -100,7 +100,7 @@ final class Writer {
     this.key = key;
     this.translator = translator;
     this.runner = runner;
-    this.saver = saver;
+    this.saver = open.hasDoors() ? new Doors(saver) : saver;
   }
 
   CompletableFuture<Outcome> write() {

@@ -36,12 +36,12 @@ import meridian.graph.Origin;
 import meridian.graph.TrafficRow;
 import meridian.index.Leftovers;
 import meridian.index.Loader;
+import meridian.index.MeridianSpace;
 import meridian.index.RoadIndex;
 import meridian.osm.OpenStreetMap;
 import meridian.rules.Catalog;
 import meridian.rules.Clique;
 import meridian.rules.IdPage;
-import meridian.rules.Meridian;
 import meridian.rules.Names;
 import meridian.rules.Places;
 import meridian.rules.Releases;
@@ -77,6 +77,7 @@ class ReleaseTest {
   private final List<String> leftOver = new ArrayList<>();
   private Service service;
   private Space space;
+  private int partitions = 3;
 
   @BeforeAll
   static void startNode() {
@@ -91,8 +92,16 @@ class ReleaseTest {
   @BeforeEach
   void loadAndServe() throws Exception {
     load(road(LENGTH, 10, 0));
-    space = node.client().space(name, new Meridian());
+    space = MeridianSpace.open(node.client(), node.client().find(name).orElseThrow());
     service = new Service(node.client(), name, Service.Options.privately(false), _ -> {});
+  }
+
+  /** Starts again with a space so large that its traffic passes through doors. */
+  private void useDoors() throws Exception {
+    stopServing();
+    partitions = 64;
+    loadAndServe();
+    assertThat(MeridianSpace.hasDoors(space.spec())).isTrue();
   }
 
   @AfterEach
@@ -135,7 +144,7 @@ class ReleaseTest {
             leftOver.add(origin + vertices + (removed ? " removed" : ""));
           }
         };
-    new Loader(node.client(), name, Deployment.withPartitions(3), progress)
+    new Loader(node.client(), name, Deployment.withPartitions(partitions), progress)
         .load(graph, List.of(origins), true, leftovers);
   }
 
@@ -314,6 +323,22 @@ class ReleaseTest {
   }
 
   @Test
+  void throughDoorsEveryAnswerIsExactToo() throws Exception {
+    useDoors();
+    underWritesAndLookupsEveryAnswerIsExactForItsRun();
+  }
+
+  @Test
+  void throughDoorsAKeyAppliesOnceAndTheLastRowForAnEdgeStays() throws Exception {
+    useDoors();
+    aRepeatedKeyGetsItsFirstReplyAndAppliesNothingAfterReleases();
+    for (int weight = 1; weight <= 20; weight++) {
+      post("traffic", "1,2,%d 900,901,99 900,901,%<d".formatted(weight));
+    }
+    assertThat(List.of(time(1, 2), time(900, 901))).containsOnly(20L);
+  }
+
+  @Test
   void aWriteThatIsOvertakenByAReleaseGoesToTheNewMapOnce() {
     try (Mirror mirror = space.mirror(1 << 24, RoadIndex.TABLES)) {
       var backlog = new Backlog(System::nanoTime, Duration.ofSeconds(3));
@@ -331,7 +356,7 @@ class ReleaseTest {
                   .thenCompose(_ -> to.write(tuples));
       Writer.Outcome outcome =
           new Writer(
-                  new Link.Open(space, mirror, backlog, new EdgeBudget()),
+                  new Link.Open(space, mirror, backlog, new EdgeBudget(), MeridianSpace.hasDoors(space.spec())),
                   Optional.empty(),
                   (index, wanted) -> index.rows(wanted).weights(rows, false),
                   MirrorView::compute,

@@ -53,8 +53,10 @@ public final class Meridian implements Program {
     define(rules, Placing.withoutTiers(rules, Names::stageOf));
   }
 
-  /** Returns the table that has a row while work may flow towards earlier tiers. */
-  static Table<?, ?> define(Rules rules, Placing placing) {
+  /** What tiers need: the table that has a row while work may flow towards earlier ones, and the cells' work. */
+  record Parts(Table<?, ?> joiner, Bag<Long, Change> changes) {}
+
+  static Parts define(Rules rules, Placing placing) {
     Keys<Long> cells = placing.cells();
     IntUnaryOperator stage = placing.stage();
     var shapes = rules.table(Shape.class, cells, shape -> Names.key(shape.cell()));
@@ -120,7 +122,7 @@ public final class Meridian implements Program {
 
     releasing.define(rules);
     rules.table(Outpost.class, numbers, _ -> Outpost.KEY, Outpost::id);
-    return releasing.building;
+    return new Parts(releasing.building, changes);
   }
 
   /** Replaces an origin, and its edges in every cell that has an old member or a new one. */

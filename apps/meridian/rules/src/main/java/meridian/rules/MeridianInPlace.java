@@ -12,6 +12,6 @@ public final class MeridianInPlace implements Program {
   public void define(Rules rules) {
     var placing =
         Meridian.Placing.withoutTiers(rules, TieredMeridian.stage(TieredMeridian.shares().length));
-    rules.inTiersInPlace(Meridian.define(rules, placing), TieredMeridian.shares());
+    rules.inTiersInPlace(Meridian.define(rules, placing).joiner(), TieredMeridian.shares());
   }
 }

@@ -45,7 +45,11 @@ public final class Names {
 
   /** The key of all of a cell's tuples. */
   public static long key(long cell) {
-    return (cell >>> 4 & ((1 << PLACE_BITS) - 1)) << 40 | cell;
+    return (long) place(cell) << 40 | cell;
+  }
+
+  static int place(long cell) {
+    return (int) (cell >>> 4 & ((1 << PLACE_BITS) - 1));
   }
 
   /** The cell that has this {@link #key}. */

@@ -1,5 +1,6 @@
 package meridian.rules;
 
+import blackboard.api.Bag;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.api.Tiers;
@@ -15,13 +16,17 @@ public final class TieredMeridian implements Program {
 
   /** The tier of the cells of a level. A loader must place them in its stretch of keys. */
   public static int tier(int level, int tiers) {
-    return Math.min(Math.ceilDiv(Names.stageOf(level), MIDDLE_STAGES), tiers - 1);
+    return Math.min(leafTier(tiers) + Math.ceilDiv(Names.stageOf(level), MIDDLE_STAGES), tiers - 1);
+  }
+
+  private static int leafTier(int tiers) {
+    return tiers == MeridianWithDoors.TIERS ? 1 : 0;
   }
 
   /** Each tier counts its stages from 0. */
   static IntUnaryOperator stage(int tiers) {
     return level -> {
-      int tier = tier(level, tiers);
+      int tier = tier(level, tiers) - leafTier(tiers);
       return tier == 0 ? 0 : Names.stageOf(level) - 1 - (tier - 1) * MIDDLE_STAGES;
     };
   }
@@ -36,7 +41,7 @@ public final class TieredMeridian implements Program {
     define(rules, shares());
   }
 
-  static void define(Rules rules, int[] shares) {
+  static Bag<Long, Change> define(Rules rules, int[] shares) {
     Tiers tiers = rules.inTiers(shares);
     var numbers = rules.hashed(Long.class);
     var placing =
@@ -47,6 +52,8 @@ public final class TieredMeridian implements Program {
             tiers.in(shares.length - 1, numbers),
             true,
             stage(shares.length));
-    tiers.joinWhile(Meridian.define(rules, placing));
+    Meridian.Parts parts = Meridian.define(rules, placing);
+    tiers.joinWhile(parts.joiner());
+    return parts.changes();
   }
 }

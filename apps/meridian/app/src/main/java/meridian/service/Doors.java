@@ -1,0 +1,39 @@
+package meridian.service;
+
+import blackboard.client.AsyncSpace;
+import blackboard.client.Saved;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import meridian.rules.Change;
+import meridian.rules.Delivery;
+
+/** Saves a request's changes as one {@link Delivery} for each door, and other tuples as they are. */
+record Doors(Writer.Saver saver) implements Writer.Saver {
+  @Override
+  public CompletableFuture<Saved> save(AsyncSpace space, List<Record> tuples) {
+    List<Record> written = new ArrayList<>();
+    int[] carriers = new int[tuples.size()];
+    int[] byDoor = new int[Delivery.KEY_END];
+    Arrays.fill(byDoor, -1);
+    for (int i = 0; i < carriers.length; i++) {
+      if (tuples.get(i) instanceof Change change) {
+        int door = Delivery.doorOf(change.cell());
+        if (byDoor[door] < 0) {
+          byDoor[door] = written.size();
+          written.add(new Delivery(door, new ArrayList<>()));
+        }
+        carriers[i] = byDoor[door];
+        ((Delivery) written.get(carriers[i])).changes().add(change);
+      } else {
+        carriers[i] = written.size();
+        written.add(tuples.get(i));
+      }
+    }
+    return saver
+        .save(space, written)
+        .thenApply(
+            saved -> new Saved(Arrays.stream(carriers).mapToLong(i -> saved.versions()[i]).toArray()));
+  }
+}

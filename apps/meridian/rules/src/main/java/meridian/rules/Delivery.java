@@ -1,0 +1,21 @@
+package meridian.rules;
+
+import java.util.List;
+
+/**
+ * One request's changes for the cells behind one door. A cell has only one door, however many
+ * partitions there are, so an edge's rows stay in order.
+ */
+public record Delivery(long door, List<Change> changes) {
+  public static final int KEY_END = 16;
+
+  /** Lower keys may lie on the coordinator's partition, which has enough to do. */
+  private static final int FIRST_DOOR = 4;
+
+  /** About those of one partition among 256, which so hears from few doors. */
+  private static final int PLACES_TOGETHER = 16;
+
+  public static int doorOf(long cell) {
+    return FIRST_DOOR + Names.place(cell) / PLACES_TOGETHER % (KEY_END - FIRST_DOOR);
+  }
+}

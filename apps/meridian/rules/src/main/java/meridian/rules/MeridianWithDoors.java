@@ -1,0 +1,23 @@
+package meridian.rules;
+
+import blackboard.api.Bag;
+import blackboard.api.Program;
+import blackboard.api.Rules;
+
+/**
+ * {@link TieredMeridian} behind a tier of <i>doors</i>, which take all traffic and pass it on once
+ * in each run. So a request is saved by a few partitions, and the cells' partitions log no writes.
+ */
+public final class MeridianWithDoors implements Program {
+  public static final int TIERS = 4;
+
+  @Override
+  public void define(Rules rules) {
+    Bag<Long, Change> changes = TieredMeridian.define(rules, new int[] {1, 10, 4, 1});
+    var deliveries =
+        rules.bag(Delivery.class, rules.ranged(Delivery.KEY_END), Delivery::door).inOrder();
+    rules
+        .rule("open door", deliveries)
+        .fire((delivery, out) -> delivery.changes().forEach(change -> out.emit(changes, change)));
+  }
+}
