@@ -165,10 +165,7 @@ final class Taking {
       follow(new Step(choice, chooser), choice);
     } else {
       Search search = order.search();
-      int home =
-          search.inOnePartition()
-              ? search.first()
-              : partitions.home(replay.get().session());
+      int home = search.inOnePartition() ? search.first() : partitions.home(replay.get().session());
       byte[] mine = Codec.of(Step.class).encode(new Step(tooEarly ? WAIT : choice, chooser));
       var proposal = new Request.Advance(replay.get().session(), stepNumber, mine);
       Futures.then(

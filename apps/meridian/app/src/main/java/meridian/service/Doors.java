@@ -9,7 +9,9 @@ import java.util.concurrent.CompletableFuture;
 import meridian.rules.Change;
 import meridian.rules.Delivery;
 
-/** Saves a request's changes as one {@link Delivery} for each door, and other tuples as they are. */
+/**
+ * Saves a request's changes as one {@link Delivery} for each door, and other tuples as they are.
+ */
 record Doors(Writer.Saver saver) implements Writer.Saver {
   @Override
   public CompletableFuture<Saved> save(AsyncSpace space, List<Record> tuples) {
@@ -33,7 +35,7 @@ record Doors(Writer.Saver saver) implements Writer.Saver {
     }
     return saver
         .save(space, written)
-        .thenApply(
-            saved -> new Saved(Arrays.stream(carriers).mapToLong(i -> saved.versions()[i]).toArray()));
+        .thenApply(saved ->
+            new Saved(Arrays.stream(carriers).mapToLong(i -> saved.versions()[i]).toArray()));
   }
 }

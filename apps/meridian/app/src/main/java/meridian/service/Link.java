@@ -51,7 +51,8 @@ final class Link implements AutoCloseable {
   private static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
 
   /** All that belongs to one space. A write keeps to the one whose names it has used. */
-  record Open(Space space, Mirror mirror, Backlog backlog, EdgeBudget edgeBudget, boolean hasDoors) {}
+  record Open(
+      Space space, Mirror mirror, Backlog backlog, EdgeBudget edgeBudget, boolean hasDoors) {}
 
   /**
    * What else makes a service ready, each time that a cache is filled.
@@ -147,7 +148,11 @@ final class Link implements AutoCloseable {
         mirror.releaseViewsAfter(VIEW_GRACE);
         open =
             new Open(
-                space, mirror, new Backlog(System::nanoTime, options.maxLag()), new EdgeBudget(), MeridianSpace.hasDoors(space.spec()));
+                space,
+                mirror,
+                new Backlog(System::nanoTime, options.maxLag()),
+                new EdgeBudget(),
+                MeridianSpace.hasDoors(space.spec()));
       }
     } catch (BlackboardException | BadInputException e) {
       report(String.valueOf(e.getMessage()));

@@ -356,7 +356,12 @@ class ReleaseTest {
                   .thenCompose(_ -> to.write(tuples));
       Writer.Outcome outcome =
           new Writer(
-                  new Link.Open(space, mirror, backlog, new EdgeBudget(), MeridianSpace.hasDoors(space.spec())),
+                  new Link.Open(
+                      space,
+                      mirror,
+                      backlog,
+                      new EdgeBudget(),
+                      MeridianSpace.hasDoors(space.spec())),
                   Optional.empty(),
                   (index, wanted) -> index.rows(wanted).weights(rows, false),
                   MirrorView::compute,

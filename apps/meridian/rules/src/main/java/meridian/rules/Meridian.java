@@ -53,7 +53,10 @@ public final class Meridian implements Program {
     define(rules, Placing.withoutTiers(rules, Names::stageOf));
   }
 
-  /** What tiers need: the table that has a row while work may flow towards earlier ones, and the cells' work. */
+  /**
+   * What tiers need: the table that has a row while work may flow towards earlier ones, and the
+   * cells' work.
+   */
   record Parts(Table<?, ?> joiner, Bag<Long, Change> changes) {}
 
   static Parts define(Rules rules, Placing placing) {
