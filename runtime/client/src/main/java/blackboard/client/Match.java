@@ -21,12 +21,26 @@ public final class Match<T extends Record> {
 
   record Equal(String field, Object value) {}
 
+  /** The partitions from {@code first} to before {@code end}. */
+  record Span(int first, int end) {}
+
   final String typeName;
   final Class<T> resultType;
   final List<Equal> fields;
   final @Nullable Object key;
+  final @Nullable Span span;
 
   private Match(String typeName, Class<T> resultType, List<Equal> fields, @Nullable Object key) {
+    this(typeName, resultType, fields, key, null);
+  }
+
+  private Match(
+      String typeName,
+      Class<T> resultType,
+      List<Equal> fields,
+      @Nullable Object key,
+      @Nullable Span span) {
+    this.span = span;
     this.typeName = typeName;
     this.resultType = resultType;
     this.fields = fields;
@@ -62,6 +76,10 @@ public final class Match<T extends Record> {
   /** Narrows to one key; needed only where the key is computed rather than a plain field. */
   public Match<T> at(Object key) {
     return new Match<>(typeName, resultType, fields, key);
+  }
+
+  Match<T> within(Span partitions) {
+    return new Match<>(typeName, resultType, fields, key, partitions);
   }
 
   private static String nameOf(Field<?, ?> accessor) {

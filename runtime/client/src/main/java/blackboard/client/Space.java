@@ -5,6 +5,7 @@ import blackboard.client.BlackboardException.Refused;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -117,6 +118,17 @@ public final class Space {
             Optional::isPresent,
             stretch -> stretch.flatMap(Stretch::next).map(receive))
         .flatMap(stretch -> stretch.orElseThrow().tuples().stream());
+  }
+
+  /**
+   * The matches in one part of the partitions, counted from 0, so that several threads or clients
+   * can share a large scan. Each part has a snapshot of its own. The match must not fix the key.
+   */
+  public <T extends Record> Stream<T> scan(Match<T> match, int part, int parts) {
+    long all = spec().partitions();
+    int first = (int) (all * Objects.checkIndex(part, parts) / parts);
+    int end = (int) (all * (part + 1) / parts);
+    return first == end ? Stream.empty() : scan(match.within(new Match.Span(first, end)));
   }
 
   /**

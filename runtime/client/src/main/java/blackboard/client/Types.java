@@ -190,6 +190,12 @@ final class Types {
     // The order in which a caller names the fields must not make it another request.
     fields.sort(Comparator.comparingInt(Filter.Equal::field));
     var filter = new Filter(type.id(), key, fields);
+    if (match.span != null) {
+      if (key.isPresent()) {
+        throw new Refused(Reason.INVALID, match + " is in one partition, so scan it whole");
+      }
+      return new Search(filter, match.span.first(), match.span.end(), false);
+    }
     if (key.isEmpty()) return new Search(filter, 0, spec.partitions(), false);
     int partition = partitionOf(type, key.get());
     return new Search(filter, partition, partition + 1, !type.isBag() && !schema.inRuns());

@@ -35,6 +35,12 @@ final class Assembly {
   /** Measured: an excerpt, its cuts in four directions at once, and its builder. */
   private static final long REGION_BYTES_PER_VERTEX = 220;
 
+  /** One scan asks one node at a time. */
+  private static final int READERS = 8;
+
+  /** A scan holds two pages, decoded. */
+  private static final long READER_BYTES = 128 << 20;
+
   private static final Duration LOOK_INTERVAL = Duration.ofMillis(500);
 
   /** What a load is of, and how it is spread. */
@@ -83,12 +89,10 @@ final class Assembly {
   private Catalog finish(Finished root) {
     if (lacksNames) {
       var reading = new Pace(progress, "reading the saved cells' ids", plan.vertexCount());
-      depot
-          .places()
-          .forEach(places -> {
-            register.enter(places);
-            reading.advance(places.ids().length);
-          });
+      var _ =
+          crew.each(
+              IntStream.range(0, READERS).boxed().toList(),
+              part -> crew.withRoom(READER_BYTES, () -> read(part, reading)));
     }
     depot.save(out -> register.publish(out, new Pace(progress, "saving ids", plan.vertexCount())));
     return new Catalog(
@@ -99,6 +103,16 @@ final class Assembly {
         register.firstIds(),
         register.map(),
         Names.number(root.firstCell()));
+  }
+
+  private boolean read(int part, Pace pace) {
+    depot
+        .places(part, READERS)
+        .forEach(places -> {
+          register.enter(places);
+          pace.advance(places.ids().length);
+        });
+    return true;
   }
 
   /** Empty if the plot's root is another share's, and not finished. */

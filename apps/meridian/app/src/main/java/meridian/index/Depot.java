@@ -30,8 +30,8 @@ interface Depot {
     return Optional.empty();
   }
 
-  /** Those of every cell that it can find. */
-  default Stream<Places> places() {
+  /** Those of every cell that it can find, in parts that may be read side by side. */
+  default Stream<Places> places(int part, int parts) {
     return Stream.empty();
   }
 }

@@ -84,8 +84,8 @@ final class FirstLoad implements Depot {
   }
 
   @Override
-  public Stream<Places> places() {
+  public Stream<Places> places(int part, int parts) {
     space.freshVersion();
-    return space.scan(Match.of(Places.class));
+    return space.scan(Match.of(Places.class), part, parts);
   }
 }
