@@ -37,8 +37,8 @@ No run found a wrong answer, or a lost or doubled tuple.
 |---|---|
 | Without a majority, 3 of 55 `stale=ok` lookups with a path hung at regional services, though both were up. A vertex that an added edge had raised into the top had its id fetched. | Fixed |
 | While a deploy held a space, `paused_rules` listed the hold, and resuming it got 404. | Fixed |
-| In a partial cut runs go on, but a node's HTTP API cannot reach a leader on the far side. Keyed reads there fail for the whole cut, scans work only at the node that reaches all, and the 503 wrongly advises a restart. | **Open**, and stated in [replication.md](../docs/replication.md). It broke `partial-cut` in 5 of 9 cuts, and the verdict was left as it is. |
-| A deploy or a rollback gets 400 if the space changes while it is checked, as by a pause. The request was right and a repeat works, so it should get 503. | **Open.** It breaks `errors`, three times in these runs. |
+| In a partial cut runs go on, but a node's HTTP API cannot reach a leader on the far side. Keyed reads there fail for the whole cut, scans work only at the node that reaches all, and the 503 wrongly advises a restart. | [Fixed since](round-a-cut-link.md#clients). It broke `partial-cut` in 5 of 9 cuts, and the verdict was left as it is. |
+| A deploy or a rollback gets 400 if the space changes while it is checked, as by a pause. The request was right and a repeat works, so it should get 503. | Fixed since: it is checked again. It broke `errors`, three times in these runs. |
 
 ## The runs
 

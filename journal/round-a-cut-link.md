@@ -43,3 +43,29 @@ These numbers are from the simulator alone.
 Twelve virtual machines of 4 cores ran the main job at 40,000 updates a second, with five cut off from six and the twelfth reaching all.
 The cut began during the warm-up. In the 20 s that were measured no request failed, none of 300 checked answers was wrong, and the
 freshness p99 was 479 ms, against 326 without a cut.
+
+## Clients
+
+That run's services reached every node. A node's own HTTP API is a client on one side of the cut, and its keyed reads, scans and writes failed for as long as the cut
+lasted. The outside check's `partial-cut` broke in 5 of 9 cuts.
+
+| Option | Why not, or what it gave |
+|---|---|
+| A near replica forwards calls to its leader | A group may have no replica on the near side. Pushes and status would each need a path of their own. |
+| Carry clients' calls on the nodes' detours | Large replies would share a link with consensus, and a client that does not read could not be pushed back. |
+| A third node passes the whole connection on | Chosen. Calls, watches, subscriptions and status are unchanged above it, and the node in between reads none of it. |
+
+The client pings through each other node in turn, and takes the first that answers. An overloaded node is silent too, and a new connection would
+get past its back-pressure, so the present way is tried afresh first; if that answers, nothing changes. A node that the map has as down is not looked for.
+Every 2 s a link on a detour tries the direct way. In the simulator the change of way takes about 14 of a client's ticks, which is 0.7 s by default.
+
+| `audit/run --faults cut_pairs --rate 100`, on a busy machine of 32 cores | Cuts in which `partial-cut` held | Slowest `dial.set` |
+|---|--:|--:|
+| A way has 1 s to answer | 8 of 9 | 10.1 s |
+| It has 4 s, and a silent helper is passed over instead of struck off | 9 of 9 | 1.7 s |
+
+In the one bad cut, calls took 2 to 3 s throughout. The likely cause is that two handshakes in turn, through the check's proxies, outlasted the second, and were then
+made again; that was not traced. Each row is one run.
+
+The commands used to look for the control group's leader by themselves, and so did nodes. The commands now use a client, and nodes and clients share `Pursuit`.
+`cluster status` still asks every node directly, and turns to the client for one that the map has as up and that is silent for 0.8 s.

@@ -23,7 +23,7 @@ tier, so the five promises read as before.
 | A map release moves traffic between any two cells. How? | *Joint* runs, in which all tiers work as one, while a table that the program names has a row. | A second space and a copy, which needs a moment when traffic goes to neither or both. |
 
 Two things were given up. An idle partition of a later tier still logs every run. And a space's tiers are fixed when it is created, so
-a space stored by 0.2.0 keeps serving but does not move to tiers.
+a space stored by 0.2.0 needed [tiers of another kind](gaining-tiers.md).
 
 ## Figures
 
