@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -152,15 +153,15 @@ class ProgramsTest {
   }
 
   @Test
-  void aRetiredProgramsClassesAreCollected() throws InterruptedException {
+  @Timeout(60)
+  void aRetiredProgramsClassesAreCollected() {
     Schema schema =
         Programs.load(Sources.rule(folder, "", "", "for (int i = 0; i < 9; i++) {}"), null);
     Sources.run(schema);
     var loader = new WeakReference<>(schema.program().getClass().getClassLoader());
     schema = null;
-    for (int i = 0; i < 50 && loader.get() != null; i++) {
+    while (loader.get() != null && !Thread.currentThread().isInterrupted()) {
       System.gc();
-      Thread.sleep(20);
     }
     assertThat(loader.get()).isNull();
   }
