@@ -77,7 +77,8 @@ public final class Heap {
     System.gc();
     Runtime runtime = Runtime.getRuntime();
     long used = runtime.totalMemory() - runtime.freeMemory();
-    long unused = Math.min(room(liveBytes), runtime.maxMemory() / 4 * 3 - used);
+    // A row that has changed is there twice until the old generation is collected.
+    long unused = Math.min(room(liveBytes) + liveBytes / 3, runtime.maxMemory() / 4 * 3 - used);
     byte[][] blocks = new byte[(int) (Math.max(0, unused) / BLOCK_BYTES)][];
     IntStream.range(0, blocks.length).parallel().forEach(i -> blocks[i] = new byte[BLOCK_BYTES]);
     HugePages.request();
