@@ -43,6 +43,7 @@ public final class Mirror implements AutoCloseable {
   /** How long a key that is held in passing stays unread. */
   private static final int GUEST_SECONDS = 10;
 
+  private static final long LEAST_OLD_BYTES = 64 << 20;
   private static final long RETRY_MILLIS = 20;
 
   /** A coarse clock for the order of eviction, which costs a hit less than a real one. */
@@ -62,7 +63,7 @@ public final class Mirror implements AutoCloseable {
   private final TreeMap<Long, List<CompletableFuture<MirrorView>>> waiters = new TreeMap<>();
   private volatile @Nullable MirrorView latest;
   private volatile @Nullable Refused ended;
-  private final OldViews oldViews = new OldViews();
+  private final OldViews oldViews;
   private final Object publishing = new Object();
   private Consumer<MirrorView> viewListener = _ -> {};
   private volatile BiPredicate<Class<?>, Long> passing = (_, _) -> false;
@@ -78,6 +79,7 @@ public final class Mirror implements AutoCloseable {
     this.open = space.open;
     this.maxBytes = maxBytes;
     this.waking = waking;
+    this.oldViews = new OldViews(Math.max(maxBytes / 3, LEAST_OLD_BYTES));
     this.startNanos = open.client.network.nanos();
     this.deadlines = new Deadlines(open.client.network);
     Types types = space.types();
@@ -147,7 +149,7 @@ public final class Mirror implements AutoCloseable {
 
   /**
    * From now on a view keeps the rows that have changed since only for this long after the next is
-   * published, or while it is {@link MirrorView#hold held}. Later reads of them are misses. Where
+   * published, or while it is {@link MirrorView#hold held} and all such rows take under a third of the cache's size. Later reads of them are misses. Where
    * many rows change and views are used briefly, this spares the collector most of its work.
    */
   public void releaseViewsAfter(Duration grace) {

@@ -48,6 +48,9 @@ final class MirrorTable {
     /** Whether it has ended and no longer knows what changed after it. */
     private boolean released;
 
+    /** Of the rows that its end replaced. It is read once the next view is published. */
+    long replacedBytes;
+
     Epoch(long version) {
       this.version = version;
     }
@@ -168,6 +171,7 @@ final class MirrorTable {
           if (current) {
             rows.throughVersion = old.version;
             old.replaced.put(key, rows);
+            old.replacedBytes += rows.weightBytes;
           }
           if (!isWarm(rows)) {
             evict(key);

@@ -218,7 +218,14 @@ public final class MirrorView {
 
   void release() {
     for (int i = 0; i < epochs.length; i++) mirror.tables[i].release(epochs[i]);
-    shared.clear();
+    if (!isHeld()) shared.clear();
+  }
+
+  /** Roughly the heap that its rows which the next view has replaced take. */
+  long replacedBytes() {
+    long bytes = 0;
+    for (MirrorTable.Epoch epoch : epochs) bytes += epoch.replacedBytes;
+    return bytes;
   }
 
   private <T> T computeWaiting(Function<MirrorView, T> body) {

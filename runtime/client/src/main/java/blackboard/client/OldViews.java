@@ -10,10 +10,17 @@ import org.jspecify.annotations.Nullable;
  * later ones, and every row that they replaced, until the next old collection.
  */
 final class OldViews {
-  private record Old(MirrorView view, long sinceNanos) {}
+  private record Old(MirrorView view, long sinceNanos, long bytes) {}
 
   private final ArrayDeque<Old> views = new ArrayDeque<>();
+  private final long mostBytes;
+  private long bytes;
   private @Nullable Duration grace;
+
+  /** Past {@code mostBytes} of replaced rows, not even a view that is held keeps its own. */
+  OldViews(long mostBytes) {
+    this.mostBytes = mostBytes;
+  }
 
   synchronized void releaseAfter(Duration newGrace) {
     grace = newGrace;
@@ -22,10 +29,12 @@ final class OldViews {
   /** Notes that a view is no longer the latest. A held view needs the later ones too. */
   synchronized void superseded(MirrorView view, long nanos) {
     if (grace == null) return;
-    views.add(new Old(view, nanos));
+    views.add(new Old(view, nanos, view.replacedBytes()));
+    bytes += views.getLast().bytes;
     while (!views.isEmpty()
         && nanos - views.getFirst().sinceNanos >= grace.toNanos()
-        && !views.getFirst().view.isHeld()) {
+        && (bytes > mostBytes || !views.getFirst().view.isHeld())) {
+      bytes -= views.getFirst().bytes;
       views.remove().view.release();
     }
   }

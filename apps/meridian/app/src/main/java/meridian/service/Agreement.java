@@ -23,7 +23,7 @@ final class Agreement<V> {
   static final long PATIENCE_NANOS = 1_000_000_000;
 
   /** How long a run is held after the next is agreed, for services that are still at it. */
-  static final long KEEP_NANOS = 1_000_000_000;
+  static final long KEEP_NANOS = 500_000_000;
 
   private final class Held {
     final long run;

@@ -128,7 +128,7 @@ final class Answering implements Network.Receiver {
         (index, run) ->
             ask.run() < 0 || run == ask.run()
                 ? new Talk.Found(ask.number(), index.run(ask.errand()))
-                : new Talk.Declined(ask.number()));
+                : new Talk.Missed(ask.number(), run));
   }
 
   private CompletableFuture<Talk.Reply> answer(
@@ -150,7 +150,7 @@ final class Answering implements Network.Receiver {
         (index, run) ->
             run == asked.run() || !asked.exactly()
                 ? new Talk.Answered(asked.number(), Lookups.answer(trip, index, run).body())
-                : new Talk.Declined(asked.number()));
+                : new Talk.Missed(asked.number(), run));
   }
 
   private CompletableFuture<Talk.Reply> at(

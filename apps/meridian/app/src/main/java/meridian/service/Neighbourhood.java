@@ -176,7 +176,13 @@ final class Neighbourhood implements Territory.Neighbours {
     if (peer == null) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
+    // These two are no part of a route, which could begin again.
+    boolean mayFetch = errand instanceof Errand.Listing || errand instanceof Errand.Loan;
     return peer.ask(number -> new Talk.Ask(number, run, errand))
+        .exceptionallyCompose(failure ->
+            mayFetch && failure instanceof RunMissed
+                ? CompletableFuture.completedFuture(new Talk.Declined(0))
+                : CompletableFuture.failedFuture(failure))
         .thenApply(reply ->
             reply instanceof Talk.Found found ? Optional.of(found.finding()) : Optional.empty());
   }

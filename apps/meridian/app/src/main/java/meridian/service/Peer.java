@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The connection on which this service asks one other. Every question gets a reply, if only that it
- * is declined, or fails as busy. Any thread may ask; the rest is on the network's thread.
+ * is declined, or fails as busy or as {@link RunMissed}. Any thread may ask; the rest is on the network's thread.
  */
 final class Peer implements Network.Receiver {
   /** Silence is counted in ticks, so that a stall of this service is not blamed on the other. */
@@ -130,6 +130,8 @@ final class Peer implements Network.Receiver {
                 HttpError.busy(
                     "the service of region %d has more requests than it can answer; retry soon, or run another"
                         .formatted(outpost.region() + 1)));
+          } else if (question != null && reply instanceof Talk.Missed missed) {
+            question.reply.completeExceptionally(new RunMissed(missed.run()));
           } else if (question != null) {
             question.reply.complete(reply);
           }

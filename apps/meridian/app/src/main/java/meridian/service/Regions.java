@@ -59,6 +59,7 @@ final class Regions implements AutoCloseable {
     this.isWarm = isWarm;
     this.searchers = searchers;
     cover = new Cover(searchers);
+    searchers.beginAgainAt(run -> runs().agreed(run));
     boolean anywhere = InetAddress.getByName(options.host()).isAnyLocalAddress();
     host =
         own.advertise().isPresent() || !anywhere

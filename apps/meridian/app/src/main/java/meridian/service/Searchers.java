@@ -1,5 +1,9 @@
 package meridian.service;
 
+import org.jspecify.annotations.Nullable;
+import blackboard.web.HttpError;
+import java.util.concurrent.CompletionException;
+import java.util.function.LongFunction;
 import blackboard.client.MirrorView;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +18,8 @@ import meridian.index.RoadIndex;
  */
 final class Searchers implements AutoCloseable {
   private static final int WAITING_PER_THREAD = 4;
+  private static final int MOST_RESTARTS = 3;
+  private static final int RESTART_SECONDS = 3;
 
   /** Reads the index, which is that of the given run. It may be called more than once. */
   interface Lookup<T> {
@@ -22,6 +28,7 @@ final class Searchers implements AutoCloseable {
 
   private final ThreadPoolExecutor threads;
   private final Admission admission;
+  private volatile LongFunction<CompletableFuture<MirrorView>> laterRun = _ -> differentRuns();
 
   /** When all are busy the caller searches after all, so that its {@link Crowding} sees that. */
   Searchers(int count, Admission admission) {
@@ -37,20 +44,56 @@ final class Searchers implements AutoCloseable {
             new ThreadPoolExecutor.CallerRunsPolicy());
   }
 
+  /** Says where a lookup that meets a {@link RunMissed} gets a later run. */
+  void beginAgainAt(LongFunction<CompletableFuture<MirrorView>> atLeast) {
+    laterRun = atLeast;
+  }
+
   /** Begins on the calling thread, and starts again on one of these if the search is long. */
   <T> CompletableFuture<T> run(MirrorView view, Lookup<T> lookup) {
     return view.compute(v -> lookup.answer(RoadIndex.brief(admitted(v)), v.version()))
         .exceptionallyCompose(failure ->
-            failure instanceof LongSearchException
-                    || failure.getCause() instanceof LongSearchException
+            cause(failure) instanceof LongSearchException
                 ? runAside(view, lookup)
-                : CompletableFuture.failedFuture(failure));
+                : again(failure, lookup, MOST_RESTARTS));
   }
 
   /** Begins on one of these. */
   <T> CompletableFuture<T> runAside(MirrorView view, Lookup<T> lookup) {
-    return CompletableFuture.completedFuture(view)
-        .thenComposeAsync(same -> inFull(same, lookup), threads);
+    return aside(CompletableFuture.completedFuture(view), lookup, MOST_RESTARTS);
+  }
+
+  private <T> CompletableFuture<T> aside(
+      CompletableFuture<MirrorView> view, Lookup<T> lookup, int restarts) {
+    return view.thenComposeAsync(same -> inFull(same, lookup), threads)
+        .exceptionallyCompose(failure -> again(failure, lookup, restarts));
+  }
+
+  private <T> CompletableFuture<T> again(Throwable failure, Lookup<T> lookup, int restarts) {
+    if (!(cause(failure) instanceof RunMissed missed)) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    if (restarts == 0) {
+      return differentRuns();
+    }
+    // The run is agreed on the network's thread, which must not be the caller that searches.
+    CompletableFuture<MirrorView> later =
+        laterRun
+            .apply(missed.next)
+            .copy()
+            .orTimeout(RESTART_SECONDS, TimeUnit.SECONDS)
+            .exceptionallyCompose(_ -> differentRuns())
+            .thenApplyAsync(same -> same, Thread::startVirtualThread);
+    return aside(later, lookup, restarts - 1);
+  }
+
+  private static <T> CompletableFuture<T> differentRuns() {
+    return CompletableFuture.failedFuture(
+        HttpError.busy("the regions' services are at different runs; retry soon"));
+  }
+
+  private static @Nullable Throwable cause(Throwable failure) {
+    return failure instanceof CompletionException ? failure.getCause() : failure;
   }
 
   private <T> CompletableFuture<T> inFull(MirrorView view, Lookup<T> lookup) {

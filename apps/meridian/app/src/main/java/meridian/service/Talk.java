@@ -47,4 +47,7 @@ sealed interface Talk {
 
   /** The answerer is overloaded. The asker refuses too, since doing it itself costs far more. */
   record Busy(long number) implements Reply {}
+
+  /** The answerer does not hold that run, and this is the next that it does. */
+  record Missed(long number, long run) implements Reply {}
 }
