@@ -43,7 +43,6 @@ public final class Mirror implements AutoCloseable {
   /** How long a key that is held in passing stays unread. */
   private static final int GUEST_SECONDS = 10;
 
-  private static final long LEAST_OLD_BYTES = 64 << 20;
   private static final long RETRY_MILLIS = 20;
 
   /** A coarse clock for the order of eviction, which costs a hit less than a real one. */
@@ -79,7 +78,7 @@ public final class Mirror implements AutoCloseable {
     this.open = space.open;
     this.maxBytes = maxBytes;
     this.waking = waking;
-    this.oldViews = new OldViews(Math.max(maxBytes / 3, LEAST_OLD_BYTES));
+    this.oldViews = new OldViews(maxBytes / 3);
     this.startNanos = open.client.network.nanos();
     this.deadlines = new Deadlines(open.client.network);
     Types types = space.types();
@@ -149,8 +148,9 @@ public final class Mirror implements AutoCloseable {
 
   /**
    * From now on a view keeps the rows that have changed since only for this long after the next is
-   * published, or while it is {@link MirrorView#hold held} and all such rows take under a third of the cache's size. Later reads of them are misses. Where
-   * many rows change and views are used briefly, this spares the collector most of its work.
+   * published, or while it is {@link MirrorView#hold held} and all such rows take under a third of
+   * the cache's size. Later reads of them are misses. Where many rows change and views are used
+   * briefly, this spares the collector most of its work.
    */
   public void releaseViewsAfter(Duration grace) {
     oldViews.releaseAfter(grace);

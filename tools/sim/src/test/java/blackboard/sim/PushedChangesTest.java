@@ -72,6 +72,10 @@ class PushedChangesTest {
     final Mirror mirror;
 
     Scene(int nodes, boolean inRuns) {
+      this(nodes, inRuns, 1 << 30);
+    }
+
+    Scene(int nodes, boolean inRuns, long cacheBytes) {
       script =
           new Script(
               nodes, 4, new Shelving(inRuns), Limits.forHeap(1L << 30), (_, it) -> counting(it));
@@ -90,7 +94,7 @@ class PushedChangesTest {
               script.cluster::load,
               Client.Settings.DEFAULT);
       AsyncSpace space = reader.await(client.space("test"));
-      mirror = reader.await(Mirror.open(space, 1 << 30, List.of(Shelf.class), reader.process));
+      mirror = reader.await(Mirror.open(space, cacheBytes, List.of(Shelf.class), reader.process));
       MirrorView view = reader.await(mirror.fresh(LONG));
       for (int id = 0; id < SHELVES; id++) reader.await(view.load(Shelf.class, id));
       script.runFor(SECONDS);
@@ -162,6 +166,27 @@ class PushedChangesTest {
     assertThat(rows.isDone()).isEqualTo(held);
     assertThat(scene.reader.await(rows).iterator().next().slots()).containsOnly(0);
     scene.assertCurrentWithoutAMiss();
+  }
+
+  @Test
+  void aHeldViewKeepsItsOldRowsOnlyWhileTheyAreFewBesideTheCache() {
+    var scene = new Scene(3, true, 3L * SHELVES * SLOTS * Integer.BYTES);
+    scene.mirror.releaseViewsAfter(Duration.ZERO);
+    MirrorView old = scene.mirror.latest();
+    var _ = old.hold(new CompletableFuture<Boolean>());
+    Object kept = old.shared(Object.class, Object::new);
+    for (int value = 1; value <= 2; value++) {
+      List<Put> puts = new ArrayList<>();
+      for (int id = 0; id < SHELVES * 3 / 4; id++) {
+        model[id][0] = value;
+        puts.add(new Put(id, 0, value));
+      }
+      scene.script.await(scene.script.space.write(puts));
+      scene.assertCurrentWithoutAMiss();
+
+      assertThat(old.load(Shelf.class, 0).isDone()).isEqualTo(value == 1);
+    }
+    assertThat(old.shared(Object.class, Object::new)).isSameAs(kept);
   }
 
   @ParameterizedTest

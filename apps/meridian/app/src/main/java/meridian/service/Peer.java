@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The connection on which this service asks one other. Every question gets a reply, if only that it
- * is declined, or fails as busy or as {@link RunMissed}. Any thread may ask; the rest is on the network's thread.
+ * is declined, or fails as busy or as {@link RunMissed}. Any thread may ask; the rest is on the
+ * network's thread.
  */
 final class Peer implements Network.Receiver {
   /** Silence is counted in ticks, so that a stall of this service is not blamed on the other. */

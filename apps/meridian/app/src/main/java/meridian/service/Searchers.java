@@ -1,16 +1,16 @@
 package meridian.service;
 
-import org.jspecify.annotations.Nullable;
-import blackboard.web.HttpError;
-import java.util.concurrent.CompletionException;
-import java.util.function.LongFunction;
 import blackboard.client.MirrorView;
+import blackboard.web.HttpError;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
 import meridian.index.LongSearchException;
 import meridian.index.RoadIndex;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Threads for the lookups that turn out to take milliseconds. On an HTTP thread one of those would

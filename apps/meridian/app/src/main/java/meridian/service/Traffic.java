@@ -68,7 +68,7 @@ final class Traffic {
             return whole.translate(index, wanted);
           }
 
-          /** Other regions judge their rows, which takes a round trip to the slowest of them. */
+          // Other regions judge their rows, which takes a round trip to the slowest of them.
           @Override
           public @Nullable TrafficBatch draft(RoadIndex index, IntPredicate wanted) {
             return index.far() == null || index.isMap() || isLarge(call)
