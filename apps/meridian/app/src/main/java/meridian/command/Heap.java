@@ -15,6 +15,7 @@ public final class Heap {
   private static final long LEAST_ROOM_BYTES = 128L << 20;
   private static final long USUAL_ROOM_BYTES = 1L << 30;
   private static final long FILL_STEP_BYTES = 256L << 20;
+  private static final long WIDE_CELLS_FROM_BYTES = 4L << 30;
   private static final int BLOCK_BYTES = 64 << 10;
   private static final int LOOK_MILLIS = 200;
 
@@ -77,11 +78,18 @@ public final class Heap {
     System.gc();
     Runtime runtime = Runtime.getRuntime();
     long used = runtime.totalMemory() - runtime.freeMemory();
-    // A row that has changed is there twice until the old generation is collected.
-    long unused = Math.min(room(liveBytes) + liveBytes / 3, runtime.maxMemory() / 4 * 3 - used);
+    long unused = Math.min(garbageBytes(liveBytes), runtime.maxMemory() / 4 * 3 - used);
     byte[][] blocks = new byte[(int) (Math.max(0, unused) / BLOCK_BYTES)][];
     IntStream.range(0, blocks.length).parallel().forEach(i -> blocks[i] = new byte[BLOCK_BYTES]);
     HugePages.request();
+  }
+
+  /**
+   * A row that has changed is there twice until the old generation is collected. A cache of many
+   * gigabytes also has wide cells, whose rows are replaced in every run.
+   */
+  private static long garbageBytes(long liveBytes) {
+    return Math.max(room(liveBytes) + liveBytes / 3, 2 * (liveBytes - WIDE_CELLS_FROM_BYTES));
   }
 
   private static long room(long liveBytes) {
