@@ -56,9 +56,9 @@ public final class Vectors {
   }
 
   /**
-   * The same for many rows at once, which is several times faster on large matrices. It lowers
+   * The same for many rows at once, which is about twice as fast on large matrices. It lowers
    * {@code into[ats[i] + j]} to the least {@code rows[lefts[k] + i] + rows[rights[k] + j]}, for i
-   * below {@code height} and j below {@code width}. Sizes of 64 or more gain most.
+   * below {@code height} and j below {@code width}. The result's rows must ascend.
    */
   public static void minPlusMatrices(
       int[] into,
@@ -70,6 +70,13 @@ public final class Vectors {
       int[] rights,
       int terms) {
     checkRows(into.length, ats, height, width, -width);
+    for (int i = 1; i < height; i++) {
+      if (ats[i] - ats[i - 1] < width) {
+        throw new IllegalArgumentException(
+            "the result's row at %d overlaps the one at %d, or precedes it"
+                .formatted(ats[i], ats[i - 1]));
+      }
+    }
     checkRows(rows.length, lefts, terms, height, -height);
     checkRows(rows.length, rights, terms, width, -width);
     new Tiles(into, ats, height, width, IN_REGISTERS).multiply(rows, lefts, rights, terms);

@@ -53,6 +53,9 @@ class VectorsTest {
     assertThatThrownBy(
             () -> Vectors.minPlus(ones, 0, 32, new int[40], new int[] {0, 9}, new int[2], 2))
         .isInstanceOf(IndexOutOfBoundsException.class);
+    int[] at = {0, 9};
+    assertThatThrownBy(() -> Vectors.minPlusMatrices(ones, at, 2, 10, new int[40], at, at, 2))
+        .hasMessageContaining("overlaps");
     assertThat(ones).containsOnly(1);
   }
 
