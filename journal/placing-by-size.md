@@ -53,3 +53,10 @@ orders and its leavers as state from one reading to the next.
 
 With four busy partitions on one-core nodes it went 3, 6, and after the load 4, 3, with local processes. With
 three, and commands that started nodes after 8 s, it went 3, 4, 3, and called each command once.
+
+## A surge outruns the reports
+
+Nodes report every 5 s, each at its own moment. When a rule filled six small nodes within a second, the first to report seemed to be the only full one, and its replicas were
+sent to nodes that were just as full. One of those then passed its budget in 15 of 20 simulated runs; the test's own seed happened to pass. Giving each leader a third of a follower's free
+bytes did not help, since the rule's tuples were not the cause. Now nothing is moved for balance for two windows after a node has gained a quarter of its capacity
+between two reports, and none of 20 runs passes the budget. Repairs do not wait. A node that surges every 10 s would keep balancing from ever starting.

@@ -102,7 +102,11 @@ class OverloadTest {
   void tasksWaitForRoomAndGoOnAsTheirResultsAreTaken(int nodes) {
     Script script = new Script(nodes, 6, new Rendering(false), HEAP_BYTES);
     int jobs = 500 * nodes;
+    // The first part's tasks could fill the nodes before the last part of the write has come.
+    script.await(script.clients.pause(script.spec, "render", true));
+    script.runFor(SECONDS);
     script.await(script.space.write(jobs(jobs)));
+    script.await(script.clients.pause(script.spec, "render", false));
     assertStalls(script, "rule render waits");
 
     script.cluster.nodes().forEach(SimNode::kill);

@@ -25,6 +25,9 @@ final class Loads {
   /** A node that has been full is given nothing that it need not take for this long. */
   private static final int REVIEWS_OF_CAUTION = 40;
 
+  /** A node that gains this part of its capacity between two reports is filling fast. */
+  private static final double SURGE = 0.25;
+
   private final long beatsPerReview;
   private final TreeMap<Integer, NodeLoad> nodes = new TreeMap<>();
   private final Map<Group, Integer> reported = new HashMap<>();
@@ -37,6 +40,9 @@ final class Loads {
   private boolean holdingsChanged;
   private long beats;
 
+  /** After a surge at one node, the others' last reports may be from before theirs. */
+  private long outdatedUntilBeat;
+
   Loads(Tuning tuning) {
     beatsPerReview =
         Math.max(1, WINDOWS_PER_REVIEW * tuning.loadWindowMillis() / tuning.beatMillis());
@@ -45,6 +51,10 @@ final class Loads {
   void report(NodeLoad load) {
     NodeLoad before = nodes.put(load.node(), load);
     holdingsChanged |= before == null || !before.holdings().equals(load.holdings());
+    if (before != null
+        && sizeBytes(load) - sizeBytes(before) > SURGE * load.holdings().capacityBytes()) {
+      outdatedUntilBeat = beats + 2 * beatsPerReview / WINDOWS_PER_REVIEW;
+    }
     if (load.holdings().full() || (before != null && before.holdings().full())) {
       crampedUntilBeat.put(load.node(), beats + REVIEWS_OF_CAUTION * beatsPerReview);
     }
@@ -57,6 +67,10 @@ final class Loads {
     }
   }
 
+  private static long sizeBytes(NodeLoad load) {
+    return load.holdings().replicas().stream().mapToLong(NodeLoad.GroupSize::sizeBytes).sum();
+  }
+
   /** Counts one beat, and says whether the balance is worth another look. */
   boolean beat(ClusterMap map) {
     beats++;
@@ -67,7 +81,7 @@ final class Loads {
         awaitedSinceBeat.putIfAbsent(member.id(), beats);
       }
     }
-    boolean due = holdingsChanged;
+    boolean due = holdingsChanged || beats == outdatedUntilBeat;
     holdingsChanged = false;
     due |= crampedUntilBeat.values().removeIf(beat -> beat <= beats);
     due |= shedsAgainAtBeat.values().removeIf(beat -> beat <= beats);
@@ -87,9 +101,10 @@ final class Loads {
 
   /** Whether enough is known to balance: without sizes, it would undo the moves made for them. */
   boolean isInformed(ClusterMap map) {
-    return map.members().stream()
-        .filter(member -> member.up() && !nodes.containsKey(member.id()))
-        .allMatch(m -> beats - awaitedSinceBeat.getOrDefault(m.id(), beats) >= BEATS_TO_REPORT);
+    return beats >= outdatedUntilBeat
+        && map.members().stream()
+            .filter(member -> member.up() && !nodes.containsKey(member.id()))
+            .allMatch(m -> beats - awaitedSinceBeat.getOrDefault(m.id(), beats) >= BEATS_TO_REPORT);
   }
 
   /** Each partition's size, as its largest replica has it: a new one starts from nothing. */

@@ -34,6 +34,19 @@ class RoomTest {
   }
 
   @Test
+  void theFirstNodeToReportASurgeGivesNothingToThoseThatHaveYetTo() {
+    var cluster = new PaperCluster(6);
+    cluster.create("s", 6);
+    cluster.pass(60);
+    cluster.reports = node -> node == 1;
+    cluster.megabytes = _ -> 300;
+    cluster.pass(6);
+    cluster.reports = _ -> true;
+    cluster.pass(60);
+    assertThat(cluster.finishedMoves).isZero();
+  }
+
+  @Test
   void aSmallNodeIsGivenOnlyWhatItHasRoomFor() {
     var cluster = new PaperCluster(3);
     cluster.create("s", 24);
