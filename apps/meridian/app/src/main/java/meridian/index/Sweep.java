@@ -26,11 +26,13 @@ final class Sweep {
         int start = cell.start[vertex];
         int count = cell.start[vertex + 1] - start;
         boolean grouped = count >= SHORTEST_VECTOR_ROW && cell.joined[vertex + 1];
-        if (IN_VECTORS && grouped && narrow.length > 0 && start >= VectorSweep.LANES) {
+        boolean inVectors = IN_VECTORS && narrow.length > 0;
+        // A cell's first row goes alone, and the rest of its group, often all the cell, follows.
+        if (inVectors && grouped && start >= VectorSweep.LANES) {
           rows = cell.groupEnd(vertex, own) - vertex;
           long[] lined = scratch.row(count + VectorSweep.LANES);
           VectorSweep.run(cell, vertex, rows, narrow, labels, bound, lined);
-        } else if (grouped && count > Times.LONG_ROW) {
+        } else if (!inVectors && grouped && count > Times.LONG_ROW) {
           int limit = Math.min(own, vertex + count - Times.LONG_ROW + 1);
           rows = (cell.groupEnd(vertex, limit) - vertex) / 2 * 2;
           Times times = cell.times(forward);
