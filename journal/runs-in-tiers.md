@@ -22,6 +22,8 @@ tier, so the five promises read as before.
 | When can a run be read? | It is announced when its end is logged. A read that comes early waits at its replica ([pushing-changes.md](pushing-changes.md)). | A manifest of log indexes. With pushed changes a service shows a run 15 ms after its announcement, which is all that a manifest could save. |
 | A map release moves traffic between any two cells. How? | *Joint* runs, in which all tiers work as one, while a table that the program names has a row. | A second space and a copy, which needs a moment when traffic goes to neither or both. |
 
+The second and third choices were later reversed, and the fifth in part: see [what a stage waits for](what-a-stage-waits-for.md).
+
 Two things were given up. An idle partition of a later tier still logs every run. And a space's tiers are fixed when it is created, so
 a space stored by 0.2.0 needed [tiers of another kind](gaining-tiers.md).
 

@@ -3,7 +3,7 @@
 ## The problem
 
 With [tiers](runs-in-tiers.md), freshness was still 1.3 to 3 s at the p99 on 4 to 64 machines, though little was saturated. So every step of every
-partition was traced, on 16 machines at 200,000 updates a second. A run had five stages in three tiers, and took 630 ms from its cut to its end.
+partition was traced, on 16 machines at 200,000 updates a second. A run had five stages in three tiers, which took 530 ms in all.
 The busiest partition of each stage worked for 225 ms in all. A commit took 6 ms at the median and 42 at the p99, and a stage waits for the slowest of many.
 
 | On the path from an acknowledged write to a view | Before | The least | Now |
@@ -69,7 +69,8 @@ The later changes are smaller than these machines' drift. So they were switched 
 | a run is pushed before its end is logged | **448** | **223** |
 | and the workers at nice 10 (not kept) | 512 | 264 |
 
-The whole run at 200,000, with all six settings in it, had a p99 of 696 ms over 150 s. A second such run, on a noisier hour, had 1,032.
+The whole run at 200,000, with all six settings in it, had a p99 of 696 ms over 150 s. A second such run was noisier, with 1,032 and errors of 20 to 30 ms. There the p50 was 585 with everything,
+636 without the early opening, 588 with every end told at once, and 541 with a quarter to spare between cuts. So only the simulator shows a clear gain from the first two of those.
 
 The simulator has no drift. There a hop takes 3 ms, a sync 7 and a step 3, and tasks take no time. This is a tree of five levels in three tiers, on 16 nodes and 64 partitions, until the run is announced.
 
@@ -104,7 +105,7 @@ It would pay only in a large and mostly idle space: a lone write among 64 partit
 ## Wrong guesses
 
 - **More runs are not fresher runs.** When tier 0 no longer waited for its partitions to log an end, runs came a fifth more often, queued at the next tier, and the simulator's p50 rose from 199
-  to 232 ms. Predicting each run's way through the tiers (LOSER) gave 212, or 207 with an eighth to spare. The old rule with a quarter to spare gives 204, and stayed.
+  to 232 ms. Predicting each run's way through the tiers (372805e5) gave 212, or 207 with an eighth to spare. The old rule with a quarter to spare gives 204, and stayed.
 - **The coordinator first went by its own committed report,** as by any other's. Stages that only partition 0 works in then waited for a commit each, and a lone write went from 114 to 161 ms.
 - **Every message used to carry its receiver into the sender's stage.** With openings, each such receiver had to ask for one. Entering only the stages that bring work took two runs
   on 100 simulated nodes from about 450 ms to 320.
@@ -147,4 +148,12 @@ remove it, since the receiver's entry would still have to wait for the sender's.
 The others need what was not built. Stamping before booking, bookings kept in memory, used late or reused, and booking a timer when it is due all need bookings. Sending a row through any door, or
 retrying at another, needs doors. Announcing a manifest before it is logged harms only partitions that then drop their reports, and these make a new one whenever asked. No clock cuts a run.
 
-SEEDS
+## What the simulator sees
+
+The tally workload gained a stage that must gather all of a run's stubs at once, and a third of the random programs now give every rule a stage. With openings that name
+nothing, 21 of the first 102 seeds fail. At c7af6b94, 27,000 seeds passed, and 9,000 more with two children to a parent, so that dues go through relays.
+
+**It does not see the three guards against deposed leaders:** the term in the manifest, ignoring a probe from before a pause, and ending an overtaken tier. Each was removed in turn,
+and 3,000 seeds passed. A script in the table above fails for each.
+
+One seed in 900 said that replicas differed. The checker had counted one as current while it was reading an image.
