@@ -10,6 +10,7 @@ import time
 import traceback
 
 import commands
+from loads.ballots import Ballots
 from loads.bank import Bank
 from loads.cascade import Cascade
 from loads.dials import Dials
@@ -24,6 +25,7 @@ from loads.restores import Restores
 from loads.roads import Roads
 from loads.rush import Lookups, Rush
 from loads.shapes import Diners, Rides, Words
+from loads.silent import Silent, SilentInRuns
 from loads.tickets import Tickets
 from loads.tills import Tills
 from loads.upgrades import Upgrades
@@ -31,9 +33,9 @@ from loads.waits import Shop, Tellers
 from record import Recorder, now
 
 WORKLOADS = [Bank, Dials, Diners, Jobs, Lookups, Monitor, Parcels, Pots, Relay, Rides]
-WORKLOADS += [Roads, Rush, Shop, Tellers, Upgrades, Words]
+WORKLOADS += [Releases, Roads, Rush, Shop, Tellers, Upgrades, Words]
 # These need this release, so they wait for it where an earlier one starts the cluster.
-CURRENT = [Cascade, Java, JobsInRuns, Releases, Restores, Tickets, Tills]
+CURRENT = [Ballots, Cascade, Java, JobsInRuns, Restores, Silent, SilentInRuns, Tickets, Tills]
 WORKLOADS += CURRENT
 
 

@@ -5,7 +5,8 @@ from functools import partial
 
 import record as records
 from checks import bank, chains, dials, jobs, operations, outages, parcels, pots, rates, relay
-from checks import cascade, releases, replies, restores, roads, rush, shapes, tickets, tills, waits
+from checks import ballots, cascade, releases, replies, restores, roads, rush, shapes, tickets
+from checks import tills, waits
 
 SHOWN = 5
 
@@ -13,7 +14,7 @@ SHOWN = 5
 def checkers(folder):
     """Each takes a record and gives some verdicts."""
     plain = bank, relay, dials, parcels, jobs, shapes, waits, pots, chains, outages, replies
-    plain += cascade, restores, tickets, tills
+    plain += ballots, cascade, restores, tickets, tills
     graphs = [partial(module.check, folder=folder) for module in (roads, rush, releases)]
     return (
         [module.check for module in plain]

@@ -2,7 +2,8 @@
 
 sample-record.zip holds the record of `audit/run --minutes 0 --edges 3000 --rate 100
 --rush-edges 10000 --faults kill_majority,kill_one,lose_two,add_and_drain,fill_heap,cut_pairs,
-drained_returns --keep DIR`.
+drained_returns --keep DIR`. The ballots, the silent takers, the probes of cuts and the release
+without a file come from a second such run, with lose_two_of_five and cut_clients too.
 To keep the test quick, it lacks most of the reads that are judged one by one.
 Make it again if the record's form changes.
 """
@@ -492,6 +493,38 @@ def runs_begin_again_after_a_release(record):
 @breaks("release-traffic")
 def a_release_forgets_a_live_weight(record):
     record["map.changes"][0]["got"]["rows"].pop()
+
+
+@breaks("gathered")
+def a_slip_comes_after_its_stage_opened(record):
+    record["ballot.scan"][-1]["tuples"][0]["splits"] = 1
+
+
+@breaks("gathered")
+def a_slip_is_lost(record):
+    record["ballot.scan"][-1]["tuples"][0]["sum"] -= 1
+
+
+@breaks("fired-count")
+def a_new_leader_counts_afresh(record):
+    for rule in record["ballot.stats"][0]["got"]["rules"]:
+        rule["fired"] -= 1
+
+
+@breaks("silent-taker")
+def a_stopped_client_takes(record):
+    for played in record["silent.round"]:
+        played.update(taken=[], woke=played["due"][0], rest=played["due"][1:])
+
+
+@breaks("detour")
+def a_node_cannot_reach_the_far_side(record):
+    record["detour.node"][0]["status"] = 503
+
+
+@breaks("five-replicas")
+def two_lost_nodes_stop_five_replicas(record):
+    record["ballot.scan"].clear()
 
 
 class Copy(dict):

@@ -11,6 +11,7 @@ def check(record):
     if not record["fault"]:
         return []
     checks = [recovery, minority, two_lost, status, refusals, placements, partial_cuts, departed]
+    checks += [detours, five_replicas]
     checks += [full_heap] if any(fault["name"] == "fill_heap" for fault in record["fault"]) else []
     return [each(record) for each in checks]
 
@@ -42,9 +43,27 @@ def partial_cuts(record):
     verdict = Verdict("partial-cut", "while every partition has a majority, writes and runs go on")
     for window in record["partial.cut"]:
         for op in "dial.set", "bank.transfer", "bank.scan", "pot.scan", "road.traffic":
-            inside = [
-                c for c in record[op] if window["begin"] < c["begin"] < c["end"] < window["end"]
-            ]
+            inside = ended_within(window, record[op])
+            verdict.require(inside, f"no {op} succeeded during {window}")
+            verdict.saw("calls", len(inside))
+    return verdict
+
+
+def detours(record):
+    verdict = Verdict("detour", "in a partial cut, every node and service reaches every partition")
+    for call in record["detour.node"] + record["detour.service"]:
+        verdict.require(call["status"] == 200, f"{call['path']}: {call['tries']}")
+    verdict.saw("calls at nodes", len(record["detour.node"]))
+    verdict.saw("at services", len(record["detour.service"]))
+    return verdict
+
+
+def five_replicas(record):
+    verdict = Verdict("five-replicas", "a space with five replicas outlives any two nodes")
+    for window in record["two.of.five"]:
+        verdict.require({len(set(g)) for g in window["groups"]} == {5}, f"not five: {window}")
+        for op in "ballot.vote", "ballot.scan":
+            inside = ended_within(window, record[op])
             verdict.require(inside, f"no {op} succeeded during {window}")
             verdict.saw("calls", len(inside))
     return verdict
@@ -112,4 +131,8 @@ def full_heap(record):
 
 
 def within(window, calls):
-    return [c for c in answered(calls) if window["begin"] < c["begin"] and c["end"] < window["end"]]
+    return ended_within(window, answered(calls))
+
+
+def ended_within(window, events):
+    return [e for e in events if window["begin"] < e["begin"] and e["end"] < window["end"]]

@@ -4,7 +4,14 @@ from checks.verdict import Verdict
 
 WRITES = ["parcel.probe", "parcel.send", "dial.set", "bank.transfer", "job.add", "road.traffic"]
 WRITES += ["rush.traffic", "pot.give", "shop.write", "teller.write"]
-WRITES += ["map.traffic", "till.write", "run-job.add", "cascade.write", "ticket.write"]
+WRITES += [
+    "map.traffic",
+    "till.write",
+    "run-job.add",
+    "cascade.write",
+    "ticket.write",
+    "ballot.vote",
+]
 # The manual's longest wait for a silent peer is four times 1.2 s.
 NOTICE_SECONDS = 5
 HUNG_SECONDS = 10

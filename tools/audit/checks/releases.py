@@ -18,6 +18,7 @@ def check(record, folder):
         switches(exact, sorted({answer["got"]["run"] for answer in answers}), wrong, releases)
         exact.saw("answers", len(answers))
         exact.saw("releases", len(releases))
+        exact.saw("without a file, to tiers", len(record["map.reread"]))
         exact.note("attempts killed or failed", sum(len(r["attempts"]) - 1 for r in releases))
         roads.freshness(fresh, roads.acknowledged(record, "map"), answers)
         for asked in record["map.dropped"]:

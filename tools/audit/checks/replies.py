@@ -27,7 +27,7 @@ def repeats(record, calls):
         got = repeat["got"]
         # A new release may add fields to the reply, and must keep those that it had.
         if any(first["begin"] < f["end"] and f["begin"] < repeat["end"] for f in upgrades):
-            got = {field: got.get(field) for field in first["got"]}
+            got = {field: got[field] for field in got if field in first["got"]}
         verdict.require(got == first["got"], difference)
     verdict.saw("repeats after success", len(record["repeat"]))
     ages = [repeat["end"] - firsts[repeat["key"]]["begin"] for repeat in record["repeat"]]

@@ -63,11 +63,9 @@ def check_cost(record):
     for status in record["rush.status"]:
         levels = 1 + next(n for n in itertools.count() if 256 * 8**n >= status["got"]["vertices"])
         for update in record["rush.alone"]:
-            pairs = list(zip(update["before"], update["after"]))
-            # A partition counts afresh under a new leader.
-            if all(before[0] == after[0] for before, after in pairs):
-                tasks = sum(after[1] - before[1] for before, after in pairs)
-                verdict.require(tasks <= levels, f"{tasks} tasks for {levels} levels")
-                verdict.saw("lone updates", 1)
-                verdict.saw("their tasks", tasks)
+            pairs = zip(update["before"], update["after"])
+            tasks = sum(after[1] - before[1] for before, after in pairs)
+            verdict.require(0 <= tasks <= levels, f"{tasks} tasks for {levels} levels")
+            verdict.saw("lone updates", 1)
+            verdict.saw("their tasks", tasks)
     return [verdict]

@@ -10,11 +10,9 @@ def check(record):
         fresh.saw("takes that found something" if played["due"] else "after a removal", 1)
 
     left = Verdict("hang-up", "in runs, a take whose caller has hung up consumes nothing")
-    faults = record["fault"] + record["disturbance"] + record["outage"]
     unheard = 0
     for played in record["ticket.left"]:
-        # The promise is for a caller who is known to have left, and a fault can hide that.
-        hidden = any(f["begin"] < played["end"] and played["begin"] < f["end"] for f in faults)
+        hidden = is_in_a_fault(record, played)
         left.require(hidden or is_whole(played), f"{played}")
         once = len({ticket["id"] for ticket in played["taken"]}) == len(played["taken"])
         left.require(once and all(t in played["due"] for t in played["taken"]), f"{played}")
@@ -22,7 +20,28 @@ def check(record):
         unheard += hidden and not is_whole(played)
     left.note("rounds in all", len(record["ticket.left"]))
     left.note("in which a fault hid the hang-up", unheard)
-    return [fresh, left]
+    return [fresh, left, silent(record)]
+
+
+def silent(record):
+    verdict = Verdict("silent-taker", "a take gets nothing while its client is silent")
+    unheard = 0
+    for played in record["silent.round"]:
+        ends = played["taken"] + [played["woke"]] + played["rest"]
+        verdict.require(is_whole(played | {"taken": ends}), f"lost or doubled: {played}")
+        hidden, stayed = is_in_a_fault(record, played), played["taken"] == played["due"][:1]
+        verdict.require(hidden or stayed, f"{played}")
+        verdict.saw(f"rounds between faults in {played['space']}", not hidden)
+        unheard += not stayed
+    verdict.note("rounds in all", len(record["silent.round"]))
+    verdict.note("in which a fault hid the silence", unheard)
+    return verdict
+
+
+def is_in_a_fault(record, played):
+    """A node can only act on what it has heard, and a fault can delay that."""
+    faults = record["fault"] + record["disturbance"] + record["outage"]
+    return any(f["begin"] < played["end"] and played["begin"] < f["end"] for f in faults)
 
 
 def is_whole(played):

@@ -1,5 +1,6 @@
 """Meridian under traffic, while two maps of the same roads replace each other."""
 
+import itertools
 import random
 import shutil
 
@@ -26,8 +27,8 @@ class Releases(Roads):
             reweigh(folder / "graph.gr")
         drop_space(self.options, self.caller, "audit-maps")
         self.shown = 0
-        tiers = "--tiers" if self.options.seed % 2 else "--no-tiers"
-        commands.output(*self.load(), tiers, "--origins", first / "origins.csv")
+        self.tiered, self.turns, self.closed_before = False, itertools.count(), set()
+        commands.output(*self.load(), *self.files(), "--origins", first / "origins.csv")
         await_caches(self.caller)
         with Graph(first) as self.graph:
             self.loaded = self.graph.weights("edges")
@@ -35,31 +36,51 @@ class Releases(Roads):
         self.move_origin()
 
     def load(self):
-        folder, space = self.folders[self.shown], ("--space", "audit-maps")
-        files = folder / "graph.gr", "--coords", folder / "graph.co"
-        return "meridian", "load", "--cluster", self.options.cluster, *space, *files
+        meridian = commands.installed(self.options, "meridian")
+        return meridian, "load", "--cluster", self.options.cluster, "--space", "audit-maps"
+
+    def files(self):
+        folder = self.folders[self.shown]
+        return folder / "graph.gr", "--coords", folder / "graph.co"
 
     def steps(self):
         return super().steps() + [(self.release, 8)]
 
     def weight(self, edge):
         """Live weights are odd, and loaded ones even, so that it is plain which must be kept."""
-        weight = random.choice([super().weight(edge)] * 9 + ["open"])
+        weight = super().weight(edge)
+        if not commands.is_current(self.options):
+            # An earlier release keeps no live weight beneath a closure.
+            self.closed_before |= {edge} if weight == "closed" else set()
+        elif edge not in self.closed_before and random.random() < 0.1:
+            weight = "open"
         return weight if isinstance(weight, str) else weight | 1
 
     def release(self):
-        """Some attempts are killed. The same map is tried until one succeeds."""
+        """A release without a file keeps the map, and gives the space tiers."""
+        if not commands.is_current(self.options):
+            return
+        # An earlier release's space gets them first, and a new one after some releases without.
+        old = self.options.release != commands.HOME
+        if random.random() < 0.25 or not self.tiered and (old or next(self.turns) >= 2):
+            self.replace("map.reread", "--tiers")
+            self.tiered = True
+        else:
+            self.shown = 1 - self.shown
+            self.replace("map.release", *self.files())
+
+    def replace(self, op, *words):
+        """Some attempts are killed. The same release is tried until one succeeds."""
         before, attempts = self.run(), []
-        self.shown = 1 - self.shown
 
         def succeeds():
             patience = random.choice([random.uniform(1, 5), 120, 120])
-            done = commands.attempt(*self.load(), "--replace", timeout=patience)
+            done = commands.attempt(*self.load(), *words, "--replace", timeout=patience)
             attempts.append([done.returncode, done.stderr[-300:]])
             return done.returncode == 0
 
         until(succeeds, "a release")
-        self.recorder.add("map.release", before=before, after=self.run(), attempts=attempts)
+        self.recorder.add(op, before=before, after=self.run(), attempts=attempts)
 
     def run(self):
         ask = {"origin": "capital", "to": 1}

@@ -32,9 +32,8 @@ class Roads:
     def prepare(self):
         folder = self.options.record
         size = "--edges", self.options.edges, "--updates", 1, "--lookups", 1
-        load_graph(
-            self.options, self.caller, "audit-roads", folder, size, "--partitions", PARTITIONS
-        )
+        flags = ["--partitions", PARTITIONS] + ["--tiers"] * commands.is_current(self.options)
+        load_graph(self.options, self.caller, "audit-roads", folder, size, *flags)
         with Graph(folder) as self.graph:
             self.loaded = self.graph.weights("edges")
         # Each edge has one writer, so the order of its rows is known.

@@ -15,6 +15,7 @@ LONG_SECONDS = 9
 REBUILD_SECONDS = 40
 MOVE_SECONDS = 120
 LOAD_BYTES = 500_000
+WIDE_SPACE = "audit-ballots"
 
 NAMES = [
     "kill_one",
@@ -34,6 +35,7 @@ NAMES = [
     "lose_for_long",
     "lose_for_good",
     "lose_two",
+    "lose_two_of_five",
     "damage",
     "change_address",
     "rolling_restart",
@@ -72,11 +74,15 @@ class Faults:
     def kill_one(self):
         victim = self.shuffled()[0]
         dead = self.cluster.numbers()[victim]
-        group = next(g for groups in self.cluster.groups().values() for g in groups if dead in g)
+        group = next(group for group in self.groups_of_three() if dead in group)
         self.cluster.kill(victim)
         self.hold("one.lost", SHORT_SECONDS)
         self.must_refuse("can-stop", next(number for number in group if number != dead))
         self.start([victim])
+
+    def groups_of_three(self):
+        spaces = self.cluster.groups()
+        return [group for name in spaces if name != WIDE_SPACE for group in spaces[name]]
 
     def must_refuse(self, *words):
         done = self.cluster.operate(*words)
@@ -88,7 +94,7 @@ class Faults:
         """Waits until a node holds some replicas, or none, and records where they all are."""
         end = now() + MOVE_SECONDS
         while True:
-            groups = [group for groups in self.cluster.groups().values() for group in groups]
+            groups = self.groups_of_three()
             settled = all(len(group) == 3 for group in groups)
             if settled and any(number in group for group in groups) == holds or now() > end:
                 return self.recorder.add("placement", node=number, holds=holds, groups=groups)
@@ -224,6 +230,21 @@ class Faults:
             path = "/v1/spaces/audit-dials/tuples/Dial"
             caller.once("two.write", "POST", path, dials, server, timeout=30, nodes=sorted(dead))
         self.must_refuse("remove", *dead)
+        self.start(victims)
+
+    def lose_two_of_five(self):
+        """A space grows to five replicas, and keeps them for the faults that follow."""
+        cluster, end = self.cluster, now() + MOVE_SECONDS
+        source = (HOME / "audit/programs/Ballots.java").read_text()
+        path = f"/v1/spaces/{WIDE_SPACE}?source=Ballots.java&replicas=5"
+        cluster.caller().call("deploy", "PUT", path, source, timeout=60)
+        victims, numbers = self.shuffled()[:2], cluster.numbers()
+        while min(map(len, groups := cluster.groups()[WIDE_SPACE])) < 5 and now() < end:
+            time.sleep(0.5)
+        cluster.await_healthy()
+        cluster.kill(*victims)
+        with self.window("two.of.five", groups=groups, nodes=[numbers[v] for v in victims]):
+            time.sleep(LONG_SECONDS)
         self.start(victims)
 
     def damage(self):

@@ -2,12 +2,14 @@
 
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
+from calls import Caller
 from local import faults
 from local.cluster import SERVICES
 from local.faults import LONG_SECONDS, SHORT_SECONDS, between
 
-NAMES = ["cut_pairs", "slow_one", "pause_service", "cut_service"]
+NAMES = ["cut_pairs", "slow_one", "pause_service", "cut_service", "cut_clients"]
 NAMES += ["drained_returns", "removed_returns"]
 CUT_SECONDS, DELAY_SECONDS = 15, 0.15
 
@@ -17,8 +19,29 @@ class Faults(faults.Faults):
         """Two nodes cannot reach two others, and the fifth reaches all."""
         slots = self.shuffled()
         self.network.cut(between(slots[:2], slots[2:4]))
-        self.hold("partial.cut", CUT_SECONDS)
+        nodes = self.cluster.caller()
+        with self.window("partial.cut"):
+            self.probe("detour.node", nodes, "/v1/spaces/audit-dials/tuples/Dial/count")
         self.network.heal()
+
+    def cut_clients(self):
+        """The services reach only two nodes, and the other three go on leading."""
+        self.network.cut(between(SERVICES, self.shuffled()[2:]))
+        services = Caller([self.cluster.service_url(name) for name in SERVICES], self.recorder)
+        self.probe("detour.service", services, "/v1/route?from=1&to=2")
+        self.network.heal()
+
+    def probe(self, op, caller, path):
+        """Halfway through a cut, each server gets one try at a call that needs every partition."""
+
+        def ask(server):
+            caller.once(op, "GET", path, server=server, timeout=CUT_SECONDS / 2)
+
+        time.sleep(CUT_SECONDS / 2)
+        with ThreadPoolExecutor(len(caller.servers)) as pool:
+            asked = pool.map(ask, caller.servers)
+            time.sleep(CUT_SECONDS / 2)
+            list(asked)
 
     def slow_one(self):
         victim, *others = self.shuffled()
