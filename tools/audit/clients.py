@@ -73,10 +73,15 @@ def run(options):
     return int(any(process.exitcode for process in processes))
 
 
-def work(kind, options, ready, stop):
+def work(kind, options, ready, ended):
     signal.signal(signal.SIGTERM, lambda *_: os._exit(1))
     random.seed(f"{options.seed} {kind.__name__}")
     recorder = Recorder(options.record, kind.__name__.lower())
+    # The rush keeps a timetable, so it goes before the commands that the others start.
+    os.nice(0 if kind in (Rush, Lookups) else 5)
+    # Every wait on the processes' own event takes one lock, for which all threads would queue.
+    stop = threading.Event()
+    threading.Thread(target=lambda: ended.wait() and stop.set(), daemon=True).start()
 
     def guarded(step):
         try:

@@ -1,7 +1,6 @@
 """The record: a folder with one file of JSON lines for each workload, and one for the faults."""
 
 import json
-import threading
 import time
 from collections import defaultdict
 
@@ -15,14 +14,13 @@ def now():
 
 class Recorder:
     def __init__(self, folder, name):
-        self.file = open(folder / f"{name}.jsonl", "a", buffering=1)
-        self.lock = threading.Lock()
+        self.file = open(folder / f"{name}.jsonl", "ab", buffering=0)
 
     def add(self, op, **fields):
         event = {"op": op, **fields}
         line = json.dumps(event, separators=(",", ":"))
-        with self.lock:
-            self.file.write(line + "\n")
+        # An append needs no lock, and the rush's threads would queue behind one.
+        self.file.write(f"{line}\n".encode())
         return event
 
 

@@ -2,10 +2,12 @@
 
 import random
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from loads.space import SpaceLoad, until
 
 LEASE_MS = 1000
+WORKERS = 6
 
 
 class Jobs(SpaceLoad):
@@ -13,7 +15,7 @@ class Jobs(SpaceLoad):
     program = "examples/Jobs.java"
 
     def steps(self):
-        return [(self.add, 0.2)] + [(self.work, 0.01)] * 6
+        return [(self.add, 0.2)] + [(self.work, 0.01)] * WORKERS
 
     def add(self):
         ids = [next(self.ids) for _ in range(3)]
@@ -55,7 +57,9 @@ class Jobs(SpaceLoad):
             return self.get(f"{self.prefix}.count", "Done/count")["got"]["count"] >= added
 
         try:
-            until(emptied, "the last job's result")
+            # The faults leave more jobs than one worker could do in time.
+            with ThreadPoolExecutor(WORKERS) as pool:
+                list(pool.map(until, [emptied] * WORKERS, ["the last job's result"] * WORKERS))
             self.settle(f"{self.prefix}.await")
         finally:
             self.scan(f"{self.prefix}.done", "Done")

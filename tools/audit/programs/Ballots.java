@@ -28,9 +28,8 @@ public class Ballots implements Program {
         .stage(slip -> slip.box() == 0 ? 2 : 1)
         .with(slips.gather())
         .with(boxes.slot())
-        .fire((slip, others, box, out) -> {
-          long amount = slip.amount();
-          for (Slip other : others) amount += other.amount();
+        .fire((slip, arrived, box, out) -> {
+          long amount = arrived.stream().mapToLong(Slip::amount).sum();
           Box old = box.orElse(new Box(slip.box(), 0, -1, 0));
           long splits = old.splits() + (old.run() == out.run() ? 1 : 0);
           box.set(new Box(old.id(), old.sum() + amount, out.run(), splits));
