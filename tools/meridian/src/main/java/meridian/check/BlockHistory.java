@@ -45,6 +45,9 @@ public final class BlockHistory implements History {
   /** For each block, the tail, head and weight of each edge into it from another. */
   private final List<IntArrayList> entering;
 
+  /** Runs are kept as distances from this one: those of a space that was made again exceed an int. */
+  private long baseRun = -1;
+
   private boolean knowsEntering;
   private @Nullable Block lastBlock;
 
@@ -67,8 +70,9 @@ public final class BlockHistory implements History {
 
   @Override
   public void add(long run, long edge, int weight) {
+    baseRun = baseRun < 0 ? run : baseRun;
     rows.get(parts.blockOf((int) edge))
-        .add(Math.toIntExact(run), (int) (edge >>> 32), (int) edge, weight);
+        .add(Math.toIntExact(run - baseRun), (int) (edge >>> 32), (int) edge, weight);
   }
 
   @Override
@@ -234,7 +238,7 @@ public final class BlockHistory implements History {
     int[] loaded = inward.weights().clone();
     IntArrayList own = rows.get(index);
     for (int i = 0; i < own.size(); i += 4) {
-      if (own.get(i) <= run) {
+      if (baseRun + own.get(i) <= run) {
         int arc = inward.arc(own.get(i + 1), own.get(i + 2));
         inward.weights()[arc] = own.get(i + 3) == TrafficRow.RESET ? loaded[arc] : own.get(i + 3);
       }

@@ -48,12 +48,13 @@ class HistoryTest {
     Graph graph = Country.generate(plan);
     CountryParts country = Country.parts(plan);
     var history = new BlockHistory(country, _ -> {});
+    long run = 1_000_000_000_001L;
     int[] weights = graph.weights().clone();
     TrafficStream traffic = Workload.of(country, 3).traffic(1);
     for (int i = 0; i < 40_000; i++) {
       var update = i % 10 == 0 ? traffic.nextAtHub() : traffic.next();
       TrafficRow row = update.row();
-      history.add(i < 30_000 ? 1 : 2, update.edge(), row.weight());
+      history.add(i < 30_000 ? run : run + 1, update.edge(), row.weight());
       if (i < 30_000) {
         weights[graph.edge(graph.vertexOf(row.from()), graph.vertexOf(row.to()))] = row.weight();
       }
@@ -65,7 +66,7 @@ class HistoryTest {
             .filter(v -> search.time(v) < Dijkstra.UNREACHED)
             .mapToObj(v -> {
               long[] path = IntStream.of(search.pathTo(v)).mapToLong(u -> u + 1L).toArray();
-              return new Answer(null, 1, v + 1L, 1, search.time(v), path);
+              return new Answer(null, 1, v + 1L, run, search.time(v), path);
             })
             .toList();
     assertThat(answers).hasSizeGreaterThan(30);
