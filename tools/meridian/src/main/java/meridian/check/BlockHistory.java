@@ -45,7 +45,9 @@ public final class BlockHistory implements History {
   /** For each block, the tail, head and weight of each edge into it from another. */
   private final List<IntArrayList> entering;
 
-  /** Runs are kept as distances from this one: those of a space that was made again exceed an int. */
+  /**
+   * Runs are kept as distances from this one: those of a space that was made again exceed an int.
+   */
   private long baseRun = -1;
 
   private boolean knowsEntering;

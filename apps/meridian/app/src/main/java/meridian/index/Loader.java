@@ -47,6 +47,8 @@ public final class Loader {
 
   private static final int LEAST_PARTITIONS_FOR_TIERS = 64;
   private static final int LEAST_NODES_FOR_TIERS = 16;
+  private static final int MOST_PARTITIONS_FOR_DOORS = 256;
+  private static final int MOST_NODES_FOR_DOORS = 128;
 
   /**
    * What to load.
@@ -229,7 +231,14 @@ public final class Loader {
     if (sizes.level(job.graph().vertexCount()) >= TallMeridian.LEAST_LEVEL) {
       return TallMeridian.class;
     }
-    return suitsTiers() ? MeridianWithDoors.class : TieredMeridian.class;
+    return suitsTiers() && suitsDoors() ? MeridianWithDoors.class : TieredMeridian.class;
+  }
+
+  /** Where most partitions are idle, doors only add a stage (journal/doors.md). */
+  private boolean suitsDoors() {
+    return deployment.partitions().isPresent()
+        ? deployment.partitions().getAsInt() <= MOST_PARTITIONS_FOR_DOORS
+        : cluster.client().map().join().members().size() <= MOST_NODES_FOR_DOORS;
   }
 
   /** Fewer machines have no idle time for a second run to fill (journal/runs-in-tiers.md). */
