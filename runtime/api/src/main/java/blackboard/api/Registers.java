@@ -12,12 +12,19 @@ import jdk.incubator.vector.VectorSpecies;
 /**
  * The loops of {@link Vectors}, loaded only if the JVM has the module. Each holds a stretch of the
  * result in registers while all the rows go by.
+ *
+ * <p>No method is called on a vector that a loop carries. The compiler knows its class only from a
+ * profile, and without one it makes an object of every vector, for as long as the process runs.
  */
 final class Registers {
   private static final VectorSpecies<Integer> INT = IntVector.SPECIES_PREFERRED;
   private static final VectorSpecies<Double> DOUBLE = DoubleVector.SPECIES_PREFERRED;
   static final int INTS = INT.length();
   private static final int DOUBLES = DOUBLE.length();
+
+  // Joined with a carried vector, these give the same vector with a class that is known.
+  private static final IntVector NO_BITS = IntVector.zero(INT);
+  private static final DoubleVector NOTHING = DoubleVector.broadcast(DOUBLE, -0.0);
 
   private Registers() {}
 
@@ -49,15 +56,15 @@ final class Registers {
     for (int k = 0; k < terms; k++) {
       int from = starts[k] + column;
       IntVector addend = IntVector.broadcast(INT, addends[k]);
-      a = a.lanewise(UMIN, IntVector.fromArray(INT, rows, from).add(addend));
-      b = b.lanewise(UMIN, IntVector.fromArray(INT, rows, from + INTS).add(addend));
-      c = c.lanewise(UMIN, IntVector.fromArray(INT, rows, from + 2 * INTS).add(addend));
-      d = d.lanewise(UMIN, IntVector.fromArray(INT, rows, from + 3 * INTS).add(addend));
+      a = IntVector.fromArray(INT, rows, from).add(addend).lanewise(UMIN, a);
+      b = IntVector.fromArray(INT, rows, from + INTS).add(addend).lanewise(UMIN, b);
+      c = IntVector.fromArray(INT, rows, from + 2 * INTS).add(addend).lanewise(UMIN, c);
+      d = IntVector.fromArray(INT, rows, from + 3 * INTS).add(addend).lanewise(UMIN, d);
     }
-    a.intoArray(into, at);
-    b.intoArray(into, at + INTS);
-    c.intoArray(into, at + 2 * INTS);
-    d.intoArray(into, at + 3 * INTS);
+    NO_BITS.or(a).intoArray(into, at);
+    NO_BITS.or(b).intoArray(into, at + INTS);
+    NO_BITS.or(c).intoArray(into, at + 2 * INTS);
+    NO_BITS.or(d).intoArray(into, at + 3 * INTS);
   }
 
   private static void minPlusTwo(
@@ -66,11 +73,11 @@ final class Registers {
     IntVector b = IntVector.fromArray(INT, into, at + other);
     for (int k = 0; k < terms; k++) {
       IntVector addend = IntVector.broadcast(INT, addends[k]);
-      a = a.lanewise(UMIN, IntVector.fromArray(INT, rows, starts[k] + one).add(addend));
-      b = b.lanewise(UMIN, IntVector.fromArray(INT, rows, starts[k] + other).add(addend));
+      a = IntVector.fromArray(INT, rows, starts[k] + one).add(addend).lanewise(UMIN, a);
+      b = IntVector.fromArray(INT, rows, starts[k] + other).add(addend).lanewise(UMIN, b);
     }
-    a.intoArray(into, at + one);
-    b.intoArray(into, at + other);
+    NO_BITS.or(a).intoArray(into, at + one);
+    NO_BITS.or(b).intoArray(into, at + other);
   }
 
   static int leastSum(int[] one, int at, int[] other, int otherAt, int count) {
@@ -82,9 +89,9 @@ final class Registers {
             .lanewise(UMIN, IntVector.broadcast(INT, Integer.MAX_VALUE));
     for (int j = 0; j < last; j += INTS) {
       IntVector ones = IntVector.fromArray(INT, one, at + j);
-      least = least.lanewise(UMIN, ones.add(IntVector.fromArray(INT, other, otherAt + j)));
+      least = ones.add(IntVector.fromArray(INT, other, otherAt + j)).lanewise(UMIN, least);
     }
-    return least.reduceLanes(MIN);
+    return NO_BITS.or(least).reduceLanes(MIN);
   }
 
   /** The count is of whole vectors. */
@@ -119,11 +126,11 @@ final class Registers {
       DoubleVector b = DoubleVector.fromArray(DOUBLE, into, at + j + DOUBLES);
       for (int k = 0; k < terms; k++) {
         DoubleVector factor = DoubleVector.broadcast(DOUBLE, factors[k]);
-        a = a.add(DoubleVector.fromArray(DOUBLE, rows, starts[k] + j).mul(factor));
-        b = b.add(DoubleVector.fromArray(DOUBLE, rows, starts[k] + j + DOUBLES).mul(factor));
+        a = DoubleVector.fromArray(DOUBLE, rows, starts[k] + j).mul(factor).add(a);
+        b = DoubleVector.fromArray(DOUBLE, rows, starts[k] + j + DOUBLES).mul(factor).add(b);
       }
-      a.intoArray(into, at + j);
-      b.intoArray(into, at + j + DOUBLES);
+      NOTHING.add(a).intoArray(into, at + j);
+      NOTHING.add(b).intoArray(into, at + j + DOUBLES);
     }
     return j;
   }

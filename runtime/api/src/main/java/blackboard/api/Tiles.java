@@ -104,6 +104,9 @@ final class Tiles {
     private static final VectorSpecies<Integer> INT = IntVector.SPECIES_PREFERRED;
     static final int INTS = INT.length();
 
+    /** As in {@link Registers}, no method is called on a vector that the loop carries. */
+    private static final IntVector NO_BITS = IntVector.zero(INT);
+
     /** Two vectors of each of a tile's rows, from column c. */
     static void lower(int[] tile, int c, int[] left, int[] right, int depth) {
       IntVector a0 = IntVector.fromArray(INT, tile, c);
@@ -118,26 +121,26 @@ final class Tiles {
         IntVector one = IntVector.fromArray(INT, right, k * WIDTH + c);
         IntVector other = IntVector.fromArray(INT, right, k * WIDTH + c + INTS);
         IntVector addend = IntVector.broadcast(INT, left[k * HEIGHT]);
-        a0 = a0.lanewise(UMIN, one.add(addend));
-        a1 = a1.lanewise(UMIN, other.add(addend));
+        a0 = one.add(addend).lanewise(UMIN, a0);
+        a1 = other.add(addend).lanewise(UMIN, a1);
         addend = IntVector.broadcast(INT, left[k * HEIGHT + 1]);
-        b0 = b0.lanewise(UMIN, one.add(addend));
-        b1 = b1.lanewise(UMIN, other.add(addend));
+        b0 = one.add(addend).lanewise(UMIN, b0);
+        b1 = other.add(addend).lanewise(UMIN, b1);
         addend = IntVector.broadcast(INT, left[k * HEIGHT + 2]);
-        c0 = c0.lanewise(UMIN, one.add(addend));
-        c1 = c1.lanewise(UMIN, other.add(addend));
+        c0 = one.add(addend).lanewise(UMIN, c0);
+        c1 = other.add(addend).lanewise(UMIN, c1);
         addend = IntVector.broadcast(INT, left[k * HEIGHT + 3]);
-        d0 = d0.lanewise(UMIN, one.add(addend));
-        d1 = d1.lanewise(UMIN, other.add(addend));
+        d0 = one.add(addend).lanewise(UMIN, d0);
+        d1 = other.add(addend).lanewise(UMIN, d1);
       }
-      a0.intoArray(tile, c);
-      a1.intoArray(tile, c + INTS);
-      b0.intoArray(tile, WIDTH + c);
-      b1.intoArray(tile, WIDTH + c + INTS);
-      c0.intoArray(tile, 2 * WIDTH + c);
-      c1.intoArray(tile, 2 * WIDTH + c + INTS);
-      d0.intoArray(tile, 3 * WIDTH + c);
-      d1.intoArray(tile, 3 * WIDTH + c + INTS);
+      NO_BITS.or(a0).intoArray(tile, c);
+      NO_BITS.or(a1).intoArray(tile, c + INTS);
+      NO_BITS.or(b0).intoArray(tile, WIDTH + c);
+      NO_BITS.or(b1).intoArray(tile, WIDTH + c + INTS);
+      NO_BITS.or(c0).intoArray(tile, 2 * WIDTH + c);
+      NO_BITS.or(c1).intoArray(tile, 2 * WIDTH + c + INTS);
+      NO_BITS.or(d0).intoArray(tile, 3 * WIDTH + c);
+      NO_BITS.or(d1).intoArray(tile, 3 * WIDTH + c + INTS);
     }
   }
 }

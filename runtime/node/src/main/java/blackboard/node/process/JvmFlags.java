@@ -89,6 +89,11 @@ public final class JvmFlags {
       flags.addAll(large(usersHeapBytes.orElse(largeHeapBytes(memoryBytes))));
       // Only the optimizing compiler turns this module's calls into vector instructions.
       flags.add("--add-modules=jdk.incubator.vector");
+      // Inlined into a large rule, a kernel is sometimes compiled to make an object of every
+      // vector.
+      flags.add("-XX:CompileCommand=quiet");
+      flags.add("-XX:CompileCommand=dontinline,blackboard.api.Registers::*");
+      flags.add("-XX:CompileCommand=dontinline,blackboard.api.Tiles$InRegisters::*");
       if (Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage"))) {
         flags.add("-XX:+UseTransparentHugePages");
       }
