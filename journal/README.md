@@ -83,6 +83,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Releasing a map without a pause](releasing-a-map.md)
 - [Loading a graph that nobody holds](loading-in-regions.md)
 - [Two billion edges](two-billion-edges.md)
+- [The chain of top cells](the-chain-of-top-cells.md)
 - [Services that hold one region](regional-services.md)
 
 ## Meridian's speed
