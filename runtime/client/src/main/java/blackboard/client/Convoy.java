@@ -6,6 +6,7 @@ import blackboard.wire.Network;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -20,11 +21,13 @@ final class Convoy {
   private static final int LONGEST_MILLIS = 10;
 
   private final Network network;
+  private final IntSupplier nodeCount;
   private List<CompletableFuture<Boolean>> waiting = new ArrayList<>();
   private int open;
 
-  Convoy(Network network) {
+  Convoy(Network network, IntSupplier nodeCount) {
     this.network = network;
+    this.nodeCount = nodeCount;
   }
 
   <T> CompletableFuture<T> send(Supplier<CompletableFuture<T>> call) {
@@ -35,7 +38,9 @@ final class Convoy {
   private CompletableFuture<Boolean> departure() {
     if (waiting.isEmpty()) {
       if (open < OPEN_PER_MILLI) return completedFuture(true);
-      network.schedule(Math.min(LONGEST_MILLIS, open / OPEN_PER_MILLI), this::leave);
+      // The fewer the nodes, the sooner each has enough calls for a packet.
+      int longestMillis = Math.clamp(nodeCount.getAsInt() * 2L / 3, 1, LONGEST_MILLIS);
+      network.schedule(Math.min(longestMillis, open / OPEN_PER_MILLI), this::leave);
     }
     waiting.add(new CompletableFuture<>());
     return waiting.getLast();

@@ -64,7 +64,8 @@ final class Partitions {
     this.random = random;
     this.router = router;
     this.directory = directory;
-    this.convoy = new Convoy(network);
+    this.convoy =
+        new Convoy(network, () -> directory.known().map(map -> map.members().size()).orElse(1));
     this.space = spec.id();
     this.count = spec.partitions();
     this.table = Layout.tableOf(spec);

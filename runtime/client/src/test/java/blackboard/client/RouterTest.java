@@ -1,5 +1,6 @@
 package blackboard.client;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
@@ -31,6 +32,8 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The client's retries against three scripted nodes, on a simulated clock. */
 class RouterTest {
@@ -146,9 +149,21 @@ class RouterTest {
     return nodes.run(client.change(token -> new ControlRequest.DropSpace(token, 1)));
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, 2", "64, 10"})
+  void callsWaitLessForEachOtherInASmallCluster(int nodeCount, long waitMillis) {
+    var convoy = new Convoy(nodes, () -> nodeCount);
+    for (int i = 0; i < 1000; i++) {
+      var _ = convoy.send(CompletableFuture::new);
+    }
+    long startMillis = nodes.run(convoy.send(() -> completedFuture(nodes.millis))).join();
+    long leftMillis = nodes.run(convoy.send(() -> completedFuture(nodes.millis))).join();
+    assertThat(leftMillis - startMillis).isEqualTo(waitMillis);
+  }
+
   @Test
   void callsLeaveAtOnceUntilManyAreOpenAndThenTogether() {
-    var convoy = new Convoy(nodes);
+    var convoy = new Convoy(nodes, () -> 16);
     List<Long> leftMillis = new ArrayList<>();
     var answer = new CompletableFuture<Boolean>();
     Supplier<CompletableFuture<Boolean>> call =
