@@ -69,6 +69,21 @@ to 5.2 and 3.0 to 5.2, so the gain is not proved. Each new space also loaded its
 million tasks paid for compiling them: 313 ns a task in the harness, against 255 later. Spaces and revisions with the same
 jar now share classes, unless those could hold state (66d19da).
 
+**10. A backlog that writes kept up.** On 0.3.0, `short-hot` came out a fifth slower than on 0.2.0. We expected a longer path for each task, since tasks had gained
+quotas, lanes and tiers. But one warm node took the same time for both: 10.5 s of its workers in each profile on one machine, though 18 against 15 on a noisier one.
+The loss was in a cluster's first runs, which have a quarter more methods compiled again, and now and then a run fell to half its speed.
+
+A count of stored triggers explained those. A usual run stores under 40,000, and a slow one stored 750,000 to 1,200,000. Once a slow moment had left one write's 17,000 triggers stored,
+the next write was let in 50 ms later, before they had gone, and was stored whole behind them; and so on to the last. Now large writes wait for up to half a second,
+if the backlog will be gone by then at its pace so far. Behind slow tasks they wait 50 ms, as before.
+
+| Million tasks a second on 12 quiet cores: a cluster's first `short-hot`, and its second | 0.2.0, in turn | 0.3.0 |
+|---|---|---|
+| Before | 4.0, 4.7; 4.5, 4.5 | 2.8, 4.0; 2.9, 4.0 |
+| After | 3.2, 4.2; 4.9, 4.4 | 4.1, 4.6; 4.1, 4.2 |
+| And with a heap that never shrinks; not kept | | 4.2, 4.0 |
+| And with three times the overtime, and the engine's four largest methods never inlined; not kept | | 4.2, 4.2; 4.6, 4.0 |
+
 ## Tried and dropped
 
 | Idea | Result |

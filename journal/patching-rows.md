@@ -41,7 +41,7 @@ them. A node's memory crept from 9.6 to 13.4 GB in ten minutes, for 2.7 GB of ro
 | Keep fewer old versions | Built earlier, as a cap of 256 MB. It made no clear difference. |
 | **All versions of a row share one array.** The newest is the array, and an older one is the patches to undo. | Kept (a247e98). A patch adds amounts, so undoing it is subtracting them and needs no second format. |
 
-A chain of patches ends when it is as large as its row, or when a fork parts from another, and the next version gets a new
+A chain of patches ends when it is [four times](the-cost-of-an-update.md#the-collector) as large as its row, or when a fork parts from another, and the next version gets a new
 array. That bounds what a pinned snapshot holds and what it costs to read. The price is a lock for each large row, and that
 reading an old version is a copy and some undoing, where it was free. A mirror's fetch usually wants exactly the logged patch,
 and gets it with no comparison.

@@ -114,3 +114,74 @@ what survives is a copied page and a patch for each changed row. Elimination is 
 On one machine of 8 cores, a grid of 4 million edges took 5,000 updates and 1,000 lookups a second for 45 s with no wrong
 answer. Freshness p99 went from 1,212 to 684 ms, and acknowledgements from 205 to 141, which still misses their limit. Its
 largest tasks still take 40 ms.
+
+## The collector
+
+A second round began from the profile above, on the same kind of machines. A node's pauses copied 100 to 190 MB each at 100,000 updates a second, much of it old rows.
+A row whose patches had grown as large as itself got a new array, so old regions filled with holes, and G1 moved the rest to close them.
+
+Each variant ran on one node of three, at 40,000 updates a second. Rows in different blocks are from different runs.
+
+| | The collector's cores | Pauses in 15 s | Resident, GB |
+|---|--:|--:|--:|
+| A new array once the patches are as large as the row | 0.33 | 24 | 3.6 |
+| **At four times that** | 0.23 | 18 | 3.2 |
+| Never | 0.22 | 19 | 3.2 |
+| | | | |
+| G1's own tenuring, and old regions cleared in 8 pauses | 0.29 | 24 | 3.1 |
+| **Survivors copied once, and 16 pauses**; two nodes | 0.29, 0.27 | 17, 16 | 3.2, 3.3 |
+| | | | |
+| Survivors never copied | 0.24 | 18 | 3.5 |
+| Regions of 4 MB, and four threads | 0.23 | 16 | 3.6 |
+| Marking at 80%, and only regions under 65% full cleared | 0.14 | 57 | 3.7 |
+
+A pinned version can now keep four times its rows in patches, so it is charged for them. Marking at 80% is the cheapest, but a node calls its heap full at 75%.
+A young generation of 5% halved the pauses at 100,000 (26 ms against 47), but marking then ran so often that the collector took 0.67 cores in place of 0.49.
+
+## A node that was slow by chance
+
+In one run on 32 cores, freshness was 700 ms in place of 140. On one node of the three, calls waited 200 ms for a leader, and it collected seven times a second.
+The same graph was well on six other nodes, so we never had a profile of it. Our guess is a vector kernel that was compiled to make an object of each vector.
+
+We first blamed inlining, but lowering C2's limits on it changed nothing in a small test. Taking away the profile of types did (`-XX:TypeProfileWidth=0`): `leastSum` then allocated 4 KB a call and
+`minPlus` 35. Both called a method on a vector that their loop carried, whose class the compiler knows only from a profile. Now the carried vector is always the argument,
+and they allocate nothing. The kernels are also never inlined. **Neither is proved to be the cure.**
+
+## Tried and not kept
+
+| Idea | Result |
+|---|---|
+| Decoding 256 steps of a patch and then applying them, so that the row's cache misses overlap | Followers took 10.3 µs an update before and after. Decoding's own branches cost as much as the misses. |
+| Listing a leaf's triangles before relaxing them, so that no load waits for a store's address | Leaves took 2.9 times as long as the next level, where it had been 2.6. |
+| Waking a follower's machine only every 30 ms, unless it is read | A node's workers woke 3,100 times a second in place of 4,400, for 39.3 µs against 40.6. Too little for a second way to hand over events. |
+
+## Beside the roofline
+
+The same machines and load as in the first table, 0.3.0 as it was just before its release.
+
+| µs an update, by async-profiler | Before, 8 runs a second | After, 21 runs a second | Floor |
+|---|--:|--:|--:|
+| elimination and the rest of the rule | 34 | 40 | 0.4 |
+| decoding, encoding | 3.7 | 3.5 | 1.5 |
+| finding differences | 1.7 | 1.3 | 0.2 |
+| applying entries, as followers do | 10.3 | 9.2 | 1 |
+| ingest, engine, partition, Raft | 17 | 17 | 0.5 |
+| sockets, wake-ups | 24 | 23 | 1 |
+| log, checkpoints | 11 | 14 | 1 |
+| collector, compiler | 28 | 20 | 0 |
+| mirrors | 1.7 | 1.4 | 0.2 |
+| **all** | **131** | **129** | **6** |
+| Freshness p50, ms | 272 | 115 | |
+
+**An update costs what it did, because a run starts as soon as the last has ended.** Every saving, here and in [the protocol](what-a-stage-waits-for.md), became more runs, and each run
+repairs the upper cells again. The nodes took 5.4 cores at 40,000 and 6.6 at 130,000, so an added update costs about 13 µs, and the rest is the price of being fresh.
+To use 3.5 cores they would have to leave time between runs. That is not built: it gives up freshness, whose goal was as near.
+
+The floor assumes one pass over the changed bytes. A run of 4,000 updates repairs 1,700 cells whole, to change 5% of their times:
+
+| Level | 0 | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Tasks | 708 | 485 | 322 | 141 | 24 | 4 | 1 |
+| Milliseconds, on one thread | 27 | 27 | 29 | 26 | 23 | 16 | 4 |
+
+No level stands out, and a small cell spends over a third of its time on reading and writing its rows. Going much lower needs a method that follows single arcs in place.
