@@ -104,7 +104,7 @@ final class LookupLane {
     } else {
       shared.refused(status, body);
     }
-    delays.add(lookup.kind(), scheduled, delay);
+    delays.add(lookup.kind(), service, scheduled, delay);
     shared.unanswered.decrement();
   }
 

@@ -1,5 +1,6 @@
 package meridian.bench;
 
+import java.util.List;
 import java.io.PrintStream;
 import meridian.bench.Latencies.Summary;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,10 @@ public record ReportPrinter(Report report, PrintStream out) {
                     ? kind + " lookups"
                     : "  " + kind.replace('_', ' '),
                 summary));
+    List<Summary> services = report.lookupsByService();
+    for (int i = 0; services.size() > 1 && i < services.size(); i++) {
+      row("sent to service " + (i + 1), services.get(i));
+    }
     row("driver's own delay", report.driverLateness());
     for (Report.Aftermath event : report.events()) {
       out.printf(
