@@ -1,12 +1,12 @@
 package meridian.bench;
 
-import java.util.stream.IntStream;
-import java.util.TreeMap;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import meridian.generate.Lookup;
 
 /** What one thread, or several drivers, measured of their lookups. */

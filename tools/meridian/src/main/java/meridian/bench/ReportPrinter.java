@@ -1,7 +1,7 @@
 package meridian.bench;
 
-import java.util.List;
 import java.io.PrintStream;
+import java.util.List;
 import meridian.bench.Latencies.Summary;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.PropertyNamingStrategies;

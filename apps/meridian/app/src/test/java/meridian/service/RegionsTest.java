@@ -2,11 +2,17 @@ package meridian.service;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import blackboard.client.Blackboard;
+import blackboard.client.Mirror;
+import blackboard.client.MirrorView;
+import blackboard.wire.memory.Account;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -16,6 +22,9 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import meridian.command.ClusterOptions;
+import meridian.index.MeridianSpace;
+import meridian.index.RoadIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -91,6 +100,35 @@ class RegionsTest {
               .collect(Collectors.joining(",", "[", "]"));
       assertThat(times(regional.post("/v1/routes", batch)))
           .isEqualTo(times(whole.post("/v1/routes", batch)));
+    }
+  }
+
+  /** No service can be made to skip a run, so these lookups only say that one has. */
+  private static void beginAgainAtALaterRun(Path folder, ServiceClient service) {
+    try (var cluster = Blackboard.connect(folder.resolve("c").toString());
+        var searchers = new Searchers(1, new Admission(new Account(1 << 30)));
+        Mirror mirror =
+            MeridianSpace.open(cluster, cluster.find(ClusterOptions.USUAL_SPACE).orElseThrow())
+                .mirror(1 << 20, RoadIndex.TABLES)) {
+      searchers.beginAgainAt(run -> mirror.atLeast(run, Duration.ofMinutes(1)));
+      MirrorView old = mirror.latest();
+      long next = service.post("/v1/traffic", "1,1,5").at("/runs/0").asLong();
+      mirror.atLeast(next, Duration.ofMinutes(1)).join();
+      Searchers.Lookup<Long> once =
+          (_, run) -> {
+            if (run < next) {
+              throw new RunMissed(next);
+            }
+            return run;
+          };
+      Searchers.Lookup<Long> always =
+          (_, run) -> {
+            throw new RunMissed(run);
+          };
+
+      assertThat(searchers.run(old, once).join()).isGreaterThanOrEqualTo(next);
+      assertThat(searchers.runAside(old, once).join()).isGreaterThanOrEqualTo(next);
+      assertThatThrownBy(searchers.run(old, always)::join).hasMessageContaining("different runs");
     }
   }
 
@@ -200,6 +238,7 @@ class RegionsTest {
       assertThat(metric(home, "meridian_forwarded_lookups")).isEqualTo(forwarded);
 
       benchWithTwoDrivers(shell, services);
+      beginAgainAtALaterRun(folder, whole);
 
       Process lost = services.remove(1).process();
       new ProcessBuilder("sh", "-c", "kill -STOP " + lost.pid()).start().onExit().join();
