@@ -92,6 +92,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Full load from the first second](the-first-minute.md)
 - [The cost of a lookup](the-cost-of-a-lookup.md)
 - [Lookups near the roofline](lookups-near-the-roofline.md)
+- [A service on 32 cores](a-service-on-32-cores.md)
 - [The cost of an update](the-cost-of-an-update.md)
 
 ## Measuring

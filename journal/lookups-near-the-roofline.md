@@ -3,7 +3,8 @@
 ## The problem
 
 In 0.2.0 a lookup cost the service 93 µs, against a floor near 20. The service held 10 GB for an index of 2.6, needed 20 to 45 s to
-start, and had some seconds in every minute with a p99 above 20 ms. [the-cost-of-a-lookup.md](the-cost-of-a-lookup.md) is the entry before this one.
+start, and had some seconds in every minute with a p99 above 20 ms. [the-cost-of-a-lookup.md](the-cost-of-a-lookup.md) is the entry before this one, and
+[a-service-on-32-cores.md](a-service-on-32-cores.md) the one after, which replaces its way of collecting garbage.
 
 **The outcome:** the search takes about 30% less time, and the service holds 5.2 to 5.6 GB and listens after 9 to 15 s. A lookup is still
 well over three times its floor.
