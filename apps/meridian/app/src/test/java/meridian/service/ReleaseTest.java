@@ -245,8 +245,10 @@ class ReleaseTest {
     }
   }
 
-  @Test
-  void underWritesAndLookupsEveryAnswerIsExactForItsRun() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void underWritesAndLookupsEveryAnswerIsExactForItsRun(boolean doors) throws Exception {
+    if (doors) useDoors();
     var stop = new AtomicBoolean();
     List<CompletableFuture<Void>> callers = new ArrayList<>();
     for (int i = 1; i <= 6; i++) {
@@ -299,8 +301,10 @@ class ReleaseTest {
     }
   }
 
-  @Test
-  void aRepeatedKeyGetsItsFirstReplyAndAppliesNothingAfterReleases() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRepeatedKeyGetsItsFirstReplyAndAppliesNothingAfterReleases(boolean doors) throws Exception {
+    if (doors) useDoors();
     String rows = "1,2,11 1400,1401,12 1600,1601,13";
     JsonNode first = json(call("POST", "/v1/traffic", rows, "k"));
     JsonNode rejected = json(call("POST", "/v1/traffic", "1700,1701,5", "r"));
@@ -323,15 +327,8 @@ class ReleaseTest {
   }
 
   @Test
-  void throughDoorsEveryAnswerIsExactToo() throws Exception {
+  void throughDoorsTheLastRowForAnEdgeStays() throws Exception {
     useDoors();
-    underWritesAndLookupsEveryAnswerIsExactForItsRun();
-  }
-
-  @Test
-  void throughDoorsAKeyAppliesOnceAndTheLastRowForAnEdgeStays() throws Exception {
-    useDoors();
-    aRepeatedKeyGetsItsFirstReplyAndAppliesNothingAfterReleases();
     for (int weight = 1; weight <= 20; weight++) {
       post("traffic", "1,2,%d 900,901,99 900,901,%<d".formatted(weight));
     }
