@@ -34,6 +34,17 @@ A first design switched when a node saw the new revision. It needed a second rev
 `GainedTiersTest` begins the deploy at 24 points of a run, with a leader killed or cut off and a node slow to load. Without the rule
 for old chunks all 24 cases fail, without the joint run 9, and without the dropped mail 7. That last rule was untested until the slow node was added.
 
+## In random storms
+
+Three in five of the random programs that work in runs, have no tiers and are upgraded gain 2 to 4 tiers on the way; `sim/run --focus tiers` draws only those.
+Some keep the row that joins runs. In the others clients write and remove it all the time, and a task emits backwards only if `out.joint()`.
+The serial replay excuses any parked task, so the workload also fails a seed in which one is parked because its run was not joint.
+
+That check failed 3 of the first 150 seeds. **A rollback takes effect in mid-run**, so a program without tiers can meet runs that are already apart,
+though the manual promised it joint ones. Its backward tasks are parked, and a retry finishes them. Such a run cannot be joined, since earlier tiers have ended it.
+Refusing the rollback, or waiting for the run, would take away the way out of a run that a faulty program never ends. So the behaviour stays: the manual now
+describes it, `GainedTiersTest` pins it, and the check excuses that one case.
+
 ## What Meridian had to change
 
 Its small tables are hashed over all partitions, and so over all tiers. Four flows would have run backwards.

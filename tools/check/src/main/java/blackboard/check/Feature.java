@@ -19,6 +19,10 @@ public enum Feature {
   RETRY,
   UPGRADE,
   ROLLBACK,
+  /** A deploy gave the space tiers in place. */
+  GAINED_TIERS,
+  /** A task worked in a run of gained tiers that was not joint. */
+  RUNS_APART,
   /** The space was dropped, and another took its name. */
   REDEPLOY,
   RESTORE,

@@ -34,12 +34,26 @@ enum Focus {
   DISKS,
   /** Many nodes, and every storm ends in a partial cut that work must get round. */
   CUTS,
+  /**
+   * Every space works in runs, and gains tiers by a deploy. The faults and the load are as drawn.
+   */
+  TIERS,
   /** Storms of twenty minutes, with waits and runs that outlast an idempotency key's window. */
   LONG;
 
   Plan apply(Plan drawn, Dice dice) {
     return switch (this) {
       case NONE, LONG -> drawn;
+      case TIERS ->
+          new Plan(
+              drawn.nodes(),
+              Math.max(drawn.partitions(), dice.nextInt(2, 8)),
+              RandomWorkload.gainingTiers(dice),
+              drawn.faults(),
+              drawn.faultGapNanos(),
+              drawn.stormNanos(),
+              drawn.pauseMillis(),
+              drawn.stormFromBirth());
       case MEMBERS ->
           lean(
               drawn,

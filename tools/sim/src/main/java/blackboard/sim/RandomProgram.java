@@ -13,12 +13,14 @@ import blackboard.api.Template;
 import blackboard.api.Tiers;
 import blackboard.api.View;
 import blackboard.program.InputDef.Kind;
+import blackboard.wire.space.PartitionTable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +31,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param revision programs that differ only in this have the same types and other rules
  * @param tiers more than one only in runs; they share the keys equally
+ * @param gain only for a space in runs that begins with one tier
  */
 record RandomProgram(
-    long seed, int revision, int keyCount, boolean inRuns, int tiers, boolean timed)
+    long seed,
+    int revision,
+    int keyCount,
+    boolean inRuns,
+    int tiers,
+    boolean timed,
+    @Nullable Gain gain,
+    int partitions)
     implements Program {
   static final int LONGEST_TIMER_MILLIS = 200;
   static final int ROWS_PER_KEY = 3;
@@ -121,19 +131,58 @@ record RandomProgram(
     }
   }
 
-  /** A key for a task's template: one of its trigger's tier. */
-  private long beside(long triggersKey, long choice) {
-    long first = firstKey(tierOf(triggersKey));
-    return first + choice % (firstKey(tierOf(triggersKey) + 1) - first);
+  private boolean isHashed() {
+    return seed % 2 == 0;
   }
 
-  /** A key for an output: one of its cause's tier or a later one. */
-  long notBefore(long causesKey, long choice) {
-    long first = firstKey(tierOf(causesKey));
-    return first + choice % (keyCount - first);
+  private boolean precedesGain() {
+    return gain != null && revision < gain.revision();
+  }
+
+  /** Whether a rollback may bring this rule, which emits anywhere, into runs that are apart. */
+  boolean maySurprise(String rule) {
+    return gain != null && !gain.staysJoint() && precedesGain() && rule.endsWith(ruleSuffix());
+  }
+
+  private String ruleSuffix() {
+    return " of revision " + revision;
+  }
+
+  /** A key for a task's template: one of its trigger's tier. */
+  private long beside(long triggersKey, long choice) {
+    int own = tierOf(triggersKey);
+    // Some leave dealings across the tiers to come. After a rollback such tasks are parked.
+    boolean anywhere = precedesGain() && mix(seed, 1) % 2 == 0;
+    return keyIn(tier -> anywhere || tier == own, choice);
+  }
+
+  /** A key for a task's output: one of its trigger's tier or a later one, unless runs are joint. */
+  private long onward(long triggersKey, long choice, Out out) {
+    int own = tierOf(triggersKey);
+    boolean anywhere = gain != null && (precedesGain() || gain.staysJoint() || out.joint());
+    return keyIn(tier -> anywhere || tier >= own, choice);
+  }
+
+  /** A key that lies in no earlier tier than any other. */
+  long lastKey(long choice) {
+    int last = IntStream.range(0, keyCount).map(this::tierOf).max().orElseThrow();
+    return keyIn(tier -> tier == last, choice);
+  }
+
+  private long keyIn(IntPredicate allowedTier, long choice) {
+    if (tiers == 1 && gain == null) {
+      return choice % keyCount;
+    }
+    int[] keys =
+        IntStream.range(0, keyCount).filter(key -> allowedTier.test(tierOf(key))).toArray();
+    return keys[(int) (choice % keys.length)];
   }
 
   private int tierOf(long key) {
+    if (gain != null) {
+      PartitionTable table = gain.table(partitions);
+      return table.tierOf(isHashed() ? table.ofHashed(key, 0) : table.ofRanged(key, keyCount, 0));
+    }
     int tier = 0;
     while (key >= firstKey(tier + 1)) {
       tier++;
@@ -159,11 +208,17 @@ record RandomProgram(
       }
       return;
     }
-    Keys<Long> keys = seed % 2 == 0 ? rules.hashed(Long.class) : rules.ranged(keyCount);
+    Keys<Long> keys = isHashed() ? rules.hashed(Long.class) : rules.ranged(keyCount);
     if (inRuns) {
       rules.inRuns();
     }
     new Draft(rules, keys).declareRules();
+    if (gain != null) {
+      var joined = rules.table(Gain.Joined.class, keys, Gain.Joined::key);
+      if (!precedesGain()) {
+        rules.inTiersInPlace(joined, gain.shares().stream().mapToInt(it -> it).toArray());
+      }
+    }
   }
 
   /** Declares one revision. The casts are safe because every tuple is a {@link Cell}. */
@@ -206,7 +261,7 @@ record RandomProgram(
 
     void declareRules() {
       for (int i = dice.nextInt(2, 9); i > 0; i--) {
-        declareRule("rule " + i + " of revision " + revision);
+        declareRule("rule " + i + ruleSuffix());
       }
       if (timed && dice.chance(0.3)) {
         bag(0).expireAfter(Duration.ofMillis(LONGEST_TIMER_MILLIS));
@@ -388,7 +443,7 @@ record RandomProgram(
           digest = mix(digest, i);
           int type = (int) (digest % (BAGS + 1));
           if (type != guarded && type != BAGS) {
-            long key = digest % 5 == 0 ? trigger.key() : notBefore(trigger.key(), mix(digest, 1));
+            long key = digest % 5 == 0 ? trigger.key() : onward(trigger.key(), mix(digest, 1), out);
             out.emit(bag(type), (Cell) make(type, key, trigger.fuel() - 1, mix(digest, 2)));
           }
         }

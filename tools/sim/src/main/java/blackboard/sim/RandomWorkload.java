@@ -11,6 +11,7 @@ import blackboard.check.Workload;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Match;
 import blackboard.client.Parked;
+import blackboard.wire.space.TraceEvent;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,18 +19,25 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Writes, reads and takes at random under a {@link RandomProgram}. The serial replay judges it. */
 final class RandomWorkload implements Workload {
   private static final int MAX_FUEL = 4;
 
-  private final List<RandomProgram> programs = new ArrayList<>();
+  private final long seed;
+  private final boolean inRuns;
+  private final int tiers;
+  private final int revisions;
+  private final @Nullable Gain gain;
   private final int mostTuplesPerWrite;
   private final int keyCount;
   private final boolean timed;
   private final boolean lasting;
   private final boolean leases;
   private final List<Watcher> watchers = new ArrayList<>();
+  private List<RandomProgram> programs = List.of();
 
   RandomWorkload(Dice dice, int mostTuplesPerWrite) {
     this(dice, mostTuplesPerWrite, false);
@@ -37,21 +45,37 @@ final class RandomWorkload implements Workload {
 
   /** One that is {@code lasting} also has the clients of {@link LongWaits}. */
   RandomWorkload(Dice dice, int mostTuplesPerWrite, boolean lasting) {
+    this(dice, mostTuplesPerWrite, lasting, false);
+  }
+
+  static RandomWorkload gainingTiers(Dice dice) {
+    return new RandomWorkload(dice, (int) dice.spread(1, 8), false, true);
+  }
+
+  private RandomWorkload(Dice dice, int mostTuplesPerWrite, boolean lasting, boolean mustGain) {
     this.lasting = lasting;
     leases = dice.chance(0.7);
     for (int i = dice.nextInt(4); i > 0; i--) {
       watchers.add(new Watcher(dice.pick(RandomProgram.TYPES)));
     }
     this.mostTuplesPerWrite = mostTuplesPerWrite;
-    long seed = dice.nextLong();
+    seed = dice.nextLong();
     keyCount = dice.nextInt(2, 12 + 4 * mostTuplesPerWrite);
     timed = dice.chance(0.25);
-    boolean inRuns = dice.chance(0.45);
-    int tiers = inRuns ? dice.pick(List.of(1, 1, 2, 3)) : 1;
-    int revisions = dice.pick(List.of(1, 2, 2, 4));
-    for (int revision = 1; revision <= revisions; revision++) {
-      programs.add(new RandomProgram(seed, revision, keyCount, inRuns, tiers, timed));
-    }
+    inRuns = mustGain || dice.chance(0.45);
+    tiers = inRuns && !mustGain ? dice.pick(List.of(1, 1, 2, 3)) : 1;
+    revisions = dice.pick(mustGain ? List.of(2, 2, 4) : List.of(1, 2, 2, 4));
+    boolean gains = mustGain || (inRuns && tiers == 1 && revisions > 1 && dice.chance(0.6));
+    gain = gains ? Gain.draw(dice, revisions) : null;
+  }
+
+  /** Makes the programs. The tier in place that a key lies in depends on the partitions. */
+  void fitTo(int partitions) {
+    programs =
+        IntStream.rangeClosed(1, revisions)
+            .mapToObj(
+                it -> new RandomProgram(seed, it, keyCount, inRuns, tiers, timed, gain, partitions))
+            .toList();
   }
 
   @Override
@@ -97,6 +121,9 @@ final class RandomWorkload implements Workload {
     if (leases) {
       actors.add(this::work);
     }
+    if (gain != null && !gain.staysJoint()) {
+      actors.add(RandomWorkload::joinOrPart);
+    }
     for (Watcher watcher : watchers) {
       actors.add(
           session -> watcher.poll(session, Duration.ofMillis(session.random.nextInt(2) * 300L)));
@@ -108,6 +135,11 @@ final class RandomWorkload implements Workload {
               waits::takeAndRepeat, waits::takeAndRepeat, waits::hangUp, waits::completeInTime));
     }
     return actors;
+  }
+
+  private static CompletableFuture<?> joinOrPart(Session session) {
+    var row = new Gain.Joined(0, session.random.nextLong());
+    return session.random.nextInt(4) == 0 ? session.save(List.of(row)) : session.removeRowOf(row);
   }
 
   private CompletableFuture<?> read(Session session) {
@@ -170,20 +202,45 @@ final class RandomWorkload implements Workload {
         .thenApply(count -> count > 0 && session.reach(Feature.RETRY));
   }
 
-  private static CompletableFuture<List<Parked.Task>> parked(Session session) {
+  private CompletableFuture<List<Parked.Task>> parked(Session session) {
     return session
         .insist(space -> space.parked(AsyncSpace.MAX_PAGE))
         .thenApply(parked -> {
           if (parked.tasks().stream().anyMatch(task -> task.rule().startsWith("merge"))) {
             session.reach(Feature.FAILED_MERGE);
           }
+          // The replay excuses any parked task, so it would miss a run that should have been joint.
+          for (Parked.Task task : parked.tasks()) {
+            session.verdict.check(
+                Promise.SERIAL,
+                !task.error().contains("this run is not joint")
+                    || programs.stream().anyMatch(it -> it.maySurprise(task.rule())),
+                () -> "a run came apart too soon: " + task);
+          }
           return parked.tasks();
         });
   }
 
-  /** Now and then discards all parked tasks, after which none of them may be left. */
   @Override
   public CompletableFuture<?> conclude(Session session, List<Record> tuples) {
+    return noteRunsApart(session).thenCompose(_ -> discardParked(session));
+  }
+
+  private CompletableFuture<Boolean> noteRunsApart(Session session) {
+    if (gain == null) {
+      return completedFuture(false);
+    }
+    return session
+        .insist(AsyncSpace::storedTrace)
+        .thenApply(trace ->
+            trace.stream()
+                    .flatMap(List::stream)
+                    .anyMatch(event -> event instanceof TraceEvent.InRun run && !run.joint())
+                && session.reach(Feature.RUNS_APART));
+  }
+
+  /** Now and then discards all parked tasks, after which none of them may be left. */
+  private CompletableFuture<Boolean> discardParked(Session session) {
     return parked(session)
         .thenCompose(before ->
             before.isEmpty() || session.random.nextInt(4) != 0
@@ -204,7 +261,7 @@ final class RandomWorkload implements Workload {
     Match<? extends Record> match =
         Match.of(RandomProgram.TYPES.get(random.nextInt(RandomProgram.PLAIN_BAGS)));
     // Any tuple may be leased, and the output must not go to an earlier tier.
-    long key = programs.getFirst().notBefore(keyCount - 1, random.nextInt(keyCount));
+    long key = programs.getFirst().lastKey(random.nextInt(keyCount));
     Record output = new RandomProgram.Summed(key, 1, random.nextLong(1L << 32));
     return session
         .lease(match, Duration.ofMillis(random.nextLong(10, 200)), Duration.ZERO)

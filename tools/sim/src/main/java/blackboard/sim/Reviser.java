@@ -2,6 +2,7 @@ package blackboard.sim;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import blackboard.api.Program;
 import blackboard.check.Feature;
 import blackboard.check.Session;
 import blackboard.program.Schema;
@@ -10,7 +11,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Pauses rules, upgrades and rolls back during a storm, and ends on the workload's last program.
+ * Pauses rules, upgrades, gains tiers and rolls back during a storm, and ends on the workload's
+ * last program.
  */
 final class Reviser {
   private final World world;
@@ -20,6 +22,7 @@ final class Reviser {
   private final List<Schema> programs;
   private final long stormMillis;
   private int current;
+  private boolean gained;
 
   Reviser(
       World world, SimClients clients, Session session, List<Schema> programs, long stormMillis) {
@@ -58,7 +61,28 @@ final class Reviser {
     world.coverage().count(feature == Feature.UPGRADE ? "program: upgrade" : "program: rollback");
     session.reach(feature);
     current = index;
-    return clients.upgradeJudged(spec.id(), programs.get(index).program());
+    Program next = programs.get(index).program();
+    Gain gain = next instanceof RandomProgram random ? random.gain() : null;
+    return gain != null && !gained && index + 1 == gain.revision()
+        ? gainTiers(spec, next, gain)
+        : clients.upgradeJudged(spec.id(), next);
+  }
+
+  private CompletableFuture<SpaceSpec> gainTiers(SpaceSpec spec, Program next, Gain gain) {
+    gained = true;
+    CompletableFuture<?> ready =
+        gain.staysJoint() ? session.save(List.of(new Gain.Joined(0, 0))) : completedFuture(true);
+    return ready.thenCompose(_ -> {
+      if (gain.table(spec.partitions()).tiers() == 1) {
+        world.coverage().count("tiers: declared for too few partitions");
+      } else {
+        session.reach(Feature.GAINED_TIERS);
+        world.coverage().count("tiers: gained");
+        world.coverage().add("tiers: gained, begun in mid-storm", session.isHurried() ? 0 : 1);
+        world.coverage().add("tiers: gained, and stayed joint", gain.staysJoint() ? 1 : 0);
+      }
+      return clients.upgradeJudged(spec.id(), next);
+    });
   }
 
   /** In a long storm a pause may hold up one run for longer than replies are kept. */

@@ -117,6 +117,9 @@ final class Simulation {
   Simulation(World world, Plan plan, UnaryOperator<Machine> tamper) {
     this.world = world;
     this.plan = plan;
+    if (plan.workload instanceof RandomWorkload random) {
+      random.fitTo(plan.partitions);
+    }
     Sizes sizes = Sizes.draw(world.dice());
     world.note(plan + " " + sizes);
     cluster = new SimCluster(world, sizes, plan.nodes, tamper);
@@ -323,6 +326,8 @@ final class Simulation {
     if (coverage.of(Nemesis.RETURNED) > 0) {
       reached.add(Feature.RETURN);
     }
+    coverage.add(
+        "tiers: gained, and runs came apart", reached.contains(Feature.RUNS_APART) ? 1 : 0);
     Pairs.count(coverage, reached, session.any().schema().inRuns());
     for (Promise promise : Promise.values()) {
       coverage.add("checks of promise " + promise.number(), verdict.checked(promise));

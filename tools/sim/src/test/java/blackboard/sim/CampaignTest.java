@@ -34,6 +34,8 @@ class CampaignTest {
                 "program: upgrade",
                 "raft: a leader was deposed with work uncommitted",
                 "snapshots: followed by their changes",
+                "tiers: gained, and runs came apart",
+                "tiers: gained, and stayed joint",
                 "checks of promise 5"))
         .allSatisfy(path -> assertThat(campaign.timesReached(path)).as(path).isPositive());
   }

@@ -129,6 +129,27 @@ class GainedTiersTest {
         .hasMessageContaining("tiers cannot change");
   }
 
+  /** The earlier tiers have ended such a run, so it cannot become a joint one. */
+  @Test
+  void aRollbackIntoARunThatIsApartParksBackwardWorkUntilItIsRetried() {
+    script = new Script(3, PARTITIONS, new Road(2, 1, 1));
+    script.await(script.clients.pause(script.spec, "walk", true));
+    script.runFor(SECONDS);
+    script.await(script.space.write(new Walker(KEYS - 1, -5, HOPS)));
+    script.runFor(SECONDS);
+    script.await(script.clients.upgradeJudged(script.spec.id(), new Road()));
+    script.await(script.clients.pause(script.spec, "walk", false));
+    script.finish();
+    assertThat(script.await(script.space.parked(2)).tasks())
+        .singleElement()
+        .satisfies(task -> assertThat(task.error()).contains("this run is not joint"));
+
+    script.await(script.space.unpark(Optional.empty(), false));
+    script.finish();
+    assertThat(script.await(script.space.parked(1)).tasks()).isEmpty();
+    assertThat(script.readAll(Visits.class)).hasSize(HOPS).allMatch(it -> it.count == 1);
+  }
+
   private void walk(int count, boolean bothWays) {
     for (int i = 0; i < count; i++) {
       Walker walker =
