@@ -11,6 +11,8 @@ from graph import Graph, as_csv
 from loads.space import PARTITIONS, until
 
 WRITERS = 3
+# So many partitions get tiers and doors, as a large cluster does.
+WIDE = 64
 MOVING = "moving"
 HEADER = "origin,vertex,limit\n"
 
@@ -32,7 +34,7 @@ class Roads:
     def prepare(self):
         folder = self.options.record
         size = "--edges", self.options.edges, "--updates", 1, "--lookups", 1
-        flags = ["--partitions", PARTITIONS] + ["--tiers"] * commands.is_current(self.options)
+        flags = "--partitions", WIDE if commands.is_current(self.options) else PARTITIONS
         load_graph(self.options, self.caller, "audit-roads", folder, size, *flags)
         with Graph(folder) as self.graph:
             self.loaded = self.graph.weights("edges")
