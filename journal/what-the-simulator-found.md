@@ -281,3 +281,13 @@ The first guess was a lease, which would only have spoiled a hint. Printing each
 | Notice the change, serve nothing, and let the leader ask for a run | Chosen. The count of parked tasks at the end of a run was stored already; regrouping notes its version. |
 
 At 4e6057bb the same 100,000 seeds all passed. The four showed only the parking; the regrouping was found by reading, and has a unit test alone.
+
+## A trace's time fell behind as a space gained tiers
+
+*One of the 100,100 seeds from 3,000,000, at 3e9621ef. The tuples were right, and the trace's order was not.* Without tiers the high bits of a trace's
+time count revisions, and with them turns. A space that gained tiers in its ninth revision and third run had fewer turns than revisions, so its time stopped jumping at
+each run, and a task of run 4 sorted before one of run 2. The 4,000 seeds that had been aimed at gains had missed it. Turns now count from above any revision, and
+from the space's first version, since a successor's versions would have overflowed them.
+
+The other failure of that campaign was the simulator's. A removed machine joined anew on an empty disk and was then given its old disk back, so it rightly left, and
+the simulated operator did nothing about its new self. It now removes that, as it does any lost machine.

@@ -11,7 +11,9 @@ import blackboard.client.Match;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.wire.space.SpaceSpec;
+import blackboard.wire.space.TraceEvent;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -148,6 +150,37 @@ class GainedTiersTest {
     script.finish();
     assertThat(script.await(script.space.parked(1)).tasks()).isEmpty();
     assertThat(script.readAll(Visits.class)).hasSize(HOPS).allMatch(it -> it.count == 1);
+  }
+
+  @Test
+  void aTraceKeepsTheOrderOfRunsThoughThereWereMoreRevisionsThanRuns() {
+    script = new Script(3, PARTITIONS, new Road());
+    SpaceSpec spec = script.await(script.clients.create("traced", new Road(), PARTITIONS, true));
+    var traced = script.await(script.clients.operator().space("traced"));
+    script.await(traced.write(new Unsorted(0)));
+    for (int i = 0; i < 40; i++) {
+      script.await(script.clients.pause(spec, "survey", i % 2 == 0));
+    }
+    for (int hop = 0; hop < HOPS; hop++) {
+      script.await(traced.write(new Walker(0, 1, HOPS)));
+      script.runFor(SECONDS);
+    }
+    script.await(script.clients.upgradeJudged(spec.id(), new Road(2, 1, 1)));
+    script.runFor(SECONDS);
+    script.await(traced.write(new Walker(KEYS - 1, 0, 1)));
+    script.runFor(SECONDS);
+    script.await(traced.write(new Walker(0, 0, 1)));
+    script.runFor(SECONDS);
+
+    assertThat(
+            script.await(traced.storedTrace()).stream()
+                .flatMap(List::stream)
+                .sorted(Comparator.comparingLong(TraceEvent::time))
+                .filter(TraceEvent.InRun.class::isInstance)
+                .map(event -> ((TraceEvent.InRun) event).run())
+                .toList())
+        .hasSizeGreaterThan(HOPS)
+        .isSorted();
   }
 
   private void walk(int count, boolean bothWays) {

@@ -32,7 +32,11 @@ public final class Ledger {
   /** With tiers the high bits count their turns, and revisions share the low ones with steps. */
   private static final int TURN_STEP_BITS = 26;
 
+  /** Turns count from above any revision, so that time does not fall as a space gains tiers. */
+  private static final long FIRST_TURN = 1 << 20;
+
   private final Context context;
+  private final long firstVersion;
   private Phase phase;
   private long admittedMillis;
   private long admitBelow;
@@ -53,7 +57,9 @@ public final class Ledger {
 
   private Past savedPast;
 
-  public Ledger(Context context, Meta meta) {
+  public Ledger(Context context, long firstVersion) {
+    Meta meta = Meta.of(context.store, firstVersion);
+    this.firstVersion = firstVersion;
     this.context = context;
     savedPast = Past.of(context.store);
     phase = meta.place().phase(savedPast.joint());
@@ -164,7 +170,7 @@ public final class Ledger {
     if (tiers == 1) {
       return (long) next.revision() << TIME_BITS;
     }
-    long turn = next.version() * tiers + (next.joint() || !next.isAdmitted() ? 0 : context.tier);
+    long turn = FIRST_TURN + (next.version() - firstVersion) * tiers + (next.joint() || !next.isAdmitted() ? 0 : context.tier);
     long revision = next.revision() % (1 << (TIME_BITS - TURN_STEP_BITS));
     return (turn << TIME_BITS) + (revision << TURN_STEP_BITS);
   }

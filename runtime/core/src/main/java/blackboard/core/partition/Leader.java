@@ -96,7 +96,7 @@ final class Leader {
     Store store = log.newest().fork();
     tiering = new Tiering(store, spec);
     context = new Context(store, group.partition(), tiering.table(), spec.traced());
-    ledger = new Ledger(context, Meta.of(store, spec.firstVersion()));
+    ledger = new Ledger(context, spec.firstVersion());
     zeroNanos = surroundings.nanos() - context.clockMillis * 1_000_000;
     loggedMillis = context.clockMillis;
     outgoing = new Outgoing(leadership, group.space());
