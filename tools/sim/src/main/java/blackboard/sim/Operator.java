@@ -96,6 +96,19 @@ final class Operator {
     }
   }
 
+  /**
+   * A machine that had joined anew and then got back the disk of its removed self leaves. Its new
+   * self is lost with that disk, like any other machine's.
+   */
+  void removeOverwritten() {
+    for (SimNode node : cluster.nodes()) {
+      if (node.hasLeft() && !cluster.wasDrained(node.id())) {
+        world.coverage().count("control: a new node got its removed self's disk");
+        remove(node);
+      }
+    }
+  }
+
   /** Removes a node that is gone for good, trying again until it is no member. */
   void remove(SimNode lost) {
     cluster.markDrained(lost.id());

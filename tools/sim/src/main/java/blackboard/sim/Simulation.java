@@ -195,6 +195,7 @@ final class Simulation {
         () -> {
           operator.drainReturners();
           operator.restartStranded();
+          operator.removeOverwritten();
           return cluster.unrest();
         });
   }
