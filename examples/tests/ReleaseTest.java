@@ -53,7 +53,7 @@ class ReleaseTest {
                 cluster,
                 "--space",
                 "shop",
-                "my shop/target/shop.jar"))
+                "my shop/target/my-shop.jar"))
         .startsWith("shop runs revision 1");
   }
 

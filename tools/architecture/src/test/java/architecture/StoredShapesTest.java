@@ -34,6 +34,9 @@ class StoredShapesTest {
       Map.of(
           "wire.space.Reply", Set.of(0, 1, 2, 3, 4), "wire.control.ControlReply", Set.of(0, 1, 3));
 
+  /** These have gained fields at the end, and are read by a codec that lets them be missing. */
+  private static final Set<String> GROWN = Set.of("program.Layout");
+
   /** A type's fields, or else its cases, as a line of the list gives them. */
   private record Shape(boolean isRecord, List<String> parts) {}
 
@@ -124,7 +127,9 @@ class StoredShapesTest {
       int count = before.parts().size();
       if (!was.replaceFirst(wrapping, "").equals(is.replaceFirst(wrapping, ""))
           || before.isRecord() != after.isRecord()
-          || (before.isRecord() ? after.parts().size() != count : after.parts().size() < count)) {
+          || (before.isRecord() && !GROWN.contains(isInner)
+              ? after.parts().size() != count
+              : after.parts().size() < count)) {
         differences.add(wasInner + " is now " + isInner);
         return;
       }

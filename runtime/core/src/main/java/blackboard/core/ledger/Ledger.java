@@ -170,7 +170,10 @@ public final class Ledger {
     if (tiers == 1) {
       return (long) next.revision() << TIME_BITS;
     }
-    long turn = FIRST_TURN + (next.version() - firstVersion) * tiers + (next.joint() || !next.isAdmitted() ? 0 : context.tier);
+    long turn =
+        FIRST_TURN
+            + (next.version() - firstVersion) * tiers
+            + (next.joint() || !next.isAdmitted() ? 0 : context.tier);
     long revision = next.revision() % (1 << (TIME_BITS - TURN_STEP_BITS));
     return (turn << TIME_BITS) + (revision << TURN_STEP_BITS);
   }

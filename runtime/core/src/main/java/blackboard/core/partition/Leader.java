@@ -12,7 +12,6 @@ import blackboard.core.engine.Trees;
 import blackboard.core.engine.Tuples;
 import blackboard.core.engine.Weights;
 import blackboard.core.ledger.Ledger;
-import blackboard.core.ledger.Meta;
 import blackboard.core.limits.PartitionLimits;
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Leadership;
