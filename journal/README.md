@@ -62,6 +62,8 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [What broke on the way to 1,000 nodes](a-thousand-nodes.md)
 - [What broke on thirty machines, and why Meridian gained nothing from 64](thirty-machines.md)
 - [Meridian on 4, 16 and 64 machines: twice a step, not three times](meridian-on-many-machines.md)
+- [Fewer packets for small machines](small-machines.md)
+- [Doors that take all traffic](doors.md)
 
 ## Clients
 

@@ -37,6 +37,9 @@ Each figure is one second's freshness p99, in milliseconds.
 So a delayed machine costs 1.6 times the usual after 2 s and about 1.4 times after 5 s, with single seconds above 1.5. Why some of the
 cost stays was not traced. Status named the machine and its symptom each time. A slow disk was tried only in the simulator (`LimpingTest`).
 
+After the [work on small machines](small-machines.md), eight nodes (0b547abb) had a usual figure of 215. Twelve hogs gave 436, 335 and 376, and 50 ms of delay 991, 970 and 391; both were then as usual.
+A real disk held to 20 operations a second was named, and its leads handed over, in about 2 s. That run's freshness was not recorded.
+
 At first a node had to be four times as far as its partners. Twice as far and 20 ms more also works where the usual round trip is long.
 
 ## The pool's affinity stays

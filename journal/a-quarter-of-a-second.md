@@ -45,6 +45,11 @@ Six nodes on one machine of 8 cores had a worst freshness of 799 and a worst ack
 that machine is overloaded with or without a pause (freshness p50 of a second); the worst acknowledgement was 651 against 1,352
 before. In both runs there was one election before any pause. In the one that was traced, a cold node missed its beats while the graph was loaded.
 
+Later, on eight nodes (0b547abb), three pauses gave 688, 507 and 524 for freshness, and 313, 340 and 325 for acknowledgements, of which the worst took 455.
+Six nodes on one machine of 8 cores, with the service and driver elsewhere, had a worst freshness of 647 and a worst acknowledgement of 481 through three pauses. All 144 checked answers were exact.
+
+Links between nodes that share no group have since been [slowed in meshes of 15 to 80 nodes](small-machines.md).
+
 In the simulator, the slowest run after 3 of 100 nodes die at once takes 0.9 s, where it took over 1 s. That is one history:
 unrelated changes move it between 0.8 and 1.2 s. Asking silent channels again sooner, and calling a beat overdue sooner, gained nothing.
 

@@ -5,7 +5,7 @@
 A run is a chain of barriers, one for each stage, and the next run starts when the last has ended. An update waits for the run
 under way and then for its own, so its freshness is up to twice the chain. On 64 machines the upper stages of 50 million edges hold
 26 ms of rule time and took 290 ms, while the leaves' machines stood idle. 0.2.0 took under 100,000 updates a second at a
-freshness p99 of 1 s on 4, 16 and 64 machines alike. The aim was 200,000, 400,000 and 900,000. **It was missed.**
+freshness p99 of 1 s on 4, 16 and 64 machines alike. The aim was 200,000, 400,000 and 900,000. **Tiers alone missed it.** [Later work](small-machines.md) came closer.
 
 ## What was built
 
@@ -18,7 +18,7 @@ tier, so the five promises read as before.
 | Who coordinates? | One logged `Standing` with a phase for each tier. | A coordinator for each tier. Deploys, pauses and backups would need a second protocol to stop them all at one run. |
 | How does a later tier know that it has all its input? | The sums of hashes that already find the end of a stage, kept apart for chunks that cross tiers. | Counts for each pair of partitions, which grow with the square of their number. |
 | Where does an early chunk wait? | In the inbox, logged and acknowledged. | Unacknowledged in memory. Its sender could not be quiet, so its run could not end, and the receiver waits for just that: a deadlock. |
-| How is a write to a later tier stamped? | By its own partition, with the next run that it has not entered. It may get an earlier run than a write that tier 0 acknowledged before it. | Booking a run with the coordinator, a round trip and a commit more for each batch. Or doors in tier 0 that forward the rows, a stage more. Neither was built, so **this trade-off is not measured.** |
+| How is a write to a later tier stamped? | By its own partition, with the next run that it has not entered. It may get an earlier run than a write that tier 0 acknowledged before it. | Booking a run with the coordinator, a round trip and a commit more for each batch. Or doors in tier 0 that forward the rows, a stage more. Booking was not built; [doors were, later](doors.md), and are the default for 64 to 256 partitions. |
 | When can a run be read? | It is announced when its end is logged. A read that comes early waits at its replica ([pushing-changes.md](pushing-changes.md)). | A manifest of log indexes. With pushed changes a service shows a run 15 ms after its announcement, which is all that a manifest could save. |
 | A map release moves traffic between any two cells. How? | *Joint* runs, in which all tiers work as one, while a table that the program names has a row. | A second space and a copy, which needs a moment when traffic goes to neither or both. |
 
@@ -75,8 +75,8 @@ On 64 machines at 400,000 updates a second, in the first of those rows:
   the work is there without any load, and most of the rest is packets, not rules. Fewer partitions helped as much as tiers did on 16 machines.
 - The last tier, with four stages, took 400 ms, and runs queued in front of it.
 
-Slowing the beats between nodes that share no group would cut 315 of a node's packets a second to 63. It was built and left out, because it
-lengthened one failover test's stall past its bound.
+Slowing the beats between nodes that share no group would cut 315 of a node's packets a second to 63. It was left out at first, because it
+lengthened one failover test's stall past its bound, and came [later](small-machines.md) for meshes of 15 to 80 nodes.
 
 The next things to try are a stage that starts for a cell when its own children have ended, with no barrier; one packet for each pair of
 nodes and tick; and machines whose packets cost less.

@@ -24,4 +24,4 @@ the noise. A lone caller never rests, and a rest is at most an eighth of a run.
 ## The wrong guess
 
 `Gathering` was expected to go once runs overlapped, as something that only made up for the barrier. It pays for entries, not for barriers, and it gained more than
-[tiers](runs-in-tiers.md) did. `Convoy`, `Practice` and `TrialRuns` were not measured again without themselves, and stay on their old figures.
+[tiers](runs-in-tiers.md) did. It and `Convoy` [were later measured again](small-machines.md), and each still gains. `Practice` and `TrialRuns` stay on their old figures.
