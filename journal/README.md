@@ -29,6 +29,8 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Snapshots: the state on leaving a version, plus late chunks](snapshots-without-stopping.md)
 - [Progress as a protocol of its own, and a version's count of parked tasks](what-a-version-says-of-itself.md)
 - [Letting runs overlap](runs-in-tiers.md)
+- [What a stage waits for](what-a-stage-waits-for.md)
+- [Moving a served space to tiers](gaining-tiers.md)
 
 ## Replication and failover
 
@@ -94,6 +96,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Full load from the first second](the-first-minute.md)
 - [The cost of a lookup](the-cost-of-a-lookup.md)
 - [Lookups near the roofline](lookups-near-the-roofline.md)
+- [The path of an acknowledgement](the-path-of-an-acknowledgement.md)
 - [A service on 32 cores](a-service-on-32-cores.md)
 - [The cost of an update](the-cost-of-an-update.md)
 
