@@ -28,6 +28,9 @@ handshake's timeout runs. Netty's default of 16 a round went past the bound on c
 - At a load of 59 to 71 the driver fell seconds behind before the flood began, against this code and against 0.2.0 alike, and every lookup failed.
   So there is no fair figure for 0.2.0.
 
+On 2918e114, two services on virtual machines of 8 cores took 40,500 updates and 50,000 lookups a second over TLS, and then 10,000 connections in 1.0 s. In the next
+10 s no established lookup failed, but **their p99 was 162 ms**, against an aim of 50 and 12 without the flood. Of the newcomers 9,538 were served, half within 7.7 s. This is one run, and was not profiled.
+
 ## Exiting
 
 A node's handler for a failed thread needed memory, so with a full heap it failed too. `Fatal` has its message and a thread ready

@@ -56,6 +56,17 @@ The price was guessed at 30% of an index and is 70% (385 of 548 MB): shapes outw
 
 The first is `EDGES=10000000 RELEASE_AT=35 scripts/main-job.sh --rate 2000 --seconds 130 --warm-up 15 --kill-at 50`. None of them met the main job's limits on delay.
 
+**At the main job's rate no row is lost, but lookups are refused.** Two runs had 10 million edges and TLS on separate virtual machines: three nodes of 4 cores, and
+services of 8. A skewed feed noted the last row of every edge, and compared all with `GET /v1/traffic` at the end. One node got `kill -9` 30 to 35 s into the release.
+
+| Commit | Services | Updates and lookups a second | Release took | Rows | Lookups |
+|---|--:|---|--:|---|---|
+| 7220d8b4 | 1 | 33,400 and 50,000 | 108 s | none of 3,106,491 edges lost | None failed during it, but the service was seconds behind before it began. |
+| 2918e114 | 2 | 40,500 and 50,000 | 83 s | none of 3,020,833 lost; 7 requests got 429 and were repeated | **2,411 of 9 million got 429**, and others waited up to 8 s. |
+
+In the second, the services answered about 35,000 a second from the start of the hand-over until just after the switch, some 20 s in all. The node died as that began.
+Each was also fetching the new map, which doubled its cache, and then met cells for which it had no digests. Which of these cost the time was not profiled.
+
 Without a release, the commits before and after ran side by side at 5,000 updates a second on 2 million edges. Both used 2.0 cores in
 nodes and 0.9 in the service, and 0.46 tasks for each update. A loader that was killed during the hand-over left 575 MB, which
 the timer had deleted three and a half minutes later.

@@ -291,3 +291,5 @@ from the space's first version, since a successor's versions would have overflow
 
 The other failure of that campaign was the simulator's. A removed machine joined anew on an empty disk and was then given its old disk back, so it rightly left, and
 the simulated operator did nothing about its new self. It now removes that, as it does any lost machine.
+
+At 2918e114 the same 100,100 seeds all passed.
