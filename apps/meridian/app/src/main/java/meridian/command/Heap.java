@@ -79,9 +79,15 @@ public final class Heap {
     Runtime runtime = Runtime.getRuntime();
     long used = runtime.totalMemory() - runtime.freeMemory();
     long unused = Math.min(garbageBytes(liveBytes), runtime.maxMemory() / 4 * 3 - used);
-    byte[][] blocks = new byte[(int) (Math.max(0, unused) / BLOCK_BYTES)][];
-    IntStream.range(0, blocks.length).parallel().forEach(i -> blocks[i] = new byte[BLOCK_BYTES]);
+    touch(unused);
+    // Where that took long its blocks have grown old, and would pass for live data from now on.
+    System.gc();
     HugePages.request();
+  }
+
+  private static void touch(long bytes) {
+    byte[][] blocks = new byte[(int) (Math.max(0, bytes) / BLOCK_BYTES)][];
+    IntStream.range(0, blocks.length).parallel().forEach(i -> blocks[i] = new byte[BLOCK_BYTES]);
   }
 
   /**
