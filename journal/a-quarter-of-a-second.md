@@ -38,8 +38,11 @@ Three nodes in turn, the coordinator among them, got `SIGSTOP` for 5 s. Each fig
 | After, with [wider placement](two-machines-lost.md) | 675, 737, 536 | 344, 360, 294 | 369 |
 
 No request failed, and none of 708 checked answers was wrong. The two runs had 14 and 13 elections, for three nodes that led about four
-partitions each, and the control group. Four minutes at that load without a pause had none. An hour was not run, and nor were a
-thousand nodes, whose loose links now beat five times as often unless their heaps are small.
+partitions each, and the control group. Four minutes at that load without a pause had none.
+
+**An hour had none either,** on four machines of 2 cores with 12.6 million edges, at 40,000 updates and 50,000 lookups a second, on a build from the time of [doors](doors.md).
+Two of the nodes did lose each other six times, for up to half a second, which was not traced. The driver ran out of its 4 GB after the last second,
+so that run has no delays and no checked answers. [A thousand nodes](small-machines.md#1000-nodes) were run later too.
 
 Six nodes on one machine of 8 cores had a worst freshness of 799 and a worst acknowledgement of 334 at 15,000 updates a second. At 40,000
 that machine is overloaded with or without a pause (freshness p50 of a second); the worst acknowledgement was 651 against 1,352
