@@ -3,8 +3,41 @@
 ## Method
 
 Both releases ran in turn, the older first, on an otherwise idle AMD EPYC virtual machine of 32 cores, each with its own driver. 0.2.0 is a0f504c.
-[performance.md](../docs/performance.md) has the summary. The goals were relay within 3% of 0.2.0, and the main job at 130,000 updates a second.
-The first is met at the median, though single runs differ by more. **The second is missed.**
+The goals were relay within 3% of 0.2.0, and the main job at 130,000 updates a second.
+**The last run missed both.** The sections after it are of earlier commits.
+
+## The last run, at 3e9621ef
+
+[performance.md](../docs/performance.md) has its tables. Each pair loaded the same files (seeds 15561 to 15563, and 15564 for the long run), and both releases had the newer
+`main-job.sh`, which gives the service a session of its own. Two small fixes came after this commit, to traces and to a service's start.
+
+The virtual cores waited for their host for 253, 59 and 33 s in the turns of 0.2.0's main job, which also held both releases' tiny tasks. In 0.3.0's they waited for 270, 598 and 553 s, and for 682 s in the long run.
+We have only those sums. The bad rows come in stretches and use fewer cores than the good ones, which fits the host; it does not prove it. **They count as failures.**
+
+| 0.3.0, medians in ms | Freshness | Acknowledgement | Pair lookups |
+|---|---|---|---|
+| 40,000, new service | 128, 410, 113 | 17, 62, 15 | 2.1, 16, 1.8 |
+| 40,000 | 118, 101, 103 | 16, 14, 14 | 2.0, 1.8, 1.8 |
+| 80,000 | 317, 174, 868 | 40, 22, 109 | 10, 3.0, 639 |
+| 100,000 | 631, 212, 807 | 85, 26, 115 | 185, 3.4, 655 |
+| 130,000 | 799, 315, 737 | 115, 43, 106 | 533, 8.3, 471 |
+| 60,000 for 10 minutes | 114 | 15 | 2.1 |
+| 0.2.0 at 40,000 | 338, 340, 257 | 20, 20, 14 | 3.1, 2.3, 2.0 |
+
+The long run was to take the highest rate that had passed twice, and else 60,000. Its largest node stayed at 3.6 GB from the second minute, and its service at 6.6.
+
+| Goal | Must | Measured | |
+|---|--:|---|---|
+| The main job's number | 130,000 | 40,000, for 20 s | missed |
+| Cores at 40,000 | 7 | 10.5 to 11.7 | missed |
+| Nodes and service at 40,000, as three times the largest node and the service | 15 GB | 17 to 19 | missed |
+| Freshness p99 at 40,000, warm | 200 ms | 206, 168, 168 | met twice |
+| Lookups' p99.9 at 40,000, warm | 15 ms | 35, 9.0, 8.7 | met twice |
+| New York: a lookup, a lone update, one in runs | 10, 80, 3.5 µs | 11 to 12, 145 to 159, 3.9 to 4.2 | missed |
+| Relay, against 0.2.0 | -3% | -5%, -30%, -37% | missed |
+
+**Relay's loss is new, and was seen too late to trace.** It was level at f0959487. `short-relay` later ran at 6.3 and 9.0 million against 6.7 and 9.4, already with the new flags for the collector,
+and after large writes began to [wait longer](cost-of-a-tiny-task.md) at 6.6 and 6.3 against 4.4 and 8.0. The full `relay` was not run in between. Those two changes and the pool's new order are the first to try without.
 
 ## Tiny tasks, at f0959487
 
@@ -20,7 +53,7 @@ One later fix to rounds, which bank uses, is not in these figures.
 | few | 798,214; 784,712; 761,511 | 822,657; 747,365; 722,864 | -5% |
 | lone | 2,172; 2,231; 2,275 | 2,209; 2,086; 1,776 | -6% |
 
-Hot lost in every pair. One thread limits it, so the likely cause is a longer path for each task; it was not profiled.
+Hot lost in every pair. [Part of the cause](cost-of-a-tiny-task.md) was found later.
 Bank's median delay rose from 20 to 24 ms to 56 to 66, while its p99 fell to a sixth. Hot-bank's oldest waiting task rose from 282 to 339 ms to 419 to 460.
 
 ## The main job, at ad8fb1df
@@ -45,13 +78,13 @@ Each row checked 12 answers, and all were exact. Delays are p50 / p99 / p99.9 in
 | | 0.3.0, 2 | 664 / 885 / 950 | 162 / 272 / 311 | 9,306 / - / - | 0; 599,317 | 9.6, 12.8, 5.4 |
 | | 0.3.0, 3 | 750 / 1,016 / 1,131 | 179 / 322 / - | 10,748 / - / - | 12,200; 889,108 | 9.6, 12.6, 5.2 |
 
-Memory and disk were sampled every 30 s, and performance.md gives the largest. The virtual cores waited for their host for 39 and 77 s in all in 0.2.0's runs,
+Sampled every 30 s, the largest node had 3.9, 3.9 and 3.8 GB, the service 7.2, 6.1 and 6.3, and the data folders 8.0, 7.8 and 7.8. The virtual cores waited for their host for 39 and 77 s in all in 0.2.0's runs,
 and for 34, 7 and 32 s in 0.3.0's. The run that waited least was 0.3.0's best.
 
 **We expected a cheaper service, and it was dearer:** 8.0 to 9.2 cores at 40,000, against 5.8 and 7.0. At 130,000 it served more lookups than 0.2.0's on a few percent more cores.
 It also [rehearses for less time](lookups-near-the-roofline.md#the-start), so it may still have been compiling.
 One more run, at 06c55996 with seed 13421 and 50,146,173 edges, repeated that rate three times for 25 s. The service took 9.4, 4.9 and 4.9 cores, so the
-extra cost ends within a minute, and a warm service costs what 0.2.0's did over 10 minutes (5.0). It then passed 80,000; performance.md has the delays.
+extra cost ends within a minute, and a warm service costs what 0.2.0's did over 10 minutes (5.0). It then passed 80,000, with a p99 of 320 ms for freshness, 74 for acknowledgements and 11 for lookups.
 
 ## What 0.2.0 measured
 
@@ -327,6 +360,18 @@ With that machine overloaded (load 190 to 780), under `wrk` with 64 connections,
 1,000 other nodes were starting there, they took 73 s and 13 s.
 
 ### Changing size
+
+On 0.2.0, three nodes grew to twelve and shrank to four, under Meridian on 10 million edges at 10,000 updates and 12,500 lookups a second.
+In each step two nodes were killed, and started again 3 s later. The figures are the median and the worst of each second's p99, in milliseconds.
+
+| Nodes | | At rest, before | Growing | Shrinking |
+|---|---|--:|--:|--:|
+| One on each machine of 8 cores | Lookups | 3.2, 4.1 | 3.3, 3.9 | 2.9, 3.1 |
+| | Freshness | 143, 186 | 215, 684 | 244, 680 |
+| `scripts/resize.sh C 12 4`, on 10 cores of a busy machine | Lookups | 3.3, 108 | 3.1, 5.0 | 3.7, 24 |
+| | Freshness | 70, 112 | 345, **1,114** | 264, 963 |
+
+No request failed, and the 204 answers checked in each run were exact. In two [other runs](a-node-that-joins.md#a-node-that-returns) a returning node held updates up for 2 to 3 s.
 
 | Also on real processes | Result |
 |---|---|

@@ -136,7 +136,7 @@ Each variant ran on one node of three, at 40,000 updates a second. Rows in diffe
 | Marking at 80%, and only regions under 65% full cleared | 0.14 | 57 | 3.7 |
 
 A pinned version can now keep four times its rows in patches, so it is charged for them. Marking at 80% is the cheapest, but a node calls its heap full at 75%.
-A young generation of 5% halved the pauses at 100,000 (26 ms against 47), but marking then ran so often that the collector took 0.67 cores in place of 0.49.
+A young generation of 5% halved the pauses at 100,000 (26 ms against 47), but marking then ran so often that the collector took 0.67 cores in place of 0.49. Those two runs also differed in the length of chains.
 
 ## A node that was slow by chance
 
@@ -145,7 +145,7 @@ The same graph was well on six other nodes, so we never had a profile of it. Our
 
 We first blamed inlining, but lowering C2's limits on it changed nothing in a small test. Taking away the profile of types did (`-XX:TypeProfileWidth=0`): `leastSum` then allocated 4 KB a call and
 `minPlus` 35. Both called a method on a vector that their loop carried, whose class the compiler knows only from a profile. Now the carried vector is always the argument,
-and they allocate nothing. The kernels are also never inlined. **Neither is proved to be the cure.**
+and they allocate nothing. The kernels are also never inlined. **Neither is proved to be the cure.** The last benchmark had [slow stretches](figures-of-0.3.0.md#the-last-run-at-3e9621ef) too, but there lookups were slow as well.
 
 ## Tried and not kept
 
@@ -175,7 +175,7 @@ The same machines and load as in the first table, 0.3.0 as it was just before it
 
 **An update costs what it did, because a run starts as soon as the last has ended.** Every saving, here and in [the protocol](what-a-stage-waits-for.md), became more runs, and each run
 repairs the upper cells again. The nodes took 5.4 cores at 40,000 and 6.6 at 130,000, so an added update costs about 13 µs, and the rest is the price of being fresh.
-To use 3.5 cores they would have to leave time between runs. That is not built: it gives up freshness, whose goal was as near.
+To use 3.5 cores they would have to leave time between runs. That is not built: it gives up freshness, whose goal was nearer.
 
 The floor assumes one pass over the changed bytes. A run of 4,000 updates repairs 1,700 cells whole, to change 5% of their times:
 
