@@ -72,7 +72,7 @@ The first four rows are 120 s after 75 s of warming up, each pair in turn on the
 | 64 | 900,000 | now, cold | 2,703 | 28,049 | | a backlog lasted to second 65, with 216 lookups refused; then 650 to 1,212 |
 | | | now, warm, 50 s | 606 | 1,229 | 770 | nothing refused; acknowledgements 56 and 475; answers not checked |
 
-The other runs had 12 or 24 answers checked, and all were exact. 0.2.0 was not run again on 64 machines, where it [had 3,506](runs-in-tiers.md) and refused 17%.
+The other runs had 12 or 24 answers checked, and all were exact. One further run was discarded: it reused a graph that earlier traffic had changed, and its checker reported wrong answers. 0.2.0 was not run again on 64 machines, where it [had 3,506](runs-in-tiers.md) and refused 17%.
 An earlier build had 610 and 983 on 4 machines for 100 s.
 
 **Over a whole run the p99 is worse than 0.2.0's,** since a cold cluster at full load falls behind and needs over a minute to catch up. Why 0.2.0 had caught up by then was not traced.
