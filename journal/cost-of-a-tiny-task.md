@@ -84,7 +84,7 @@ if the backlog will be gone by then at its pace so far. Behind slow tasks they w
 | And with a heap that never shrinks; not kept | | 4.2, 4.0 |
 | And with three times the overtime, and the engine's four largest methods never inlined; not kept | | 4.2, 4.2; 4.6, 4.0 |
 
-**That did not win it all back.** In [the last run](figures-of-0.3.0.md#the-last-run-at-3e9621ef) hot was still 15% behind 0.2.0, and relay had fallen behind too.
+**That did not win it all back.** In [the last run](figures-of-0.3.0.md#the-last-run-at-3e9621ef) hot was still 15% behind 0.2.0.
 
 ## Tried and dropped
 

@@ -4,7 +4,7 @@
 
 Both releases ran in turn, the older first, on an otherwise idle AMD EPYC virtual machine of 32 cores, each with its own driver. 0.2.0 is a0f504c.
 The goals were relay within 3% of 0.2.0, and the main job at 130,000 updates a second.
-**The last run missed both.** The sections after it are of earlier commits.
+**The last run missed the second, and left the first unsettled.** The sections after it are of earlier commits.
 
 ## The last run, at 3e9621ef
 
@@ -12,7 +12,7 @@ The goals were relay within 3% of 0.2.0, and the main job at 130,000 updates a s
 `main-job.sh`, which gives the service a session of its own. Two small fixes came after this commit, to traces and to a service's start.
 
 The virtual cores waited for their host for 253, 59 and 33 s in the turns of 0.2.0's main job, which also held both releases' tiny tasks. In 0.3.0's they waited for 270, 598 and 553 s, and for 682 s in the long run.
-We have only those sums. The bad rows come in stretches and use fewer cores than the good ones, which fits the host; it does not prove it. **They count as failures.**
+We have only those sums. The bad rows come in stretches, and most use fewer of the nodes' cores than the good ones, which fits the host; it does not prove it. **They count as failures.**
 
 | 0.3.0, medians in ms | Freshness | Acknowledgement | Pair lookups |
 |---|---|---|---|
@@ -34,10 +34,10 @@ The long run was to take the highest rate that had passed twice, and else 60,000
 | Freshness p99 at 40,000, warm | 200 ms | 206, 168, 168 | met twice |
 | Lookups' p99.9 at 40,000, warm | 15 ms | 35, 9.0, 8.7 | met twice |
 | New York: a lookup, a lone update, one in runs | 10, 80, 3.5 µs | 11 to 12, 145 to 159, 3.9 to 4.2 | missed |
-| Relay, against 0.2.0 | -3% | -5%, -30%, -37% | missed |
+| Relay, against 0.2.0 | -3% | -5%, -30%, -37%; again, +18%, +24%, +2% | unsettled |
 
-**Relay's loss is new, and was seen too late to trace.** It was level at f0959487. `short-relay` later ran at 6.3 and 9.0 million against 6.7 and 9.4, already with the new flags for the collector,
-and after large writes began to [wait longer](cost-of-a-tiny-task.md) at 6.6 and 6.3 against 4.4 and 8.0. The full `relay` was not run in between. Those two changes and the pool's new order are the first to try without.
+**Relay's loss did not repeat.** Right afterwards the same two commits ran only `relay`, in turn, with under 0.1 s of waiting for the host: 9.1, 9.8 and 9.9 million against 7.8, 7.9 and 9.7.
+With G1's own tenuring and 8 mixed pauses, 0.3.0 ran 7.9, 8.3 and 9.3. We do not know why the first set differed. The other rows were not repeated.
 
 ## Tiny tasks, at f0959487
 
