@@ -29,14 +29,20 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A space that 0.1.0 loaded, with its rules and some traffic, must be served by every later build.
- * The fixture is its backup, and the requests that followed with 0.1.0's answers.
+ * A space that a release loaded, with its rules and some traffic, must be served by every later
+ * build. A fixture is its backup, and the requests that followed with that release's answers.
  */
 @Timeout(120)
 class ReleasedSpaceTest {
   private static final String FIXTURE = "loaded-space-1.zip";
+
+  /** From 0.3.0, in tiers. */
+  private static final String NEWEST_FIXTURE = "loaded-space-3.zip";
+
   private static final String SPACE = "meridian";
   private static final int SIDE = 45;
   private static final int VERTICES = SIDE * SIDE;
@@ -45,9 +51,10 @@ class ReleasedSpaceTest {
   private final Random random = new Random(1);
   @TempDir Path folder;
 
-  @Test
-  void answersAsTheReleaseDid() throws Exception {
-    Path zip = Path.of(getClass().getResource("/" + FIXTURE).toURI());
+  @ParameterizedTest
+  @ValueSource(strings = {FIXTURE, NEWEST_FIXTURE})
+  void answersAsTheReleaseDid(String name) throws Exception {
+    Path zip = Path.of(getClass().getResource("/" + name).toURI());
     try (FileSystem fixture = FileSystems.newFileSystem(zip);
         Embedded node = Embedded.start()) {
       Restore.from(fixture.getPath("backup"), node.client(), Optional.empty(), OptionalInt.empty());
@@ -145,7 +152,7 @@ class ReleasedSpaceTest {
   @Test
   @EnabledIfSystemProperty(named = "fixture.folder", matches = ".+")
   void write() throws Exception {
-    Path zip = Path.of(System.getProperty("fixture.folder"), FIXTURE);
+    Path zip = Path.of(System.getProperty("fixture.folder"), NEWEST_FIXTURE);
     try (FileSystem fixture = FileSystems.newFileSystem(zip, Map.of("create", "true"));
         Embedded node = Embedded.start()) {
       load(node);
@@ -203,7 +210,8 @@ class ReleasedSpaceTest {
             "g.gr",
             "--coords=g.co",
             "--origins=o.csv",
-            "--partitions=3");
+            "--tiers",
+            "--partitions=8");
     assertThat(load.directory(folder.toFile()).start().waitFor()).isZero();
   }
 

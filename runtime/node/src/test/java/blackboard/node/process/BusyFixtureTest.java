@@ -51,8 +51,9 @@ import org.junit.jupiter.params.provider.FieldSource;
  */
 @Timeout(120)
 class BusyFixtureTest {
-  /** By the format of their partitions: from 0.1.0 and from 0.2.0. */
-  static final List<String> FIXTURES = List.of("busy-node-1.zip", "busy-node-2.zip");
+  /** By the format of their partitions: from 0.1.0, 0.2.0 and 0.3.0. */
+  static final List<String> FIXTURES =
+      List.of("busy-node-1.zip", "busy-node-2.zip", "busy-node-3.zip");
 
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final int CHAINS = 8;
