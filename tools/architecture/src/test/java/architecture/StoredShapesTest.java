@@ -127,7 +127,7 @@ class StoredShapesTest {
       int count = before.parts().size();
       if (!was.replaceFirst(wrapping, "").equals(is.replaceFirst(wrapping, ""))
           || before.isRecord() != after.isRecord()
-          || (before.isRecord() && !GROWN.contains(isInner)
+          || ((before.isRecord() && !GROWN.contains(isInner))
               ? after.parts().size() != count
               : after.parts().size() < count)) {
         differences.add(wasInner + " is now " + isInner);
