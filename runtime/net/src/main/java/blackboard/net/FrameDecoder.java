@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FrameDecoder {
   static final int MAGIC = 0xB1ACB0A2;
-  static final int VERSION = 2;
+  static final int VERSION = 3;
 
   /** A length is only a claim, so memory for a larger frame is taken as its bytes arrive. */
   private static final int FIRST_ALLOCATION_BYTES = 2 << 20;

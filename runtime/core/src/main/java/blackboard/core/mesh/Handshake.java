@@ -9,7 +9,7 @@ import java.nio.ByteBuffer;
 /** The frames that open a connection between nodes and show that it still works. */
 public sealed interface Handshake {
   /** Changes with any change to what nodes say to each other. */
-  int VERSION = 3;
+  int VERSION = 4;
 
   /** Opens every hello. No client's frame starts with it. */
   int MAGIC = 0xFFBB_BB01;
