@@ -100,7 +100,7 @@ final class Crowds {
   void settled(Task task, Crowd crowd, boolean inRound) {
     task.wokenBy = null;
     crowd.burst = inRound ? 2 : 1;
-    crowd.offer(task.wanted);
+    crowd.offer(task.wokenFor);
     stir(crowd, task.since());
   }
 
@@ -115,6 +115,7 @@ final class Crowds {
     crowd.wake(task -> {
       blocked.remove(task);
       task.wokenBy = crowd;
+      task.wokenFor = task.wanted;
       task.wokenAt = crowd.stirredSince;
       agenda.add(task);
     });

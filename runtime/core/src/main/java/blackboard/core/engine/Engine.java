@@ -129,6 +129,11 @@ public final class Engine {
     matcher.remove(spot.type(), spot.high(), spot.low(), row);
   }
 
+  /** Tells the engine that a tuple at a key has been leased or parked. */
+  public void setAside(Spot spot) {
+    matcher.changed(spot.type(), spot.high(), spot.low());
+  }
+
   /** Tells the engine that a tuple is no longer parked or leased. */
   public void returned(Spot spot, long row) {
     matcher.returned(spot.type(), spot.high(), spot.low(), row);

@@ -209,6 +209,7 @@ final class Matcher {
     store(task);
     store.put(
         Trees.parked(task.type()), task.high, task.low, task.row, Tuples.FAILURES.encode(failure));
+    changed(task.type(), task.high, task.low);
   }
 
   /** Gives tasks again to a tuple that is no longer set aside. */
@@ -292,7 +293,10 @@ final class Matcher {
     return audience.isListening();
   }
 
-  /** Wakes whoever waits on a key. */
+  /**
+   * Wakes whoever waits on a key. Setting a tuple aside is a change too: a guard may pass with less
+   * to gather.
+   */
   void changed(int type, long high, long low) {
     if (!blocked.isEmpty() || !crowds.isEmpty() || !locks.isEmpty() || reservations.hasWakes()) {
       var spot = new Spot(type, high, low);

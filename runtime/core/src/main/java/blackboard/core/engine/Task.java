@@ -29,6 +29,9 @@ final class Task {
   /** The crowd that woke it, and that waits to hear how it fared. */
   @Nullable Crowd wokenBy;
 
+  /** What it wanted of that crowd. By the time it has settled it may be waiting in another. */
+  long wokenFor;
+
   /** The rows of large keys on other partitions that it has looked for, and in how many rounds. */
   List<Letter.Span> spans = List.of();
 

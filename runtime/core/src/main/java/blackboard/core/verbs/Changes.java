@@ -192,6 +192,7 @@ record Changes(
       if (take.leaseMillis() > 0) {
         granted.add(leases.grant(spot, row.row(), take.leaseMillis(), take.taker().salt()));
         deliveries.add(leases.deliveries(spot, row.row()) + 1);
+        turn.engine().setAside(spot);
       } else {
         places.add(Search.position(row));
         new Edit.Remove(spot, row.row()).make(context, turn.engine());

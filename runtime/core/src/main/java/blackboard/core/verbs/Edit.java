@@ -74,6 +74,7 @@ public sealed interface Edit {
                 : context.store.get(Trees.tuples(it.type()), it.high(), it.low(), it.row());
         if (kind.isBag() && isUnwanted(it, engine)) {
           park(it, kind, context);
+          engine.setAside(it.spot());
         } else if (newer == null) {
           addAgain(it, context, engine);
         } else if (kind.isBag()) {
