@@ -11,7 +11,7 @@ import blackboard.wire.codec.Output;
  */
 public record EntryHeader(long version, long closed) {
   /** Covers deltas, the numbering of trees, and the rows of the runtime's own trees. */
-  private static final int FORMAT = 3;
+  private static final int FORMAT = 4;
 
   /** Later formats only add kinds of rows. */
   private static final int OLDEST_FORMAT = 1;
