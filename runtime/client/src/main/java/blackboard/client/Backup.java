@@ -2,6 +2,7 @@ package blackboard.client;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
+import blackboard.net.UsersFiles;
 import blackboard.program.Layout;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.space.Content;
@@ -21,15 +22,16 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Saves one snapshot of a live space: its program, the tuples of every type that it has ever had,
- * those in flight included, which are parked, how long they have waited, and the writes that wait
- * for a later run. Leases, watches and request ids belong to the space's clients and are not saved.
+ * those in flight included, which are parked, and how long they have waited. Leases, watches and
+ * request ids belong to the space's clients and are not saved.
  */
 public final class Backup {
   /**
    * What a backup holds.
    *
    * @param version the snapshot's; in a space that works in runs, its run
-   * @param waiting the tuples and removals that waited for a later run
+   * @param waiting the tuples that were on their way back from cancelled takes; in a backup of an
+   *     earlier release, also the writes that waited for a later run
    */
   public record Summary(String space, long version, long tuples, long waiting) {
     Summary plus(List<Content> contents) {
@@ -55,10 +57,8 @@ public final class Backup {
 
   /** Replaces the file only once the whole backup is on its disk. */
   public static Summary save(Blackboard cluster, String name, Path file) throws IOException {
-    Path whole = file.toAbsolutePath();
-    if (Files.isDirectory(whole)) throw new IOException(file + " is a folder; name a file");
+    Path whole = UsersFiles.toReplace(file);
     Path folder = Objects.requireNonNull(whole.getParent());
-    if (!Files.isDirectory(folder)) throw new IOException("there is no folder " + folder);
     Path partial = Files.createTempFile(folder, whole.getFileName() + ".", ".partial");
     try (var channel = FileChannel.open(partial, StandardOpenOption.WRITE)) {
       Summary summary =
@@ -127,8 +127,7 @@ public final class Backup {
             open,
             version,
             types,
-            (_, page) -> {
-              List<Content> contents = page.stream().filter(it -> !isConsumed(it)).toList();
+            (_, contents) -> {
               file.add(new BackupFile.Contents(contents));
               count(contents);
             })
@@ -138,11 +137,6 @@ public final class Backup {
               return summary;
             },
             open.client.background);
-  }
-
-  private static boolean isConsumed(Content content) {
-    return content instanceof Content.Stored stored
-        && stored.leasing() == Content.Leasing.COMPLETED;
   }
 
   private synchronized void count(List<Content> contents) {

@@ -17,6 +17,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /** Makes a cluster's {@link Credentials}, with the JDK's keytool. */
@@ -70,7 +71,8 @@ public final class Authority {
   }
 
   private static void issueMember(Path folder, String names) throws IOException {
-    Path draft = folder.resolve(Credentials.MEMBER_FILE + ".new");
+    Path member = UsersFiles.toReplace(folder.resolve(Credentials.MEMBER_FILE));
+    Path draft = member.resolveSibling(member.getFileName() + ".new");
     try {
       Files.write(draft, Files.readAllBytes(folder.resolve(KEY_FILE)));
       generate(
@@ -85,7 +87,8 @@ public final class Authority {
       removeAuthority(draft);
       keepPrivate(draft);
       sync(draft);
-      Files.move(draft, folder.resolve(Credentials.MEMBER_FILE), ATOMIC_MOVE);
+      Files.move(draft, member, ATOMIC_MOVE);
+      sync(Objects.requireNonNull(member.getParent()));
     } finally {
       Files.deleteIfExists(draft);
     }

@@ -21,7 +21,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -101,7 +100,6 @@ record CopyAudit(World world, SimClients clients, Session session, Snapshots sna
 
   private void checkOrder(List<Stored> queue, List<Stored> written) {
     List<Stored> left = new ArrayList<>(queue);
-    left.removeIf(this::mayBeCompleted);
     for (Stored tuple : written) {
       if (!left.isEmpty() && left.getFirst().equals(tuple)) {
         left.removeFirst();
@@ -132,21 +130,8 @@ record CopyAudit(World world, SimClients clients, Session session, Snapshots sna
         });
   }
 
-  /**
-   * In runs a completion waits like a write, and the copy gets its outputs in the tuple's place.
-   */
-  private boolean mayBeCompleted(Stored stored) {
-    Schema schema = session.any().schema();
-    TupleType type = Objects.requireNonNull(schema.type(stored.type));
-    return schema.inRuns()
-        && session.history.completions.stream()
-            .filter(type.recordClass()::isInstance)
-            .anyMatch(it -> ByteBuffer.wrap(type.codec().encode(it)).equals(stored.bytes));
-  }
-
   private void compare(List<Stored> truth, List<Stored> written, long waiting) {
-    long lost =
-        truth.stream().filter(tuple -> !written.remove(tuple) && !mayBeCompleted(tuple)).count();
+    long lost = truth.stream().filter(tuple -> !written.remove(tuple)).count();
     session.verdict.check(ATOMIC, lost == 0, () -> "a restore lost " + lost + " tuples");
     session.verdict.check(
         ONCE,

@@ -10,18 +10,23 @@ import blackboard.client.Backup;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Client;
+import blackboard.client.Leased;
 import blackboard.client.Match;
 import blackboard.client.Restore;
+import blackboard.client.Saved;
 import blackboard.wire.space.SpaceSpec;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -114,6 +119,43 @@ class RestoreTest {
     return script.cluster.map().orElseThrow().spaces().stream()
         .map(space -> space.spec().name())
         .toList();
+  }
+
+  /** Partitions end a run at different moments, so their inboxes are of no one state. */
+  @Test
+  void aBackupInRunsHoldsJustItsRunWhateverIsCompletedOrWrittenMeanwhile() {
+    start(true);
+    AsyncSpace space = script.space;
+    script.await(space.write(NOTES));
+    var leases = new ArrayDeque<Leased<Note>>();
+    for (Note _ : NOTES) {
+      leases.addAll(
+          script.await(space.lease(Match.of(Note.class), 1, Duration.ofHours(1), Duration.ZERO)));
+    }
+    var file = new ByteArrayOutputStream();
+    var backup = Backup.save(client, "test", file);
+    var completions = new ArrayList<CompletableFuture<?>>();
+    var writes = new ArrayList<CompletableFuture<Saved>>();
+    while (!backup.isDone() && !leases.isEmpty()) {
+      Leased<Note> job = leases.remove();
+      completions.add(space.complete(job.lease(), List.of(new Billed(job.tuple().number()))));
+      writes.add(space.write(new Alarm(10L * writes.size())));
+      script.runFor(SECONDS / 500);
+    }
+    Backup.Summary summary = script.await(backup);
+    completions.forEach(script::await);
+    long inItsRun =
+        writes.stream().filter(it -> script.await(it).version() <= summary.version()).count();
+    assertThat(inItsRun).isLessThan(writes.size());
+    assertThat(summary.waiting()).isZero();
+
+    AsyncSpace copy = restore(file.toByteArray());
+    assertThat(script.await(copy.count(Match.of(Alarm.class)))).isEqualTo(inItsRun);
+    assertThat(
+            Stream.concat(
+                script.await(copy.readAll(Match.of(Note.class))).stream().map(Note::number),
+                script.await(copy.readAll(Match.of(Billed.class))).stream().map(Billed::key)))
+        .containsExactlyInAnyOrderElementsOf(NOTES.stream().map(Note::number).toList());
   }
 
   @ParameterizedTest

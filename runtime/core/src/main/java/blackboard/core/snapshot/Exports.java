@@ -96,7 +96,7 @@ public final class Exports {
             .toList();
     Optional<Content.Cursor> inTuples = after.filter(last -> last.tree() != Trees.INBOX);
     if (inTuples.isEmpty()) {
-      // Even those that the older state has, since its own export left out what earlier tiers sent.
+      // Even those that the older state has, since its own export left most of them out.
       scan(Trees.INBOX, after, row -> add(Trees.INBOX, row));
     }
     if (older == null) {
@@ -209,13 +209,18 @@ public final class Exports {
             Leases.stateOf(state, type, row)));
   }
 
+  /**
+   * A snapshot shows nothing of what clients did for a later run. Each partition, and even each
+   * replica, may have frozen its inbox at another moment.
+   */
   private void addWaiting(Edit edit) {
+    if (!live && !(edit instanceof Edit.GiveBack)) {
+      return;
+    }
     Stream<Content> waiting =
         switch (edit) {
           case Edit.Add add -> add.parcels().stream().map(Exports::written);
-          // A snapshot has the triggers of the tasks that sent them, or is older than those.
-          case Edit.Arrive sent ->
-              live ? sent.parcels().stream().map(Exports::written) : Stream.empty();
+          case Edit.Arrive sent -> sent.parcels().stream().map(Exports::written);
           case Edit.Complete done -> done.outputs().stream().map(it -> written(it.parcel()));
           case Edit.GiveBack back ->
               back.parcels().stream()

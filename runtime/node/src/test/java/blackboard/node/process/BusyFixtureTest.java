@@ -171,7 +171,7 @@ class BusyFixtureTest {
       Space all = embedded.deploy("all", new Everything(), new Deployment(OptionalInt.of(4), true));
       writeQuietThings(all);
       Thread.sleep(SLEPT_MILLIS + 2000);
-      backUpWaitingWrites(embedded);
+      backUpUnderChurn(embedded);
       writeWaitingRun(embedded);
       // A traced space would keep every byte of what fills the log.
       Space filler = embedded.deploy("filler", new Everything(), Deployment.withPartitions(1));
@@ -209,8 +209,8 @@ class BusyFixtureTest {
     tokens.put("parked", all.parked(1).tasks().getFirst().id());
   }
 
-  /** Which writes wait at a snapshot is up to chance, so the writer notes what it restores. */
-  private void backUpWaitingWrites(Embedded embedded) throws IOException {
+  /** How far the churn has come at a snapshot is up to chance, so the writer notes that. */
+  private void backUpUnderChurn(Embedded embedded) throws IOException {
     Blackboard cluster = embedded.client();
     Space notes = embedded.deploy("notes", new Everything.InRuns(), Deployment.withPartitions(2));
     notes.write(LongStream.range(0, NOTES).mapToObj(Note::new).toList());
@@ -222,9 +222,7 @@ class BusyFixtureTest {
                         ? notes.async().write(new Note(NOTES + key))
                         : notes.async().remove(Match.of(Note.class).at(key), 0))
                 .toArray(CompletableFuture<?>[]::new));
-    while (Backup.save(cluster, "notes", folder.resolve("notes.backup")).waiting() < 2) {
-      assertThat(churn).as("no backup caught waiting writes; try again").isNotDone();
-    }
+    Backup.save(cluster, "notes", folder.resolve("notes.backup"));
     churn.join();
     cluster.drop("notes");
     tokens.put("notes", noteKeys(restore(cluster, "notes")));

@@ -13,7 +13,6 @@ import blackboard.client.Restore;
 import blackboard.client.Space;
 import blackboard.node.Embedded;
 import blackboard.node.verbs.Shelves.Shelf;
-import blackboard.program.TupleType;
 import blackboard.wire.space.Timings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,14 +27,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -256,7 +253,7 @@ class SnapshotsTest extends OnCluster {
   }
 
   @Test
-  void aBackupUnderLoadHoldsItsRunAndTheWritesThatWaited(@TempDir Path folder) throws IOException {
+  void aBackupUnderLoadHoldsJustItsRun(@TempDir Path folder) throws IOException {
     Space space = deploy(new Shelves());
     Path file = folder.resolve("shelves.backup");
     Backup.Summary summary;
@@ -269,34 +266,26 @@ class SnapshotsTest extends OnCluster {
     Space copy = cluster.space("restored");
     long restored = digest(copy.scan(Match.of(Shelf.class)));
     assertThat(copy.freshVersion().version()).isGreaterThanOrEqualTo(summary.version());
-
-    // Each partition's waiting writes are the first few that it gave a later run.
-    TupleType moves = space.async().type("Move");
-    Map<Integer, List<Shelves.Move>> later =
-        feed.saved.stream()
-            .filter(entry -> entry.getKey() == summary.version() + 1)
-            .map(Map.Entry::getValue)
-            .collect(Collectors.groupingBy(move -> moves.partitionOf(move.shelf(), PARTITIONS)));
-    Set<List<Long>> possible = Set.of(List.of(0L, feed.expected(summary.version())));
-    for (List<Shelves.Move> queue : later.values()) {
-      possible =
-          possible.stream()
-              .flatMap(state -> withEachPrefix(state, queue, summary.waiting()))
-              .collect(Collectors.toSet());
-    }
-    assertThat(possible).contains(List.of(summary.waiting(), restored));
+    assertThat(restored).isEqualTo(feed.expected(summary.version()));
   }
 
-  /**
-   * A count of moves and their digest, after each prefix of a queue that keeps the count in bounds.
-   */
-  private static Stream<List<Long>> withEachPrefix(
-      List<Long> state, List<Shelves.Move> queue, long most) {
-    return IntStream.rangeClosed(0, (int) Math.min(queue.size(), most - state.getFirst()))
-        .mapToObj(n ->
-            List.of(
-                state.getFirst() + n,
-                state.getLast() + queue.stream().limit(n).mapToLong(SnapshotsTest::digest).sum()));
+  @Test
+  void aBackupReplacesTheFileBehindALinkAndNeverAPipe(@TempDir Path folder) throws Exception {
+    String name = deploy(new Workshop()).spec().name();
+    Path vault = Files.createDirectory(folder.resolve("vault"));
+    Path link = Files.createSymbolicLink(folder.resolve("link"), Path.of("vault/notes.backup"));
+    Backup.save(cluster, name, link);
+    long emptyBytes = Files.size(vault.resolve("notes.backup"));
+    cluster.space(name).write(notes(0, 1000));
+    Backup.save(cluster, name, link);
+    assertThat(link).isSymbolicLink();
+    assertThat(Files.size(vault.resolve("notes.backup"))).isGreaterThan(emptyBytes);
+
+    Path pipe = folder.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    assertThatThrownBy(() -> Backup.save(cluster, name, pipe)).hasMessageContaining("is a pipe");
+    Path loop = Files.createSymbolicLink(folder.resolve("loop"), Path.of("loop"));
+    assertThatThrownBy(() -> Backup.save(cluster, name, loop)).hasMessageContaining("to no file");
   }
 
   @Test
