@@ -13,6 +13,7 @@ import blackboard.check.Trial;
 import blackboard.check.Verdict;
 import blackboard.check.Workload;
 import blackboard.check.workload.Bank;
+import blackboard.check.workload.Histogram;
 import blackboard.check.workload.Jobs;
 import blackboard.check.workload.Relay;
 import blackboard.check.workload.Tally;
@@ -88,6 +89,8 @@ final class Simulation {
         case 1 -> new Bank((int) dice.spread(2, 100), batch);
         case 2 -> new Jobs(batch);
         case 3 -> new Tally(batch);
+        case 4 ->
+            dice.nextBoolean() ? new Histogram(dice.nextBoolean()) : new RandomWorkload(dice, batch);
         default -> new RandomWorkload(dice, batch);
       };
     }

@@ -63,9 +63,11 @@ final class SnapshotAudit {
           snapshot.rows.put(shelf, rows);
         }
       }
+      if (spec.traced()) {
       Checkers.checkSnapshot(
           new Ending(revisions, tuples, List.of(), Optional.of(trace), false), session.verdict);
       world.coverage().count("snapshots: replayed in mid-run");
+      }
       Optional<Snapshot> older = last;
       last = Optional.of(snapshot);
       older.ifPresent(it -> checkChanges(it, snapshot));

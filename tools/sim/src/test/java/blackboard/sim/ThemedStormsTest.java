@@ -21,6 +21,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import blackboard.check.Verdict;
 import blackboard.check.Workload;
 import blackboard.check.workload.Bank;
+import blackboard.check.workload.Histogram;
 import blackboard.check.workload.Jobs;
 import blackboard.check.workload.Relay;
 import blackboard.check.workload.Tally;
@@ -54,6 +55,15 @@ class ThemedStormsTest {
         "log: a follower was overtaken by an image",
         "raft: a leader began from an image",
         "raft: a leader was deposed with work uncommitted");
+  }
+
+  @Test
+  void aRunningReplicaTakesAnImageThoughItsRowsHaveOftenBeenPatched() {
+    storm(
+        3,
+        dice -> new Histogram(dice.nextBoolean()),
+        List.of(PAUSE, ISOLATE),
+        "log: a follower was overtaken by an image");
   }
 
   @Test
