@@ -17,6 +17,8 @@ public final class GroupLog {
   /** A group that has let this many requests for a checkpoint pass cannot write one. */
   private static final int PATIENCE_REQUESTS = 30;
 
+  private record Writing(long index, ImageWriter.Copy copy) {}
+
   private final Storage storage;
   private final Group group;
   private final EntryIndex entries;
@@ -28,7 +30,7 @@ public final class GroupLog {
   private long releasedIndex;
   private long firstCachedIndex;
   private long retainedIndex = Long.MAX_VALUE;
-  private int checkpointsUnderWay;
+  private final List<Writing> underWay = new ArrayList<>();
   private int unansweredRequests;
   private boolean carrying;
   private boolean removed;
@@ -163,14 +165,19 @@ public final class GroupLog {
   /** Writes this replica's own state; {@code done} is as in {@link CheckpointWriter#finish}. */
   public void writeCheckpoint(
       long index, long term, byte[] meta, Image image, Consumer<Boolean> done) {
-    checkpointsUnderWay++;
-    storage.writeImage(
-        image,
-        receiveCheckpoint(index, term, meta),
+    Consumer<Boolean> ended =
         adopted -> {
-          checkpointsUnderWay--;
+          underWay.removeIf(each -> each.index == index);
           done.accept(adopted);
-        });
+        };
+    CheckpointWriter target = receiveCheckpoint(index, term, meta);
+    underWay.add(new Writing(index, storage.writeImage(image, target, ended)));
+    abandonBefore(checkpointIndex());
+  }
+
+  /** Such a checkpoint can never count, and its frozen state may be as large as the live one. */
+  private void abandonBefore(long index) {
+    underWay.stream().filter(each -> each.index < index).forEach(each -> each.copy.abandon());
   }
 
   /**
@@ -196,6 +203,7 @@ public final class GroupLog {
     Optional<Checkpoint> old = checkpoint;
     checkpoint = Optional.of(next);
     unansweredRequests = 0;
+    abandonBefore(next.index());
     save();
     old.ifPresent(replaced -> storage.deleteCheckpoint(group, replaced));
     return true;
@@ -207,6 +215,7 @@ public final class GroupLog {
 
   void markRemoved() {
     removed = true;
+    abandonBefore(Long.MAX_VALUE);
   }
 
   long checkpointIndex() {
@@ -226,7 +235,7 @@ public final class GroupLog {
   }
 
   boolean isWritingCheckpoint() {
-    return checkpointsUnderWay > 0;
+    return !underWay.isEmpty();
   }
 
   /** Whether a restart would need an entry from before this position. */

@@ -46,7 +46,7 @@ final class ImageWriter {
     urgency = newUrgency;
   }
 
-  void write(Image image, CheckpointWriter target, Consumer<Boolean> done) {
+  Copy write(Image image, CheckpointWriter target, Consumer<Boolean> done) {
     long costBytes = costBytes(image.sizeBytes());
     underWayBytes += costBytes;
     Consumer<Boolean> release =
@@ -54,41 +54,53 @@ final class ImageWriter {
           underWayBytes -= costBytes;
           done.accept(adopted);
         };
-    new Copy(image, target, release).step();
+    var copy = new Copy(image, target, release);
+    copy.step();
+    return copy;
   }
 
-  private final class Copy {
-    private final Image image;
+  /** One checkpoint on its way to the disk. */
+  final class Copy {
+    /** Null once it is given up. */
+    private volatile @Nullable Iterator<byte[]> pieces;
+
     private final CheckpointWriter target;
     private final Consumer<Boolean> done;
-    private @Nullable Iterator<byte[]> pieces;
     private int pieceBytes;
     private boolean more;
 
     Copy(Image image, CheckpointWriter target, Consumer<Boolean> done) {
-      this.image = image;
+      pieces = image.pieces();
       this.target = target;
       this.done = done;
     }
 
-    void step() {
+    /** Lets go of the frozen state at once, though the next piece may be long in coming. */
+    void abandon() {
+      pieces = null;
+      target.abandon();
+    }
+
+    private void step() {
       chores.run(this::writePiece, this::written);
     }
 
     /** Runs in the background, where making the piece holds up nothing else. */
     private void writePiece() {
-      if (pieces == null) {
-        pieces = image.pieces();
-      }
-      if (pieces.hasNext()) {
-        byte[] piece = pieces.next();
+      Iterator<byte[]> source = pieces;
+      if (source != null && source.hasNext()) {
+        byte[] piece = source.next();
         pieceBytes = piece.length;
         target.write(piece);
       }
-      more = pieces.hasNext();
+      more = source != null && source.hasNext();
     }
 
     private void written(boolean hadRoom) {
+      if (pieces == null) {
+        done.accept(false);
+        return;
+      }
       if (!hadRoom || !more) {
         target.finish(done);
         return;

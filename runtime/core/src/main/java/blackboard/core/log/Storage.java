@@ -298,8 +298,8 @@ public final class Storage implements AutoCloseable {
     return new CheckpointWriter(group, disk, chores, index, term, meta, random.nextLong());
   }
 
-  void writeImage(Image image, CheckpointWriter target, Consumer<Boolean> done) {
-    images.write(
+  ImageWriter.Copy writeImage(Image image, CheckpointWriter target, Consumer<Boolean> done) {
+    return images.write(
         image,
         target,
         adopted -> {

@@ -343,9 +343,8 @@ public final class Partition implements Machine {
     // Nobody reads the old state any more, and a full node could not hold both.
     practice = null;
     committed.replace(new Store());
-    if (isShortOfRoom()) {
-      snapshots.trim(0);
-    }
+    snapshots.replacing();
+    footprint.setRest(0, 0, 0);
     return new Restore() {
       @Override
       public void add(byte[] piece) {
@@ -353,6 +352,8 @@ public final class Partition implements Machine {
         EntryHeader.readFormat(in);
         Delta.apply(in, restored);
         footprint.setSize(heapBytes(restored));
+        // Pins give way to the pieces.
+        snapshots.trim(0);
       }
 
       @Override

@@ -106,10 +106,15 @@ final class Pins {
     }
   }
 
-  /** For when no version is kept: the newest holds on to all that was taken since it closed. */
+  /**
+   * For when no other version is kept: the newest holds on to all that was taken since it closed.
+   * The last pinned version then shares its rows with nothing.
+   */
   void forgetNewest() {
     newest = null;
     weighed = null;
+    estimate(byVersion.lastEntry());
+    settle();
   }
 
   /** Ends the pins whose time is up, and those for which there is no room. */
@@ -171,7 +176,11 @@ final class Pins {
     Map.Entry<Long, Kept> higher = byVersion.higherEntry(entry.getKey());
     Snapshot next = higher == null ? newest : higher.getValue().snapshot;
     Snapshot own = entry.getValue().snapshot;
-    set(entry.getValue(), next == null || next.version <= own.version ? 0 : own.bytesNotIn(next));
+    if (next == null) {
+      set(entry.getValue(), own.sizeBytes());
+    } else {
+      set(entry.getValue(), next.version <= own.version ? 0 : own.bytesNotIn(next));
+    }
   }
 
   private void set(Kept kept, long bytes) {

@@ -66,9 +66,18 @@ public final class Snapshots {
     reach(to.closed());
   }
 
+  /**
+   * Notes that an image is about to replace the replica's state. It will share nothing with the old
+   * versions, so only pinned ones stay, at their whole size, for as long as {@link #trim} has room.
+   */
+  public synchronized void replacing() {
+    left = null;
+    recent.clear();
+    pins.forgetNewest();
+  }
+
   /** Notes that the replica has a new state without having seen how it came about. */
   public synchronized void restored(Store frozen, Phase phase, long firstVersion) {
-    left = null;
     if (!phase.isAdmitted()
         && phase.closed() >= firstVersion
         && Past.isAsRunLeftIt(frozen, phase)) {

@@ -15,6 +15,9 @@ public final class Retained implements Difference.Visitor {
   private Retained() {}
 
   public static long bytes(Store older, Store newer) {
+    if (!newer.isKinOf(older)) {
+      return older.sizeBytes();
+    }
     var retained = new Retained();
     for (int tree = 0; tree < older.treeCount(); tree++) {
       newer.differences(tree, older, retained);

@@ -21,6 +21,10 @@ public final class Store {
   private static final int PAGE_BYTES = 2048;
 
   private final Page.Change change = new Page.Change();
+
+  /** Shared by all forks of one store. Only among those can counters and pages be compared. */
+  private final Object lineage;
+
   private Object owner = new Object();
   private @Nullable Page[] roots;
   private long[] rowCounts;
@@ -38,10 +42,11 @@ public final class Store {
   private @Nullable Shortcuts shortcuts;
 
   public Store() {
-    this(new Page[0], new long[0], new long[0]);
+    this(new Object(), new Page[0], new long[0], new long[0]);
   }
 
-  private Store(@Nullable Page[] roots, long[] rowCounts, long[] byteCounts) {
+  private Store(Object lineage, @Nullable Page[] roots, long[] rowCounts, long[] byteCounts) {
+    this.lineage = lineage;
     this.roots = roots;
     this.rowCounts = rowCounts;
     this.byteCounts = byteCounts;
@@ -67,7 +72,7 @@ public final class Store {
   public Store fork() {
     owner = new Object();
     forgetShortcuts();
-    var fork = new Store(roots.clone(), rowCounts.clone(), byteCounts.clone());
+    var fork = new Store(lineage, roots.clone(), rowCounts.clone(), byteCounts.clone());
     fork.putBytes = putBytes;
     fork.waste = waste;
     fork.sharedBytes = sharedBytes;
@@ -316,16 +321,25 @@ public final class Store {
     return sizeBytes() + waste.bytes(regionBytes);
   }
 
-  /** Roughly the heap that an earlier state of this store holds and this one does not. */
+  /** False if one of the two was read from an image. They then share no memory, however alike. */
+  boolean isKinOf(Store other) {
+    return lineage.equals(other.lineage);
+  }
+
+  /** Roughly the heap that an earlier state holds and this one does not. */
   public long bytesReplacedSince(Store older) {
+    if (!isKinOf(older)) {
+      return older.sizeBytes();
+    }
     long newBytes = putBytes - older.putBytes - (sharedBytes - older.sharedBytes);
     long rowBytes = newBytes - (sizeBytes() - older.sizeBytes());
     long pageBytes = (change.copiedPages - older.change.copiedPages) * PAGE_BYTES;
     // What came and went between the two states is counted as well, but neither holds it.
+    // An older state that was forked and patched since may have the higher count.
     long mostBytes =
         older.sizeBytes()
-            + Math.min(
-                patchBytes - older.patchBytes, RowVersion.ROWS_PER_CHAIN * older.sizeBytes());
+            + Math.clamp(
+                patchBytes - older.patchBytes, 0, RowVersion.ROWS_PER_CHAIN * older.sizeBytes());
     return Math.clamp(Math.max(rowBytes, 0) + pageBytes, 0, mostBytes) + PAGE_BYTES;
   }
 

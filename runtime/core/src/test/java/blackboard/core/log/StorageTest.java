@@ -3,13 +3,16 @@ package blackboard.core.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import blackboard.core.machine.Image;
 import blackboard.wire.Group;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class StorageTest {
@@ -138,6 +141,37 @@ class StorageTest {
       assertThat(List.of(seen.firstIndex(), seen.lastIndex(), seen.term(6)))
           .containsExactly(7L, 6L, 2L);
     }
+  }
+
+  @Test
+  void aReceivedCheckpointEndsTheWritingOfAnOlderOne() {
+    GroupLog log = sureGroup(A, 10);
+    int[] cut = {0};
+    List<Boolean> adopted = new ArrayList<>();
+    log.writeCheckpoint(5, 1, META, slowImage(() -> cut[0]++), adopted::add);
+    rig.settle();
+    log.receiveCheckpoint(20, 1, META).finish(adopted::add);
+    rig.settle();
+    int cutBefore = cut[0];
+    rig.settle();
+    rig.settle();
+    assertThat(cut[0]).isEqualTo(cutBefore);
+    assertThat(adopted).containsExactly(true, false);
+    assertThat(disk.list()).filteredOn(CheckpointReader::isName).hasSize(1);
+  }
+
+  private static Image slowImage(Runnable cutting) {
+    return new Image() {
+      @Override
+      public Iterator<byte[]> pieces() {
+        return Stream.generate(() -> new byte[2 << 20]).limit(10).peek(_ -> cutting.run()).iterator();
+      }
+
+      @Override
+      public long sizeBytes() {
+        return 20 << 20;
+      }
+    };
   }
 
   @Test

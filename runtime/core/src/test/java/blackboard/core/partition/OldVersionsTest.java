@@ -6,8 +6,10 @@ import blackboard.core.engine.Trees;
 import blackboard.core.ledger.EntryHeader;
 import blackboard.core.room.Turnover;
 import blackboard.core.snapshot.Snapshots;
+import blackboard.core.store.Retained;
 import blackboard.core.store.Store;
 import blackboard.wire.memory.Account;
+import blackboard.wire.memory.Use;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -120,6 +122,32 @@ class OldVersionsTest {
       replica.run(store -> store.put(TREE, 0, 0, 0, row));
     }
     assertThat(replica.snapshots.find(0)).isNotNull();
+  }
+
+  @Test
+  void anImageSharesNothingWithTheStateThatItReplacesHoweverAlikeTheyAre() {
+    var old = new Store();
+    var image = new Store();
+    List.of(old, image).forEach(putRows(100, 1, 10_000));
+    assertThat(image.bytesReplacedSince(old)).isEqualTo(old.sizeBytes());
+    assertThat(Retained.bytes(old, image)).isEqualTo(old.sizeBytes());
+  }
+
+  @Test
+  void onlyAPinnedVersionOutlastsAnImageAndOnlyWhileBothFit() {
+    var replica = new Replica();
+    for (int i = 0; i < 3; i++) replica.run(putRows(4, 1, KEPT_BYTES));
+    replica.snapshots.pin(2, 1, 1000);
+
+    replica.snapshots.replacing();
+    replica.snapshots.trim(0);
+    assertThat(replica.kept()).isOne();
+    assertThat(memory.heldBytes(Use.PINS)).isGreaterThan(replica.store.sizeBytes());
+
+    memory.open(Use.TUPLES).set(memory.limitBytes() - replica.store.sizeBytes());
+    replica.snapshots.trim(0);
+    assertThat(replica.kept()).isZero();
+    assertThat(memory.heldBytes(Use.PINS)).isZero();
   }
 
   @Test
