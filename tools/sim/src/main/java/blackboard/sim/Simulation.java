@@ -90,7 +90,9 @@ final class Simulation {
         case 2 -> new Jobs(batch);
         case 3 -> new Tally(batch);
         case 4 ->
-            dice.nextBoolean() ? new Histogram(dice.nextBoolean()) : new RandomWorkload(dice, batch);
+            dice.nextBoolean()
+                ? new Histogram(dice.nextBoolean())
+                : new RandomWorkload(dice, batch);
         default -> new RandomWorkload(dice, batch);
       };
     }

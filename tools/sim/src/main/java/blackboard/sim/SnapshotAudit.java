@@ -64,9 +64,9 @@ final class SnapshotAudit {
         }
       }
       if (spec.traced()) {
-      Checkers.checkSnapshot(
-          new Ending(revisions, tuples, List.of(), Optional.of(trace), false), session.verdict);
-      world.coverage().count("snapshots: replayed in mid-run");
+        Checkers.checkSnapshot(
+            new Ending(revisions, tuples, List.of(), Optional.of(trace), false), session.verdict);
+        world.coverage().count("snapshots: replayed in mid-run");
       }
       Optional<Snapshot> older = last;
       last = Optional.of(snapshot);

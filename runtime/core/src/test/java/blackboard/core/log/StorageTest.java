@@ -164,7 +164,10 @@ class StorageTest {
     return new Image() {
       @Override
       public Iterator<byte[]> pieces() {
-        return Stream.generate(() -> new byte[2 << 20]).limit(10).peek(_ -> cutting.run()).iterator();
+        return Stream.generate(() -> new byte[2 << 20])
+            .limit(10)
+            .peek(_ -> cutting.run())
+            .iterator();
       }
 
       @Override

@@ -16,7 +16,8 @@ import org.junit.jupiter.api.Test;
 class ImageTest {
   record Box(long id) {}
 
-  private static final Program BOXES = rules -> rules.table(Box.class, rules.hashed(Long.class), Box::id);
+  private static final Program BOXES =
+      rules -> rules.table(Box.class, rules.hashed(Long.class), Box::id);
 
   private final Alone alone = new Alone(BOXES);
 

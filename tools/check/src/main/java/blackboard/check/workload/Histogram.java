@@ -47,7 +47,9 @@ public final class Histogram implements Workload {
             session.random.nextInt(HistogramProgram.BINS),
             session.random.nextLong(1, 1L << 40),
             session.random.nextInt(MOST_HOPS));
-    return session.save(List.of(sample)).thenRun(() -> added += sample.amount() * (sample.hops() + 1));
+    return session
+        .save(List.of(sample))
+        .thenRun(() -> added += sample.amount() * (sample.hops() + 1));
   }
 
   @Override
