@@ -57,6 +57,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 
 ## Clusters
 
+- [Every call names its cluster](naming-the-cluster.md)
 - [The control group says where; each group's leader does the moving](moves-belong-to-the-group.md)
 - [A member is an id and the version that admitted it](who-is-a-member.md)
 - [Placing by size, without fighting the other balances](placing-by-size.md)

@@ -231,7 +231,10 @@ public final class AsyncSpace {
               typing
                   .decode(types, match, bytesOf(slice.found()))
                   .thenApply(tuples ->
-                      new Page<>(slice.version(), tuples, slice.next().map(Tokens::write))));
+                      new Page<>(
+                          slice.version(),
+                          tuples,
+                          slice.next().map(next -> Tokens.write(next, partitions)))));
     });
   }
 
@@ -346,7 +349,7 @@ public final class AsyncSpace {
       Search search = types.search(match);
       return client
           .onLoop(() -> open.watches.start(search, timeoutMillis))
-          .thenApply(Tokens::write);
+          .thenApply(cursor -> Tokens.write(cursor, partitions));
     });
   }
 
@@ -367,7 +370,8 @@ public final class AsyncSpace {
           .thenCompose(events ->
               typing
                   .decodeWhole(match, events.tuples())
-                  .thenApply(all -> new Events<>(all.orThrow(), Tokens.write(events.next()))));
+                  .thenApply(
+                      all -> new Events<>(all.orThrow(), Tokens.write(events.next(), partitions))));
     });
   }
 

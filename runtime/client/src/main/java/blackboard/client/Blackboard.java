@@ -17,8 +17,6 @@ import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.space.SpaceSpec;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -91,17 +89,15 @@ public final class Blackboard implements AutoCloseable {
   @Internal
   public static Blackboard open(
       String cluster, Optional<Credentials> credentials, Client.Settings settings) {
-    return new Blackboard(addresses(cluster), credentials, settings);
+    var folder = new LocalFolder(Path.of(cluster));
+    if (!folder.exists()) return new Blackboard(addresses(cluster), credentials, settings);
+    long id = folder.cluster();
+    var connection = new Blackboard(folder.addresses(), credentials, settings);
+    connection.client.keepTo(id);
+    return connection;
   }
 
   private static List<String> addresses(String cluster) {
-    Path listing = Path.of(cluster, "addresses");
-    try {
-      if (Files.exists(listing))
-        return Files.readAllLines(listing).stream().filter(line -> !line.isBlank()).toList();
-    } catch (IOException e) {
-      throw new Refused(Reason.INVALID, "cannot read " + listing + ": " + e.getMessage());
-    }
     if (!cluster.contains(":")) {
       throw new Refused(
           Reason.INVALID,

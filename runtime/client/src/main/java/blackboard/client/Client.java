@@ -118,6 +118,16 @@ public final class Client implements AutoCloseable {
     return result;
   }
 
+  /** Holds the client to one cluster. Otherwise it keeps to the one that gives it its first map. */
+  void keepTo(long cluster) {
+    network.execute(() -> links.keepTo(cluster));
+  }
+
+  /** Whether no member answers, and another cluster does in their place. Any thread may ask. */
+  boolean isDisplaced() {
+    return links.isDisplaced();
+  }
+
   boolean isClosed() {
     return closed;
   }
@@ -306,7 +316,10 @@ public final class Client implements AutoCloseable {
       var outcome = new CompletableFuture<Links.Outcome>();
       long deadlineNanos = network.nanos() + settings.timeoutMillis() * 1_000_000;
       links.callByAnyWay(
-          address, call -> new Envelope.ToNode(call, body), deadlineNanos, outcome::complete);
+          address,
+          call -> new Envelope.ToNode(call, links.cluster(), body),
+          deadlineNanos,
+          outcome::complete);
       return outcome.thenApply(ended ->
           switch (ended) {
             case Links.Answered(byte[] answer) -> Codec.of(NodeReply.class).decode(answer);

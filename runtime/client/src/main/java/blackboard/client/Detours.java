@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,8 @@ final class Detours {
   /** However many nodes fall silent at once, the others are not swamped with handshakes. */
   private static final int MOST_SCOUTS = 64;
 
+  private static final byte[] STRANGER = Codec.of(Envelope.class).encode(new Envelope.Stranger());
+
   /** The link to one node. */
   interface Traveller extends Network.Receiver {
     String address();
@@ -62,7 +65,7 @@ final class Detours {
 
   private final Network network;
   private final long tickMillis;
-  private final byte[] ping;
+  private final Supplier<byte[]> ping;
   private final Predicate<String> isNear;
   private @Nullable ClusterMap map;
   private int lastWay = DIRECT;
@@ -73,7 +76,7 @@ final class Detours {
    *
    * @param isNear whether a node answers directly, as far as is known
    */
-  Detours(Network network, long tickMillis, byte[] ping, Predicate<String> isNear) {
+  Detours(Network network, long tickMillis, Supplier<byte[]> ping, Predicate<String> isNear) {
     this.network = network;
     this.tickMillis = tickMillis;
     this.ping = ping;
@@ -268,14 +271,15 @@ final class Detours {
       } else {
         Optional<Member> between = member(way);
         Optional<Member> sought = soughtAt(link.address());
-        if (between.isEmpty() || sought.isEmpty()) {
+        if (map == null || between.isEmpty() || sought.isEmpty()) {
           close();
           return;
         }
         connection = network.connect(between.get().address(), this);
-        connection.send(Codec.of(Envelope.class).encode(new Envelope.Onward(sought.get().id())));
+        connection.send(
+            Codec.of(Envelope.class).encode(new Envelope.Onward(map.cluster(), sought.get().id())));
       }
-      connection.send(ping);
+      connection.send(ping.get());
       network.schedule(
           PATIENCE_TICKS * tickMillis,
           () -> {
@@ -287,6 +291,8 @@ final class Detours {
     public void frame(Network.Connection from, ByteBuffer frame) {
       if (adopted) {
         link.frame(from, frame);
+      } else if (frame.equals(ByteBuffer.wrap(STRANGER))) {
+        fail();
       } else if (!closed && !answered) {
         answered = true;
         news.accept(this);

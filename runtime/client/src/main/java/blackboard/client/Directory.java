@@ -134,7 +134,7 @@ final class Directory {
     byte[] body = Codec.of(NodeRequest.class).encode(new NodeRequest.GetMap(have));
     links.call(
         address,
-        call -> new Envelope.ToNode(call, body),
+        call -> new Envelope.ToNode(call, links.cluster(), body),
         network.nanos() + ANSWER_NANOS,
         outcome -> {
           Optional<String> failure =

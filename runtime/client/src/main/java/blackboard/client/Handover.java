@@ -69,7 +69,10 @@ record Handover(AsyncSpace space, int type, Taking.Outcome outcome, boolean keye
   private <T> Leased<T> leased(T tuple, int index) {
     if (taken().leases().isEmpty()) return new Leased<>(tuple, "", 0);
     var held = new Tokens.Leasehold(space.open.partitions.space, taken().leases().get(index));
-    return new Leased<>(tuple, Tokens.write(held), outcome.delivered().deliveries().get(index));
+    return new Leased<>(
+        tuple,
+        Tokens.write(held, space.open.partitions),
+        outcome.delivered().deliveries().get(index));
   }
 
   private CompletableFuture<Boolean> giveBack(List<Integer> indexes) {

@@ -75,7 +75,12 @@ final class Inspection {
         new Tokens.ParkedTask(partitions.space, partition, task.type(), task.trigger().position());
     String type = types.nameOf(task.type());
     return new Parked.Task(
-        Tokens.write(id), partition, task.rule(), type, trigger(types, task), task.error());
+        Tokens.write(id, partitions),
+        partition,
+        task.rule(),
+        type,
+        trigger(types, task),
+        task.error());
   }
 
   private static Record trigger(Types types, Reply.ParkedTask task) {

@@ -5,6 +5,7 @@ import blackboard.wire.Network;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeRequest;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * Silence is counted in ticks rather than read from the clock, so that a pause of this process is
  * not blamed on the nodes. A new link carries calls only once its first ping is answered: a change
  * to a node that is down is then known not to have been sent. While a node that is wanted does not
- * answer, {@link Detours} looks for another way to it.
+ * answer, {@link Detours} looks for another way to it. A node of another cluster counts as down.
  */
 final class Links {
   /** How a call ended. */
@@ -81,6 +82,8 @@ final class Links {
   private static final Codec<Envelope> ENVELOPES = Codec.of(Envelope.class);
 
   static final String SILENT = "it does not answer";
+  static final byte[] NOTHING_NEWER =
+      Codec.of(NodeRequest.class).encode(new NodeRequest.GetMap(Long.MAX_VALUE));
 
   private static final class Open {
     final Envelope envelope;
@@ -104,10 +107,12 @@ final class Links {
 
   private final Network network;
   private final long tickMillis;
-  private final byte[] ping;
   private final Detours detours;
   private final Map<String, Link> links = new LinkedHashMap<>();
   private final Map<Long, Consumer<byte[]>> listeners = new HashMap<>();
+  private List<Member> members = List.of();
+  private long cluster = Envelope.ANY_CLUSTER;
+  private volatile boolean displaced;
   private long lastCall = PING;
   private int pingTicks = PING_TICKS;
   private boolean ticking;
@@ -116,13 +121,34 @@ final class Links {
   Links(Network network, long silenceMillis) {
     this.network = network;
     this.tickMillis = Math.max(1, silenceMillis / SILENT_TICKS);
-    byte[] nothingNewer =
-        Codec.of(NodeRequest.class).encode(new NodeRequest.GetMap(Long.MAX_VALUE));
-    this.ping = ENVELOPES.encode(new Envelope.ToNode(PING, nothingNewer));
-    this.detours = new Detours(network, tickMillis, ping, this::isNear);
+    this.detours = new Detours(network, tickMillis, this::ping, this::isNear);
+  }
+
+  private byte[] ping() {
+    return ENVELOPES.encode(new Envelope.ToNode(PING, cluster, NOTHING_NEWER));
+  }
+
+  /** The cluster that calls must name. */
+  long cluster() {
+    return cluster;
+  }
+
+  void keepTo(long id) {
+    cluster = id;
+  }
+
+  boolean isDisplaced() {
+    return displaced;
+  }
+
+  private boolean isGivenUp(Member member) {
+    Link link = links.get(member.address());
+    return link != null && link.failure != null;
   }
 
   void learn(ClusterMap map) {
+    cluster = map.cluster();
+    members = map.members();
     detours.learn(map);
   }
 
@@ -297,7 +323,7 @@ final class Links {
       if (failure != null && network.nanos() - openedNanos < REOPEN_NANOS) return;
       openedNanos = network.nanos();
       connection = network.connect(address, this);
-      connection.send(ping);
+      connection.send(ping());
       pinging = true;
       keepTicking();
     }
@@ -319,8 +345,12 @@ final class Links {
         fail("it does not speak this client's protocol: " + e.getMessage());
         return;
       }
-      heard(from);
+      if (!(envelope instanceof Envelope.Stranger)) heard(from);
       switch (envelope) {
+        case Envelope.Stranger() -> {
+          fail(new Lost(false, "a node of another cluster has its address"));
+          displaced |= members.stream().allMatch(Links.this::isGivenUp);
+        }
         case Envelope.Answer(long call, byte[] body) -> end(call, new Answered(body));
         case Envelope.Redirect(long call, int leader, String reason) ->
             end(call, new Redirected(leader, reason));
@@ -340,6 +370,7 @@ final class Links {
     private void heard(Network.Connection from) {
       silentTicks = 0;
       failure = null;
+      if (displaced) displaced = false;
       endSearch();
       if (!proven) {
         proven = true;
@@ -380,7 +411,7 @@ final class Links {
       silentTicks = moving ? Math.min(silentTicks + 1, pingTicks) : silentTicks + 1;
       if (silentTicks >= pingTicks && !pinging) {
         pinging = true;
-        connection.send(ping);
+        connection.send(ping());
       }
       if (silentTicks >= DEAD_TICKS) {
         fail(SILENT);
@@ -407,8 +438,11 @@ final class Links {
     }
 
     void fail(String reason) {
-      var lost = new Lost(proven, reason);
-      failure = reason;
+      fail(new Lost(proven, reason));
+    }
+
+    private void fail(Lost lost) {
+      failure = lost.reason();
       disconnect();
       List<Open> calls = List.copyOf(open.values());
       open.clear();

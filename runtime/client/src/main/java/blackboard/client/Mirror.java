@@ -127,11 +127,17 @@ public final class Mirror implements AutoCloseable {
   /**
    * The newest view, at once.
    *
-   * @throws Refused once the mirror is closed, or with {@code NOT_FOUND} once its space is dropped
+   * @throws Refused once the mirror is closed, while another cluster stands in the place of its
+   *     own, or with {@code NOT_FOUND} once its space is dropped
    */
   public MirrorView latest() {
     Refused why = ended;
     if (why != null) throw new Refused(why.reason(), why.getMessage());
+    if (open.client.isDisplaced()) {
+      throw new Refused(
+          Reason.UNAVAILABLE,
+          "another cluster has taken the place of this one; to use it, restart or connect again");
+    }
     return Objects.requireNonNull(latest);
   }
 

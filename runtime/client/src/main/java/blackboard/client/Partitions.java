@@ -83,6 +83,10 @@ final class Partitions {
     return table.size(0) == 1 ? 0 : 1 + Math.floorMod(shared.low(), table.size(0) - 1);
   }
 
+  long cluster() {
+    return directory.known().orElseThrow().cluster();
+  }
+
   long millis() {
     return Math.floorDiv(network.nanos(), 1_000_000);
   }

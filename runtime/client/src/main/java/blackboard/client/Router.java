@@ -11,7 +11,6 @@ import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.Member;
-import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.Placement;
 import blackboard.wire.space.Timings;
 import java.util.HashMap;
@@ -72,9 +71,6 @@ final class Router {
       boolean changes,
       long waitMillis) {}
 
-  private static final byte[] NOTHING_NEWER =
-      Codec.of(NodeRequest.class).encode(new NodeRequest.GetMap(Long.MAX_VALUE));
-
   private final Network network;
   private final Links links;
   private final Directory directory;
@@ -123,7 +119,7 @@ final class Router {
         .ifPresent(member ->
             links.call(
                 member.address(),
-                call -> new Envelope.ToNode(call, NOTHING_NEWER),
+                call -> new Envelope.ToNode(call, links.cluster(), Links.NOTHING_NEWER),
                 network.nanos() + timeoutMillis * 1_000_000,
                 _ -> {}));
   }
@@ -208,8 +204,8 @@ final class Router {
           address,
           call ->
               toLeader
-                  ? new Envelope.ToLeader(call, errand.group(), body)
-                  : new Envelope.ToReplica(call, errand.group(), body, movable),
+                  ? new Envelope.ToLeader(call, links.cluster(), errand.group(), body)
+                  : new Envelope.ToReplica(call, links.cluster(), errand.group(), body, movable),
           toLeader ? now + Math.min(answerNanos, deadlineNanos - now) : deadlineNanos,
           outcome -> {
             if (!stalled.remove(node)) {

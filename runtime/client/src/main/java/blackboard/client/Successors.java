@@ -58,7 +58,8 @@ final class Successors {
       inquiry.unanswered++;
       links.call(
           member.address(),
-          call -> new Envelope.WhoSucceeds(call, vacancy.group, vacancy.silentNode),
+          call ->
+              new Envelope.WhoSucceeds(call, links.cluster(), vacancy.group, vacancy.silentNode),
           network.nanos() + ANSWER_NANOS,
           outcome ->
               heard(vacancy, inquiry, outcome instanceof Links.Redirected to ? to.leader() : 0));

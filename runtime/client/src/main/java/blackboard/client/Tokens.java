@@ -28,17 +28,31 @@ final class Tokens {
 
   record ParkedTask(int space, int partition, int type, Position position) implements Token {}
 
+  /** Every cluster has the same numbers for spaces and versions, so the text names its own. */
+  record Issued(long cluster, Token token) implements Token {
+    @Override
+    public int space() {
+      return token.space();
+    }
+  }
+
   private Tokens() {}
 
-  static String write(Token token) {
+  static String write(Token token, Partitions partitions) {
     return Base64.getUrlEncoder()
         .withoutPadding()
-        .encodeToString(Codec.of(Token.class).encode(token));
+        .encodeToString(Codec.of(Token.class).encode(new Issued(partitions.cluster(), token)));
   }
 
   static <T extends Token> T read(String text, Class<T> kind, String what, Partitions partitions) {
     try {
-      Token token = Codec.of(Token.class).decode(Base64.getUrlDecoder().decode(text));
+      Token whole = Codec.of(Token.class).decode(Base64.getUrlDecoder().decode(text));
+      Token token = whole instanceof Issued issued ? issued.token() : whole;
+      if (kind.isInstance(token) && !isOf(partitions.cluster(), whole)) {
+        throw new Refused(
+            Reason.EXPIRED,
+            "'%s' is %s of another cluster, or of an earlier release".formatted(text, what));
+      }
       if (kind.isInstance(token)
           && token.space() == partitions.space
           && fits(token, partitions.count)) {
@@ -50,6 +64,13 @@ final class Tokens {
     throw new Refused(Reason.INVALID, "'" + text + "' is not " + what + " of this space");
   }
 
+  /** Up to 0.3.0 none named its cluster. Leases and watches are told apart by a random part. */
+  private static boolean isOf(long cluster, Token token) {
+    return token instanceof Issued issued
+        ? issued.cluster() == cluster
+        : token instanceof Leasehold || token instanceof WatchCursor;
+  }
+
   private static boolean fits(Token token, int partitions) {
     int first =
         switch (token) {
@@ -57,6 +78,7 @@ final class Tokens {
           case WatchCursor cursor -> cursor.first();
           case Leasehold held -> held.lease().partition();
           case ParkedTask task -> task.partition();
+          case Issued _ -> -1;
         };
     int count = token instanceof WatchCursor cursor ? cursor.from().size() : 1;
     return first >= 0 && count > 0 && first <= partitions - count;

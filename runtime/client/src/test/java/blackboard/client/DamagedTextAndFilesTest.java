@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.client.BlackboardException.Refused;
+import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Content;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Lease;
@@ -14,6 +15,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -26,9 +28,26 @@ class DamagedTextAndFilesTest {
 
   private final SplittableRandom random = new SplittableRandom(1);
 
+  private Partitions partitions() {
+    var directory = new Directory(null, null, List.of("1"), _ -> {});
+    directory.learn(RouterTest.map(1, List.of(SPEC)));
+    return new Partitions(null, random, null, directory, SPEC);
+  }
+
+  @Test
+  void aLeaseOrWatchFromBeforeTokensNamedTheirClusterStillCounts() {
+    for (Tokens.Token old :
+        List.of(
+            new Tokens.Leasehold(1, new Lease(2, 0, POSITION, 11)),
+            new Tokens.WatchCursor(1, 9, 0, 1, List.of(1L)))) {
+      String text = Base64.getUrlEncoder().encodeToString(Codec.of(Tokens.Token.class).encode(old));
+      assertThat(Tokens.read(text, Tokens.Token.class, "a token", partitions())).isEqualTo(old);
+    }
+  }
+
   @Test
   void aMistypedCursorOrLeaseIsRefusedOrNamesAPartitionOfTheSpace() {
-    var partitions = new Partitions(null, random, null, null, SPEC);
+    Partitions partitions = partitions();
     List<Tokens.Token> tokens =
         List.of(
             new Tokens.ScanCursor(1, 9, 8, 3, Optional.of(POSITION)),
@@ -38,7 +57,7 @@ class DamagedTextAndFilesTest {
     String letters = "ABCZabcz0189-_=+ %é";
     int refused = 0;
     for (int round = 0; round < 50_000; round++) {
-      var text = new StringBuilder(Tokens.write(tokens.get(round % tokens.size())));
+      var text = new StringBuilder(Tokens.write(tokens.get(round % tokens.size()), partitions));
       int at = random.nextInt(text.length());
       text.replace(
           at,
@@ -52,6 +71,7 @@ class DamagedTextAndFilesTest {
               case Tokens.WatchCursor cursor -> cursor.first() + cursor.from().size() - 1;
               case Tokens.Leasehold held -> held.lease().partition();
               case Tokens.ParkedTask task -> task.partition();
+              case Tokens.Issued _ -> -1;
             };
         assertThat(last).isBetween(0, SPEC.partitions() - 1);
       } catch (Refused _) {

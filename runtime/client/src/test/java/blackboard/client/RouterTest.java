@@ -217,7 +217,7 @@ class RouterTest {
     assertThat(change()).isCompletedWithValue(DONE);
   }
 
-  private static ClusterMap map(long version, List<SpaceSpec> specs) {
+  static ClusterMap map(long version, List<SpaceSpec> specs) {
     List<Member> members =
         Stream.of(1, 2, 3)
             .map(id ->

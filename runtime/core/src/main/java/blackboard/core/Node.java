@@ -67,7 +67,7 @@ public final class Node implements Network.Receiver, AutoCloseable {
       agent.host().frame(from, frame);
     } else if (!Handshake.isHandshake(frame)
         && Codec.of(Envelope.class).decode(frame)
-            instanceof Envelope.ToNode(long call, byte[] body)) {
+            instanceof Envelope.ToNode(long call, long _, byte[] body)) {
       enrolment
           .answer(Codec.of(NodeRequest.class).decodeAtMost(Envelope.MAX_ITEMS, body))
           .map(reply -> new Envelope.Answer(call, Codec.of(NodeReply.class).encode(reply)))

@@ -53,7 +53,9 @@ final class NodeCommand implements Callable<Integer> {
   @Option(names = "--http", paramLabel = "HOST:PORT", description = "Serves HTTP here too.")
   private @Nullable Address http;
 
-  @Option(names = "--create", description = "Starts a new cluster, if the data folder is empty.")
+  @Option(
+      names = "--create",
+      description = "Starts a new cluster, if the data folder is empty and there is no --join.")
   private boolean create;
 
   @Option(

@@ -3,29 +3,38 @@ package blackboard.wire;
 import blackboard.wire.codec.Input;
 import java.nio.ByteBuffer;
 
-/** One frame between a client and a node. The body belongs to whoever is addressed. */
+/**
+ * One frame between a client and a node. The body belongs to whoever is addressed.
+ *
+ * <p>Each call names the cluster that it is meant for, because an address can pass to another
+ * cluster, and every cluster numbers its nodes, spaces and versions alike.
+ */
 public sealed interface Envelope {
   /**
    * The most items, such as tuples or keys, that the lists in one call's body may have together.
    */
   int MAX_ITEMS = 100_000;
 
+  /** Named by a caller that has yet to learn its cluster's id. It gets only {@link ToNode}. */
+  long ANY_CLUSTER = 0;
+
   /** For a group's leader. Any other node answers {@link Redirect}. */
-  record ToLeader(long call, Group group, byte[] body) implements Envelope {}
+  record ToLeader(long call, long cluster, Group group, byte[] body) implements Envelope {}
 
   /**
    * For any replica of a group that may answer clients; it is served from frozen state.
    *
    * @param movable whether a node that limps should send it on to the leader
    */
-  record ToReplica(long call, Group group, byte[] body, boolean movable) implements Envelope {
-    public ToReplica(long call, Group group, byte[] body) {
-      this(call, group, body, false);
+  record ToReplica(long call, long cluster, Group group, byte[] body, boolean movable)
+      implements Envelope {
+    public ToReplica(long call, long cluster, Group group, byte[] body) {
+      this(call, cluster, group, body, false);
     }
   }
 
   /** For the node itself, which answers without a majority: its status and its cluster map. */
-  record ToNode(long call, byte[] body) implements Envelope {}
+  record ToNode(long call, long cluster, byte[] body) implements Envelope {}
 
   record Answer(long call, byte[] body) implements Envelope {}
 
@@ -61,11 +70,26 @@ public sealed interface Envelope {
    * Asks a replica who leads in place of a node. Its {@link Redirect} comes as soon as it knows, or
    * else names nobody after a while.
    */
-  record WhoSucceeds(long call, Group group, int node) implements Envelope {}
+  record WhoSucceeds(long call, long cluster, Group group, int node) implements Envelope {}
 
   /**
    * Opens a connection that is meant for another node. The receiver passes all later frames on,
    * both ways, and closes it if it cannot.
    */
-  record Onward(int node) implements Envelope {}
+  record Onward(long cluster, int node) implements Envelope {}
+
+  /** The node belongs to another cluster than the call named, and has done nothing. */
+  record Stranger() implements Envelope {}
+
+  /** Whether this is a call that a node of that cluster must not serve. */
+  default boolean isForeignTo(long own) {
+    return switch (this) {
+      case ToLeader call -> call.cluster != own;
+      case ToReplica call -> call.cluster != own;
+      case WhoSucceeds call -> call.cluster != own;
+      case Onward call -> call.cluster != own;
+      case ToNode call -> call.cluster != own && call.cluster != ANY_CLUSTER;
+      case Answer _, Redirect _, Unread _, Pushed _, Stranger _ -> false;
+    };
+  }
 }

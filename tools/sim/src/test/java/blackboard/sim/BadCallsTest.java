@@ -57,8 +57,10 @@ class BadCallsTest {
           .get(partition)
           .send(
               request instanceof Request.Read == dice.chance(0.95)
-                  ? new Envelope.ToReplica(call, script.partition(partition), body)
-                  : new Envelope.ToLeader(call, script.partition(partition), body));
+                  ? new Envelope.ToReplica(
+                      call, script.clusterId(), script.partition(partition), body)
+                  : new Envelope.ToLeader(
+                      call, script.clusterId(), script.partition(partition), body));
       // Versions 0 to 3 are soon gone, so most calls come at once.
       script.runFor(call < calls / 2 ? 0 : MILLIS);
     }
@@ -90,8 +92,14 @@ class BadCallsTest {
         case 0, 1 ->
             line.send(
                 new Envelope.ToLeader(
-                    call, Group.CONTROL, Codec.of(ControlRequest.class).encode(control)));
-        case 2 -> line.send(new Envelope.ToNode(call, Codec.of(NodeRequest.class).encode(node)));
+                    call,
+                    script.clusterId(),
+                    Group.CONTROL,
+                    Codec.of(ControlRequest.class).encode(control)));
+        case 2 ->
+            line.send(
+                new Envelope.ToNode(
+                    call, script.clusterId(), Codec.of(NodeRequest.class).encode(node)));
         default ->
             line.connection.send(nonsense.damage(ENVELOPES.encode(nonsense.of(Envelope.class))));
       }
@@ -121,13 +129,15 @@ class BadCallsTest {
             new byte[1],
             List.of());
     control.send(
-        new Envelope.ToLeader(1, Group.CONTROL, Codec.of(ControlRequest.class).encode(huge)));
+        new Envelope.ToLeader(
+            1, script.clusterId(), Group.CONTROL, Codec.of(ControlRequest.class).encode(huge)));
     Line line = line(script, 0);
     var write =
         new Request.Write(
             new RequestId(new Key(1, 1), 1, 0, 0),
             Collections.nCopies(Envelope.MAX_ITEMS + 1, new Tuple(0, new byte[2])));
-    line.send(new Envelope.ToLeader(1, script.partition(0), REQUESTS.encode(write)));
+    line.send(
+        new Envelope.ToLeader(1, script.clusterId(), script.partition(0), REQUESTS.encode(write)));
     script.runFor(SECONDS);
 
     assertThat(Codec.of(ControlReply.class).decode(control.answers().getFirst()))
@@ -151,7 +161,9 @@ class BadCallsTest {
         new Request.Scan(
             version, new Filter(NOTE, Optional.empty(), List.of()), false, Optional.empty(), 10);
     for (int call = 0; call < 500; call++) {
-      line.send(new Envelope.ToReplica(call, script.partition(0), REQUESTS.encode(scan)));
+      line.send(
+          new Envelope.ToReplica(
+              call, script.clusterId(), script.partition(0), REQUESTS.encode(scan)));
     }
     script.runFor(SECONDS);
     line.connection.setReading(true);

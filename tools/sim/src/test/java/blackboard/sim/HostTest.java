@@ -136,7 +136,7 @@ class HostTest {
     cluster.node(3).start();
     assertThat(cluster.call(3, group, 99, 5000)).isInstanceOf(Failed.class);
     assertThat(status(3).reason()).contains("restart node 1", "cluster remove");
-    Envelope read = new Envelope.ToReplica(1, group, ListMachine.encode(0));
+    Envelope read = new Envelope.ToReplica(1, 7, group, ListMachine.encode(0));
     assertThat(knock(restored, Codec.of(Envelope.class).encode(read)))
         .singleElement()
         .isInstanceOf(Envelope.Redirect.class);
@@ -164,7 +164,7 @@ class HostTest {
 
   @Test
   void badBytesCloseOnlyTheirConnection() {
-    Envelope senseless = new Envelope.ToLeader(1, group, new byte[1]);
+    Envelope senseless = new Envelope.ToLeader(1, 7, group, new byte[1]);
     assertThat(knock(cluster.node(1), new byte[] {99, 1, 2})).containsExactly("closed");
     assertThat(knock(cluster.node(1), Codec.of(Envelope.class).encode(senseless)))
         .containsExactly("closed");
@@ -182,7 +182,7 @@ class HostTest {
   @Test
   void whatFollowsARefusedHelloIsNotTakenForAClientsCall() {
     byte[] call =
-        Codec.of(Envelope.class).encode(new Envelope.ToLeader(1, new Group(9, 9), new byte[1]));
+        Codec.of(Envelope.class).encode(new Envelope.ToLeader(1, 7, new Group(9, 9), new byte[1]));
     assertThat(knock(cluster.node(1), hello(7, 2, 3, 5, "node2:1").frame(), call))
         .containsExactly(new Handshake.Refusal("the node at node1:1 is node 1"));
   }

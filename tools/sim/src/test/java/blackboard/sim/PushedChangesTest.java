@@ -370,7 +370,9 @@ class PushedChangesTest {
         byte[] count = Codec.of(Request.class).encode(new Request.Count(version, all));
         line.send(
             Codec.of(Envelope.class)
-                .encode(new Envelope.ToReplica(version, script.partition(0), count)));
+                .encode(
+                    new Envelope.ToReplica(
+                        version, script.clusterId(), script.partition(0), count)));
       }
     });
     script.runFor(50 * MILLIS);

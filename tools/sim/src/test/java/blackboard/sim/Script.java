@@ -110,6 +110,10 @@ final class Script {
     return await(clients.insist(() -> space.readAll(Match.of(type))));
   }
 
+  long clusterId() {
+    return cluster.map().orElseThrow().cluster();
+  }
+
   Group partition(int number) {
     return new Group(spec.id(), number);
   }

@@ -219,6 +219,8 @@ public final class Service implements AutoCloseable {
     if (!link.isWarm()) {
       throw HttpError.unavailable("no graph is loaded, or the cache is still warming up");
     }
+    // It fails if the service could not even answer from its cache.
+    var _ = link.mirror().latest();
     return Response.json(Map.of("ready", true)).now();
   }
 

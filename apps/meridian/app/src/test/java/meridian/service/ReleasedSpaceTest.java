@@ -41,7 +41,7 @@ class ReleasedSpaceTest {
   private static final String FIXTURE = "loaded-space-1.zip";
 
   /** From 0.3.0, in tiers. */
-  private static final String NEWEST_FIXTURE = "loaded-space-3.zip";
+  static final String NEWEST_FIXTURE = "loaded-space-3.zip";
 
   private static final String SPACE = "meridian";
   private static final int SIDE = 45;

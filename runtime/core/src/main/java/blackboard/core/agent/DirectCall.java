@@ -19,7 +19,7 @@ public final class DirectCall implements Network.Receiver {
     this.then = then;
   }
 
-  /** Hands on the answer's body, or nothing after a redirect, a failure or the timeout. */
+  /** Hands on the answer's body, or nothing after any other reply, a failure or the timeout. */
   public static void make(
       Network network,
       String address,

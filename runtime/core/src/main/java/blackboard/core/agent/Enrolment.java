@@ -82,11 +82,16 @@ public final class Enrolment {
     Optional<ClusterMap> saved = SavedMap.read(storage);
     if (identity != null) {
       resume(identity, saved.filter(map -> map.cluster() == identity.cluster()));
-    } else if (config.create() && saved.filter(map -> map.version() > 1).isEmpty()) {
+    } else if (config.create()
+        && config.join().isEmpty()
+        && saved.filter(map -> map.version() > 1).isEmpty()) {
       int id = Math.max(1, config.id());
       long cluster = parts.random().nextLong() | 1;
       adopt(id, alone(cluster, 1, id, List.of(new Placement.Founder(id, storage.bootId()))));
     } else {
+      if (config.create() && !config.join().isEmpty()) {
+        parts.events().log("a node with --join starts no new cluster, so --create has no effect");
+      }
       join();
     }
   }
@@ -213,6 +218,7 @@ public final class Enrolment {
     String seed = List.copyOf(seeds).get((firstSeed + attempts++) % seeds.size());
     ask(
         seed,
+        Envelope.ANY_CLUSTER,
         new NodeRequest.GetMap(0),
         reply -> {
           if (reply.orElse(null) instanceof NodeReply.Whole(ClusterMap map)) {
@@ -247,6 +253,7 @@ public final class Enrolment {
     var join = new ControlRequest.Join(0, config.id(), 0, profile(config, storage), map.version());
     ask(
         seed,
+        map.cluster(),
         new NodeRequest.Forward(0, join),
         reply -> {
           switch (reply.orElse(null)) {
@@ -261,11 +268,12 @@ public final class Enrolment {
         });
   }
 
-  private void ask(String seed, NodeRequest request, Consumer<Optional<NodeReply>> then) {
+  private void ask(
+      String seed, long cluster, NodeRequest request, Consumer<Optional<NodeReply>> then) {
     DirectCall.make(
         parts.network(),
         seed,
-        new Envelope.ToNode(1, Codec.of(NodeRequest.class).encode(request)),
+        new Envelope.ToNode(1, cluster, Codec.of(NodeRequest.class).encode(request)),
         2 * config.tuning().callMillis(),
         body -> {
           if (!closed) {

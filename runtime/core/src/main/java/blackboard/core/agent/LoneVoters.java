@@ -94,7 +94,7 @@ final class LoneVoters {
         DirectCall.make(
             network,
             address,
-            new Envelope.ToNode(1, request),
+            new Envelope.ToNode(1, cluster, request),
             callMillis,
             body -> heard(address, body.map(Codec.of(NodeReply.class)::decode)));
       }

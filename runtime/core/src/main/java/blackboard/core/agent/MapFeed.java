@@ -184,7 +184,8 @@ final class MapFeed {
       DirectCall.make(
           parts.network(),
           address,
-          new Envelope.ToNode(1, Codec.of(NodeRequest.class).encode(request())),
+          new Envelope.ToNode(
+              1, history.map().cluster(), Codec.of(NodeRequest.class).encode(request())),
           config.tuning().callMillis(),
           body -> {
             body.map(Codec.of(NodeReply.class)::decode).ifPresent(this::learn);

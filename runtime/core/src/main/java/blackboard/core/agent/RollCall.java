@@ -54,7 +54,7 @@ final class RollCall {
       DirectCall.make(
           parts.network(),
           address,
-          new Envelope.ToNode(1, question),
+          new Envelope.ToNode(1, map.cluster(), question),
           config.tuning().callMillis(),
           body -> call.heard(address, body.map(Codec.of(NodeReply.class)::decode)));
     }

@@ -28,6 +28,7 @@ final class Clients {
   private static final String BUSY = "its node has too many large calls waiting";
   private static final long MIN_UNREAD_BYTES = 8 << 20;
 
+  private final long cluster;
   private final int self;
   private final Loop loop;
   private final Threads threads;
@@ -39,6 +40,7 @@ final class Clients {
   private final Map<Connection, Client> clients = new LinkedHashMap<>();
 
   Clients(
+      long cluster,
       int self,
       Loop loop,
       Threads threads,
@@ -46,6 +48,7 @@ final class Clients {
       Owner owner,
       AtomicLong waitingBytes,
       Call.Server server) {
+    this.cluster = cluster;
     this.self = self;
     this.loop = loop;
     this.threads = threads;
@@ -80,7 +83,10 @@ final class Clients {
       client.malformed(0, String.valueOf(e.getMessage()));
       return;
     }
-    if (envelope instanceof Envelope.Onward(int node)) {
+    if (envelope.isForeignTo(cluster)) {
+      client.reply(new Envelope.Stranger());
+      client.pauseIfFull();
+    } else if (envelope instanceof Envelope.Onward(long _, int node)) {
       closed(from);
       owner
           .address(node)
@@ -89,6 +95,7 @@ final class Clients {
     } else if (envelope instanceof Answer
         || envelope instanceof Redirect
         || envelope instanceof Unread
+        || envelope instanceof Envelope.Stranger
         || envelope instanceof Envelope.Pushed) {
       client.malformed(0, "it sent an answer, not a call");
     } else {

@@ -122,8 +122,10 @@ public final class Host implements Network.Receiver {
             new Successions(),
             this::flushAtEndOfTurn,
             this::roomSlackBytes);
-    clients = new Clients(node, loop, threads, limits, owner, shared.waitingBytes(), this::serve);
-    calls = new NodeCalls(node, loop, owner, router, detours, this::serve, random);
+    clients =
+        new Clients(
+            cluster, node, loop, threads, limits, owner, shared.waitingBytes(), this::serve);
+    calls = new NodeCalls(cluster, node, loop, owner, router, detours, this::serve, random);
     founding = new Founding(node, storage);
     loop.schedule(links.beatMillis(), this::tick);
   }
@@ -329,25 +331,30 @@ public final class Host implements Network.Receiver {
 
   private void serve(Call.Origin origin, Envelope envelope) {
     switch (envelope) {
-      case ToLeader(long id, Group group, byte[] body) ->
+      case ToLeader(long id, long _, Group group, byte[] body) ->
           serve(group, new Call(loop::execute, origin, id), Gate::call, body);
-      case ToReplica(long id, Group group, byte[] body, boolean movable) ->
+      case ToReplica(long id, long _, Group group, byte[] body, boolean movable) ->
           serve(
               group,
               new Call(loop::execute, origin, id),
               (gate, call, read) -> gate.read(call, read, movable),
               body);
-      case Envelope.WhoSucceeds(long id, Group group, int silent) ->
+      case Envelope.WhoSucceeds(long id, long _, Group group, int silent) ->
           serve(
               group,
               new Call(loop::execute, origin, id),
               (gate, call, _) -> gate.nameSuccessor(call, silent),
               new byte[0]);
-      case ToNode(long id, byte[] body) -> {
+      case ToNode(long id, long _, byte[] body) -> {
         Call call = new Call(loop::execute, origin, id);
         call.handle(() -> owner.call(call, body));
       }
-      case Answer _, Redirect _, Envelope.Unread _, Envelope.Pushed _, Envelope.Onward _ ->
+      case Answer _,
+          Redirect _,
+          Envelope.Unread _,
+          Envelope.Pushed _,
+          Envelope.Onward _,
+          Envelope.Stranger _ ->
           throw new IllegalArgumentException("not a call: " + envelope);
     }
   }

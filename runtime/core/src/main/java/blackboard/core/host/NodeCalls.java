@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Calls between nodes. They travel on the peer links, and those to a group follow redirects. */
 final class NodeCalls {
+  private final long cluster;
   private final int self;
   private final Loop loop;
   private final Owner owner;
@@ -37,6 +38,7 @@ final class NodeCalls {
   private long lastId;
 
   NodeCalls(
+      long cluster,
       int self,
       Loop loop,
       Owner owner,
@@ -44,6 +46,7 @@ final class NodeCalls {
       Detours detours,
       Call.Server server,
       RandomGenerator random) {
+    this.cluster = cluster;
     this.self = self;
     this.loop = loop;
     this.owner = owner;
@@ -55,11 +58,11 @@ final class NodeCalls {
   }
 
   void toLeader(Group group, byte[] body, long timeoutMillis, Consumer<Outcome> done) {
-    new Pending(group, id -> new ToLeader(id, group, body), timeoutMillis, done).find(0);
+    new Pending(group, id -> new ToLeader(id, cluster, group, body), timeoutMillis, done).find(0);
   }
 
   void toNode(int node, byte[] body, long timeoutMillis, Consumer<Outcome> done) {
-    new Pending(null, id -> new ToNode(id, body), timeoutMillis, done).send(node);
+    new Pending(null, id -> new ToNode(id, cluster, body), timeoutMillis, done).send(node);
   }
 
   void receive(int from, Envelope envelope) {
@@ -76,7 +79,10 @@ final class NodeCalls {
           pending.retry(redirect.leader(), redirect.reason());
         }
       }
-      case Envelope.Unread _, Envelope.Pushed _, Envelope.Onward _ -> {} // Only with clients.
+      case Envelope.Unread _,
+          Envelope.Pushed _,
+          Envelope.Onward _,
+          Envelope.Stranger _ -> {} // Only with clients.
       case ToLeader _, ToReplica _, ToNode _, Envelope.WhoSucceeds _ ->
           server.serve(new From(this, from), envelope);
     }

@@ -31,7 +31,7 @@ class PeerFramesTest {
             new PeerMessage.Relayed(9, new PeerMessage.Hint(GROUP, 2)),
             new ForReplica(GROUP, new Message.ImageOffer(5, 1, 10, 4, Members.NONE)),
             new ForReplica(GROUP, new Message.ImagePiece(1, 0, false, new byte[20])),
-            new PeerMessage.Enveloped(new Envelope.ToLeader(1, GROUP, new byte[5])));
+            new PeerMessage.Enveloped(new Envelope.ToLeader(1, 7, GROUP, new byte[5])));
     var batch = new Batch();
     messages.forEach(batch::add);
     var frame = new Output();

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import blackboard.cli.Folders;
+import blackboard.client.LocalFolder;
 import blackboard.node.command.CommandException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,6 +27,7 @@ import tools.jackson.databind.json.JsonMapper;
  * <pre>
  * cluster.json   its nodes, ports and sizes
  * addresses      one host:port a line, for clients
+ * id             the cluster's id, which calls to those addresses name
  * node-1/        a node's data, beside node-1.log and node-1.pid
  * </pre>
  */
@@ -95,8 +97,9 @@ final class ClusterFolder {
     return path.resolve("node-" + node + ".log");
   }
 
-  Path pid(int node) {
-    return path.resolve("node-" + node + ".pid");
+  /** As its clients see it. */
+  LocalFolder local() {
+    return new LocalFolder(path);
   }
 
   boolean exists() {
@@ -123,12 +126,16 @@ final class ClusterFolder {
 
   void write(Settings settings) throws IOException {
     List<String> addresses = settings.nodes().stream().map(settings::address).toList();
-    replace("addresses", String.join("\n", addresses) + "\n");
+    replace(LocalFolder.ADDRESSES, String.join("\n", addresses) + "\n");
     replace("cluster.json", JsonMapper.shared().writeValueAsString(settings) + "\n");
     // Until its folder is synced, a power cut can take a rename back.
     try (FileChannel names = FileChannel.open(path)) {
       names.force(true);
     }
+  }
+
+  void writeId(long cluster) {
+    locked(() -> replace(LocalFolder.ID, cluster + "\n"));
   }
 
   private void replace(String name, String text) throws IOException {

@@ -1,9 +1,12 @@
 package blackboard.node.cluster;
 
+import blackboard.client.LocalFolder;
 import blackboard.core.health.Health;
 import blackboard.net.Credentials;
 import blackboard.node.cluster.ClusterFolder.Settings;
 import blackboard.node.command.CommandException;
+import blackboard.wire.Envelope;
+import blackboard.wire.control.NodeStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -51,7 +54,7 @@ public final class LocalCluster implements AutoCloseable {
     this.folder = folder;
     this.progress = progress;
     processes = new Processes(folder);
-    probe = new Probe(this::addresses, Credentials.find(null));
+    probe = new Probe(this::addresses, folder.local()::cluster, Credentials.find(null));
   }
 
   /** Whether a folder holds a cluster. */
@@ -88,6 +91,7 @@ public final class LocalCluster implements AutoCloseable {
       if (folder.exists() || settings.nodes().stream().anyMatch(folder::hasData)) {
         throw new CommandException(path + " already holds nodes' data; choose another folder");
       }
+      Files.deleteIfExists(path.resolve(LocalFolder.ID));
       folder.write(settings);
     });
     return new LocalCluster(folder, progress);
@@ -198,7 +202,9 @@ public final class LocalCluster implements AutoCloseable {
     Settings settings = folder.read();
     // Those with data go first: the others have nobody to join until then.
     ArrayDeque<Integer> waiting = new ArrayDeque<>(nodes.stream().filter(folder::hasData).toList());
+    if (waiting.size() < nodes.size() && settings.created()) checkNoStranger(settings);
     nodes.stream().filter(node -> !folder.hasData(node)).forEach(waiting::add);
+    List<Long> clusters = new ArrayList<>();
     Map<Integer, ProcessHandle> starting = new TreeMap<>();
     Set<Integer> started = new TreeSet<>();
     Deadline report = Deadline.inSeconds(5);
@@ -214,8 +220,11 @@ public final class LocalCluster implements AutoCloseable {
           starting.put(node, process);
         });
       }
-      Set<String> answered =
-          probe.statuses(starting.keySet().stream().map(settings::address).toList()).keySet();
+      Map<String, NodeStatus> statuses =
+          probe.statusesOfAnyone(starting.keySet().stream().map(settings::address).toList());
+      statuses.values().forEach(status -> clusters.add(status.cluster()));
+      noteCluster(clusters, settings);
+      Set<String> answered = statuses.keySet();
       starting.forEach((node, process) -> {
         if (started.contains(node) && answered.contains(settings.address(node))) {
           Processes.lowerSessionPriority(settings, process);
@@ -235,6 +244,37 @@ public final class LocalCluster implements AutoCloseable {
         }
         return;
       }
+    }
+  }
+
+  /** A node with an empty data folder would join whichever cluster it finds. */
+  private void checkNoStranger(Settings settings) {
+    List<String> notRunning =
+        settings.nodes().stream()
+            .filter(node -> processes.find(node).isEmpty())
+            .map(settings::address)
+            .toList();
+    long own = folder.local().cluster();
+    probe
+        .statusesOfAnyone(notRunning)
+        .forEach((address, status) -> {
+          if (own != Envelope.ANY_CLUSTER && status.cluster() != own) {
+            throw new CommandException(
+                address + " is in use by another cluster; stop that one first");
+          }
+        });
+  }
+
+  /**
+   * Saves the id that this folder's own processes give. Only all of them together can change it, as
+   * when their data folders were replaced.
+   */
+  private void noteCluster(List<Long> answers, Settings settings) {
+    OptionalLong saved = folder.local().id();
+    if (Set.copyOf(answers).size() == 1
+        && (saved.isEmpty() || answers.size() == settings.nodes().size())
+        && !saved.equals(OptionalLong.of(answers.getFirst()))) {
+      folder.writeId(answers.getFirst());
     }
   }
 

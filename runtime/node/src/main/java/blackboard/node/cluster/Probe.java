@@ -32,6 +32,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -59,10 +60,17 @@ final class Probe implements AutoCloseable {
   private final List<NioNetwork> networks = new ArrayList<>();
   private final Optional<Credentials> credentials;
   private final Supplier<List<String>> seeds;
+  private final LongSupplier cluster;
   private volatile Optional<ClusterMap> known = Optional.empty();
   private @Nullable Blackboard connection;
 
+  /** Keeps to the cluster that gives it its first map. */
   Probe(Supplier<List<String>> seeds, Optional<Credentials> credentials) {
+    this(seeds, () -> Envelope.ANY_CLUSTER, credentials);
+  }
+
+  Probe(Supplier<List<String>> seeds, LongSupplier cluster, Optional<Credentials> credentials) {
+    this.cluster = cluster;
     this.seeds = seeds;
     this.credentials = credentials;
   }
@@ -93,21 +101,36 @@ final class Probe implements AutoCloseable {
   }
 
   CompletableFuture<Optional<NodeReply>> node(String address, NodeRequest request, long millis) {
-    var envelope = new Envelope.ToNode(1, Codec.of(NodeRequest.class).encode(request));
+    return node(cluster(), address, request, millis);
+  }
+
+  private long cluster() {
+    return known.map(ClusterMap::cluster).orElseGet(cluster::getAsLong);
+  }
+
+  private CompletableFuture<Optional<NodeReply>> node(
+      long meant, String address, NodeRequest request, long millis) {
+    var envelope = new Envelope.ToNode(1, meant, Codec.of(NodeRequest.class).encode(request));
     return call(address, envelope, millis).thenApply(b -> b.map(Codec.of(NodeReply.class)::decode));
   }
 
   /** The statuses of the nodes that answer, by address. */
   Map<String, NodeStatus> statuses(Collection<String> addresses) {
-    return statuses(addresses, Set.of());
+    return statuses(cluster(), addresses, Set.of());
   }
 
-  private Map<String, NodeStatus> statuses(Collection<String> addresses, Set<String> up) {
+  /** The same, whichever cluster each belongs to. */
+  Map<String, NodeStatus> statusesOfAnyone(Collection<String> addresses) {
+    return statuses(Envelope.ANY_CLUSTER, addresses, Set.of());
+  }
+
+  private Map<String, NodeStatus> statuses(
+      long meant, Collection<String> addresses, Set<String> up) {
     Map<String, CompletableFuture<Optional<NodeReply>>> calls = new LinkedHashMap<>();
     var turns = new Semaphore(MOST_CALLS_AT_ONCE);
     for (String each : addresses) {
       turns.acquireUninterruptibly();
-      var call = node(each, new NodeRequest.GetStatus(), STATUS_MILLIS);
+      var call = node(meant, each, new NodeRequest.GetStatus(), STATUS_MILLIS);
       if (up.contains(each)) call = orByDetour(each, call);
       calls.put(each, call.whenComplete((_, _) -> turns.release()));
     }
@@ -141,13 +164,14 @@ final class Probe implements AutoCloseable {
   /** Learns from the first of these nodes to answer, and says whether any did. */
   private boolean refresh(List<String> addresses) {
     Optional<ClusterMap> had = known;
+    long meant = had.map(ClusterMap::cluster).orElseGet(cluster::getAsLong);
     var request = new NodeRequest.GetMap(had.map(ClusterMap::version).orElse(0L));
     var first = new CompletableFuture<Optional<NodeReply>>();
     var calls =
         addresses.stream()
             .limit(SEEDS_ASKED)
             .map(address ->
-                node(address, request, MAP_MILLIS)
+                node(meant, address, request, MAP_MILLIS)
                     .thenAccept(reply ->
                         reply
                             .filter(each -> !(each instanceof NodeReply.Refused))
@@ -175,7 +199,7 @@ final class Probe implements AutoCloseable {
     Set<String> up = new LinkedHashSet<>();
     known.ifPresent(map ->
         map.members().stream().filter(Member::up).forEach(member -> up.add(member.address())));
-    Map<String, NodeStatus> statuses = statuses(addresses(), up);
+    Map<String, NodeStatus> statuses = statuses(cluster(), addresses(), up);
     statuses.entrySet().stream()
         .max(Comparator.comparingLong(entry -> entry.getValue().mapVersion()))
         .filter(e -> e.getValue().mapVersion() > known.map(ClusterMap::version).orElse(0L))

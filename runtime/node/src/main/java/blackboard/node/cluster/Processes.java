@@ -106,19 +106,8 @@ final class Processes {
     }
   }
 
-  /** Marks a node's command line, so that a reused process id is never taken for the node. */
-  private String mark(int node) throws IOException {
-    return "-Dblackboard.node=" + folder.path().toRealPath().resolve("node-" + node);
-  }
-
   Optional<ProcessHandle> find(int node) {
-    try {
-      String mark = mark(node) + " ";
-      return ProcessHandle.of(Long.parseLong(Files.readString(folder.pid(node)).strip()))
-          .filter(process -> process.info().commandLine().orElse("").contains(mark));
-    } catch (IOException | NumberFormatException _) {
-      return Optional.empty();
-    }
+    return folder.local().process(node);
   }
 
   /** Starts a node in a session of its own, so that it outlives the terminal. */
@@ -128,7 +117,7 @@ final class Processes {
     command.add(Files.isExecutable(SETSID) ? SETSID.toString() : "nohup");
     command.addAll(isCrowded(settings) ? List.of("nice", "-n", LOW_PRIORITY) : List.of());
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.add(mark(node));
+    command.add(folder.local().mark(node));
     String usersOptions = System.getenv().getOrDefault(JAVA_OPTIONS, "");
     command.addAll(JvmFlags.forNode(memoryBytes(settings), cores(settings), usersOptions));
     command.addAll(
@@ -157,7 +146,7 @@ final class Processes {
       builder.environment().put("MALLOC_ARENA_MAX", "1");
     }
     Process process = builder.start();
-    Files.writeString(folder.pid(node), process.pid() + "\n");
+    Files.writeString(folder.local().pid(node), process.pid() + "\n");
     return process.toHandle();
   }
 

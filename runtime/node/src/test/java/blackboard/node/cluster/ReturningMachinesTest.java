@@ -78,6 +78,13 @@ class ReturningMachinesTest {
   }
 
   @Test
+  void aNodeThatIsToldBothToCreateAndToJoinJoins() throws IOException {
+    start("second", 0, true).serving().join();
+
+    assertThat(probe.currentMap().members()).hasSize(2);
+  }
+
+  @Test
   void removedNodesLeaveWithoutServing() throws IOException {
     List<RunningNode> lost = List.of(serve("second", 0), serve("third", 0));
     moves.await();
@@ -128,11 +135,15 @@ class ReturningMachinesTest {
   }
 
   private RunningNode start(String name, int id) throws IOException {
+    return start(name, id, seeds.isEmpty());
+  }
+
+  private RunningNode start(String name, int id, boolean create) throws IOException {
     var settings =
         new RunningNode.Settings(
             folder.resolve(name),
             id,
-            seeds.isEmpty(),
+            create,
             List.copyOf(seeds),
             new Address("127.0.0.1", 0),
             Optional.empty(),

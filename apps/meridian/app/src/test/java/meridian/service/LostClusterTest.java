@@ -1,0 +1,82 @@
+package meridian.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.client.Blackboard;
+import blackboard.client.Restore;
+import blackboard.node.cluster.LocalCluster;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class LostClusterTest {
+  private static final String CACHED = "/v1/route?from=1&to=2&stale=ok";
+
+  private final HttpClient http = HttpClient.newHttpClient();
+  private final List<LocalCluster> made = new ArrayList<>();
+  @TempDir Path folder;
+
+  @AfterEach
+  void stop() {
+    for (LocalCluster cluster : made) {
+      cluster.kill(cluster.nodes());
+      cluster.close();
+    }
+  }
+
+  @Test
+  void aServiceStopsAnsweringFromALostClusterOnceAnotherHasItsAddress() throws Exception {
+    LocalCluster lost = restored("lost", 0);
+    try (var client = Blackboard.connect(lost.address(1));
+        var service = new Service(client, "meridian", Service.Options.privately(true), _ -> {})) {
+      awaitStatus(service, "/ready", 200);
+      assertThat(status(service, CACHED)).isEqualTo(200);
+      lost.kill(1);
+      assertThat(status(service, CACHED)).isEqualTo(200);
+
+      restored("new", URI.create("tcp://" + lost.address(1)).getPort());
+
+      awaitStatus(service, "/ready", 503);
+      assertThat(status(service, CACHED)).isEqualTo(503);
+      assertThat(status(service, "/v1/route?from=1&to=2&wait_ms=500")).isEqualTo(503);
+    }
+  }
+
+  private LocalCluster restored(String name, int port) throws Exception {
+    var options = new LocalCluster.Options(1, port, 480L << 20, 2);
+    LocalCluster cluster = LocalCluster.create(folder.resolve(name), options, _ -> {});
+    made.add(cluster);
+    cluster.up();
+    Path zip = Path.of(getClass().getResource("/" + ReleasedSpaceTest.NEWEST_FIXTURE).toURI());
+    try (FileSystem fixture = FileSystems.newFileSystem(zip);
+        var client = Blackboard.connect(cluster.address(1))) {
+      Restore.from(fixture.getPath("backup"), client, Optional.empty(), OptionalInt.empty());
+    }
+    return cluster;
+  }
+
+  private void awaitStatus(Service service, String target, int wanted) throws Exception {
+    while (status(service, target) != wanted) {
+      Thread.sleep(50);
+    }
+  }
+
+  private int status(Service service, String target) throws IOException, InterruptedException {
+    var request = HttpRequest.newBuilder(service.url().resolve(target)).build();
+    return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
+  }
+}

@@ -1,0 +1,117 @@
+package blackboard.client;
+
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.wire.Envelope;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+
+/**
+ * Says which cluster a local cluster's folder stands for. Its addresses alone do not: two folders
+ * often have the same ports, and a copy of a folder has the same id too.
+ */
+@Internal
+public record LocalFolder(Path path) {
+  /** One {@code host:port} a line. */
+  public static final String ADDRESSES = "addresses";
+
+  /** The cluster's id. A folder has none until this release has started one of its nodes. */
+  public static final String ID = "id";
+
+  /** No cluster has this id, since all are odd. */
+  private static final long NO_CLUSTER = 2;
+
+  private static final String MARK = "-Dblackboard.node=";
+
+  boolean exists() {
+    return Files.exists(path.resolve(ADDRESSES));
+  }
+
+  List<String> addresses() {
+    return lines(ADDRESSES);
+  }
+
+  public OptionalLong id() {
+    try {
+      return Files.exists(path.resolve(ID))
+          ? lines(ID).stream().mapToLong(Long::parseLong).findFirst()
+          : OptionalLong.empty();
+    } catch (NumberFormatException _) {
+      return OptionalLong.empty();
+    }
+  }
+
+  /** The cluster that calls on behalf of this folder must name. */
+  public long cluster() {
+    if (!Files.exists(path.resolve("cluster.json")) || runsANode()) {
+      return id().orElse(Envelope.ANY_CLUSTER);
+    }
+    // Its nodes may have been started by hand, or be about to start.
+    return anotherFolderHasItsPorts() ? NO_CLUSTER : id().orElse(NO_CLUSTER);
+  }
+
+  private boolean runsANode() {
+    try (Stream<Path> files = Files.list(path)) {
+      return files
+          .map(file -> file.getFileName().toString())
+          .filter(name -> name.matches("node-\\d{1,9}\\.pid"))
+          .anyMatch(name -> process(Integer.parseInt(name.replaceAll("\\D", ""))).isPresent());
+    } catch (IOException e) {
+      throw unreadable(path, e);
+    }
+  }
+
+  private boolean anotherFolderHasItsPorts() {
+    List<String> flags = addresses().stream().map(each -> "--listen " + each + " ").toList();
+    return ProcessHandle.allProcesses()
+        .flatMap(process -> process.info().commandLine().stream())
+        .filter(line -> line.contains(MARK) && !line.contains(marks()))
+        .anyMatch(line -> flags.stream().anyMatch(line::contains));
+  }
+
+  /** Marks a node's command line, so that a reused process id is never taken for the node. */
+  public String mark(int node) {
+    return marks() + node;
+  }
+
+  private String marks() {
+    try {
+      return MARK + path.toRealPath().resolve("node-");
+    } catch (IOException e) {
+      throw unreadable(path, e);
+    }
+  }
+
+  public Path pid(int node) {
+    return path.resolve("node-" + node + ".pid");
+  }
+
+  /** The process that was started for a node of this folder, if it runs. */
+  public Optional<ProcessHandle> process(int node) {
+    try {
+      return ProcessHandle.of(Long.parseLong(Files.readString(pid(node)).strip()))
+          .filter(process -> process.info().commandLine().orElse("").contains(mark(node) + " "));
+    } catch (IOException | NumberFormatException _) {
+      return Optional.empty();
+    }
+  }
+
+  private List<String> lines(String name) {
+    try {
+      return Files.readAllLines(path.resolve(name)).stream()
+          .filter(line -> !line.isBlank())
+          .toList();
+    } catch (IOException e) {
+      throw unreadable(path.resolve(name), e);
+    }
+  }
+
+  private static Refused unreadable(Path file, IOException cause) {
+    return new Refused(Reason.INVALID, "cannot read " + file + ": " + cause.getMessage());
+  }
+}

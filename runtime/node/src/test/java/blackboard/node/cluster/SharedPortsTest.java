@@ -1,0 +1,98 @@
+package blackboard.node.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.client.Blackboard;
+import blackboard.client.Client;
+import blackboard.client.LocalFolder;
+import blackboard.node.Ran;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two folders have the same ports, and a command that names one never reaches the other. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class SharedPortsTest {
+  @TempDir Path folder;
+  private final int port = FreePorts.take(4);
+  private final List<LocalCluster> made = new ArrayList<>();
+
+  @AfterEach
+  void stop() {
+    for (LocalCluster cluster : made) {
+      cluster.kill(cluster.nodes());
+      cluster.close();
+    }
+  }
+
+  private LocalCluster up(String name, int nodes) {
+    var options = new LocalCluster.Options(nodes, port, 480L << 20, 2);
+    made.add(LocalCluster.create(folder.resolve(name), options, _ -> {}));
+    made.getLast().up();
+    return made.getLast();
+  }
+
+  private static int exit(Path cluster, String... words) {
+    return Ran.on(cluster, Stream.concat(Stream.of("cluster"), Stream.of(words))).exit();
+  }
+
+  private static void assertReachesNothing(Path cluster) {
+    assertThat(exit(cluster, "can-stop", "2")).isNotZero();
+    assertThat(Ran.on(cluster, Stream.of("cluster", "status", "--json")).out())
+        .doesNotContainPattern("\"healthy\" ?: ?true");
+    try (var client = Blackboard.open("" + cluster, Optional.empty(), Client.Settings.DEFAULT)) {
+      assertThat(client.client().map(Duration.ofSeconds(1))).failsWithin(Duration.ofMinutes(1));
+    }
+  }
+
+  @Test
+  void aStoppedClusterIsNotTakenForTheRunningOne() throws IOException {
+    LocalCluster stopped = up("a", 2);
+    stopped.down();
+    LocalCluster running = up("b", 1);
+
+    assertReachesNothing(stopped.path());
+    assertThat(exit(stopped.path(), "scale", "--nodes", "1")).isNotZero();
+    assertThat(stopped.data(2)).isNotEmptyDirectory();
+
+    // As 0.3.0 left it.
+    Files.delete(stopped.path().resolve(LocalFolder.ID));
+    assertReachesNothing(stopped.path());
+    running.down();
+    assertThat(exit(stopped.path(), "up")).isZero();
+    assertThat(stopped.path().resolve(LocalFolder.ID)).exists();
+    Blackboard.connect(stopped.path().toString()).close();
+  }
+
+  @Test
+  void anEmptiedNodeDoesNotJoinTheRunningOne() {
+    LocalCluster stopped = up("a", 2);
+    stopped.down();
+    stopped.wipe(2);
+    up("b", 1);
+
+    assertThat(exit(stopped.path(), "up", "--only", "2")).isNotZero();
+    assertThat(stopped.pid(2)).isEmpty();
+  }
+
+  @Test
+  void aCopyOfAFolderIsNotTakenForTheOriginal() throws IOException {
+    Path original = up("a", 1).path();
+    Path copy = Files.createDirectory(folder.resolve("copy"));
+    for (String file :
+        List.of("cluster.json", "node-1.pid", LocalFolder.ADDRESSES, LocalFolder.ID)) {
+      Files.copy(original.resolve(file), copy.resolve(file));
+    }
+
+    assertReachesNothing(copy);
+  }
+}
