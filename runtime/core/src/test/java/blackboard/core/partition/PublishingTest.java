@@ -83,9 +83,8 @@ class PublishingTest implements Caller {
     assertThat(pushes).hasSize(1);
   }
 
-  /** The tuple that caused the chunk is still in the snapshot, or among its waiting writes. */
   @Test
-  void aBackupHasTheWaitingWritesButNoChunkOfALaterRun() {
+  void aBackupHasNoWriteOrChunkOfALaterRun() {
     var parcels = List.of(new Parcel(0, 1, 0, 0, new byte[] {2}));
     var snapshot = new Store();
     snapshot.put(Trees.INBOX, 0, 0, 1, Edit.CODEC.encode(new Edit.Add(parcels)));
@@ -94,6 +93,6 @@ class PublishingTest implements Caller {
     var page =
         (Reply.Exported)
             Exports.page(snapshot, new Request.Export(7, List.of(0), Optional.empty()));
-    assertThat(page.contents()).hasSize(1);
+    assertThat(page.contents()).isEmpty();
   }
 }
