@@ -86,6 +86,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Cutting 17 million vertices in under a minute](finding-cuts.md)
 - [An index that absorbs new edges, and heals](healing-the-index.md)
 - [The graph that a car sees](the-graph-a-car-sees.md)
+- [Zones behind zones](zones-behind-zones.md)
 - [Releasing a map without a pause](releasing-a-map.md)
 - [Loading a graph that nobody holds](loading-in-regions.md)
 - [Two billion edges](two-billion-edges.md)

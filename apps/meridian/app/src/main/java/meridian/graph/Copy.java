@@ -17,6 +17,18 @@ public final class Copy {
   /** The edges that lead here are a ferry's. */
   public static final int BY_FERRY = 8;
 
+  /** The car has come back to an open network through a zone, so its trip may not end here. */
+  public static final int UNFINISHED = 16;
+
+  /** Nor may it end partway along the edges that lead here. */
+  public static final int BY_DETOUR = 32;
+
+  /** At a zone's mouth, a car that came by an open road and may take any turn. */
+  public static final int THROUGH = 64;
+
+  /** The node can be reached, but not passed. */
+  public static final int BARRIER = 128;
+
   private static final int FLAG_BITS = 8;
 
   private Copy() {}

@@ -1,18 +1,29 @@
 package meridian.graph;
 
+import static org.apache.commons.io.ByteOrderMark.UTF_16BE;
+import static org.apache.commons.io.ByteOrderMark.UTF_16LE;
+import static org.apache.commons.io.ByteOrderMark.UTF_32BE;
+import static org.apache.commons.io.ByteOrderMark.UTF_32LE;
+import static org.apache.commons.io.ByteOrderMark.UTF_8;
+
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
-import java.io.BufferedInputStream;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
+import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.apache.commons.io.input.BOMInputStream;
 
 /**
  * Reads a table with known columns. A header, in any letter case and order, is optional; columns
@@ -24,7 +35,9 @@ final class Csv {
     void accept(List<String> values, long line);
   }
 
-  private static final int SNIFFED_BYTES = 4096;
+  private static final int SNIFFED_CHARACTERS = 4096;
+  private static final List<Pattern> SEPARATORS =
+      List.of(Pattern.compile("([,;\t])\\h*\\d+\\h*(\\1|$)"), Pattern.compile("[,;\t]"));
 
   private final List<List<String>> spellings;
   private final List<String> columns;
@@ -64,17 +77,19 @@ final class Csv {
 
   /** Hands over each row as soon as its line has come. */
   void read(InputStream bytes, String source, Rows rows) {
-    var in = new BufferedInputStream(bytes);
-    try (CsvReader<CsvRecord> reader =
-        CsvReader.builder()
-            .fieldSeparator(separator(in))
-            .detectBomHeader(true)
-            .trimWhitespacesAroundQuotes(true)
-            .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
-            .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
-            .ofCsvRecord(in)) {
+    try (BufferedReader text = decoded(bytes)) {
+      char separator = separator(text);
+      CsvReader<CsvRecord> reader =
+          CsvReader.builder()
+              .fieldSeparator(separator)
+              .allowUnclosedQuote(false)
+              .trimWhitespacesAroundQuotes(true)
+              .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+              .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+              .ofCsvRecord(text);
       for (CsvRecord record : reader) {
         try {
+          refuseSwallowedRows(record, separator);
           accept(record, rows);
         } catch (BadInputException e) {
           String hint =
@@ -87,7 +102,8 @@ final class Csv {
         }
       }
     } catch (CsvParseException e) {
-      throw new BadInputException(source + ": not a CSV table: " + e.getMessage());
+      Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+      throw new BadInputException(source + ": not a CSV table: " + cause.getMessage());
     } catch (UncheckedIOException e) {
       throw InputFiles.unreadable(source, new IOException(e.getCause()));
     } catch (IOException e) {
@@ -95,22 +111,51 @@ final class Csv {
     }
   }
 
+  private static BufferedReader decoded(InputStream bytes) throws IOException {
+    var in =
+        BOMInputStream.builder()
+            .setInputStream(bytes)
+            .setByteOrderMarks(UTF_8, UTF_16LE, UTF_16BE, UTF_32LE, UTF_32BE)
+            .get();
+    String charset = Objects.requireNonNullElse(in.getBOM(), UTF_8).getCharsetName();
+    return new BufferedReader(new InputStreamReader(in, Charset.forName(charset)));
+  }
+
   /**
-   * Whichever of comma, semicolon and tab comes first. It reads no further, as a feed may pause.
+   * The one that sets off a number in the first line, since a name may hold the others; or else the
+   * first. It reads no further, as a feed may pause.
    */
-  private static char separator(InputStream in) throws IOException {
-    in.mark(SNIFFED_BYTES);
-    char found = ',';
-    boolean begun = false;
-    for (int i = 0, next; i < SNIFFED_BYTES && (next = in.read()) >= 0; i++) {
-      begun |= !Character.isWhitespace(next);
-      if (begun && ",;\t".indexOf(next) >= 0) {
-        found = (char) next;
+  private static char separator(BufferedReader text) throws IOException {
+    text.mark(SNIFFED_CHARACTERS);
+    var line = new StringBuilder();
+    boolean quoted = false;
+    for (int i = 0, next; i < SNIFFED_CHARACTERS && (next = text.read()) >= 0; i++) {
+      if (!line.isEmpty() && (next == '\n' || next == '\r')) {
         break;
       }
+      quoted ^= next == '"';
+      if (!line.isEmpty() || !Character.isWhitespace(next)) {
+        line.append(quoted ? '"' : (char) next);
+      }
     }
-    in.reset();
-    return found;
+    text.reset();
+    return SEPARATORS.stream()
+        .flatMap(pattern -> pattern.matcher(line).results())
+        .map(found -> found.group().charAt(0))
+        .findFirst()
+        .orElse(',');
+  }
+
+  /** Two stray quotes, such as ditto marks, make valid CSV of the rows between them. */
+  private static void refuseSwallowedRows(CsvRecord record, char separator) {
+    for (int i = 0; i < record.getFieldCount(); i++) {
+      String field = record.getField(i);
+      if ((field.indexOf('\n') >= 0 || field.indexOf('\r') >= 0)
+          && Pattern.compile("%1$c *\\d+ *%1$c".formatted(separator)).matcher(field).find()) {
+        throw new BadInputException(
+            "a quote on this line takes in the rows after it; close it, or remove it");
+      }
+    }
   }
 
   private void accept(CsvRecord record, Rows rows) {

@@ -9,7 +9,8 @@ public final class Numbers {
   /** As data frames write a column with gaps. "1.000" may mean a thousand, so it is left out. */
   private static final Pattern WHOLE_WITH_POINT = Pattern.compile("\\d{1,15}\\.0");
 
-  private static final Pattern DECIMAL_COMMA = Pattern.compile("\\d+,(?!000$)\\d+");
+  /** "1,000" may mean a thousand too. No limit here admits a larger reading of that kind. */
+  private static final Pattern DECIMAL_COMMA = Pattern.compile("(?!1,000$)\\d+,\\d+");
 
   /** Java also reads "50d", "50f" and hexadecimal as numbers. */
   private static final Pattern DECIMAL = Pattern.compile("[-+]?[0-9.,]+([eE][-+]?\\d+)?");

@@ -53,7 +53,7 @@ record Nodes(Tables tables, Catalog catalog) implements Segment.Finder {
     }
     Shape shape = tables.shape(Names.entry(tail, head));
     return Segment.between(
-        copies(tail), copies(head), (one, other) -> shape.loaded(one, other) >= 0);
+        copies(tail), copies(head), (one, other) -> shape.loaded(one, other) >= 0, tables::label);
   }
 
   /** A node's copies, or else its own vertex. */

@@ -3,6 +3,7 @@ package meridian.index;
 import com.carrotsearch.hppc.IntObjectHashMap;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -220,10 +221,15 @@ final class Register implements Segment.Finder {
     // A node's vertices follow one another both in the graph and in their names.
     long tailOffset = nameOfId(from) - split.end(whole.vertexOf(from));
     long headOffset = nameOfId(to) - split.end(whole.vertexOf(to));
+    long[] tails = LongStream.range(startOf(from), nameOfId(from) + countOfId(from)).toArray();
     return Segment.between(
-        LongStream.range(startOf(from), nameOfId(from) + countOfId(from)).toArray(),
+        tails,
         LongStream.range(startOf(to), nameOfId(to) + countOfId(to)).toArray(),
         (one, other) ->
-            split.graph().edge((int) (one - tailOffset), (int) (other - headOffset)) >= 0);
+            split.graph().edge((int) (one - tailOffset), (int) (other - headOffset)) >= 0,
+        name ->
+            split.graph()
+                .ids()[
+                (int) (name - (Arrays.binarySearch(tails, name) >= 0 ? tailOffset : headOffset))]);
   }
 }

@@ -2,6 +2,8 @@ package meridian.index;
 
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.Arrays;
+import java.util.function.LongUnaryOperator;
+import meridian.graph.Copy;
 import meridian.rules.Names;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +37,7 @@ public record Segment(long[] tails, long[] heads, boolean loaded) {
   }
 
   /** Between two nodes of a map, each given as the vertices that a car may be at there. */
-  static Segment between(long[] from, long[] to, Edges edges) {
+  static Segment between(long[] from, long[] to, Edges edges, LongUnaryOperator labels) {
     var tails = new LongArrayList();
     var heads = new LongArrayList();
     for (long tail : from) {
@@ -52,8 +54,29 @@ public record Segment(long[] tails, long[] heads, boolean loaded) {
     if (from[0] == to[0]) {
       return new Segment(from, to, false);
     }
-    long[] starts = new long[from.length];
-    Arrays.fill(starts, to[0]);
-    return new Segment(from, starts, false);
+    long[] starts =
+        Arrays.stream(from).filter(tail -> mayLeave(labels.applyAsLong(tail))).toArray();
+    long[] ends = new long[starts.length];
+    Arrays.fill(ends, arrival(to, labels));
+    return new Segment(starts, ends, false);
+  }
+
+  /** Whether a car in this state may take an added segment. */
+  private static boolean mayLeave(long label) {
+    return Copy.has(label, Copy.START) || !Copy.has(label, Copy.BARRIER | Copy.UNFINISHED);
+  }
+
+  /**
+   * Where an added segment ends. The first copy, where trips begin, may pass barriers and zones.
+   */
+  private static long arrival(long[] copies, LongUnaryOperator labels) {
+    if (Copy.has(labels.applyAsLong(copies[0]), Copy.BARRIER)) {
+      long nodeItself = copies[0] - 1;
+      return nodeItself;
+    }
+    return Arrays.stream(copies)
+        .filter(copy -> Copy.has(labels.applyAsLong(copy), Copy.THROUGH))
+        .findFirst()
+        .orElse(copies[0]);
   }
 }

@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import meridian.graph.Copy;
 import meridian.rules.Names;
 import meridian.rules.Shape;
 
@@ -133,9 +135,15 @@ record Trips(Tables tables, Nodes nodes) {
         sides,
         sides.stream()
             .flatMap(side ->
-                Arrays.stream(side.edges().tails())
-                    .mapToObj(tail -> new Leg(tail, side.before(), side.to())))
+                approaches(side.edges()).mapToObj(tail -> new Leg(tail, side.before(), side.to())))
             .toList());
+  }
+
+  /** The vertices from which a trip may end partway along a segment. */
+  private LongStream approaches(Segment edges) {
+    return IntStream.range(0, edges.tails().length)
+        .filter(edge -> !Copy.has(tables.label(edges.heads()[edge]), Copy.BY_DETOUR))
+        .mapToLong(edge -> edges.tails()[edge]);
   }
 
   private List<Side> sides(Snap snap) {

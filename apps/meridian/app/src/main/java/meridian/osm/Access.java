@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Who may drive somewhere, from the most to the least. */
 enum Access {
@@ -39,8 +40,23 @@ enum Access {
       if (tags.containsKey(directed) || tags.containsKey(mode)) {
         return Optional.of(tags.containsKey(directed) ? directed : mode);
       }
+      Optional<String> lanes = lanesKey(tags, mode, direction);
+      if (lanes.isPresent() && decides(tags.getOrDefault(lanes.get(), ""))) {
+        return lanes;
+      }
     }
     return Optional.empty();
+  }
+
+  /** An empty entry leaves its lane to the next key, which matters unless another lane is open. */
+  private static boolean decides(String lanes) {
+    return of(lanes) == OPEN || !List.of(lanes.split("\\|", -1)).contains("");
+  }
+
+  static Optional<String> lanesKey(Map<String, String> tags, String mode, String direction) {
+    return Stream.of(mode + ":lanes:" + direction, mode + ":lanes")
+        .filter(tags::containsKey)
+        .findFirst();
   }
 
   Access atMost(Access other) {

@@ -42,13 +42,13 @@ final class Bans {
 
   private List<Movement> movements(Restriction rule) {
     List<Movement> all = new ArrayList<>();
-    // Where the only way on is beyond the extract, the others are still forbidden.
-    boolean leadsOff =
-        rule.isOnly()
-            && rule.to().length > 0
-            && Arrays.stream(rule.to()).noneMatch(extract.ways::containsKey);
     for (long fromWay : rule.from()) {
       for (List<Integer> via : vias(rule, fromWay)) {
+        // Where the only way on is beyond the extract, the others are still forbidden.
+        boolean leadsOff =
+            rule.isOnly()
+                && rule.to().length > 0
+                && Arrays.stream(rule.to()).allMatch(way -> leadsOff(way, via.getLast()));
         List<Movement> found = new ArrayList<>();
         for (int from : neighbours(fromWay, via.getFirst())) {
           if (leadsOff) {
@@ -76,6 +76,11 @@ final class Bans {
     return kept == null
         ? List.of()
         : Arrays.stream(kept.value().nodes()).mapToObj(network::vertexOf).toList();
+  }
+
+  private boolean leadsOff(long way, int vertex) {
+    List<Integer> line = vertices(way);
+    return line.isEmpty() || (line.contains(vertex) && neighbours(way, vertex).isEmpty());
   }
 
   private List<Integer> neighbours(long way, int vertex) {

@@ -35,7 +35,12 @@ final class Barriers {
     if ("yes".equals(tags.get("locked"))) {
       return Verdict.closed("with a barrier", tags, "locked");
     }
-    return judge(tags, "forward").and(judge(tags, "backward"));
+    // On any other node, a width is that of a hump, a crossing or the like.
+    Verdict opening =
+        tags.containsKey("barrier")
+            ? SizeLimits.judge(tags, "width", SizeLimits.WIDTH_METRES)
+            : Verdict.OPEN;
+    return judge(tags, "forward").and(judge(tags, "backward")).and(opening);
   }
 
   private static Verdict judge(Map<String, String> tags, String direction) {

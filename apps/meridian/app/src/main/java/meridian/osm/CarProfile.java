@@ -13,6 +13,7 @@ import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * How a car may use an OpenStreetMap way, judged by its tags.
@@ -116,7 +117,9 @@ record CarProfile(Direction forward, Direction backward, boolean ferry, long cro
       // One that lists its passengers, and no vehicles, takes none.
       String kind = tags.getOrDefault("ferry", "");
       boolean forPassengers =
-          tags.containsKey("foot") || tags.containsKey("bicycle") || FOR_OTHERS.contains(kind);
+          FOR_OTHERS.contains(kind)
+              || Stream.of("foot", "bicycle")
+                  .anyMatch(mode -> !tags.getOrDefault(mode, "no").equals("no"));
       return namesVehicles || USUAL_KMH.containsKey(kind) || !forPassengers
           ? tagged
           : Verdict.closed("that are ferries for passengers", tags, "route");
@@ -140,10 +143,9 @@ record CarProfile(Direction forward, Direction backward, boolean ferry, long cro
       }
     }
     for (String mode : Access.KEYS) {
-      for (String key : List.of(mode + ":lanes:" + direction, mode + ":lanes")) {
-        if (tags.containsKey(key)) {
-          return lanesOf(tags, key).contains("") ? Verdict.OPEN : Verdict.by(tags, key);
-        }
+      Optional<String> key = Access.lanesKey(tags, mode, direction);
+      if (key.isPresent()) {
+        return lanesOf(tags, key.get()).contains("") ? Verdict.OPEN : Verdict.by(tags, key.get());
       }
       if (tags.containsKey(mode)) {
         break;

@@ -14,6 +14,15 @@ record Links(int[] first, int[] heads) {
     return first.length - 1;
   }
 
+  /** The vertex that each link leaves. */
+  int[] tails() {
+    int[] tails = new int[heads.length];
+    for (int vertex = 0; vertex < size(); vertex++) {
+      Arrays.fill(tails, first[vertex], first[vertex + 1], vertex);
+    }
+    return tails;
+  }
+
   Links keeping(IntPredicate link) {
     int[] keptFirst = new int[first.length];
     var kept = new IntArrayList();

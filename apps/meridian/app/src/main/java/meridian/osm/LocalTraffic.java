@@ -1,129 +1,115 @@
 package meridian.osm;
 
 import com.carrotsearch.hppc.IntArrayList;
-import com.carrotsearch.hppc.LongHashSet;
 import java.util.Arrays;
 import java.util.BitSet;
+import meridian.graph.Copy;
 
 /**
  * Keeps through traffic off destination-only roads, with no penalty to distort times. A trip has up
  * to three phases: it leaves by any roads until it is on the open network, keeps to open roads, and
  * from its next local road on may not return to the network. Open roads that lie behind local ones
- * are not part of the network, so they stay reachable.
+ * are not part of the network, so they stay reachable. They may be a network with zones of its own,
+ * for which the same is done again.
  */
 final class LocalTraffic {
+  /** Each may double the states behind it, and a zone may have any number of small open loops. */
+  private static final int MOST_NETWORKS_IN_A_ROW = 4;
+
   private enum Phase {
     LEAVING,
     THROUGH,
-    ARRIVING
+    ARRIVING,
+
+    /** Arriving, by a segment that other cars reach sooner, for a turn that is banned to them. */
+    PASSING
   }
 
   private final States before;
-  private final BitSet local;
+  private final OpenNetworks networks;
   private final States states;
-
-  /** The earlier states from which open roads lead to the network, and those that it leads to. */
-  private final BitSet toNetwork;
-
-  private final BitSet fromNetwork;
-
-  /** The separate part of the map that each earlier state is in. A barrier may stand in two. */
-  private final int[] regions;
-
-  /** The nodes that a network leads to, each with that network's region. */
-  private final LongHashSet nodesFromNetwork = new LongHashSet();
 
   /** For each phase, the new state of each earlier one, or -1. */
   private final int[][] numbers;
 
   private final IntArrayList earlierStates = new IntArrayList();
 
-  private LocalTraffic(States before, Network network) {
+  /** The new states that are still off every network. */
+  private final BitSet behind = new BitSet();
+
+  private LocalTraffic(States before, OpenNetworks networks, int nodeCount) {
     this.before = before;
-    this.local = network.local();
-    this.states = new States(network.graph().vertexCount());
-    Links all = before.links();
-    Links open = all.keeping(move -> !isLocal(move));
-    regions = all.weakParts();
-    BitSet core = core(regions, open);
-    toNetwork = open.reversed().reach(core::get);
-    fromNetwork = open.reach(core::get);
-    fromNetwork.stream().forEach(state -> nodesFromNetwork.add(nodeInRegion(state)));
+    this.networks = networks;
+    this.states = new States(nodeCount);
     numbers = new int[Phase.values().length][before.count()];
     Arrays.stream(numbers).forEach(row -> Arrays.fill(row, -1));
   }
 
-  static States of(States before, Network network) {
-    return network.local().isEmpty() ? before : new LocalTraffic(before, network).build();
-  }
-
-  /**
-   * In each separate part of the map, the most states that open roads join both ways. A part of
-   * nothing but one-way streets has no such states, and there the direction is ignored.
-   */
-  private static BitSet core(int[] regions, Links open) {
-    var core = new BitSet();
-    var served = new BitSet();
-    for (int[] parts : new int[][] {open.strongParts(), open.weakParts()}) {
-      int[] sizes = Links.sizes(parts);
-      int[] largest = regions.clone();
-      for (int part = 0; part < parts.length; part++) {
-        if (sizes[part] > sizes[largest[regions[part]]]) {
-          largest[regions[part]] = part;
-        }
-      }
-      for (int state = 0; state < parts.length; state++) {
-        int part = parts[state];
-        if (!served.get(regions[state]) && part == largest[regions[state]] && sizes[part] > 1) {
-          core.set(state);
-        }
-      }
-      core.stream().forEach(state -> served.set(regions[state]));
+  static States of(States turns, Network network) {
+    if (network.local().isEmpty()) {
+      return turns;
     }
-    return core;
-  }
-
-  private long nodeInRegion(int earlier) {
-    return ((long) regions[earlier] << 32) | before.nodes.get(earlier);
-  }
-
-  private boolean isLocal(int move) {
-    return local.get(before.segments.get(move));
+    States states = turns;
+    OpenNetworks networks = OpenNetworks.main(states, network.local());
+    for (int depth = 1; ; depth++) {
+      var traffic = new LocalTraffic(states, networks, network.graph().vertexCount());
+      states = traffic.build();
+      networks = OpenNetworks.among(traffic.behind, states, network.local());
+      if (depth == MOST_NETWORKS_IN_A_ROW || networks.isEmpty()) {
+        return states;
+      }
+    }
   }
 
   private States build() {
     for (int node = 0; node < states.count(); node++) {
-      boolean leaving = !toNetwork.get(node);
+      // A trip that starts partway along a segment takes this state's move, and may need a zone.
+      boolean leaving = !networks.leadsToOne(node);
       for (int move = before.firstMove.get(node); move < before.firstMove.get(node + 1); move++) {
-        leaving |= isLocal(move);
+        leaving |= !networks.joinsOne(move);
       }
       row(leaving ? Phase.LEAVING : Phase.THROUGH)[node] = node;
       earlierStates.add(node);
     }
     for (int state = 0; state < states.count(); state++) {
-      addMoves(state, earlierStates.get(state));
+      int earlier = earlierStates.get(state);
+      Phase phase = phaseOf(state, earlier);
+      boolean intrudes =
+          phase == Phase.PASSING || (phase == Phase.ARRIVING && networks.reachNodeOf(earlier));
+      states.flags.set(state, before.flags.get(earlier) | flags(state, earlier, phase, intrudes));
+      behind.set(state, phase != Phase.THROUGH && networks.isAround(earlier));
+      // The last segment back to the network is still there, for trips that end partway along it.
+      if (!intrudes || !networks.reach(earlier)) {
+        addMoves(earlier, phase, intrudes);
+      }
       states.finishState();
     }
     return states;
   }
 
-  private void addMoves(int state, int earlier) {
-    boolean leaving = row(Phase.LEAVING)[earlier] == state;
-    boolean arriving = row(Phase.ARRIVING)[earlier] == state;
-    // The last segment back to the network is still there, for trips that end partway along it.
-    states.unfinished.set(state, arriving && nodesFromNetwork.contains(nodeInRegion(earlier)));
-    if (arriving && fromNetwork.get(earlier)) {
-      return;
-    }
+  private int flags(int state, int earlier, Phase phase, boolean intrudes) {
+    boolean besideStart = earlier != state && before.nodes.get(earlier) == earlier;
+    return (intrudes ? Copy.UNFINISHED : 0)
+        | (phase == Phase.PASSING ? Copy.BY_DETOUR : 0)
+        | (phase == Phase.THROUGH && besideStart ? Copy.THROUGH : 0);
+  }
+
+  private void addMoves(int earlier, Phase phase, boolean intrudes) {
     for (int move = before.firstMove.get(earlier);
         move < before.firstMove.get(earlier + 1);
         move++) {
       int head = before.heads.get(move);
       Phase next;
-      if (leaving) {
-        next = isLocal(move) || !toNetwork.get(head) ? Phase.LEAVING : Phase.THROUGH;
+      if (phase == Phase.LEAVING || !networks.isAround(head)) {
+        next = networks.joinsOne(move) ? Phase.THROUGH : Phase.LEAVING;
+      } else if (phase == Phase.THROUGH) {
+        next = networks.isLocal(move) ? Phase.ARRIVING : Phase.THROUGH;
+      } else if (!intrudes || !networks.serveSegment(move)) {
+        next = Phase.ARRIVING;
+      } else if (networks.serve(head)) {
+        continue;
       } else {
-        next = arriving || isLocal(move) ? Phase.ARRIVING : Phase.THROUGH;
+        next = Phase.PASSING;
       }
       if (row(next)[head] < 0) {
         row(next)[head] = states.add(before.nodes.get(head));
@@ -131,6 +117,13 @@ final class LocalTraffic {
       }
       states.move(before.segments.get(move), row(next)[head]);
     }
+  }
+
+  private Phase phaseOf(int state, int earlier) {
+    return Arrays.stream(Phase.values())
+        .filter(phase -> row(phase)[earlier] == state)
+        .findAny()
+        .orElseThrow();
   }
 
   @SuppressWarnings("EnumOrdinal") // The table is private, and sized by the enum.

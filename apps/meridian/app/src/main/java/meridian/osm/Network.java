@@ -114,7 +114,11 @@ record Network(Graph graph, BitSet local, BitSet ferries, BitSet barriers) {
       }
     }
     CarProfile profile = way.profile();
-    boolean timed = profile.crossingSeconds() > 0 && wholeMetres > 0;
+    // A duration is that of the whole crossing, whose length is unknown if the extract cuts it.
+    boolean timed =
+        profile.crossingSeconds() > 0
+            && wholeMetres > 0
+            && Arrays.stream(places).allMatch(place -> place >= 0);
     for (int[] ends : segments) {
       double metres = Earth.metres(extract.positions, ends[0], ends[1]);
       for (int side = 0; side < 2; side++) {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.zip.InflaterInputStream;
 import meridian.graph.BadInputException;
 import meridian.graph.InputFiles;
 import meridian.graph.Numbers;
@@ -78,25 +79,44 @@ final class PbfFile {
             "%s: damaged after byte %d, or it has blocks of the unknown kind \"%s\""
                 .formatted(file, wholeBytes, Numbers.shown(block.getType())));
       }
-      checkSize(block);
+      check(block);
       return false;
     }
 
-    /** The library checks a block's size in the file, but allocates any that it claims unpacked. */
-    private void checkSize(FileBlockPosition block) {
+    /** The library allocates any size that a block claims unpacked, and unpacks no further. */
+    private void check(FileBlockPosition block) {
       try {
         long start = channel.position();
         byte[] packed = Channels.newInputStream(channel).readNBytes(block.getDatasize());
         channel.position(start);
-        if (packed.length == block.getDatasize()
-            && Fileformat.Blob.parseFrom(packed).getRawSize() > MAX_BLOCK_BYTES) {
-          throw new BadInputException(
-              "%s: damaged after byte %d: a block claims more than 32 MiB"
-                  .formatted(file, wholeBytes));
+        if (packed.length < block.getDatasize()) {
+          return;
+        }
+        Fileformat.Blob blob = Fileformat.Blob.parseFrom(packed);
+        if (blob.getRawSize() > MAX_BLOCK_BYTES) {
+          throw damaged("a block claims more than 32 MiB");
+        }
+        if (blob.hasZlibData() && !unpacksWhole(blob)) {
+          throw damaged("a block fails its checksum; copy or download the file again");
         }
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
+    }
+
+    /** The checksum is compared only at the end of the stream. */
+    private static boolean unpacksWhole(Fileformat.Blob blob) {
+      try (var in = new InflaterInputStream(blob.getZlibData().newInput())) {
+        in.skipNBytes(blob.getRawSize());
+        return in.read() < 0;
+      } catch (IOException _) {
+        return false;
+      }
+    }
+
+    private BadInputException damaged(String how) {
+      return new BadInputException(
+          "%s: damaged after byte %d: %s".formatted(file, wholeBytes, how));
     }
 
     @Override

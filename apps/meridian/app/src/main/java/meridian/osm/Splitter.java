@@ -38,7 +38,7 @@ final class Splitter {
       if (vertex != first[node]) {
         labels[vertex] =
             Copy.label(nodes.ids()[node], flags[state] | (state == node ? Copy.START : 0));
-        if (!states.unfinished.get(state)) {
+        if (!states.has(state, Copy.UNFINISHED)) {
           edges.add(vertex, first[node], 0);
         }
       }
@@ -75,7 +75,10 @@ final class Splitter {
     Arrays.setAll(
         flags,
         state ->
-            (wayOut.get(state) ? 0 : Copy.NO_WAY_OUT) | (wayIn.get(state) ? 0 : Copy.NO_WAY_IN));
+            states.flags.get(state)
+                | (network.barriers().get(states.nodes.get(state)) ? Copy.BARRIER : 0)
+                | (wayOut.get(state) ? 0 : Copy.NO_WAY_OUT)
+                | (wayIn.get(state) ? 0 : Copy.NO_WAY_IN));
     for (int move = 0; move < states.heads.size(); move++) {
       if (network.ferries().get(states.segments.get(move))) {
         flags[states.heads.get(move)] |= Copy.BY_FERRY;

@@ -1,7 +1,6 @@
 package meridian.osm;
 
 import com.carrotsearch.hppc.IntArrayList;
-import java.util.BitSet;
 
 /**
  * The states that a car can be in, and its moves between them. A state is a node together with what
@@ -16,12 +15,12 @@ final class States {
   /** The segment that each move drives. */
   final IntArrayList segments = new IntArrayList();
 
-  /** The states in which a trip may not end. */
-  final BitSet unfinished = new BitSet();
+  /** What is known so far of each state, as the flags of a {@link meridian.graph.Copy}. */
+  final IntArrayList flags = new IntArrayList();
 
   States(int nodeCount) {
     for (int node = 0; node < nodeCount; node++) {
-      nodes.add(node);
+      add(node);
     }
   }
 
@@ -31,7 +30,12 @@ final class States {
 
   int add(int node) {
     nodes.add(node);
+    flags.add(0);
     return nodes.size() - 1;
+  }
+
+  boolean has(int state, int flag) {
+    return (flags.get(state) & flag) != 0;
   }
 
   void move(int segment, int head) {

@@ -57,10 +57,11 @@ final class XmlFile {
     while (nextChild()) {
       switch (xml.getLocalName()) {
         case "node", "way", "relation" -> readElement();
+        case "error" -> throw incomplete(xml.getElementText());
         case "remark" -> {
           String remark = xml.getElementText();
           if (remark.contains("error")) {
-            throw new BadInputException("the download is incomplete: " + Numbers.shown(remark));
+            throw incomplete(remark);
           }
         }
         default -> skip();
@@ -70,6 +71,11 @@ final class XmlFile {
     while (xml.hasNext()) {
       xml.next();
     }
+  }
+
+  /** A server that fails after its reply has begun says so in a last, well-formed element. */
+  private static BadInputException incomplete(String reason) {
+    return new BadInputException("the download is incomplete: " + Numbers.shown(reason));
   }
 
   private void readElement() throws XMLStreamException {

@@ -38,6 +38,8 @@ class CsvTest {
         "\n 1 , 2 , \"30\" \n\n\"2\",1, Closed,\n",
         "1.0,2.0,30.0\n2,1,closed",
         "1\t2\t30\r2\t1\tclosed",
+        "from,to,weight,note\n1,2,30,\"Lane 1, shut\nuntil 3, or so\"\n2,1,closed,5\" gap",
+        "1,\t2,\t30\n2,\t1,\tclosed",
         "note,weight,to,from\nworks,30,2,1\n,closed,1,2"
       })
   void readsTrafficAsPeopleSaveIt(String text) {
@@ -60,7 +62,10 @@ class CsvTest {
         "1.2E+11,2,3 | line 1: the vertex id",
         "1;2;30.000 | line 1: the weight",
         "1 2 3 | line 1: expected the columns",
-        "from,to,speed/1,2,3 | line 1: the header must name"
+        "from,to,speed/1,2,3 | line 1: the header must name",
+        "from,to,weight,note/1,2,3,/1,2,20,\"Main Street/2,3,closed,down | starting at line 3",
+        "from,to,weight,note/1,2,20,\"/2,3,closed,down/3,4,5,\" | line 2: a quote",
+        "note,from,to,weight/\",1,2,20/\",2,3,closed | line 2: a quote"
       })
   void namesTheLineAndCauseOfBadTraffic(String lines, String message) {
     assertThatThrownBy(() -> traffic(lines.replace('/', '\n').getBytes(UTF_8)))
@@ -74,6 +79,28 @@ class CsvTest {
     var in = new ByteArrayInputStream("From Node;To Node;km/h\n1;2;12,5".getBytes(UTF_8));
     TrafficCsv.readSpeeds(in, "s.csv", _ -> {}, (row, _) -> rows.add(row));
     assertThat(rows).containsExactly(new TrafficCsv.Speed(1, 2, 12.5, false));
+  }
+
+  @Test
+  void onlyASpeedThatCouldBeAThousandIsRefusedForItsComma() {
+    assertThat(speeds("1;2;32,125/2;1;50,000")).containsExactly("1,2,32.125", "2,1,50.0");
+    assertThatThrownBy(() -> speeds("1;2;1,000")).hasMessageContaining("the speed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\"Depot, North\";1;600",
+        "Depot, North\t1\t600",
+        "\"Depot; North\",1,600",
+        "\"Depot, North\";\"1\";\"600\"",
+        "Gates 1,2;1",
+        "\u672c\u670a;1;600"
+      })
+  void aSeparatorInTheFirstNameIsPartOfIt(String row) {
+    for (byte[] bytes : List.of(row.getBytes(UTF_8), ("\uFEFF" + row).getBytes(UTF_16LE))) {
+      assertThat(origins(bytes).getFirst().vertices()).containsExactly(1);
+    }
   }
 
   private static List<String> speeds(String lines) {

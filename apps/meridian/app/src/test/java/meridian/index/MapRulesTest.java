@@ -3,7 +3,10 @@ package meridian.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
+import meridian.graph.TrafficRow;
 import meridian.osm.MapText;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -14,6 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class MapRulesTest {
   @TempDir Path folder;
   private final MapText map = new MapText();
+  private final Interpreter space = new Interpreter();
 
   private RoadIndex load(String middle, String nodeThree) {
     for (int node = 1; node <= 5; node++) {
@@ -21,7 +25,6 @@ class MapRulesTest {
     }
     map.node(6, 3, 3, "").way(1, "highway=road", 1, 2).way(2, "highway=road," + middle, 2, 3, 4);
     map.way(3, "highway=road", 4, 5).way(4, "highway=road", 2, 6, 4);
-    var space = new Interpreter();
     space.load(map.read(folder), List.of(), CellTree.Sizes.USUAL);
     return new RoadIndex(space);
   }
@@ -67,6 +70,81 @@ class MapRulesTest {
     assertThat(index.route(1, 4, true).path()).containsExactly(1, 2, 6, 4);
     assertThat(index.route(1, 7, true).path()).containsExactly(1, 2, 3, 7);
     assertThat(index.route(7, 5, true).path()).containsExactly(7, 3, 4, 5);
+  }
+
+  /** Either restriction makes the cars from the zone and those from the network differ at 4. */
+  @ParameterizedTest
+  @CsvSource({"from:w2 via:n4 to:w5", "from:w4 via:n4 to:w5"})
+  void aTripToAPositionBeyondAZoneGoesRoundIt(String members) {
+    map.node(7, 4, -1, "").way(5, "highway=road,oneway=yes", 4, 7);
+    map.node(8, 6, 0, "").node(9, 7, 0, "").way(6, "highway=road", 5, 8, 9);
+    map.restriction("restriction=no_right_turn", members);
+    RoadIndex index = load("access=destination", "");
+    Snap from = index.snap(1000, 0, Snap.End.START).orElseThrow();
+    for (int east : new int[] {4500, 5500, 6500}) {
+      Snap to = index.snap(east, 0, Snap.End.FINISH).orElseThrow();
+      Route route = index.route(from, to, true);
+      assertThat(route.path()).startsWith(1, 2, 6, 4);
+      assertThat(index.table(List.of(from), List.of(to))[0][0]).isEqualTo(route.time());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "2"})
+  void aZoneBehindAnotherCarriesNoThroughTraffic(int ferries) {
+    long shore = 1;
+    for (int land = 1; land <= ferries; land++) {
+      long[] road = LongStream.range(100L * land, 100L * land + 20L * land).toArray();
+      Arrays.stream(road).forEach(node -> map.node(node, (double) -node, 0, ""));
+      map.way(100L * land, "highway=road", road);
+      map.way(100L * land + 1, "route=ferry,motor_vehicle=customers", road[0], shore);
+      shore = road[road.length - 1];
+    }
+    RoadIndex index = load("access=destination", "");
+    assertThat(index.route(1, 5, true).path()).containsExactly(1, 2, 6, 4, 5);
+    assertThat(index.route(shore, 5, true).path()).endsWith(1, 2, 6, 4, 5);
+    assertThat(index.route(5, shore, true).path()).startsWith(5, 4, 6, 2, 1);
+    assertThat(index.route(shore, 3, true).path()).endsWith(1, 2, 3);
+  }
+
+  private void add(RoadIndex index, long from, long to) {
+    index.traffic(List.of(new TrafficRow(from, to, 1))).tuples().forEach(space::write);
+    space.runInStages();
+  }
+
+  @Test
+  void anAddedSegmentLeadsToABarrierButNotPastIt() {
+    RoadIndex index = load("", "barrier=bollard");
+    add(index, 1, 3);
+    add(index, 3, 5);
+    assertThat(index.route(1, 3, true).path()).containsExactly(1, 3);
+    assertThat(index.route(3, 5, true).path()).containsExactly(3, 5);
+    assertThat(index.route(1, 5, true).path()).containsExactly(1, 2, 6, 4, 5);
+  }
+
+  @Test
+  void anAddedSegmentAtAZonesMouthSendsNoTrafficThroughIt() {
+    map.node(7, 1, -9, "").way(5, "highway=road", 1, 7);
+    map.node(8, 5, -9, "").way(6, "highway=road", 5, 8);
+    RoadIndex index = load("access=destination", "");
+    add(index, 7, 2);
+    add(index, 4, 8);
+    assertThat(index.route(7, 3, true).path()).containsExactly(7, 2, 3);
+    assertThat(index.route(7, 5, true).path()).containsExactly(7, 2, 6, 4, 5);
+    assertThat(index.route(1, 8, true).path()).containsExactly(1, 2, 6, 4, 8);
+  }
+
+  @Test
+  void anOnlyTurnThatLeavesTheExtractStillBansTheOthers() {
+    map.way(5, "highway=road", 2, 99)
+        .restriction("restriction=only_right_turn", "from:w1 via:n2 to:w5");
+    assertThat(load("", "").route(1, 5, false).reachable()).isFalse();
+  }
+
+  @Test
+  void aFerryThatTheExtractCutsDoesNotSpendItsWholeDurationOnWhatIsLeft() {
+    map.node(7, 6, 0, "").way(5, "route=ferry,motorcar=yes,duration=10:00", 5, 7, 99);
+    assertThat(load("", "").route(5, 7, false).time()).isBetween(19_000L, 21_000L);
   }
 
   @Test

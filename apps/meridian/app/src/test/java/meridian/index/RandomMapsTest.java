@@ -53,6 +53,7 @@ class RandomMapsTest {
           assertThat(times[from][to]).isGreaterThanOrEqualTo(least);
         }
       }
+      town.checkPositionsAreReached();
     }
   }
 
@@ -308,28 +309,41 @@ class RandomMapsTest {
       for (int i = 0; i < 30; i++) {
         Snap from = snap(Snap.End.START);
         Snap to = snap(Snap.End.FINISH);
-        List<Long> times = new ArrayList<>();
-        for (Car start : sides(from)) {
-          for (Car end : sides(to)) {
-            long whole =
-                from.isNode() ? 0 : weight(start.past().getFirst(), start.past().getLast());
-            Long between =
-                timesFrom(start.past(), to.isNode() ? -1 : end.past().getLast())
-                    .get(end.past().getFirst());
-            if (between != null) {
-              times.add(whole - start.time() + between + end.time());
-            }
-            if (start.past().equals(end.past()) && start.time() <= end.time()) {
-              times.add(end.time() - start.time());
-            }
-          }
-        }
-        long least = times.stream().min(Long::compare).orElse(Route.UNREACHABLE);
+        long least = leastTime(from, to);
         Route route = index.route(from, to, true);
         assertThat(route.time()).as("%s to %s", from, to).isEqualTo(least);
         assertThat(index.table(List.of(from), List.of(to))[0][0]).isEqualTo(least);
         assertThat(legalTime(route.path())).isGreaterThanOrEqualTo(least);
       }
+    }
+
+    void checkPositionsAreReached() {
+      for (int i = 0; i < 100; i++) {
+        Snap from = snap(Snap.End.START);
+        Snap to = snap(Snap.End.FINISH);
+        assertThat(index.route(from, to, false).reachable())
+            .as("%s to %s", from, to)
+            .isEqualTo(leastTime(from, to) >= 0);
+      }
+    }
+
+    long leastTime(Snap from, Snap to) {
+      List<Long> times = new ArrayList<>();
+      for (Car start : sides(from)) {
+        for (Car end : sides(to)) {
+          long whole = from.isNode() ? 0 : weight(start.past().getFirst(), start.past().getLast());
+          Long between =
+              timesFrom(start.past(), to.isNode() ? -1 : end.past().getLast())
+                  .get(end.past().getFirst());
+          if (between != null) {
+            times.add(whole - start.time() + between + end.time());
+          }
+          if (start.past().equals(end.past()) && start.time() <= end.time()) {
+            times.add(end.time() - start.time());
+          }
+        }
+      }
+      return times.stream().min(Long::compare).orElse(Route.UNREACHABLE);
     }
   }
 }

@@ -92,6 +92,9 @@ class MapFilesTest {
     Files.writeString(
         file, whole.replace("</osm>", "<remark>runtime error: timeout</remark></osm>"));
     assertThatThrownBy(() -> OpenStreetMap.read(file)).hasMessageContaining("incomplete");
+    Files.writeString(file, whole.replace("</osm>", "<error>Bad gateway</error></osm>"));
+    assertThatThrownBy(() -> OpenStreetMap.read(file))
+        .hasMessageContaining("incomplete: Bad gateway");
     Files.writeString(file, whole.replace("<node", "<other").replace("</node", "</other"));
     assertThatThrownBy(() -> OpenStreetMap.read(file)).hasMessageContaining("not their nodes");
     Files.writeString(file, whole.replace("ref='2'", "ref='two'"));

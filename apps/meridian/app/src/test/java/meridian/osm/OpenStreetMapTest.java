@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.zip.DeflaterOutputStream;
 import meridian.graph.BadInputException;
 import meridian.graph.Graph;
 import org.junit.jupiter.api.BeforeAll;
@@ -102,6 +103,19 @@ class OpenStreetMapTest {
             .setRawSize(Integer.MAX_VALUE)
             .setZlibData(ByteString.copyFromUtf8("x")));
     assertThatThrownBy(() -> OpenStreetMap.read(file)).hasMessageContaining("more than 32 MiB");
+  }
+
+  @Test
+  void aBlockThatUnpacksLongerThanItSaysIsRefused() throws IOException {
+    byte[] block =
+        Osmformat.PrimitiveBlock.newBuilder().setStringtable(strings).build().toByteArray();
+    ByteString.Output packed = ByteString.newOutput();
+    try (var zlib = new DeflaterOutputStream(packed)) {
+      zlib.write(Arrays.copyOf(block, block.length + 1));
+    }
+    writeBlock(
+        Fileformat.Blob.newBuilder().setRawSize(block.length).setZlibData(packed.toByteString()));
+    assertThatThrownBy(() -> OpenStreetMap.read(file)).hasMessageContaining("damaged");
   }
 
   private void writeBlock(Fileformat.Blob.Builder block) throws IOException {

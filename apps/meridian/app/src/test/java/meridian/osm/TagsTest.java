@@ -68,6 +68,12 @@ class TagsTest {
           maxlength=4 m > CLOSED > CLOSED
           route=ferry,foot=yes > CLOSED > CLOSED
           route=ferry,foot=yes,motor_vehicle=yes > OPEN > OPEN
+          route=ferry,foot=no > OPEN > OPEN
+          route=shuttle_train,bicycle=no > OPEN > OPEN
+          route=ferry,foot=yes,bicycle=no > CLOSED > CLOSED
+          access=no,motor_vehicle:lanes=yes|no > OPEN > OPEN
+          access=no,motor_vehicle:lanes:forward=destination|no > LOCAL > CLOSED
+          access=no,motor_vehicle:lanes=no| > CLOSED > CLOSED
           route=ferry,motorcar=no > CLOSED > CLOSED
           """)
   void aWayIsOpenAsItsTagsSay(String tags, Access forward, Access backward) {
@@ -124,6 +130,9 @@ class TagsTest {
           barrier=kerb > CLOSED
           barrier=kerb,kerb=lowered > OPEN
           barrier=height_restrictor,maxheight=1.8 > CLOSED
+          barrier=gate,width=1.2 > CLOSED
+          barrier=gate,width=3 > OPEN
+          traffic_calming=hump,width=0.5 > OPEN
           motor_vehicle=no > CLOSED
           highway=traffic_signals > OPEN
           """)
