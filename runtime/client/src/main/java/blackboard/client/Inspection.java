@@ -112,7 +112,11 @@ final class Inspection {
             for (int p = 0; p < partitions.count; p++)
               calls.add(unpark(p, type.id(), Optional.empty(), discard));
           }
-          return Futures.all(calls);
+          return Futures.ended(calls)
+              .thenCompose(allDone ->
+                  allDone
+                      ? Futures.all(calls)
+                      : CompletableFuture.failedFuture(Writes.failure(calls, "the call")));
         })
         .thenApply(counts -> counts.stream().mapToLong(Reply.Counted::count).sum());
   }

@@ -50,9 +50,14 @@ final class ReferenceSpace {
 
   /** Adds to a bag, folding if it merges, or stores a table's row. */
   void add(Value value) {
+    arrivals.add(value);
+    addAgain(value);
+  }
+
+  /** The same for a tuple that has arrived before. */
+  void addAgain(Value value) {
     TupleType type = value.typeIn(schema);
     var merge = type.merge();
-    arrivals.add(value);
     if (merge != null) {
       try {
         rowsAt(placeOf(value))

@@ -36,6 +36,12 @@ final class SerialReplay {
   /** Tuples on their way to bags that merge. */
   private final Multiset<Value> unmerged = new Multiset<>();
 
+  /** Those of them that were parked and are retried. A watch has seen them already. */
+  private final Multiset<Value> retried = new Multiset<>();
+
+  /** Each partition's last step, if that removed a tuple whose merge had failed. */
+  private final Map<Integer, Value> justUnparked = new HashMap<>();
+
   private final SendOrder order = new SendOrder();
   private final KeyOrder keyOrder;
 
@@ -113,8 +119,12 @@ final class SerialReplay {
   }
 
   private boolean replay(TraceEvent event) {
+    Value unparked = justUnparked.remove(partition);
     return switch (event) {
       case TraceEvent.Wrote wrote -> {
+        if (Value.of(wrote.tuple()).equals(unparked)) {
+          retried.add(unparked);
+        }
         keyOrder.sent(Value.of(wrote.tuple()), partition, true);
         send(Value.of(wrote.tuple()));
         yield true;
@@ -122,13 +132,20 @@ final class SerialReplay {
       case TraceEvent.Removed removed -> {
         Value value = Value.of(removed.tuple());
         keyOrder.excuse(value);
-        yield space.failedMerges.remove(value)
-            || (isThere(value, event, "a client") && space.remove(value));
+        if (space.failedMerges.remove(value)) {
+          justUnparked.put(partition, value);
+          yield true;
+        }
+        yield isThere(value, event, "a client") && space.remove(value);
       }
       case TraceEvent.Merged merged -> {
         Value value = Value.of(merged.tuple());
         keyOrder.excuse(value);
-        space.add(value);
+        if (retried.remove(value)) {
+          space.addAgain(value);
+        } else {
+          space.add(value);
+        }
         yield verdict.check(
                 ONCE,
                 unmerged.remove(value),

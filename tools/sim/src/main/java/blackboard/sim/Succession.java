@@ -148,8 +148,7 @@ final class Succession {
             .map(History.Write::tuple)
             .filter(tuple ->
                 paused.stream()
-                    .anyMatch(it ->
-                        !isInput(it.trigger()) && it.trigger().recordClass().isInstance(tuple)))
+                    .anyMatch(it -> !isInput(it.trigger()) && holds(it, tuple)))
             .findFirst();
     if (trigger.isEmpty()) {
       return completedFuture(true);
@@ -161,6 +160,16 @@ final class Succession {
         .thenApply(progress ->
             session.verdict.check(
                 SERIAL, !progress.finished(), () -> "a copy finished past a rule that was paused"));
+  }
+
+  /** A paused rule holds a tuple unless its {@code when} turns it down. */
+  private static boolean holds(RuleDef rule, Record tuple) {
+    try {
+      return rule.trigger().recordClass().isInstance(tuple)
+          && (rule.guard() == null || rule.guard().test(tuple));
+    } catch (RuntimeException _) {
+      return true;
+    }
   }
 
   /** A rule that is not paused may then consume the trigger, and the copy rightly finish. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.Match;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -92,6 +93,18 @@ class InOrderTest {
     script.await(script.space.unpark(Optional.empty(), true));
     script.finish();
     assertThat(script.readAll(Word.class)).isEmpty();
+  }
+
+  @Test
+  void aTakeThatWaitsGetsWhatADiscardFreesAtOnce() {
+    Script script = new Script(3, 3, new Fetching());
+    script.await(script.space.write(new Word(1, "bad"), new Word(1, "later")));
+    script.finish();
+    var taken = script.space.take(Match.of(Word.class).at(1L), Duration.ofSeconds(40));
+    script.runFor(Timeline.SECONDS);
+    script.await(script.space.unpark(Optional.empty(), true));
+    script.runFor(Timeline.SECONDS);
+    assertThat(taken).isCompletedWithValue(Optional.of(new Word(1, "later")));
   }
 
   private static List<String> texts(Script script) {

@@ -142,6 +142,12 @@ public final class Senders implements Post {
   }
 
   @Override
+  public void endChunk(int partition) {
+    Sender sender = sender(partition);
+    seal(sender, open(sender));
+  }
+
+  @Override
   public boolean isFull(int partition) {
     Sender sender = senders[partition];
     return sender != null

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,6 +96,11 @@ final class Agenda {
             .filter(task -> task.priority == 0)
             .mapToLong(task -> task.age)
             .reduce(age, Math::min);
+  }
+
+  void forEachReady(Consumer<Task> visitor) {
+    plain.forEach(visitor);
+    ranked.forEach(visitor);
   }
 
   boolean nextIsUnstored() {

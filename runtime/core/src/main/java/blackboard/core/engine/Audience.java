@@ -9,4 +9,7 @@ public interface Audience {
 
   /** A tuple that was told of before is in its place again. */
   default void returned(Parcel parcel) {}
+
+  /** Tuples at a key may no longer be held back by a parked one. */
+  default void freed(Spot spot) {}
 }

@@ -47,6 +47,10 @@ final class Blocked {
     return byTrigger.getOrDefault(new Trigger(type, high, low, row), List.of());
   }
 
+  boolean has(Task task) {
+    return of(task.type(), task.high, task.low, task.row).contains(task);
+  }
+
   /** Blocks a task on its {@link Task#keys}, in place of any repeat of it that was blocked. */
   void add(Task task) {
     for (Need need : task.keys) {

@@ -5,6 +5,7 @@ import blackboard.wire.codec.Codec;
 import blackboard.wire.space.PartitionTable;
 import blackboard.wire.space.TraceEvent;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 
 /** What all parts of one leader share: its store, its place in the space and its counters. */
 public final class Context {
@@ -30,9 +31,12 @@ public final class Context {
 
   /**
    * The time for which this partition has had a leader. It never runs ahead of real time, whatever
-   * any wall clock does, so nothing is ever early.
+   * any wall clock does, so nothing is ever early. It stands still during a batch.
    */
   public long clockMillis;
+
+  /** The same clock, running. */
+  public LongSupplier runningClock = () -> clockMillis;
 
   /** Whether the engine's revision is one that a deploy holds, so that no tuple may enter. */
   public boolean held;
@@ -60,6 +64,11 @@ public final class Context {
 
   public boolean isInEarlierTier(int other) {
     return other < firstOfTier;
+  }
+
+  /** The time from which to count a wait. The batch may have been running for seconds. */
+  public long nowMillis() {
+    return Math.max(clockMillis, runningClock.getAsLong());
   }
 
   public long newNumber() {

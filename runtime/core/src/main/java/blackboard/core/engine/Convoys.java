@@ -110,12 +110,16 @@ final class Convoys {
       SortedSet<Integer> own = partitionsOf(List.of(head));
       int length = convoy.followers.size();
       SortedSet<Integer> all = length == 0 ? own : partitionsOf(convoy.followers);
+      boolean escorts = head.escorts;
+      head.escorts = false;
       if (length == 0 || own.containsAll(all) || isAnySilent(own) || isAnySilent(all)) {
         queue(convoy, own, Manner.ANY);
         continue;
       }
       all.addAll(own);
-      if (length >= BUSY_TASKS_PER_PARTITION * all.size()
+      if (escorts) {
+        queue(convoy, all, Manner.PATIENT);
+      } else if (length >= BUSY_TASKS_PER_PARTITION * all.size()
           || length > Math.max(1, lanes.count() / 2)) {
         queue(convoy, all, Manner.LANE);
       } else if (deep) {

@@ -1,7 +1,6 @@
 package blackboard.core.engine;
 
 import blackboard.program.Schema;
-import blackboard.program.TupleType;
 import blackboard.wire.codec.Input;
 import blackboard.wire.space.Reply;
 import java.util.Collection;
@@ -97,6 +96,7 @@ public final class Engine {
     intake.defers = !plan.ordersTasks && mayStartTasks && stage >= 0;
     tally.beginBatch();
     agenda.open(stage, timerMillis);
+    matcher.paused.open(timerMillis);
     throttle.beginBatch(runner::hasTrigger);
   }
 
@@ -119,6 +119,7 @@ public final class Engine {
   /** Sends a tuple to its bag, wherever that is. */
   public void emit(Parcel parcel, int partition) {
     if (partition == context.partition) {
+      intake.makeWayFor(parcel.type());
       add(parcel);
     } else {
       post.send(partition, new ParcelView(parcel));
@@ -137,6 +138,14 @@ public final class Engine {
   /** Tells the engine that a tuple is no longer parked or leased. */
   public void returned(Spot spot, long row) {
     matcher.returned(spot.type(), spot.high(), spot.low(), row);
+  }
+
+  /** Tells the engine that a task at a key is no longer parked, which may free those behind it. */
+  public void unparked(Spot spot) {
+    Plan.Role role = plan.role(spot.type());
+    if (role != null && role.type().keepsOrder()) {
+      audience.freed(spot);
+    }
   }
 
   public boolean isReserved(Spot spot) {
@@ -232,7 +241,11 @@ public final class Engine {
       return true;
     }
     if (intake.isEmpty()) {
-      return false;
+      boolean searches = matcher.paused.isSearching();
+      if (searches) {
+        matcher.paused.searchSome();
+      }
+      return searches;
     }
     task = intake.addNext();
     if (task != null) {
@@ -309,6 +322,7 @@ public final class Engine {
             && (matcher.isRebuilding()
                 || agenda.readyCount() > 0
                 || crowds.anyStirred()
+                || matcher.paused.isSearching()
                 || throttle.hasWork()));
   }
 
@@ -366,7 +380,23 @@ public final class Engine {
         agenda.add(task);
       }
     }
+    escortTheStarving(round);
     rounds.release(round, blocked::waitsOn);
+  }
+
+  /**
+   * A task that a hot key wakes in vain would be ahead again whenever the turn of the one behind
+   * it came. So it does not sleep, but is tried once more in a round that has both.
+   */
+  private void escortTheStarving(Round round) {
+    if (blocked.isEmpty() || lanes.isEmpty()) {
+      return;
+    }
+    for (Task task : lanes.aheadOfStarving(round.tasks.stream().filter(blocked::has).toList())) {
+      blocked.remove(task);
+      task.escorts = true;
+      agenda.add(task);
+    }
   }
 
   /**
@@ -444,12 +474,7 @@ public final class Engine {
   }
 
   public boolean holdsTriggerOfPausedRule() {
-    for (TupleType type : plan.pausedTriggers) {
-      if (!context.store.isEmpty(Trees.tuples(type.id()))) {
-        return true;
-      }
-    }
-    return false;
+    return matcher.paused.any();
   }
 
   public long nextTimerMillis() {

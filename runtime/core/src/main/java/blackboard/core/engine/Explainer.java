@@ -37,7 +37,7 @@ record Explainer(Context context, Plan plan, Agenda agenda, Blocked blocked, Mat
     if (rule.guard() != null && !rule.guard().test(trigger)) {
       return "the tuple does not pass the rule's when()";
     }
-    long waitMillis = matcher.dueMillis(rule, tuple, trigger) - context.clockMillis;
+    long waitMillis = matcher.dueMillis(rule, tuple) - context.clockMillis;
     if (waitMillis > 0) {
       return "its timer is due in %d ms".formatted(waitMillis);
     }

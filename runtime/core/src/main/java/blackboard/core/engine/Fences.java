@@ -3,16 +3,24 @@ package blackboard.core.engine;
 import blackboard.program.TupleType;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /** Clients' writes that wait until the older triggers at their keys have been tried. */
 final class Fences {
   private record Fence(long number, ArrayDeque<Spot> spots, Runnable job) {}
 
+  private record Key(long high, long low) {}
+
+  /** A look at the whole agenda is followed by a millisecond's rest for so many of its tasks. */
+  private static final int TASKS_PER_MILLI = 4096;
+
   private final Context context;
   private final Plan plan;
   private final Agenda agenda;
   private final List<Fence> fences = new ArrayList<>();
+  private long nextLookMillis;
 
   Fences(Context context, Plan plan, Agenda agenda) {
     this.context = context;
@@ -45,14 +53,39 @@ final class Fences {
     if (fences.isEmpty()) {
       return;
     }
-    long oldest = agenda.oldestAge();
+    ToLongFunction<Spot> readySince = readySince();
     var passed = new ArrayList<Fence>();
-    fences.removeIf(fence -> fence.number < oldest && isClear(fence) && passed.add(fence));
+    fences.removeIf(fence -> isClear(fence, readySince) && passed.add(fence));
     passed.forEach(fence -> fence.job.run());
   }
 
-  private boolean isClear(Fence fence) {
-    fence.spots.removeIf(spot -> !agenda.lanes.hasTaskSince(spot.high(), spot.low(), fence.number));
+  /**
+   * Gives for each fence's key a bound on the {@link Task#since} of its ready tasks. The agenda's
+   * oldest age is one, but tasks that wake again and again at another key may keep that low for
+   * ever. So from time to time it looks at them all.
+   */
+  private ToLongFunction<Spot> readySince() {
+    long oldest = agenda.oldestAge();
+    if (fences.getLast().number < oldest || context.clockMillis < nextLookMillis) {
+      return _ -> oldest;
+    }
+    nextLookMillis = context.clockMillis + 1 + agenda.readyCount() / TASKS_PER_MILLI;
+    var since = new HashMap<Key, Long>();
+    for (Fence fence : fences) {
+      fence.spots.forEach(spot -> since.put(new Key(spot.high(), spot.low()), Long.MAX_VALUE));
+    }
+    agenda.forEachReady(task -> {
+      if (task.rule.keepsOrder()) {
+        since.computeIfPresent(new Key(task.high, task.low), (_, it) -> Math.min(it, task.since()));
+      }
+    });
+    return spot -> since.getOrDefault(new Key(spot.high(), spot.low()), oldest);
+  }
+
+  private boolean isClear(Fence fence, ToLongFunction<Spot> readySince) {
+    fence.spots.removeIf(spot ->
+        readySince.applyAsLong(spot) > fence.number
+            && !agenda.lanes.hasTaskSince(spot.high(), spot.low(), fence.number));
     return fence.spots.isEmpty();
   }
 }

@@ -23,7 +23,8 @@ final class Intake {
   /** Whether parcels may wait here. If tasks are ranked or cannot start, each is added at once. */
   boolean defers;
 
-  private record Open(Input parcels, ParcelView view) {}
+  /** {@code isOwn} if tasks of this partition emitted them. */
+  private record Open(Input parcels, ParcelView view, boolean isOwn) {}
 
   Intake(Plan plan, Matcher matcher) {
     this.plan = plan;
@@ -32,7 +33,7 @@ final class Intake {
 
   void open(Input parcels) {
     addOpen();
-    open = new Open(parcels, new ParcelView());
+    open = new Open(parcels, new ParcelView(), false);
     if (!defers) {
       addOpen();
     }
@@ -42,6 +43,7 @@ final class Intake {
   void emit(ParcelView parcel) {
     Plan.Role role = plan.role(parcel.type);
     if (!defers || role == null || !role.runsOnArrival()) {
+      makeWayFor(parcel.type);
       matcher.add(parcel);
       return;
     }
@@ -50,6 +52,16 @@ final class Intake {
     }
     parcel.write(emitted);
     emittedCount++;
+  }
+
+  /** A trigger's age dates from when it is added, so those emitted before it are added first. */
+  void makeWayFor(int type) {
+    if (emittedCount > 0 || (open != null && open.isOwn)) {
+      Plan.Role role = plan.role(type);
+      if (role != null && role.triggers()) {
+        addAll();
+      }
+    }
   }
 
   boolean hasOpenChunk() {
@@ -105,7 +117,7 @@ final class Intake {
     open =
         emitted == null
             ? null
-            : new Open(new Input(emitted.array(), 0, emitted.size()), new ParcelView());
+            : new Open(new Input(emitted.array(), 0, emitted.size()), new ParcelView(), true);
     emitted = null;
     emittedCount = 0;
   }

@@ -5,6 +5,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +53,9 @@ final class Lanes {
     private final Name name;
     private final TreeSet<Task> tasks = new TreeSet<>(ORDER);
 
+    /** One that has lost its turn to older ones that woke, without having been tried. */
+    private @Nullable Task starving;
+
     private Lane(Name name) {
       this.name = name;
     }
@@ -95,8 +100,18 @@ final class Lanes {
     }
     boolean first = ahead(task) == null;
     task.place = first ? Place.AWAY : Place.BEHIND;
-    behindCount += first ? 0 : 1;
+    if (!first) {
+      behindCount++;
+      noteBehind(task, Objects.requireNonNull(task.lane));
+    }
     return first;
+  }
+
+  private static void noteBehind(Task task, Lane lane) {
+    if (task.wasBehind && (lane.starving == null || task.age < lane.starving.age)) {
+      lane.starving = task;
+    }
+    task.wasBehind = true;
   }
 
   /** The oldest of the tasks that this one must wait for. */
@@ -138,23 +153,39 @@ final class Lanes {
     if (lane != null) {
       lane.tasks.remove(task);
       task.lane = null;
+      task.wasBehind = false;
+      if (lane.starving == task) {
+        lane.starving = null;
+      }
       advance(lane);
     }
   }
 
-  /** The tasks directly behind one, as far as their keys are known. */
+  /** The tasks directly behind one, as far as they have keys, unless it escorts them all. */
   List<Task> followers(Task task, int most) {
     if (task.lane == null || task.lane.tasks.size() == 1) {
       return List.of();
     }
     var followers = new ArrayList<Task>();
     for (Task next : task.lane.tasks.tailSet(task, false)) {
-      if (followers.size() == most || next.place != Place.BEHIND || next.keys.isEmpty()) {
+      if (followers.size() == most || next.place != Place.BEHIND || (next.keys.isEmpty() && !task.escorts)) {
         break;
       }
       followers.add(next);
     }
     return followers;
+  }
+
+  /** Picks the tasks behind which another starves. Each such lane is told of only once. */
+  List<Task> aheadOfStarving(List<Task> tasks) {
+    List<Task> picked = tasks.stream().filter(task -> starvedBy(task).isPresent()).toList();
+    picked.forEach(task -> starvedBy(task).ifPresent(lane -> lane.starving = null));
+    return picked;
+  }
+
+  private Optional<Lane> starvedBy(Task task) {
+    return Optional.ofNullable(lanes.get(new Name(task.high, task.low, ANY_RULE)))
+        .filter(it -> it.starving != null && task.age < it.starving.age && task.rule.keepsOrder());
   }
 
   /** For a follower that goes along to a round. */
@@ -163,14 +194,17 @@ final class Lanes {
     behindCount--;
   }
 
-  /** Whether a task at a key has been unsettled since before a {@link Context#newNumber}. */
+  /**
+   * Whether a task at a key has been unsettled since before a {@link Context#newNumber} was drawn.
+   * Waking draws none, so one that woke just before has that very number.
+   */
   boolean hasTaskSince(long high, long low, long number) {
     for (int rule = ANY_RULE; rule < (sidingCount == 0 ? 0 : ruleCount); rule++) {
       Lane lane = lanes.get(new Name(high, low, rule));
       if (lane != null
           && lane.tasks.stream()
               .takeWhile(task -> task.age < number)
-              .anyMatch(task -> task.since() < number)) {
+              .anyMatch(task -> task.since() <= number)) {
         return true;
       }
     }

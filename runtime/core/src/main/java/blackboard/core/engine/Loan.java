@@ -31,6 +31,10 @@ final class Loan {
   final Map<Spot, Integer> most = new LinkedHashMap<>();
   final Store rows = new Store();
   boolean isGranted;
+
+  /** Whether its changes add a trigger, which later emits to that partition must stay behind. */
+  boolean bringsTriggers;
+
   private final List<Change> changes = new ArrayList<>();
   private final Map<Spot, Extent> asked = new LinkedHashMap<>(0);
   private long nextRow = FIRST_NEW_ROW;
@@ -83,6 +87,11 @@ final class Loan {
     Parcel placed = tuple.atRow(nextRow++);
     changes.add(new Added(placed));
     put(placed);
+  }
+
+  /** Takes a tuple to a bag of the owner's that no task of the round can see it in. */
+  void carry(Parcel tuple) {
+    changes.add(new Stored(tuple, null));
   }
 
   /** Removes a table's row, and returns whether it was there. */

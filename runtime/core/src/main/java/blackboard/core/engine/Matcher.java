@@ -32,6 +32,7 @@ final class Matcher {
   private final Locks locks;
   private final Reservations reservations;
   private final Audience audience;
+  final PausedTriggers paused;
 
   /** The tasks of this batch whose triggers may not be stored yet. */
   private final List<Task> fresh = new ArrayList<>();
@@ -68,6 +69,7 @@ final class Matcher {
     this.locks = locks;
     this.reservations = reservations;
     this.audience = audience;
+    paused = new PausedTriggers(store, plan, this::dueMillis);
     for (TupleType type : plan.schema.types()) {
       if (plan.role(type).rules().length > 0 && !store.isEmpty(Trees.tuples(type.id()))) {
         toRebuild.add(type);
@@ -186,6 +188,7 @@ final class Matcher {
         schedule(rule, placed, placed.row(), arrived);
       }
     }
+    paused.arrived(placed);
     changed(type, parcel.high(), parcel.low());
   }
 
@@ -268,7 +271,8 @@ final class Matcher {
   }
 
   /** When a rule that waits may fire for a stored tuple. Runs user code. */
-  long dueMillis(RuleDef rule, Parcel stored, Object trigger) {
+  long dueMillis(RuleDef rule, Parcel stored) {
+    Object trigger = rule.trigger().codec().decode(stored.bytes());
     byte[] arrived =
         store.get(Trees.arrived(stored.type()), stored.high(), stored.low(), stored.row());
     return due(rule, trigger, arrived == null ? context.clockMillis : MILLIS.decode(arrived));
@@ -330,6 +334,7 @@ final class Matcher {
     for (RuleDef rule : role.rules()) {
       schedule(rule, stored, stored.row(), arrived);
     }
+    paused.arrived(stored);
   }
 
   private @Nullable Task schedule(RuleDef rule, Parcel parcel, long row, long arrivedMillis) {
@@ -384,8 +389,9 @@ final class Matcher {
     if (noted != null) {
       return MILLIS.decode(noted);
     }
-    store.put(tree, stored.high(), stored.low(), stored.row(), MILLIS.encode(context.clockMillis));
-    return context.clockMillis;
+    long now = context.nowMillis();
+    store.put(tree, stored.high(), stored.low(), stored.row(), MILLIS.encode(now));
+    return now;
   }
 
   private static long due(RuleDef rule, Object trigger, long arrivedMillis) {

@@ -15,6 +15,8 @@ final class Plan {
   /** Whether the order of tasks matters enough to take in all arrivals before choosing one. */
   final boolean ordersTasks;
 
+  final List<RuleDef> pausedRules;
+
   /** The types that would trigger a paused rule. */
   final List<TupleType> pausedTriggers;
 
@@ -30,6 +32,7 @@ final class Plan {
    * The part that one type plays.
    *
    * @param rules the rules that it triggers, without the paused ones
+   * @param triggers whether it triggers any rule, paused or not
    * @param shared whether a template names it, so that others than its own tasks can take it
    * @param timed whether a rule waits for its age
    * @param fleeting whether only its one task can see it, so that it need be stored only if that
@@ -40,6 +43,7 @@ final class Plan {
   record Role(
       TupleType type,
       RuleDef[] rules,
+      boolean triggers,
       boolean shared,
       boolean timed,
       boolean fleeting,
@@ -59,7 +63,7 @@ final class Plan {
           triggered.stream().filter(r -> !pausedRules.contains(r.name())).toArray(RuleDef[]::new);
       boolean shared = inputs.stream().anyMatch(input -> input.type() == type);
       boolean timed = triggered.stream().anyMatch(RuleDef::isTimed);
-      boolean fleeting = rules.length == 1 && !shared && !timed && type.merge() == null;
+      boolean fleeting = triggered.size() == 1 && rules.length == 1 && !shared && !timed && type.merge() == null;
       boolean staysDecoded =
           !type.isBag()
               && !type.hasRows()
@@ -69,17 +73,14 @@ final class Plan {
                       input.type() != type
                           || input.kind() == InputDef.Kind.SLOT
                           || input.kind() == InputDef.Kind.EXISTING);
-      roles[type.id()] = new Role(type, rules, shared, timed, fleeting, staysDecoded);
+      roles[type.id()] = new Role(type, rules, !triggered.isEmpty(), shared, timed, fleeting, staysDecoded);
     }
     narrowedBags =
         schema.types().stream()
             .filter(type -> type.isBag() && type.lackedFields() != null)
             .toArray(TupleType[]::new);
-    pausedTriggers =
-        schema.rules().stream()
-            .filter(r -> pausedRules.contains(r.name()))
-            .map(RuleDef::trigger)
-            .toList();
+    this.pausedRules = schema.rules().stream().filter(r -> pausedRules.contains(r.name())).toList();
+    pausedTriggers = this.pausedRules.stream().map(RuleDef::trigger).distinct().toList();
     orderedTriggers =
         schema.rules().stream()
             .filter(r -> r.keepsOrder() && !pausedRules.contains(r.name()))

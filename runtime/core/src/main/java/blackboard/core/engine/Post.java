@@ -7,5 +7,8 @@ public interface Post {
   /** Letters are sent even when the channel is full, since they are what frees other work. */
   void send(int partition, Letter letter);
 
+  /** A chunk's tuples are added before its letters are read. Those sent after this come after. */
+  void endChunk(int partition);
+
   boolean isFull(int partition);
 }

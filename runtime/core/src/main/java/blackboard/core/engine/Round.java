@@ -74,6 +74,11 @@ final class Round {
     return loan;
   }
 
+  boolean bringsTriggersTo(int partition) {
+    Loan loan = byPartition.get(partition);
+    return loan != null && loan.bringsTriggers;
+  }
+
   List<Loan> askedLoans() {
     return loans.subList(0, loansAsked);
   }

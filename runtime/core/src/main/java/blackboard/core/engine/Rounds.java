@@ -124,6 +124,9 @@ final class Rounds {
       if (loan.partition != context.partition) {
         List<Spot> wakeFor = loan.most.keySet().stream().filter(isWaitedOn).toList();
         post.send(loan.partition, new Letter.Release(round.number, loan.changes(), wakeFor));
+        if (loan.bringsTriggers) {
+          post.endChunk(loan.partition);
+        }
       }
     }
     if (round.localClaim != null) {

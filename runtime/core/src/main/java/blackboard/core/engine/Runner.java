@@ -316,11 +316,15 @@ final class Runner {
       tally.emissions.note(task.rule, parcel.type);
       if (partition == context.partition) {
         intake.emit(parcel);
-      } else if (round != null && isGuarded(parcel)) {
+      } else if (round != null && roleOf(parcel).type().guarded()) {
         // It goes home with the release, so no task there can see the key without it.
         Parcel tuple = parcel.copy();
         round.loan(partition).add(tuple);
         matcher.wake(tuple.spot());
+        round.loan(partition).bringsTriggers |= roleOf(parcel).triggers();
+      } else if (round != null && round.bringsTriggersTo(partition)) {
+        // On the channel it would overtake them.
+        round.loan(partition).carry(parcel.copy());
       } else {
         post.send(partition, parcel);
       }
@@ -349,8 +353,8 @@ final class Runner {
             emitted));
   }
 
-  private boolean isGuarded(ParcelView parcel) {
-    return Objects.requireNonNull(plan.role(parcel.type)).type().guarded();
+  private Plan.Role roleOf(ParcelView parcel) {
+    return Objects.requireNonNull(plan.role(parcel.type));
   }
 
   private void changeRow(TableAccess table, long row, @Nullable ParcelView parcel) {

@@ -62,6 +62,12 @@ final class Task {
   /** Whether it once shared a round whose rows were too many to lend. */
   boolean needsOwnRound;
 
+  /** Whether it has had to wait for an older task since it was last tried. */
+  boolean wasBehind;
+
+  /** Whether its next round is for the sake of those behind it, and so must take them all. */
+  boolean escorts;
+
   /** Whether it has been seen to emit very many tuples. */
   boolean wide;
 

@@ -11,6 +11,7 @@ import blackboard.program.TupleType;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Input;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -21,6 +22,11 @@ import java.util.function.LongSupplier;
  */
 public final class Tuples {
   public static final Codec<Failure> FAILURES = Codec.of(Failure.class);
+
+  /** The rows of a merged bag's parked arrivals lie below this. */
+  private static final long END_OF_ASIDE = Long.MIN_VALUE / 2;
+
+  private static final String MERGE = "merge ";
 
   private Tuples() {}
 
@@ -54,7 +60,7 @@ public final class Tuples {
     }
     if (type.kind().isBag()
         && store.contains(Trees.tuples(type.id()), parcel.high(), parcel.low(), parcel.row())) {
-      var failure = new Failure("merge " + type.name(), "the program had left this type out");
+      var failure = new Failure(MERGE + type.name(), "the program had left this type out");
       return parkAside(store, parcel, failure, numbers);
     }
     return parcel;
@@ -114,10 +120,10 @@ public final class Tuples {
         failure = null;
         parcel = folded;
       } else {
-        failure = new Failure("merge " + type.name(), "the merge changed the key or the row");
+        failure = new Failure(MERGE + type.name(), "the merge changed the key or the row");
       }
     } catch (Throwable thrown) {
-      failure = Failure.of("merge " + type.name(), thrown);
+      failure = Failure.of(MERGE + type.name(), thrown);
     } finally {
       budget.end();
     }
@@ -141,14 +147,65 @@ public final class Tuples {
     return kept.length > 0 ? kept : brought;
   }
 
-  /** Finds a merged bag's tuple a row of its own, marked as parked. The caller stores it there. */
+  /**
+   * Finds a merged bag's tuple a row of its own, marked as parked. The caller stores it there. It
+   * lies after the others at its key, whose numbers may be those of a backup's partition.
+   */
   public static Parcel parkAside(Store store, Parcel parcel, Failure why, LongSupplier numbers) {
-    long row;
-    do {
-      row = Long.MIN_VALUE + numbers.getAsLong();
-    } while (store.contains(Trees.tuples(parcel.type()), parcel.high(), parcel.low(), row));
+    long row = Math.max(Long.MIN_VALUE + numbers.getAsLong(), afterAside(store, parcel.spot()));
+    while (store.contains(Trees.tuples(parcel.type()), parcel.high(), parcel.low(), row)) {
+      row++;
+    }
     store.put(Trees.parked(parcel.type()), parcel.high(), parcel.low(), row, FAILURES.encode(why));
     return parcel.atRow(row);
+  }
+
+  /** The row after the last that is parked aside at a key. A store cannot be read backwards. */
+  private static long afterAside(Store store, Spot spot) {
+    long from = Long.MIN_VALUE;
+    long to = END_OF_ASIDE;
+    // The first look is at all rows, since most keys have none.
+    for (long look = from; from < to; look = from + (to - from) / 2) {
+      Row found = store.firstAt(Trees.parked(spot.type()), spot.high(), spot.low(), look);
+      if (found == null || found.row() >= to) {
+        to = look;
+      } else {
+        from = found.row() + 1;
+      }
+    }
+    return from;
+  }
+
+  /**
+   * Lets a parked arrival, which has been removed from a row, arrive again. If its merge fails once
+   * more it returns to that row, and so keeps its place among the others.
+   */
+  public static void retryArrival(Store store, Spot spot, long row, Runnable arrive) {
+    long after = afterAside(store, spot);
+    arrive.run();
+    int type = spot.type();
+    Row again = store.firstAt(Trees.parked(type), spot.high(), spot.low(), after);
+    if (again != null && again.row() < END_OF_ASIDE && isFailedMerge(again.bytes())) {
+      byte[] tuple = store.get(Trees.tuples(type), spot.high(), spot.low(), again.row());
+      remove(store, type, spot.high(), spot.low(), again.row());
+      store.put(Trees.tuples(type), spot.high(), spot.low(), row, Objects.requireNonNull(tuple));
+      store.put(Trees.parked(type), spot.high(), spot.low(), row, again.bytes());
+    }
+  }
+
+  /**
+   * Whether a merged bag's tuple is parked in a row of its own. A program's rows may be as low, and
+   * the program that gave them may be gone.
+   */
+  public static boolean isParkedArrival(Store store, int type, Row row, long nextNumber) {
+    byte[] failure = store.get(Trees.parked(type), row.high(), row.low(), row.row());
+    return failure != null
+        && row.row() < END_OF_ASIDE
+        && (row.row() < Long.MIN_VALUE + nextNumber || isFailedMerge(failure));
+  }
+
+  private static boolean isFailedMerge(byte[] failure) {
+    return FAILURES.decode(failure).rule().startsWith(MERGE);
   }
 
   /** Removes a tuple and all that is noted about it; returns whether it was there. */
@@ -187,6 +244,16 @@ public final class Tuples {
       count += store.rowCount(Trees.parked(type));
     }
     return count;
+  }
+
+  /** Whether any tuple's time of arrival is noted. */
+  public static boolean anyIsAging(Store store) {
+    for (int type = Trees.typeOf(store.treeCount()); type >= 0; type--) {
+      if (!store.isEmpty(Trees.arrived(type))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Reads what a round did to the rows that it was lent. A removed parcel has no bytes. */

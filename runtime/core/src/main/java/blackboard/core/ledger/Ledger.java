@@ -87,7 +87,7 @@ public final class Ledger {
   public void save() {
     new Meta(
             new Meta.Place(phase),
-            context.clockMillis,
+            context.nowMillis(),
             admittedMillis,
             admitBelow,
             context.nextNumber,

@@ -97,6 +97,7 @@ final class Leader {
     context = new Context(store, group.partition(), tiering.table(), spec.traced());
     ledger = new Ledger(context, spec.firstVersion());
     zeroNanos = surroundings.nanos() - context.clockMillis * 1_000_000;
+    context.runningClock = () -> millisAt(surroundings.nanos());
     loggedMillis = context.clockMillis;
     outgoing = new Outgoing(leadership, group.space());
     long channelBytes = surroundings.limits().channelBytes();
@@ -176,6 +177,7 @@ final class Leader {
       return Long.MAX_VALUE;
     }
     long startNanos = readClock();
+    calls.beginBatch();
     Standing before = ledger.standing();
     boolean admits =
         !entryIsOpen
@@ -221,7 +223,7 @@ final class Leader {
       return 0;
     }
     dueMillis = Math.min(dueMillis, nextTimeToAct());
-    return dueMillis == Long.MAX_VALUE ? dueMillis : Math.max(1, dueMillis - context.clockMillis);
+    return dueMillis == Long.MAX_VALUE ? dueMillis : Math.max(1, dueMillis - context.nowMillis());
   }
 
   /** Later tiers work on older runs than the first, and the coordinator is on every run's path. */
@@ -260,8 +262,12 @@ final class Leader {
 
   private long readClock() {
     long nanos = surroundings.nanos();
-    context.clockMillis = Math.max(context.clockMillis, (nanos - zeroNanos) / 1_000_000);
+    context.clockMillis = Math.max(context.clockMillis, millisAt(nanos));
     return nanos;
+  }
+
+  private long millisAt(long nanos) {
+    return (nanos - zeroNanos) / 1_000_000;
   }
 
   /**
@@ -447,7 +453,8 @@ final class Leader {
 
   /** Proposes the batch if it changed anything, and returns when bookkeeping alone is worth it. */
   private long write(boolean phaseMustBeLogged, boolean hasWork) {
-    boolean timersRun = nextTimerMillis() != Long.MAX_VALUE;
+    // A tuple grows older also while it has no task: while it is parked, or its rule is paused.
+    boolean timersRun = nextTimerMillis() != Long.MAX_VALUE || Tuples.anyIsAging(context.store);
     boolean housekeeping = timersRun || senders.canTrim();
     if (phaseMustBeLogged
         || !context.store.isUntouchedSince(log.newest())

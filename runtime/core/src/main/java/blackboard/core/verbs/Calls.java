@@ -80,6 +80,9 @@ public final class Calls implements Audience {
   private final Supplier<Inspection> inspection;
   private long searchedNanos;
 
+  /** When the last batch began. A call that has been handed over since came no sooner. */
+  private long batchMillis;
+
   /** Whether the tuples are just as a run left them. */
   private boolean admitting;
 
@@ -98,7 +101,9 @@ public final class Calls implements Audience {
     final Caller caller;
     final Request request;
     final long sizeBytes;
-    final long arrivedMillis;
+
+    /** The soonest that it can have reached this node. It may have lain there for a whole batch. */
+    long earliestMillis;
 
     /** When its wait ends. A take has none, and takes nothing after this. */
     final long deadlineMillis;
@@ -122,7 +127,6 @@ public final class Calls implements Audience {
       this.caller = caller;
       this.request = request;
       this.sizeBytes = sizeBytes;
-      this.arrivedMillis = arrivedMillis;
       this.deadlineMillis = arrivedMillis + Math.clamp(waitMillis, 0, Timings.MAX_WAIT_MILLIS);
     }
   }
@@ -138,6 +142,7 @@ public final class Calls implements Audience {
     this.inspection = inspection;
     this.context = context;
     this.term = term;
+    batchMillis = context.clockMillis;
     this.outgoing = outgoing;
     limits = surroundings.limits();
     clock = surroundings::nanos;
@@ -164,6 +169,7 @@ public final class Calls implements Audience {
         request instanceof Request.Take take ? take.taker().patienceMillis() / 4 * 3 : waitMillis;
     var call =
         new Call(caller, request, (long) sizeBytes + CALL_BYTES, context.clockMillis, millis);
+    call.earliestMillis = batchMillis;
     heldBytes += call.sizeBytes;
     arrived.add(call);
     if (request instanceof Request.Remember) {
@@ -184,6 +190,10 @@ public final class Calls implements Audience {
   private byte[] redate() {
     return Outgoing.REPLIES.encode(
         new Reply.Redate(new RequestId.Moment(term, context.clockMillis)));
+  }
+
+  public void beginBatch() {
+    batchMillis = context.clockMillis;
   }
 
   /** Starts on a new engine, which knows nothing of the calls that queued with the old one. */
@@ -213,6 +223,12 @@ public final class Calls implements Audience {
         call.overtaken = call.overtaken || (call.search != null && call.search.matches(parcel));
       }
     }
+  }
+
+  @Override
+  public void freed(Spot spot) {
+    peeks.freed(spot);
+    searching.forEach(call -> call.overtaken |= call.search != null);
   }
 
   /** Makes the changes that had to see a finished run, before the next one's writes enter. */
@@ -265,7 +281,7 @@ public final class Calls implements Audience {
 
   /** A lease that stood when the oldest waiting call arrived has not run out yet. */
   private void judgeLeases() {
-    leases.judgeAsOf(arrived.isEmpty() ? context.clockMillis : arrived.element().arrivedMillis);
+    leases.judgeAsOf(arrived.isEmpty() ? context.clockMillis : arrived.element().earliestMillis);
   }
 
   /** In runs, tuples return from their leases only as one is admitted. */
@@ -298,6 +314,7 @@ public final class Calls implements Audience {
       heldBytes += call.sizeBytes;
       attempt(call, firstLook(engine));
     }
+    leases.endBatch();
     long servingMillis =
         Math.min(endHolds(engine), arrived.isEmpty() ? Long.MAX_VALUE : gathering.restEndMillis());
     return Math.min(servingMillis, Math.min(watches.endBatch(), peeks.nextDeadlineMillis()));

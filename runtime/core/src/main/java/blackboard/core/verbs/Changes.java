@@ -5,6 +5,7 @@ import blackboard.core.engine.Engine;
 import blackboard.core.engine.Parcel;
 import blackboard.core.engine.Spot;
 import blackboard.core.engine.Trees;
+import blackboard.core.engine.Tuples;
 import blackboard.core.engine.UserCode;
 import blackboard.core.engine.Weights;
 import blackboard.core.ledger.Ledger;
@@ -18,6 +19,7 @@ import blackboard.wire.space.Lease;
 import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
+import blackboard.wire.space.TraceEvent;
 import blackboard.wire.space.Tuple;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -349,6 +351,7 @@ record Changes(
       } else if (declared != null) {
         retry(engine, declared, spot, row.row());
       }
+      engine.unparked(spot);
     }
     return new Reply.Counted(rows.size());
   }
@@ -368,8 +371,9 @@ record Changes(
     } else {
       // Its merge failed, so it must arrive again.
       new Edit.Remove(spot, row).make(context, engine);
-      new Edit.Add(List.of(new Parcel(type.id(), spot.high(), spot.low(), home, bytes)))
-          .make(context, engine);
+      var arrival = new Parcel(type.id(), spot.high(), spot.low(), home, bytes);
+      context.trace(time -> new TraceEvent.Wrote(time, arrival.tuple()));
+      Tuples.retryArrival(context.store, spot, row, () -> engine.addAgain(arrival));
     }
   }
 

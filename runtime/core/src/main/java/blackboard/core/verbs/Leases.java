@@ -11,7 +11,10 @@ import blackboard.wire.space.Key;
 import blackboard.wire.space.Lease;
 import blackboard.wire.space.Position;
 import blackboard.wire.space.Timings;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +41,9 @@ public final class Leases {
 
   private static final long MAX_MILLIS = 365L * 24 * 60 * 60 * 1000;
 
+  /** A lease may lose one part in so many to its batch, which spares most a second write. */
+  private static final int SLACK_PARTS = 20;
+
   private final Context context;
   private final TreeSet<Held> byEnd =
       new TreeSet<>(
@@ -46,6 +52,9 @@ public final class Leases {
 
   /** Leases are judged as of this time, so that one is not lost while its worker's call queues. */
   private long judgedMillis;
+
+  /** Those that were granted or renewed in this batch. */
+  private final List<Held> begun = new ArrayList<>();
 
   Leases(Context context) {
     this.context = context;
@@ -78,7 +87,7 @@ public final class Leases {
 
   Lease grant(Spot spot, long row, long millis, long salt) {
     long token = salt + context.newNumber();
-    store(spot, row, token, endAfter(millis));
+    begun.add(store(spot, row, token, endAfter(millis)));
     var position = new Position(new Key(spot.high(), spot.low()), row);
     return new Lease(context.partition, spot.type(), position, token);
   }
@@ -108,7 +117,11 @@ public final class Leases {
 
   /** With no time left, its tuple returns as soon as leases are next expired. */
   void renew(Held held, long millis) {
-    moveEnd(held, millis > 0 ? endAfter(millis) : 0);
+    if (millis > 0) {
+      begun.add(moveEnd(held, endAfter(millis)));
+    } else {
+      moveEnd(held, 0);
+    }
   }
 
   /** For a lease whose completion came in time and has to wait. */
@@ -132,6 +145,28 @@ public final class Leases {
     judgedMillis = millis;
   }
 
+  /** A worker's time runs from its reply, which has had to wait for the batch's tasks. */
+  void endBatch() {
+    if (begun.isEmpty()) {
+      return;
+    }
+    long lostMillis = context.nowMillis() - context.clockMillis;
+    for (Held held : begun) {
+      long endMillis = held.term.endMillis;
+      if (lostMillis > (endMillis - context.clockMillis) / SLACK_PARTS && isStored(held)) {
+        moveEnd(held, endMillis + lostMillis);
+      }
+    }
+    begun.clear();
+  }
+
+  private boolean isStored(Held held) {
+    Spot spot = held.spot;
+    return Arrays.equals(
+        context.store.get(Trees.leased(spot.type()), spot.high(), spot.low(), held.row),
+        TERMS.encode(held.term));
+  }
+
   /** Ends the leases that have run out, and tells of each. */
   void expire(Consumer<Held> returned) {
     while (nextEndMillis() <= judgedMillis) {
@@ -153,15 +188,17 @@ public final class Leases {
     return context.clockMillis + 1 + Math.min(millis, MAX_MILLIS);
   }
 
-  private void moveEnd(Held held, long endMillis) {
+  private Held moveEnd(Held held, long endMillis) {
     byEnd.remove(held);
-    store(held.spot, held.row, held.term.token, endMillis);
+    return store(held.spot, held.row, held.term.token, endMillis);
   }
 
-  private void store(Spot spot, long row, long token, long endMillis) {
+  private Held store(Spot spot, long row, long token, long endMillis) {
     var term = new Term(token, endMillis);
     context.store.put(Trees.leased(spot.type()), spot.high(), spot.low(), row, TERMS.encode(term));
-    index(new Held(spot, row, term));
+    var held = new Held(spot, row, term);
+    index(held);
+    return held;
   }
 
   private void index(Held held) {

@@ -48,6 +48,13 @@ final class Peeks {
     }
   }
 
+  /** Has all who might match at a key look again. */
+  void freed(Spot spot) {
+    for (Spot named : List.of(spot, anyKey(spot.type()))) {
+      List.copyOf(bySpot.getOrDefault(named, Set.of())).forEach(this::stir);
+    }
+  }
+
   /** Removes the reads that may have a match now, or whose wait is over. */
   List<Calls.Call> takeStirred(long nowMillis) {
     while (nextDeadlineMillis() <= nowMillis) {

@@ -67,12 +67,17 @@ public record Regrouping(Context context, Schema schema, TupleType type) {
     int id = type.id();
     List.of(Trees.tuples(id), Trees.parked(id), Trees.leased(id), Trees.arrived(id))
         .forEach(context.store::clear);
-    before.scan(
-        Trees.tuples(id),
-        row -> {
-          arriveAgain(row, before);
-          return true;
-        });
+    // Parked arrivals lie in the lowest rows, but came after the tuple that they failed to join.
+    for (boolean parkedArrivals : List.of(false, true)) {
+      before.scan(
+          Trees.tuples(id),
+          row -> {
+            if (Tuples.isParkedArrival(before, id, row, context.nextNumber) == parkedArrivals) {
+              arriveAgain(row, before);
+            }
+            return true;
+          });
+    }
     var waiting = new ArrayList<Row>();
     before.scan(Trees.INBOX, waiting::add);
     for (Row row : waiting) {

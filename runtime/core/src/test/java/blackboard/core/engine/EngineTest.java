@@ -12,6 +12,7 @@ import blackboard.wire.codec.Output;
 import blackboard.wire.space.PartitionTable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -21,6 +22,9 @@ class EngineTest implements Post, Audience {
 
   /** Adds to a counter, so many times over. An amount of 0 removes it, and a negative one fails. */
   record Add(long key, long amount, int times) {}
+
+  /** Waits for the counter at its key, and then needs one of the other partition's. */
+  record Compare(long key) {}
 
   private static final Program COUNTERS =
       rules -> {
@@ -41,6 +45,11 @@ class EngineTest implements Post, Audience {
                 out.emit(adds, new Add(add.key(), add.amount(), add.times() - 1));
               }
             });
+        rules
+            .rule("compare", rules.bag(Compare.class, keys, Compare::key))
+            .with(counters.existing(Compare::key))
+            .with(counters.slot(_ -> 99L))
+            .fire((_, _, _, _) -> {});
       };
 
   private final Schema schema = Schema.of(COUNTERS, null);
@@ -128,6 +137,28 @@ class EngineTest implements Post, Audience {
     assertThat(tuples(store, counters)).containsExactly(new Counter(1, 10), new Counter(2, 7));
   }
 
+  @Test
+  void aWriteWaitsForATriggerThatTheWriteJustBeforeItWoke() {
+    engine.add(parcel(new Compare(1)));
+    run();
+    engine.endBatch();
+    long round = ((Letter.Reserve) letters.getLast()).round();
+    beginBatch();
+    engine.receive(1, new Letter.Grant(round, new byte[0], List.of()));
+
+    engine.add(parcel(new Counter(1, 5)));
+    var written = new AtomicBoolean();
+    engine.afterTriggers(List.of(new Spot(counters.id(), 1, 0)), () -> written.set(true));
+    run();
+    engine.endBatch();
+    assertThat(written).isFalse();
+  }
+
+  private Parcel parcel(Record tuple) {
+    TupleType type = schema.type(tuple.getClass());
+    return Parcel.of(type, tuple, type.codec().encode(tuple));
+  }
+
   private void run(Add... arriving) {
     engine.addAll(chunk(arriving));
     while (engine.work()) {
@@ -138,7 +169,7 @@ class EngineTest implements Post, Audience {
   private Input chunk(Add... tuples) {
     var out = new Output();
     for (Add add : tuples) {
-      new ParcelView(Parcel.of(adds, add, adds.codec().encode(add))).write(out);
+      new ParcelView(parcel(add)).write(out);
     }
     return new Input(out.toArray());
   }
@@ -158,6 +189,9 @@ class EngineTest implements Post, Audience {
   public void send(int partition, Letter letter) {
     letters.add(letter);
   }
+
+  @Override
+  public void endChunk(int partition) {}
 
   @Override
   public boolean isFull(int partition) {

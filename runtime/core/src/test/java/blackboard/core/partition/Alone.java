@@ -43,6 +43,10 @@ final class Alone implements Surroundings, Leadership {
     schema = Schema.of(program, null);
   }
 
+  void pass(long millis) {
+    nanos += millis * 1_000_000;
+  }
+
   @Override
   public long nanos() {
     nanos += tickNanos;
