@@ -35,7 +35,7 @@ final class KeyOrder {
 
   private final Map<Value, Overtaking> overtaken = new HashMap<>();
 
-  /** The last step that may have changed a table's key, and the last that may have filled it. */
+  /** The last step that may have changed a key, and the last that may have filled a table's. */
   private final Map<Place, Long> changed = new HashMap<>();
 
   private final Map<Place, Long> filled = new HashMap<>();
@@ -48,6 +48,7 @@ final class KeyOrder {
 
   void sent(Value value, int partition, boolean fromClient) {
     step++;
+    changed.put(space.placeOf(value), step);
     if (!value.typeIn(schema).isBag()) {
       touch(space.placeOf(value));
     } else if (seen.add(value)) {
@@ -59,12 +60,14 @@ final class KeyOrder {
     }
   }
 
+  void removed(Value value) {
+    step++;
+    changed.put(space.placeOf(value), step);
+    excuse(value);
+  }
+
   /** Leaves out a tuple that is gone, or that may have been unable to fire. */
   void excuse(Value value) {
-    if (!value.typeIn(schema).isBag()) {
-      step++;
-      touch(space.placeOf(value));
-    }
     overtaken.remove(value);
     Stream stream = streamOf.remove(value);
     if (stream != null) {
@@ -75,7 +78,8 @@ final class KeyOrder {
   /** Notes a firing before it is replayed. Returns the younger trigger that overtook it, if any. */
   Optional<String> fires(
       Schema revision, RuleDef rule, Value trigger, List<List<Value>> chosen, int stage) {
-    List<Place> named = new ReferenceTask(revision, rule, trigger, space).tablePlaces();
+    var firing = new ReferenceTask(revision, rule, trigger, space);
+    List<Place> named = firing.wholePlaces();
     Stream stream = streamOf.get(trigger);
     if (stream != null && rule.keepsOrder() && !rule.isTimed()) {
       tuplesOf(stream).entrySet().stream()
@@ -84,7 +88,7 @@ final class KeyOrder {
           .filter(older -> {
             var task = new ReferenceTask(revision, rule, older.getKey(), space);
             return couldFire(task, chosen, stage)
-                && task.tablePlaces().stream()
+                && task.wholePlaces().stream()
                     .allMatch(it -> named.contains(it) || lastNews(rule, it) < older.getValue());
           })
           .forEach(
@@ -94,15 +98,15 @@ final class KeyOrder {
         Optional.ofNullable(overtaken.get(trigger))
             .filter(it -> it.rule.equals(rule.name()))
             .map(it -> "the younger " + it.by.decode(schema));
-    excuse(trigger);
+    removed(trigger);
     for (int i = 0; i < chosen.size(); i++) {
       switch (rule.inputs().get(i).kind()) {
-        case TAKE, TAKE_ANY, GATHER -> chosen.get(i).forEach(this::excuse);
+        case TAKE, TAKE_ANY, GATHER -> chosen.get(i).forEach(this::removed);
         case READ, ALL, EXISTING, SLOT, ROWS -> {}
       }
     }
     step++;
-    named.forEach(this::touch);
+    firing.tablePlaces().forEach(this::touch);
     return overtaker;
   }
 

@@ -12,6 +12,7 @@ import blackboard.wire.space.TraceEvent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * One rule applied to one trigger in a {@link ReferenceSpace}. Inputs are bound in order, and each
@@ -201,10 +202,16 @@ final class ReferenceTask {
 
   /** The keys of tables that it names. */
   List<Place> tablePlaces() {
-    return rule.inputs().stream()
-        .filter(input -> !input.type().isBag())
-        .flatMap(input -> places(input).stream())
-        .toList();
+    return placesOf(input -> !input.type().isBag());
+  }
+
+  /** The keys of which it sees all there is: those of tables, and of bags that it reads whole. */
+  List<Place> wholePlaces() {
+    return placesOf(input -> !input.type().isBag() || input.kind() == Kind.ALL);
+  }
+
+  private List<Place> placesOf(Predicate<InputDef> which) {
+    return rule.inputs().stream().filter(which).flatMap(input -> places(input).stream()).toList();
   }
 
   private List<Place> places(InputDef input) {

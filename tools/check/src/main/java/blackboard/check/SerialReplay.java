@@ -122,7 +122,7 @@ final class SerialReplay {
     Value unparked = justUnparked.remove(partition);
     return switch (event) {
       case TraceEvent.Wrote wrote -> {
-        if (Value.of(wrote.tuple()).equals(unparked)) {
+        if (unparked != null && unparked.equals(Value.of(wrote.tuple()))) {
           retried.add(unparked);
         }
         keyOrder.sent(Value.of(wrote.tuple()), partition, true);
@@ -131,7 +131,7 @@ final class SerialReplay {
       }
       case TraceEvent.Removed removed -> {
         Value value = Value.of(removed.tuple());
-        keyOrder.excuse(value);
+        keyOrder.removed(value);
         if (space.failedMerges.remove(value)) {
           justUnparked.put(partition, value);
           yield true;

@@ -113,10 +113,13 @@ final class Operator {
   void remove(SimNode lost) {
     cluster.markDrained(lost.id());
     int id = lost.id();
+    long since = cluster.map().orElseThrow().roll().since(id);
     requests.add(askToLeave(id, world.dice().nextBoolean()));
     world
         .timeline()
-        .after(world.dice().spread(SECONDS / 4, 2 * SECONDS), () -> abandon(id, new HashSet<>()));
+        .after(
+            world.dice().spread(SECONDS / 4, 2 * SECONDS),
+            () -> abandon(id, since, new HashSet<>()));
   }
 
   /** Runs a job once the node's present id has left the map. */
@@ -130,7 +133,12 @@ final class Operator {
         : clients.sleep(100).thenCompose(_ -> gone(id));
   }
 
-  private void abandon(int lost, Set<Group> told) {
+  /** Between two looks the node may leave, and another join under its id but not {@code since}. */
+  private void abandon(int lost, long since, Set<Group> told) {
+    ClusterMap now = cluster.map().orElseThrow();
+    if (now.member(lost).isPresent() && now.roll().since(lost) != since) {
+      return;
+    }
     List<NodeStatus> statuses =
         cluster.nodes().stream().flatMap(node -> node.status().stream()).toList();
     List<Integer> gone = List.of(lost);
@@ -143,7 +151,7 @@ final class Operator {
                 : Removal.plan(health, gone))
         .ifPresent(removal -> tell(lost, removal, told));
     if (cluster.map().orElseThrow().member(lost).isPresent()) {
-      world.timeline().after(SECONDS, () -> abandon(lost, told));
+      world.timeline().after(SECONDS, () -> abandon(lost, since, told));
     }
   }
 

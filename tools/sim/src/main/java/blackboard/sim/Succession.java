@@ -146,9 +146,8 @@ final class Succession {
     Optional<Record> trigger =
         session.history.writes.stream()
             .map(History.Write::tuple)
-            .filter(tuple ->
-                paused.stream()
-                    .anyMatch(it -> !isInput(it.trigger()) && holds(it, tuple)))
+            .filter(
+                tuple -> paused.stream().anyMatch(it -> !isInput(it.trigger()) && holds(it, tuple)))
             .findFirst();
     if (trigger.isEmpty()) {
       return completedFuture(true);

@@ -87,7 +87,8 @@ class EmitOrderTest {
   void aTupleThatMustBeTestedOvertakesNoneThatRunsOnArrival(String words) {
     for (long key = 0; key < KEYS; key++) {
       long at = key;
-      script.await(script.space.write(Stream.of(words.split(" ")).map(it -> new Say(at, it)).toList()));
+      script.await(
+          script.space.write(Stream.of(words.split(" ")).map(it -> new Say(at, it)).toList()));
     }
     assertHeardEverywhere(words.replace(" ", ""));
   }

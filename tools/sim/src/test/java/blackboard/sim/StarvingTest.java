@@ -62,7 +62,8 @@ class StarvingTest {
   @CsvSource({"1, 1", "1, 11", "1, 41", "3, 1", "3, 21"})
   void aTaskPassesOlderOnesThatNeedOtherPartitions(int older, long payer) {
     script.await(
-        script.space.write(LongStream.range(0, 50).mapToObj(id -> new Account(id, PLENTY)).toList()));
+        script.space.write(
+            LongStream.range(0, 50).mapToObj(id -> new Account(id, PLENTY)).toList()));
     for (long i = 1; i <= older; i++) {
       script.await(script.space.write(new Transfer(0, 10 * i, 4 * PLENTY, false)));
     }
@@ -70,7 +71,8 @@ class StarvingTest {
     script.await(script.space.write(new Transfer(payer, 0, 1, true)));
     for (Record younger : List.of(new Transfer(0, 40, 5, false), new Notice(0, 40))) {
       script.await(script.space.write(younger));
-      assertThat(script.await(script.space.take(Match.of(Sent.class).at(40L), Duration.ofSeconds(2))))
+      assertThat(
+              script.await(script.space.take(Match.of(Sent.class).at(40L), Duration.ofSeconds(2))))
           .as("%s", younger)
           .isPresent();
     }
@@ -79,7 +81,8 @@ class StarvingTest {
   @Test
   void aWriteWaitsOnlyForTheTasksAtItsKey() {
     script.await(script.space.write(new Account(0, 0), new Account(1, PLENTY)));
-    script.await(script.space.write(Collections.nCopies(20_000, new Transfer(0, 1, PLENTY, false))));
+    script.await(
+        script.space.write(Collections.nCopies(20_000, new Transfer(0, 1, PLENTY, false))));
     script.await(script.space.write(new Transfer(2, 1, 5, false)));
     script.finish();
     script.await(script.space.write(new Transfer(1, 0, 1, true)));

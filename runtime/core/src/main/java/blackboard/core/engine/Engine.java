@@ -385,8 +385,8 @@ public final class Engine {
   }
 
   /**
-   * A task that a hot key wakes in vain would be ahead again whenever the turn of the one behind
-   * it came. So it does not sleep, but is tried once more in a round that has both.
+   * A task that a hot key wakes in vain would be ahead again whenever the turn of the one behind it
+   * came. So it does not sleep, but is tried once more in a round that has both.
    */
   private void escortTheStarving(Round round) {
     if (blocked.isEmpty() || lanes.isEmpty()) {

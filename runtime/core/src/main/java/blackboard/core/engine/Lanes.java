@@ -168,7 +168,9 @@ final class Lanes {
     }
     var followers = new ArrayList<Task>();
     for (Task next : task.lane.tasks.tailSet(task, false)) {
-      if (followers.size() == most || next.place != Place.BEHIND || (next.keys.isEmpty() && !task.escorts)) {
+      if (followers.size() == most
+          || next.place != Place.BEHIND
+          || (next.keys.isEmpty() && !task.escorts)) {
         break;
       }
       followers.add(next);

@@ -63,7 +63,8 @@ final class Plan {
           triggered.stream().filter(r -> !pausedRules.contains(r.name())).toArray(RuleDef[]::new);
       boolean shared = inputs.stream().anyMatch(input -> input.type() == type);
       boolean timed = triggered.stream().anyMatch(RuleDef::isTimed);
-      boolean fleeting = triggered.size() == 1 && rules.length == 1 && !shared && !timed && type.merge() == null;
+      boolean fleeting =
+          triggered.size() == 1 && rules.length == 1 && !shared && !timed && type.merge() == null;
       boolean staysDecoded =
           !type.isBag()
               && !type.hasRows()
@@ -73,7 +74,8 @@ final class Plan {
                       input.type() != type
                           || input.kind() == InputDef.Kind.SLOT
                           || input.kind() == InputDef.Kind.EXISTING);
-      roles[type.id()] = new Role(type, rules, !triggered.isEmpty(), shared, timed, fleeting, staysDecoded);
+      roles[type.id()] =
+          new Role(type, rules, !triggered.isEmpty(), shared, timed, fleeting, staysDecoded);
     }
     narrowedBags =
         schema.types().stream()

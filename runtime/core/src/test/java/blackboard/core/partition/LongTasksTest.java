@@ -48,10 +48,7 @@ class LongTasksTest {
           alone.pass(TASK_MILLIS);
           out.emit(offers, new Offer(slow.id()));
         });
-    rules
-        .rule("lapse", offers)
-        .after(Duration.ofMillis(WAIT_MILLIS))
-        .fire((_, _) -> lapsed++);
+    rules.rule("lapse", offers).after(Duration.ofMillis(WAIT_MILLIS)).fire((_, _) -> lapsed++);
   }
 
   @BeforeEach
