@@ -9,6 +9,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Stopping a rule that loops](stopping-a-looping-rule.md)
 - [One codec for tuples, messages and disk records](record-codec.md)
 - [Times, decimals, ids, sets and maps as fields](field-types.md)
+- [One shape of JSON for each type](one-shape-of-json.md)
 - [The triggers at a key fire oldest first](order-at-a-key.md)
 - [Work follows the change, not the crowd](following-the-change.md)
 - [Judging a changed key on the stored tuples](judging-keys-on-stored-tuples.md)

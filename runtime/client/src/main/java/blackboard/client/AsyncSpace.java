@@ -139,6 +139,11 @@ public final class AsyncSpace {
     return typing.typed(types -> write(types.batch(tuples)));
   }
 
+  /** Throws what a write of this tuple would be refused with before anything is sent. */
+  public void check(Record tuple) {
+    var _ = typing.types().batch(List.of(tuple));
+  }
+
   /** A write that is refused as {@code INVALID} wherever the space has passed this revision. */
   public CompletableFuture<Saved> writeUpTo(int lastRevision, List<? extends Record> tuples) {
     return typing.typed(types -> {

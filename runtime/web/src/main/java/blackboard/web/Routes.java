@@ -4,14 +4,18 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.net.URLDecoder;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +41,7 @@ public final class Routes {
       QueryStringDecoder.builder().semicolonIsNormalChar(true).maxParams(Integer.MAX_VALUE);
 
   private static final Pattern UNESCAPED = Pattern.compile("[\\x80-\\xff]");
+  private static final Pattern ESCAPED = Pattern.compile("(?:%[89a-fA-F]\\p{XDigit})++");
 
   private final List<Route> routes = new ArrayList<>();
   private final Map<String, Handler> plainGets = new HashMap<>();
@@ -103,7 +108,7 @@ public final class Routes {
 
   private CompletableFuture<Response> dispatch(
       HttpRequest request, byte[] body, Call.Caller caller) {
-    QueryStringDecoder target = TARGETS.build(escapeBytes(request.uri()));
+    QueryStringDecoder target = TARGETS.build(checkedText(escapeBytes(request.uri())));
     String path = target.rawPath();
     HttpMethod method =
         request.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : request.method();
@@ -151,6 +156,20 @@ public final class Routes {
         : UNESCAPED
             .matcher(target)
             .replaceAll(found -> "%" + Integer.toHexString(found.group().charAt(0)));
+  }
+
+  /** The decoders would put U+FFFD for each bad byte, and so match other text. */
+  private static String checkedText(String target) {
+    if (target.indexOf('%') < 0) return target;
+    try {
+      for (Matcher found = ESCAPED.matcher(target); found.find(); ) {
+        byte[] bytes = HexFormat.of().withPrefix("%").parseHex(found.group());
+        var _ = StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes));
+      }
+      return target;
+    } catch (CharacterCodingException _) {
+      throw HttpError.badRequest("the URL's text is not UTF-8");
+    }
   }
 
   private static String decode(String segment) {

@@ -209,6 +209,12 @@ class WebServerTest {
   }
 
   @Test
+  void aTargetThatIsNotUtf8IsRefused() throws IOException {
+    assertThat(exchange(request("GET /query?name=Zo%EB", ""), request("GET /echo/Zo%EB", "")))
+        .containsSubsequence("400 Bad", "not UTF-8", "400 Bad", "not UTF-8");
+  }
+
+  @Test
   void aTargetMayBeAWholeUrl() throws IOException {
     assertThat(exchange(request("GET http://127.0.0.1:7101/query?a=1", "")))
         .containsSubsequence("200 OK", "{\"a\":[\"1\"]}", "\"end\"");

@@ -69,7 +69,7 @@ public final class DataCommands {
         try (OutputStream out = Files.newOutputStream(copy)) {
           System.in.transferTo(out);
         }
-        json.tuples(type, Files.newInputStream(copy), _ -> {});
+        json.tuples(type, Files.newInputStream(copy), tuple -> check(space, tuple));
         List<Record> part = new ArrayList<>();
         json.tuples(
             type,
@@ -81,6 +81,14 @@ public final class DataCommands {
         save(space, part);
       } finally {
         Files.delete(copy);
+      }
+    }
+
+    private static void check(Space space, Record tuple) {
+      try {
+        space.async().check(tuple);
+      } catch (BlackboardException e) {
+        throw new JsonMistake(String.valueOf(e.getMessage()));
       }
     }
 
@@ -343,7 +351,8 @@ public final class DataCommands {
 
     @Override
     boolean run(Space space) {
-      print(List.of(space.query(json.question(question, utf8(fields)), Object.class)));
+      Object answer = space.query(json.question(question, utf8(fields)), Object.class);
+      print(List.of(new TupleJson.Answer(answer)));
       return true;
     }
   }

@@ -7,9 +7,7 @@ import blackboard.client.Match;
 import blackboard.client.Progress;
 import blackboard.client.Space;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -30,7 +28,7 @@ public final class ExplainCommand extends SpaceCommand {
       index = "1..*",
       paramLabel = "FIELD=VALUE",
       description = "Only tuples with this value.")
-  private Map<String, String> fields = new LinkedHashMap<>();
+  private List<String> fields = List.of();
 
   @Option(names = "--key", paramLabel = "VALUE", description = Where.KEY)
   private Optional<String> key = Optional.empty();
@@ -47,7 +45,7 @@ public final class ExplainCommand extends SpaceCommand {
       explainSpace(space);
       return true;
     }
-    Match<Record> match = json.match(type.get(), fields, key);
+    Match<Record> match = json.match(type.get(), Where.byName(fields, command), key);
     List<Explanation<Record>> explanations = space.explain(match, limit);
     for (Explanation<Record> each : explanations) {
       say(

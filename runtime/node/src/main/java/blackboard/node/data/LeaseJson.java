@@ -3,32 +3,55 @@ package blackboard.node.data;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Completion;
+import java.io.ByteArrayInputStream;
+import java.util.ArrayList;
 import java.util.List;
-import tools.jackson.databind.JsonNode;
+import java.util.function.Function;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 
 /** Many leases as JSON: an array, or values one after another. */
 public final class LeaseJson {
   private LeaseJson() {}
 
   public static List<String> names(TupleJson json, byte[] text) {
-    return json.values(text).stream().map(LeaseJson::name).toList();
+    return all(json, text, LeaseJson::name);
   }
 
   public static List<Completion> completions(TupleJson json, byte[] text) {
-    return json.values(text).stream().map(each -> completion(json, each)).toList();
+    return all(json, text, parser -> completion(json, parser));
   }
 
-  private static Completion completion(TupleJson json, JsonNode node) {
-    if (!node.has("lease") || node.size() != (node.has("outputs") ? 2 : 1)) {
-      throw new Refused(
-          Reason.INVALID,
-          "expected objects such as {\"lease\": ID, \"outputs\": {\"Type\": [{...}]}}");
+  private static <T> List<T> all(TupleJson json, byte[] text, Function<JsonParser, T> reader) {
+    List<T> all = new ArrayList<>();
+    json.values(new ByteArrayInputStream(text), "leases", parser -> all.add(reader.apply(parser)));
+    return all;
+  }
+
+  private static Completion completion(TupleJson json, JsonParser parser) {
+    if (!parser.isExpectedStartObjectToken()) throw noCompletion();
+    String lease = null;
+    List<Record> outputs = List.of();
+    for (String field = parser.nextName(); field != null; field = parser.nextName()) {
+      parser.nextToken();
+      switch (field) {
+        case "lease" -> lease = name(parser);
+        case "outputs" -> outputs = json.tuplesByType(parser);
+        default -> throw noCompletion();
+      }
     }
-    return new Completion(name(node.path("lease")), json.tuplesByType(node.path("outputs")));
+    if (lease == null) throw noCompletion();
+    return new Completion(lease, outputs);
   }
 
-  private static String name(JsonNode node) {
-    if (node.isString()) return node.stringValue();
-    throw new Refused(Reason.INVALID, "a lease is named by a string, not by " + node.getNodeType());
+  private static Refused noCompletion() {
+    return new Refused(
+        Reason.INVALID,
+        "expected objects such as {\"lease\": ID, \"outputs\": {\"Type\": [{...}]}}");
+  }
+
+  private static String name(JsonParser parser) {
+    if (parser.hasToken(JsonToken.VALUE_STRING)) return parser.getString();
+    throw new Refused(Reason.INVALID, "a lease is named by a string, not by " + parser.getString());
   }
 }

@@ -21,6 +21,7 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import picocli.CommandLine.TypeConversionException;
@@ -43,7 +44,7 @@ abstract class SpaceCommand implements Callable<Integer> {
       description = "How long to retry while the cluster cannot answer. Default: ${DEFAULT-VALUE}.")
   private Duration timeout;
 
-  @Spec private CommandSpec command;
+  @Spec CommandSpec command;
 
   TupleJson json;
 
@@ -70,13 +71,32 @@ abstract class SpaceCommand implements Callable<Integer> {
         index = "1..*",
         paramLabel = "FIELD=VALUE",
         description = "Only tuples with this value.")
-    private Map<String, String> fields = new LinkedHashMap<>();
+    private List<String> fields = List.of();
 
     @Option(names = "--key", paramLabel = "VALUE", description = KEY)
     private Optional<String> key = Optional.empty();
 
+    @Spec(Spec.Target.MIXEE)
+    private CommandSpec command;
+
     Match<Record> match(TupleJson json) {
-      return json.match(type, fields, key);
+      return json.match(type, byName(fields, command), key);
+    }
+
+    /** The parser's own maps let the last of two values for one field stand for both. */
+    static Map<String, String> byName(List<String> pairs, CommandSpec command) {
+      Map<String, String> fields = new LinkedHashMap<>();
+      for (String pair : pairs) {
+        String[] parts = pair.split("=", 2);
+        if (parts.length < 2 || fields.put(parts[0], parts[1]) != null) {
+          throw new ParameterException(
+              command.commandLine(),
+              parts.length < 2
+                  ? "'" + pair + "' is not of the form FIELD=VALUE"
+                  : "give " + parts[0] + " only once");
+        }
+      }
+      return fields;
     }
   }
 

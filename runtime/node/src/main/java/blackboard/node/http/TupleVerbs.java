@@ -8,6 +8,7 @@ import blackboard.client.Match;
 import blackboard.client.Page;
 import blackboard.node.data.Documents;
 import blackboard.node.data.LeaseJson;
+import blackboard.node.data.TupleJson;
 import blackboard.web.Call;
 import blackboard.web.Response;
 import java.net.URLEncoder;
@@ -166,7 +167,8 @@ final class TupleVerbs {
     return to.withBody(body ->
             to.space()
                 .query(to.json().question(to.call().path("query"), body), Object.class, mayBlock))
-        .thenApplyAsync(answer -> to.reply(object("answer", answer)), to.workers());
+        .thenApplyAsync(
+            answer -> to.reply(object("answer", new TupleJson.Answer(answer))), to.workers());
   }
 
   static CompletableFuture<Response> explain(SpaceCall to) {

@@ -7,8 +7,6 @@ import blackboard.client.Match;
 import blackboard.client.Space;
 import blackboard.node.Main;
 import blackboard.node.Ran;
-import java.io.ByteArrayInputStream;
-import java.io.InputStream;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -328,12 +326,6 @@ class HttpAndCommandsTest extends OnCluster {
         .isEqualTo("7");
   }
 
-  private static String run(int exit, String... words) {
-    Ran ran = Ran.on(nodes.path(), Stream.of(words).map(word -> word.replace('\'', '"')));
-    assertThat(ran.exit()).as(ran.err()).isEqualTo(exit);
-    return (exit == 1 ? ran.err() : ran.out()).strip().replace('"', '\'');
-  }
-
   @Test
   void anErrorThatQuotesTextCannotSteerTheTerminal() {
     String space = "--space=" + deploy(new Workshop()).spec().name();
@@ -397,16 +389,6 @@ class HttpAndCommandsTest extends OnCluster {
     assertThat(runOn(lines, 3, "complete", name)).contains(leases.get(2).asString());
     assertThat(run(0, "read", name, "Note").lines())
         .containsExactlyInAnyOrder("{'id':1,'text':'c'}", "{'id':2,'text':'done'}");
-  }
-
-  private static String runOn(String input, int exit, String... words) {
-    InputStream usual = System.in;
-    System.setIn(new ByteArrayInputStream(input.replace('\'', '"').getBytes(UTF_8)));
-    try {
-      return run(exit, words);
-    } finally {
-      System.setIn(usual);
-    }
   }
 
   @Test

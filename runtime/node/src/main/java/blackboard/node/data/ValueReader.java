@@ -1,0 +1,250 @@
+package blackboard.node.data;
+
+import blackboard.client.Partial;
+import blackboard.wire.codec.Defaults;
+import java.io.StringWriter;
+import java.lang.reflect.Array;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Consumer;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Reads the types that a tuple may hold, each in the one shape that the manual gives it. The
+ * library's binding has many more, and guesses between them. Each method begins at its value's
+ * first token, and ends at the last.
+ */
+record ValueReader(JsonMapper mapper, JsonParser in) {
+  private static final Set<Class<?>> OPTIONALS =
+      Set.of(Optional.class, OptionalInt.class, OptionalLong.class);
+
+  /** Fields from {@code required} on were added by an upgrade, and may be left out. */
+  Record tuple(Class<?> type, int required) {
+    RecordShape shape = RecordShape.of(type);
+    Object[] values = fields(shape, false);
+    int known = values.length;
+    while (known > required && values[known - 1] == null) known--;
+    Record tuple = make(shape, values, required);
+    return known == values.length ? tuple : new Partial(tuple, known);
+  }
+
+  Object value(Type type) {
+    Class<?> raw = raw(type);
+    if (in.hasToken(JsonToken.VALUE_NULL)) {
+      if (!OPTIONALS.contains(raw)) throw new JsonMistake("it cannot be null");
+      return Defaults.of(raw).orElseThrow();
+    }
+    Scalar scalar = Scalar.of(raw);
+    if (scalar != null) return scalar.read(in.currentToken(), in.getString());
+    if (raw == OptionalInt.class) return OptionalInt.of((Integer) value(int.class));
+    if (raw == OptionalLong.class) return OptionalLong.of((Long) value(long.class));
+    if (raw == Optional.class) return Optional.of(content(argument(type, 0)));
+    if (raw == List.class) return list(argument(type, 0));
+    if (raw == Set.class) return new LinkedHashSet<>(list(argument(type, 0)));
+    if (raw == Map.class) return map(raw(argument(type, 0)), argument(type, 1));
+    if (raw.isArray()) return array(raw.getComponentType());
+    if (raw.isRecord()) return record(raw, false);
+    if (raw.isSealed()) return oneCase(raw);
+    throw new JsonMistake(type.getTypeName() + " cannot be read from JSON");
+  }
+
+  private Record record(Class<?> type, boolean named) {
+    if (!named) expect(JsonToken.START_OBJECT, "an object");
+    RecordShape shape = RecordShape.of(type);
+    return make(shape, fields(shape, named), shape.names().size());
+  }
+
+  /** The rest of an object, with null for each field that is left out. */
+  private Object[] fields(RecordShape shape, boolean named) {
+    Object[] values = new Object[shape.names().size()];
+    properties(name -> {
+      int field = shape.names().indexOf(name);
+      if (field >= 0) {
+        values[field] = value(shape.types().get(field));
+      } else if (!named || !name.equals(Cases.PROPERTY)) {
+        throw new JsonMistake("there is no such field; the fields are " + shape.names());
+      }
+    });
+    return values;
+  }
+
+  private static Record make(RecordShape shape, Object[] values, int required) {
+    for (int i = 0; i < values.length; i++) {
+      if (values[i] != null) continue;
+      Class<?> type = raw(shape.types().get(i));
+      String name = shape.names().get(i);
+      boolean needed = i < required && !OPTIONALS.contains(type);
+      values[i] =
+          Defaults.of(type)
+              .filter(_ -> !needed)
+              .orElseThrow(() -> new JsonMistake("it is missing").inField(name));
+    }
+    return shape.make(values);
+  }
+
+  private void properties(Consumer<String> each) {
+    for (String name = in.nextName(); name != null; name = in.nextName()) {
+      in.nextToken();
+      try {
+        each.accept(name);
+      } catch (JsonMistake e) {
+        throw e.inField(name);
+      }
+    }
+  }
+
+  private List<Object> list(Type element) {
+    expect(JsonToken.START_ARRAY, "an array");
+    List<Object> list = new ArrayList<>();
+    try {
+      while (in.nextToken() != JsonToken.END_ARRAY) list.add(value(element));
+    } catch (JsonMistake e) {
+      throw e.atIndex(list.size());
+    }
+    return list;
+  }
+
+  /** It boxes no more than one element at a time, as an array may have millions. */
+  private Object array(Class<?> element) {
+    if (in.hasToken(JsonToken.VALUE_STRING)) {
+      if (element == byte.class) return in.getBinaryValue();
+      if (element == char.class) return in.getString().toCharArray();
+    }
+    expect(JsonToken.START_ARRAY, "an array");
+    Object array = Array.newInstance(element, 8);
+    int count = 0;
+    try {
+      for (; in.nextToken() != JsonToken.END_ARRAY; count++) {
+        if (count == Array.getLength(array)) array = resized(array, count, 2 * count);
+        Array.set(array, count, value(element));
+      }
+    } catch (JsonMistake e) {
+      throw e.atIndex(count);
+    }
+    return resized(array, count, count);
+  }
+
+  private static Object resized(Object array, int used, int length) {
+    Object other = Array.newInstance(array.getClass().getComponentType(), length);
+    System.arraycopy(array, 0, other, 0, used);
+    return other;
+  }
+
+  private Map<Object, Object> map(Class<?> keyType, Type valueType) {
+    expect(JsonToken.START_OBJECT, "an object");
+    Scalar keys = Objects.requireNonNull(Scalar.of(keyType));
+    Map<Object, Object> map = new LinkedHashMap<>();
+    properties(name -> {
+      // Two names, such as "1" and "01", can spell one key.
+      if (map.put(keys.readKey(name), value(valueType)) != null) {
+        throw new JsonMistake("the map has this key twice");
+      }
+    });
+    return map;
+  }
+
+  private Object oneCase(Class<?> sealed) {
+    if (in.hasToken(JsonToken.START_ARRAY)) {
+      in.nextToken();
+      Class<?> type = caseNamed(sealed, String.valueOf(in.getString()));
+      if (!type.isEnum()) throw new JsonMistake("it must be an object");
+      in.nextToken();
+      Object constant = value(type);
+      in.nextToken();
+      expect(JsonToken.END_ARRAY, "an enum's name and one of its constants");
+      return constant;
+    }
+    expect(JsonToken.START_OBJECT, "an object with \"" + Cases.PROPERTY + "\"");
+    if (Cases.PROPERTY.equals(in.nextName())) {
+      return recordNamed(sealed, Objects.requireNonNullElse(in.nextStringValue(), ""));
+    }
+    String object = restOfObject();
+    try (JsonParser again = reopen(object)) {
+      String name = mapper.readTree(object).path(Cases.PROPERTY).asString("");
+      return new ValueReader(mapper, again).recordNamed(sealed, name);
+    }
+  }
+
+  private Record recordNamed(Class<?> sealed, String name) {
+    Class<?> type = caseNamed(sealed, name);
+    if (type.isEnum()) throw new JsonMistake("an enum's constant is [\"Enum\", \"NAME\"]");
+    return record(type, true);
+  }
+
+  private static Class<?> caseNamed(Class<?> sealed, String name) {
+    return Cases.of(sealed)
+        .filter(type -> Cases.name(type).orElseThrow().equals(name))
+        .findAny()
+        .orElseThrow(() ->
+            new JsonMistake(
+                "its \"%s\" must be one of %s"
+                    .formatted(
+                        Cases.PROPERTY,
+                        Cases.of(sealed).flatMap(type -> Cases.name(type).stream()).toList())));
+  }
+
+  /** What an optional holds. If that is optional too, it may be wrapped, since null is taken. */
+  private Object content(Type type) {
+    if (!OPTIONALS.contains(raw(type)) || !in.hasToken(JsonToken.START_OBJECT)) return value(type);
+    in.nextToken();
+    String object = restOfObject();
+    try (JsonParser again = reopen(object)) {
+      if (mapper.readTree(object).propertyNames().stream()
+          .toList()
+          .equals(List.of(ValueWriter.PRESENT))) {
+        again.nextToken();
+        again.nextToken();
+      }
+      return new ValueReader(mapper, again).value(type);
+    }
+  }
+
+  /** From an object's first name on, as text to look ahead in. A tree would round its numbers. */
+  private String restOfObject() {
+    var text = new StringWriter();
+    try (JsonGenerator out = mapper.createGenerator(text)) {
+      out.writeStartObject();
+      for (int depth = 1; ; in.nextToken()) {
+        JsonToken token = in.currentToken();
+        if (token.isNumeric()) out.writeNumber(in.getString());
+        else out.copyCurrentEvent(in);
+        depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
+        if (depth == 0) break;
+      }
+    }
+    return text.toString();
+  }
+
+  private JsonParser reopen(String text) {
+    JsonParser parser = mapper.createParser(text);
+    parser.nextToken();
+    return parser;
+  }
+
+  private void expect(JsonToken token, String what) {
+    if (!in.hasToken(token)) throw new JsonMistake("it must be " + what);
+  }
+
+  static Class<?> raw(Type type) {
+    return type instanceof ParameterizedType generic
+        ? (Class<?>) generic.getRawType()
+        : type instanceof Class<?> plain ? plain : Object.class;
+  }
+
+  private static Type argument(Type type, int index) {
+    return ((ParameterizedType) type).getActualTypeArguments()[index];
+  }
+}
