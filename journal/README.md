@@ -5,6 +5,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 
 ## Programs
 
+- [Calls and replies name a revision](naming-the-revision.md)
 - [What deploy checks, and how](checking-programs.md)
 - [Stopping a rule that loops](stopping-a-looping-rule.md)
 - [One codec for tuples, messages and disk records](record-codec.md)

@@ -136,7 +136,7 @@ public final class AsyncSpace {
 
   /** Refused as {@code BUSY} while the client has too many bytes of unfinished writes. */
   public CompletableFuture<Saved> write(List<? extends Record> tuples) {
-    return typing.typed(types -> write(types.batch(tuples)));
+    return write(Request.Write.UNFENCED, tuples);
   }
 
   /** Throws what a write of this tuple would be refused with before anything is sent. */
@@ -146,57 +146,81 @@ public final class AsyncSpace {
 
   /** A write that is refused as {@code INVALID} wherever the space has passed this revision. */
   public CompletableFuture<Saved> writeUpTo(int lastRevision, List<? extends Record> tuples) {
-    return typing.typed(types -> {
-      if (lastRevision < 1) throw new IllegalArgumentException("revisions count from 1");
-      Batch batch = types.batch(tuples);
-      batch.lastRevision = lastRevision;
-      return write(batch);
-    });
+    if (lastRevision < 1) throw new IllegalArgumentException("revisions count from 1");
+    return write(lastRevision, tuples);
   }
 
-  private CompletableFuture<Saved> write(Batch batch) {
-    long bytes = batch.bytes();
-    long before = client.pendingBytes.getAndAdd(bytes);
-    if (before > 0 && before + bytes > client.settings.pendingBytes()) {
-      client.pendingBytes.addAndGet(-bytes);
-      return failedFuture(
-          new Refused(
-              Reason.BUSY,
-              "this client has " + before + " bytes of unfinished writes; wait for some"));
-    }
-    return changing(
-            batch::content,
-            replay ->
-                replay.isPresent()
-                    ? open.writes.write(batch, replay.get(), timeoutMillis)
-                    : open.writes.write(batch, timeoutMillis))
-        .whenComplete((_, _) -> client.pendingBytes.addAndGet(-bytes))
+  private CompletableFuture<Saved> write(int lastRevision, List<? extends Record> tuples) {
+    CompletableFuture<Batch> encoded =
+        typing
+            .<List<? extends Record>, Batch>typed(
+                tuples, Types::copies, (types, all) -> completedFuture(types.batch(all)))
+            .thenApply(batch -> {
+              batch.lastRevision = lastRevision;
+              reserve(batch.bytes());
+              return batch;
+            });
+    CompletableFuture<Saved> saved =
+        idempotencyKey.isEmpty()
+            ? inOrder(encoded.thenApply(batch -> millis -> open.writes.write(batch, millis)))
+            : encoded.thenCompose(batch ->
+                changing(
+                    batch::content,
+                    replay -> open.writes.write(batch, replay.orElseThrow(), timeoutMillis)));
+    return saved
+        .whenComplete((_, _) ->
+            Futures.when(encoded, it -> client.pendingBytes.addAndGet(-it.bytes()), _ -> {}))
         .copy();
   }
 
+  private void reserve(long bytes) {
+    long before = client.pendingBytes.getAndAdd(bytes);
+    if (before > 0 && before + bytes > client.settings.pendingBytes()) {
+      client.pendingBytes.addAndGet(-bytes);
+      throw new Refused(
+          Reason.BUSY, "this client has " + before + " bytes of unfinished writes; wait for some");
+    }
+  }
+
+  private <T> CompletableFuture<T> inOrder(CompletableFuture<CallOrder.Sender<T>> encoded) {
+    return encoded.isCompletedExceptionally()
+        ? failedFuture(encoded.exceptionNow())
+        : client.onLoop(() -> open.order.add(encoded, timeoutMillis));
+  }
+
   public CompletableFuture<Long> remove(Match<?> key, long row) {
-    return typing.typed(types -> {
-      Search search = types.search(key);
-      Filter filter = search.filter();
-      if (types.bind(key).type().isBag()
-          || filter.key().isEmpty()
-          || key.fields.size() + (key.key == null ? 0 : 1) > 1) {
-        throw new Refused(
-            Reason.INVALID,
-            "name a table and its key alone; to remove by other fields, or from a bag, take");
-      }
-      Function<RequestId, Request.Change> remove =
-          id -> new Request.Remove(id, filter.type(), new Position(filter.key().get(), row));
-      if (idempotencyKey.isEmpty()) {
-        return client.onLoop(() -> open.writes.inTurn(search.first(), remove, timeoutMillis));
-      }
-      return changeOne(
-              search.first(),
-              () -> new Replay.Content("remove").add(search.identity()).add(row),
-              remove,
-              Reply.Saved.class)
-          .thenApply(Reply.Saved::version);
-    });
+    CompletableFuture<Search> place = typing.typed(types -> completedFuture(tableKey(types, key)));
+    if (idempotencyKey.isEmpty()) {
+      return inOrder(
+          place.thenApply(search ->
+              millis -> open.writes.inTurn(search.first(), removal(search, row), millis)));
+    }
+    return place
+        .thenCompose(search ->
+            changeOne(
+                search.first(),
+                () -> new Replay.Content("remove").add(search.identity()).add(row),
+                removal(search, row),
+                Reply.Saved.class))
+        .thenApply(Reply.Saved::version);
+  }
+
+  private static Search tableKey(Types types, Match<?> key) {
+    Search search = types.search(key);
+    if (types.bind(key).type().isBag()
+        || search.filter().key().isEmpty()
+        || key.fields.size() + (key.key == null ? 0 : 1) > 1) {
+      throw new Refused(
+          Reason.INVALID,
+          "name a table and its key alone; to remove by other fields, or from a bag, take");
+    }
+    return search;
+  }
+
+  private static Function<RequestId, Request.Change> removal(Search search, long row) {
+    Filter filter = search.filter();
+    return id ->
+        new Request.Remove(id, filter.type(), new Position(filter.key().orElseThrow(), row));
   }
 
   public <T extends Record> CompletableFuture<Optional<T>> read(Match<T> match) {
@@ -209,12 +233,16 @@ public final class AsyncSpace {
         typing.typed(types -> {
           Search search = types.search(match);
           long waitMillis = millis(wait);
-          return client
-              .onLoop(() ->
-                  open.hints.read(
-                      search, types.schema.inRuns(), waitMillis, timeoutMillis, result::isDone))
-              .thenCompose(found -> typing.decodeWhole(match, bytesOf(found)))
-              .thenApply(decoded -> decoded.orThrow().stream().findFirst());
+          CompletableFuture<Optional<T>> read =
+              client
+                  .onLoop(() ->
+                      open.hints.read(
+                          search, types.schema.inRuns(), waitMillis, timeoutMillis, result::isDone))
+                  .thenCompose(found -> typing.decodeWhole(match, bytesOf(found)))
+                  .thenApply(decoded -> decoded.orThrow().stream().findFirst());
+          // "None" may be for a key that only the older program computes.
+          return read.thenCompose(seen ->
+              seen.isPresent() ? read : typing.unlessOutdated(types, read, () -> read(match)));
         }),
         result);
     return result;
@@ -222,7 +250,7 @@ public final class AsyncSpace {
 
   public <T extends Record> CompletableFuture<Page<T>> page(
       Match<T> match, int most, Optional<String> cursor) {
-    return typing.typed(types -> {
+    return typing.reading(types -> {
       Search search = types.search(match);
       requireCount(most);
       Optional<Tokens.ScanCursor> from =
@@ -285,7 +313,7 @@ public final class AsyncSpace {
   }
 
   public CompletableFuture<Long> count(Match<?> match) {
-    return typing.typed(types -> {
+    return typing.reading(types -> {
       Search search = types.search(match);
       return client.onLoop(() -> open.reads.count(search, timeoutMillis));
     });
@@ -325,10 +353,14 @@ public final class AsyncSpace {
   }
 
   public CompletableFuture<List<String>> complete(List<Completion> completions) {
-    return typing.typed(types -> {
-      Settling settling = Settling.ofCompletions(partitions, types, completions);
-      return client.onLoop(() -> settling.complete(timeoutMillis));
-    });
+    return typing.typed(
+        completions,
+        all ->
+            all.stream().map(it -> new Completion(it.lease(), Types.copies(it.outputs()))).toList(),
+        (types, all) -> {
+          Settling settling = Settling.ofCompletions(partitions, types, all);
+          return client.onLoop(() -> settling.complete(timeoutMillis));
+        });
   }
 
   public CompletableFuture<Void> renew(String lease, Duration more) {
@@ -408,12 +440,12 @@ public final class AsyncSpace {
 
   /** The query's code waits for the cluster, so it runs on the given threads. */
   public <R> CompletableFuture<R> query(Record question, Class<R> answer, Executor mayBlock) {
-    return typing.typed(types -> Query.of(this, types, question).run(answer, mayBlock));
+    return typing.reading(types -> Query.of(this, types, question).run(answer, mayBlock));
   }
 
   public <T extends Record> CompletableFuture<List<Explanation<T>>> explain(
       Match<T> match, int most) {
-    return typing.typed(types -> {
+    return typing.reading(types -> {
       requireCount(most);
       return new Inspection(this).explain(types, match, most);
     });

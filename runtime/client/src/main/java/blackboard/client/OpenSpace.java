@@ -4,6 +4,7 @@ package blackboard.client;
 final class OpenSpace {
   final Client client;
   final Partitions partitions;
+  final CallOrder order;
   final Writes writes;
   final Reads reads;
   final Hints hints;
@@ -15,6 +16,7 @@ final class OpenSpace {
   OpenSpace(Client client, Partitions partitions) {
     this.client = client;
     this.partitions = partitions;
+    this.order = new CallOrder(partitions.network);
     this.writes = new Writes(partitions);
     this.reads = new Reads(partitions);
     this.hints = new Hints(partitions, reads);

@@ -45,6 +45,7 @@ final class Partitions {
   private final Router router;
   private final Directory directory;
   private final Key session;
+  private final Key orderedSession;
   private final Convoy convoy;
 
   /** The sequence numbers of changes that have not ended, by partition. */
@@ -57,6 +58,7 @@ final class Partitions {
   private final Map<Integer, Integer> openTakes = new HashMap<>();
 
   private long lastSequence;
+  private volatile int enteredRevision;
 
   Partitions(
       Network network, RandomGenerator random, Router router, Directory directory, SpaceSpec spec) {
@@ -70,6 +72,7 @@ final class Partitions {
     this.count = spec.partitions();
     this.table = Layout.tableOf(spec);
     this.session = new Key(random.nextLong(), random.nextLong());
+    this.orderedSession = new Key(session.high(), ~session.low());
   }
 
   /**
@@ -159,8 +162,7 @@ final class Partitions {
     byte[] body = REQUESTS.encode(request);
     var group = new Group(space, partition);
     return router.send(
-        new Router.Errand<>(
-            group, target, _ -> body, REPLIES, Partitions::judge, false, waitMillis),
+        new Router.Errand<>(group, target, _ -> body, REPLIES, this::judgeRead, false, waitMillis),
         timeoutMillis);
   }
 
@@ -175,11 +177,24 @@ final class Partitions {
     open.add(sequence);
     return sendChange(
             partition,
-            age ->
-                change.apply(new RequestId(session, sequence, open.first(), age, clock(partition))),
+            age -> change.apply(id(session, sequence, open.first(), age, partition)),
             timeoutMillis)
         .whenComplete((_, _) -> open.remove(sequence))
         .thenApply(reply::cast);
+  }
+
+  /**
+   * Makes a change once all earlier such changes to the partition have ended. One of those that
+   * ended as unknown cannot apply after it, since this says that the client is done with them.
+   */
+  CompletableFuture<Reply.Saved> changeInOrder(
+      int partition, Function<RequestId, Request.Change> change, long timeoutMillis) {
+    long sequence = ++lastSequence;
+    return sendChange(
+            partition,
+            age -> change.apply(id(orderedSession, sequence, sequence, age, partition)),
+            timeoutMillis)
+        .thenApply(Reply.Saved.class::cast);
   }
 
   /** Makes a change under a session that any client may replay, so none of its replies can go. */
@@ -190,8 +205,7 @@ final class Partitions {
       Function<RequestId, Request.Change> change,
       Class<R> reply,
       long timeoutMillis) {
-    LongFunction<Request> request =
-        age -> change.apply(new RequestId(shared, sequence, 0, age, clock(partition)));
+    LongFunction<Request> request = age -> change.apply(id(shared, sequence, 0, age, partition));
     return convoy.send(() -> sendChange(partition, request, timeoutMillis)).thenApply(reply::cast);
   }
 
@@ -220,8 +234,7 @@ final class Partitions {
             partition,
             age ->
                 new Request.Withdraw(
-                    new RequestId(
-                        take.session(), take.sequence(), take.doneBelow(), age, clock(partition))),
+                    id(take.session(), take.sequence(), take.doneBelow(), age, partition)),
             timeoutMillis);
   }
 
@@ -230,8 +243,15 @@ final class Partitions {
     return Math.min(timeoutMillis, Timings.RETRY_CHANGE_MILLIS);
   }
 
-  private Optional<RequestId.Moment> clock(int partition) {
-    return Optional.of(clocks.getOrDefault(partition, RequestId.Moment.UNKNOWN));
+  private RequestId id(Key of, long sequence, long doneBelow, long ageMillis, int partition) {
+    var clock = Optional.of(clocks.getOrDefault(partition, RequestId.Moment.UNKNOWN));
+    int revision =
+        directory
+            .known()
+            .flatMap(map -> map.space(space))
+            .map(it -> it.spec().revision())
+            .orElse(0);
+    return new RequestId(of, sequence, doneBelow, ageMillis, clock, revision);
   }
 
   private CompletableFuture<Reply> sendChange(
@@ -246,6 +266,16 @@ final class Partitions {
             true,
             0),
         patience(timeoutMillis));
+  }
+
+  private Optional<Router.Setback> judgeRead(Reply reply) {
+    if (reply.revision() > enteredRevision) enteredRevision = reply.revision();
+    return judge(reply);
+  }
+
+  /** The newest revision that a partition has said it runs. Any thread may ask. */
+  int enteredRevision() {
+    return enteredRevision;
   }
 
   private Optional<Router.Setback> judgeChange(int partition, Reply reply) {

@@ -397,7 +397,7 @@ final class Reads {
             if (rare && page.next().isPresent()) {
               request(at, page.next(), few, whole);
             } else {
-              whole.complete(new Reply.Page(few, page.next()));
+              whole.complete(new Reply.Page(few, page.next(), page.revision()));
             }
           });
     }

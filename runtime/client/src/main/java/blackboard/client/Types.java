@@ -131,6 +131,23 @@ final class Types {
     return new Tuple(binding.type().id(), scratch.toArray());
   }
 
+  /** Tuples that share nothing with the caller's, whose list and arrays it may use again. */
+  static List<Record> copies(List<? extends Record> tuples) {
+    return tuples.stream().map(Types::copy).toList();
+  }
+
+  private static Record copy(Record tuple) {
+    if (tuple instanceof Partial(Record whole, int fields)) return new Partial(copy(whole), fields);
+    try {
+      Codec<Object> codec = Codec.ofType(tuple.getClass());
+      return (Record) codec.decode(codec.encode(tuple));
+    } catch (RuntimeException e) {
+      throw new Refused(
+          Reason.INVALID,
+          "cannot store this %s: %s".formatted(tuple.getClass().getSimpleName(), e.getMessage()));
+    }
+  }
+
   Batch batch(List<? extends Record> tuples) {
     var batch = new Batch(spec.partitions());
     var scratch = new Output();

@@ -1,5 +1,6 @@
 package blackboard.client;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import blackboard.client.BlackboardException.Reason;
@@ -9,7 +10,9 @@ import blackboard.wire.space.SpaceSpec;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Chooses the revision of a program whose types a call uses, as upgrades come. On any thread. */
 record Typing(OpenSpace open, ProgramCopy program) {
@@ -28,12 +31,28 @@ record Typing(OpenSpace open, ProgramCopy program) {
    * it.
    */
   <T> CompletableFuture<T> typed(Function<Types, CompletableFuture<T>> call) {
+    return typed(call, Function.identity(), (types, _) -> call.apply(types));
+  }
+
+  /**
+   * The same for a call with arguments that their owner may change once this has returned.
+   *
+   * @param copy is used only if the call must wait for a program
+   */
+  <A, T> CompletableFuture<T> typed(
+      A given, Function<A, A> copy, BiFunction<Types, A, CompletableFuture<T>> call) {
     Types types = types();
     try {
-      return call.apply(types);
+      return call.apply(types, given);
     } catch (Refused refused) {
       if (refused.reason() != Reason.NOT_FOUND && refused.reason() != Reason.INVALID) {
         return failedFuture(refused);
+      }
+      A kept;
+      try {
+        kept = copy.apply(given);
+      } catch (Refused unfit) {
+        return failedFuture(refused.reason() == Reason.NOT_FOUND ? refused : unfit);
       }
       // A refusal by an older program proves nothing, and any one node's map may be behind.
       return open.client
@@ -47,9 +66,48 @@ record Typing(OpenSpace open, ProgramCopy program) {
           .thenCompose(_ -> knownTypes())
           .thenCompose(newer ->
               newer.spec.revision() > types.spec.revision()
-                  ? call.apply(newer)
+                  ? call.apply(newer, kept)
                   : failedFuture(refused));
     }
+  }
+
+  /**
+   * Starts a call that changes nothing. If the partitions turn out to run a later program than it
+   * used, its keys, records or query may have been the wrong ones, and it is made again. A caller's
+   * own copy of the program stays what it is.
+   */
+  <T> CompletableFuture<T> reading(Function<Types, CompletableFuture<T>> call) {
+    return typed(types -> unlessOutdated(types, call.apply(types), () -> reading(call)));
+  }
+
+  <T> CompletableFuture<T> unlessOutdated(
+      Types used, CompletableFuture<T> read, Supplier<CompletableFuture<T>> again) {
+    if (!program.equals(open.downloaded)) return read;
+    return read.handle((_, _) -> open.partitions.enteredRevision())
+        .thenCompose(entered ->
+            entered <= used.spec.revision()
+                ? read
+                : atLeast(entered)
+                    .thenCompose(newer -> newer.schema.equals(used.schema) ? read : again.get()));
+  }
+
+  private CompletableFuture<Types> atLeast(int revision) {
+    Optional<SpaceSpec> known = open.client.knownSpec(open.partitions.space);
+    CompletableFuture<?> learnt =
+        known.filter(spec -> spec.revision() >= revision).isPresent()
+            ? completedFuture(true)
+            : open.client.confirmedMap().handle((_, _) -> true);
+    return learnt
+        .thenCompose(_ -> knownTypes())
+        .thenApply(types -> {
+          if (types.spec.revision() >= revision) return types;
+          if (open.client.knownSpec(open.partitions.space).isEmpty()) {
+            throw new Refused(Reason.NOT_FOUND, "the space has been dropped");
+          }
+          throw new Refused(
+              Reason.UNAVAILABLE,
+              "the space runs revision %d, and no node that answers has it".formatted(revision));
+        });
   }
 
   CompletableFuture<Types> newestTypes() {
@@ -69,9 +127,7 @@ record Typing(OpenSpace open, ProgramCopy program) {
     boolean rolledBack =
         types.schema.layout().types().get(type).fields().size()
             > types.bind(type).type().fields().size();
-    return (rolledBack
-            ? open.client.map()
-            : open.client.currentMap().exceptionallyCompose(_ -> open.client.map()))
+    return (rolledBack ? open.client.map() : open.client.confirmedMap())
         .thenCompose(map ->
             program.at(
                 map.space(open.partitions.space).map(ClusterMap.Space::spec).orElse(types().spec)));

@@ -34,6 +34,12 @@ final class Writes {
       long timeoutMillis,
       CompletableFuture<Long> version) {}
 
+  /**
+   * A turn may end this much after its time. Turns whose times are this close share a request, and
+   * one that waits lets the request before it end first, which can say what is wrong.
+   */
+  private static final long SLACK_MILLIS = 100;
+
   private final Partitions partitions;
   private final Map<Integer, Lane> lanes = new HashMap<>();
 
@@ -146,15 +152,47 @@ final class Writes {
     /** How many turns must go alone, to find which of them the partition refuses. */
     private int suspects;
 
+    /** When the waiting turns are next looked at for those whose time is up. */
+    private long alarmMillis = Long.MAX_VALUE;
+
     Lane(int partition) {
       this.partition = partition;
     }
 
     void add(Turn turn) {
       waiting.add(turn);
+      setAlarm(turn.timeoutMillis());
       if (busy) return;
       busy = true;
       partitions.network.atEndOfTurn(this::sendNext);
+    }
+
+    private void setAlarm(long inMillis) {
+      long delayMillis = inMillis + SLACK_MILLIS;
+      long dueMillis = partitions.millis() + delayMillis;
+      if (dueMillis >= alarmMillis) return;
+      alarmMillis = dueMillis;
+      partitions.network.schedule(
+          delayMillis,
+          () -> {
+            if (alarmMillis == dueMillis) endOverdueTurns();
+          });
+    }
+
+    private void endOverdueTurns() {
+      alarmMillis = Long.MAX_VALUE;
+      List<Turn> overdue = waiting.stream().filter(turn -> millisLeft(turn) <= 0).toList();
+      String why =
+          lastFailure.isEmpty()
+              ? "partition %d has yet to answer an earlier write".formatted(partition)
+              : lastFailure;
+      overdue.forEach(
+          turn -> turn.version().completeExceptionally(new Refused(Reason.UNAVAILABLE, why)));
+      waiting.removeIf(turn -> turn.version().isDone());
+      waiting.stream()
+          .mapToLong(this::millisLeft)
+          .min()
+          .ifPresent(left -> setAlarm(Math.max(0, left)));
     }
 
     private long millisLeft(Turn turn) {
@@ -177,7 +215,7 @@ final class Writes {
               ? first.other()
               : id -> new Request.Write(id, tuples, first.lastRevision());
       Futures.when(
-          partitions.change(partition, change, Reply.Saved.class, millisLeft(turns.getLast())),
+          partitions.changeInOrder(partition, change, millisLeft(turns.getLast())),
           saved -> {
             movedMillis = partitions.millis();
             lastFailure = "";
@@ -188,6 +226,7 @@ final class Writes {
             if (turns.size() > 1 && Futures.isRefusal(failure, Reason.INVALID)) {
               suspects = turns.size();
               turns.reversed().forEach(waiting::addFirst);
+              setAlarm(first.timeoutMillis());
             } else {
               lastFailure = String.valueOf(failure.getMessage());
               turns.forEach(turn -> turn.version().completeExceptionally(failure));
@@ -220,11 +259,12 @@ final class Writes {
       return turns;
     }
 
-    private static boolean canJoin(Turn first, Turn next) {
+    private boolean canJoin(Turn first, Turn next) {
       return first.other() == null
           && next.other() == null
           && first.lastRevision() == next.lastRevision()
-          && first.timeoutMillis() == next.timeoutMillis();
+          && first.timeoutMillis() == next.timeoutMillis()
+          && millisLeft(next) - millisLeft(first) <= SLACK_MILLIS;
     }
   }
 }

@@ -68,10 +68,12 @@ class OtherClusterTest {
   void itCountsAsANodeThatIsDown() {
     ours.await(ours.space.write(rows("old")));
     Mirror mirror = mirror();
+    var unaware = new SimClients("unaware", ours.world, ours.cluster);
+    AsyncSpace space = ours.await(unaware.operator().space("test"));
     ours.cluster.node(1).destroy();
     AsyncSpace theirs = startTheirs();
 
-    ours.await(ours.space.write(rows("ours")));
+    ours.await(space.write(rows("ours")));
 
     for (Rows.Row row : rows("ours")) {
       assertThat(ours.await(ours.space.read(at(row.id())))).contains(row);

@@ -6,12 +6,12 @@ import blackboard.client.Blackboard;
 import blackboard.client.Restore;
 import blackboard.node.cluster.LocalCluster;
 import java.io.IOException;
-import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,15 +40,21 @@ class LostClusterTest {
 
   @Test
   void aServiceStopsAnsweringFromALostClusterOnceAnotherHasItsAddress() throws Exception {
-    LocalCluster lost = restored("lost", 0);
+    LocalCluster lost = restored("lost");
+    LocalCluster spare = restored("spare");
+    spare.down();
     try (var client = Blackboard.connect(lost.address(1));
         var service = new Service(client, "meridian", Service.Options.privately(true), _ -> {})) {
       awaitStatus(service, "/ready", 200);
       assertThat(status(service, CACHED)).isEqualTo(200);
-      lost.kill(1);
+      lost.wipe(1);
       assertThat(status(service, CACHED)).isEqualTo(200);
 
-      restored("new", URI.create("tcp://" + lost.address(1)).getPort());
+      Files.move(spare.data(1), lost.data(1));
+      try (LocalCluster replaced = LocalCluster.open(lost.path(), _ -> {})) {
+        replaced.up();
+      }
+      Blackboard.connect(lost.path().toString()).close();
 
       awaitStatus(service, "/ready", 503);
       assertThat(status(service, CACHED)).isEqualTo(503);
@@ -56,8 +62,8 @@ class LostClusterTest {
     }
   }
 
-  private LocalCluster restored(String name, int port) throws Exception {
-    var options = new LocalCluster.Options(1, port, 480L << 20, 2);
+  private LocalCluster restored(String name) throws Exception {
+    var options = LocalCluster.Options.small(1);
     LocalCluster cluster = LocalCluster.create(folder.resolve(name), options, _ -> {});
     made.add(cluster);
     cluster.up();

@@ -41,6 +41,9 @@ public final class Context {
   /** Whether the engine's revision is one that a deploy holds, so that no tuple may enter. */
   public boolean held;
 
+  /** The engine's revision of the program, which may be ahead of the phase's. */
+  public int revision;
+
   public Context(Store store, int partition, PartitionTable table, boolean traced) {
     this.store = store;
     this.partition = partition;

@@ -289,6 +289,7 @@ final class Leader {
               ? new Foresight(loaded.schema(), loaded.spec().pausedRules())
               : null;
       engineRevision = loaded.spec().revision();
+      context.revision = engineRevision;
       context.held = loaded.spec().isHeld();
       calls.use(next);
     }

@@ -224,6 +224,7 @@ final class Tracker {
     waiters.answer(
         deciding.observe(standing, reports, revision),
         parkedNow,
+        standing.first().revision(),
         () -> deciding.waitsFor(standing, reports),
         context.clockMillis);
     Coordinator.Decision decision =

@@ -48,14 +48,16 @@ final class Waiters {
   }
 
   /** Answers those whose goal is reached or whose time is up. */
-  void answer(Frontier frontier, long parkedNow, Supplier<String> waitsFor, long nowMillis) {
+  void answer(
+      Frontier frontier, long parkedNow, int revision, Supplier<String> waitsFor, long nowMillis) {
     if (frontier.equals(judged) && nowMillis < nextDeadlineMillis) {
       return;
     }
     judged = frontier;
     endAwaited = false;
     nextDeadlineMillis = Long.MAX_VALUE;
-    var version = new Reply.Version(frontier.readable().version(), frontier.readable().parked());
+    var version =
+        new Reply.Version(frontier.readable().version(), frontier.readable().parked(), revision);
     waiters.removeIf(waiter -> {
       boolean forEnd = waiter.request instanceof Request.Await;
       if (frontier.hasReached(waiter.goal)) {

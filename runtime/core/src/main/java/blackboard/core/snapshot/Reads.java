@@ -2,6 +2,7 @@ package blackboard.core.snapshot;
 
 import blackboard.core.engine.Trees;
 import blackboard.core.engine.Tuples;
+import blackboard.core.ledger.Meta;
 import blackboard.core.room.Surroundings;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
@@ -86,7 +87,7 @@ public final class Reads {
       search.refuseIfAnyWasUnreadable();
     }
     Optional<Position> next = Optional.ofNullable(more[0] ? lastSeen : null).map(Search::position);
-    return new Reply.Page(found, next);
+    return new Reply.Page(found, next, Meta.of(state, 0).phase().revision());
   }
 
   private Reply count(Store state, Request.Count count) {

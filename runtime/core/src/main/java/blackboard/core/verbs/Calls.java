@@ -48,6 +48,7 @@ public final class Calls implements Audience {
   private static final int MAX_STRETCHES = 128;
 
   private final Context context;
+  private final Ledger ledger;
   private final Outgoing outgoing;
   private final long term;
   private final PartitionLimits limits;
@@ -141,6 +142,7 @@ public final class Calls implements Audience {
       Supplier<Inspection> inspection) {
     this.inspection = inspection;
     this.context = context;
+    this.ledger = ledger;
     this.term = term;
     batchMillis = context.clockMillis;
     this.outgoing = outgoing;
@@ -481,7 +483,7 @@ public final class Calls implements Audience {
       call.explained = new ArrayList<>();
     }
     inspection.get().explain(explain, turn.stretch(), call.explained);
-    outgoing.answer(call.caller, new Reply.Explained(call.explained));
+    outgoing.answer(call.caller, new Reply.Explained(call.explained, ledger.phase().revision()));
   }
 
   private void queue(Call call, Engine engine, Set<Spot> spots) {
@@ -546,7 +548,11 @@ public final class Calls implements Audience {
       peeks.add(call, search);
     } else {
       outgoing.answerIfLeading(
-          call.caller, new Reply.Page(rows.stream().map(Search::found).toList(), Optional.empty()));
+          call.caller,
+          new Reply.Page(
+              rows.stream().map(Search::found).toList(),
+              Optional.empty(),
+              ledger.phase().revision()));
     }
   }
 }

@@ -73,6 +73,7 @@ record Changes(
       }
       case Request.Remember remember -> new Reply.Remembered(remember.value());
       case Request.StartWatch start -> {
+        newerClients().checkFilter(start.id(), start.filter(), turn.engine());
         watches.start(start.watch(), start.filter(), turn.engine().schema());
         yield saved();
       }
@@ -96,6 +97,7 @@ record Changes(
     }
     refuseIfHeld();
     Engine engine = turn.engine();
+    newerClients().checkTuples(write.id(), write.tuples(), engine);
     admit(weight(write.tuples()));
     if (engine.schema().inRuns()
         ? isInboxFull()
@@ -106,6 +108,10 @@ record Changes(
     turn.follow(parcels.stream().map(Parcel::spot));
     needKeys(parcels, turn);
     return edit(new Edit.Add(parcels), engine);
+  }
+
+  private NewerClients newerClients() {
+    return new NewerClients(context, ledger, surroundings);
   }
 
   private boolean isInboxFull() {
@@ -141,6 +147,7 @@ record Changes(
   }
 
   private Reply remove(Request.Remove remove, Turn turn) {
+    newerClients().checkType(remove.id(), remove.type(), turn.engine());
     TupleType type = Search.type(turn.engine().schema(), remove.type());
     if (type.isBag()) {
       throw Refusal.invalid("%s is a bag; take its tuples instead".formatted(type.name()));
@@ -256,6 +263,9 @@ record Changes(
       }
       if (isInboxFull()) {
         throw busy();
+      }
+      for (Request.Completion each : complete.completions()) {
+        newerClients().checkTuples(complete.id(), each.outputs(), engine);
       }
       admitGrowth(complete, standing);
       if (turn.mayMeetReservations()) {

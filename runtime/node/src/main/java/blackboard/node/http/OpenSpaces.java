@@ -49,7 +49,7 @@ final class OpenSpaces {
 
   /**
    * Makes a request in a space. This node's map may be behind, so one that its program refuses is
-   * made again if the cluster has a newer program.
+   * made again if the cluster has a newer program, or another space of that name.
    */
   <T> CompletableFuture<T> use(
       String name, Executor thread, Function<Open, CompletableFuture<T>> request) {
@@ -75,9 +75,15 @@ final class OpenSpaces {
         .confirmedMap()
         .thenApply(map ->
             map.space(open.spec().name())
-                .filter(now -> !now.spec().program().equals(open.spec().program()))
+                .map(ClusterMap.Space::spec)
+                .filter(now ->
+                    now.id() != open.spec().id() || !now.program().equals(open.spec().program()))
                 .isPresent())
-        .exceptionally(_ -> false);
+        .exceptionally(_ -> {
+          throw new Refused(
+              Reason.UNAVAILABLE,
+              refused.getMessage() + "; but too few nodes answer to tell if the space has changed");
+        });
   }
 
   /** Completes at once, or else on the given thread: what follows runs the program's code. */

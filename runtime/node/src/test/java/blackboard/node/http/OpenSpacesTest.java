@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
 import blackboard.client.Match;
+import blackboard.client.Space;
 import blackboard.node.Embedded;
 import blackboard.program.ProgramJar;
 import blackboard.wire.control.ClusterMap;
@@ -26,7 +27,11 @@ class OpenSpacesTest {
         import blackboard.api.*;
         public class Users implements Program {
           record User(%s) {}
-          public void define(Rules r) { r.table(User.class, r.hashed(Long.class), User::id); }
+          record Fields() {}
+          public void define(Rules r) {
+            r.table(User.class, r.hashed(Long.class), User::id);
+            r.query(Fields.class, (question, state) -> "%1$s");
+          }
         }
         """
             .formatted(fields);
@@ -41,6 +46,38 @@ class OpenSpacesTest {
             Runnable::run,
             open -> open.space().write(open.json().tuples("User", json.getBytes(UTF_8))))
         .join();
+  }
+
+  @Test
+  void theFirstQueryAfterADeployRunsTheNewProgram() throws IOException {
+    record Fields() {}
+    try (Embedded node = Embedded.start();
+        Blackboard idle = Blackboard.connect(node.address(), Optional.empty())) {
+      deploy(node.client(), "long id");
+      Space users = idle.space("users");
+      assertThat(users.query(new Fields(), String.class)).isEqualTo("long id");
+
+      deploy(node.client(), "long id, String name");
+
+      assertThat(users.query(new Fields(), String.class)).isEqualTo("long id, String name");
+    }
+  }
+
+  @Test
+  void aNodeWhoseMapIsBehindFindsASpaceThatWasMadeAgain() throws IOException {
+    try (Embedded node = Embedded.start()) {
+      Blackboard cluster = node.client();
+      deploy(cluster, "long id");
+      ClusterMap old = cluster.client().currentMap().join();
+      var spaces = new OpenSpaces(cluster.client());
+      spaces.trust(() -> Optional.of(old));
+      write(spaces, "{\"id\":1}");
+      cluster.drop("users");
+      deploy(cluster, "long id");
+
+      write(spaces, "{\"id\":2}");
+      assertThat(cluster.space("users").count(Match.of("User"))).isEqualTo(1);
+    }
   }
 
   @Test

@@ -6,6 +6,11 @@ import java.util.OptionalLong;
 
 /** A partition's reply to a {@link Request}. */
 public sealed interface Reply {
+  /** A revision of the program that the partition has entered, if the reply names one; else 0. */
+  default int revision() {
+    return 0;
+  }
+
   /** The request changed nothing. */
   record Refused(Why why, String message) implements Reply {}
 
@@ -66,10 +71,14 @@ public sealed interface Reply {
   record Events(List<byte[]> tuples) implements Reply {}
 
   /** Some matches, and the position after which to go on unless there are no more. */
-  record Page(List<Found> found, Optional<Position> next) implements Reply {}
+  record Page(List<Found> found, Optional<Position> next, int revision) implements Reply {}
 
   /** A readable version, with the count of parked tasks when it closed. */
-  record Version(long version, long parked) implements Reply {}
+  record Version(long version, long parked, int revision) implements Reply {
+    public Version(long version, long parked) {
+      this(version, parked, 0);
+    }
+  }
 
   /** Whether no task can fire; if one may, {@code reason} says what the space waits for. */
   record Progress(boolean finished, long parked, String reason) implements Reply {}
@@ -86,7 +95,7 @@ public sealed interface Reply {
 
   record Traced(List<TraceEvent> events, OptionalLong next) implements Reply {}
 
-  record Explained(List<Explanation> tuples) implements Reply {}
+  record Explained(List<Explanation> tuples, int revision) implements Reply {}
 
   /** One tuple, and for each rule that it could trigger, why that has not fired. */
   record Explanation(Found tuple, List<String> reasons) {}

@@ -11,9 +11,15 @@ import java.util.Optional;
  * @param ageMillis how long before this copy the request was first sent
  * @param sentAfter what the leader's clock had passed when this copy was sent, which bounds how
  *     long it was on its way. Only a caller that hands it over directly may leave that out.
+ * @param revision the newest revision of the program that the client knows of, or 0
  */
 public record RequestId(
-    Key session, long sequence, long doneBelow, long ageMillis, Optional<Moment> sentAfter) {
+    Key session,
+    long sequence,
+    long doneBelow,
+    long ageMillis,
+    Optional<Moment> sentAfter,
+    int revision) {
 
   /**
    * A reading of a partition's clock. A new leader may set the clock back, so it names the term.
@@ -24,6 +30,6 @@ public record RequestId(
   }
 
   public RequestId(Key session, long sequence, long doneBelow, long ageMillis) {
-    this(session, sequence, doneBelow, ageMillis, Optional.empty());
+    this(session, sequence, doneBelow, ageMillis, Optional.empty(), 0);
   }
 }
