@@ -293,3 +293,21 @@ The other failure of that campaign was the simulator's. A removed machine joined
 the simulated operator did nothing about its new self. It now removes that, as it does any lost machine.
 
 At 2918e114 the same 100,100 seeds all passed.
+
+## It missed a task that slept, and raised two false alarms
+
+An outside test found [an enabled task that never fired](bugs/sleeping-trigger.md) in a quarter of its programs. The simulator could hardly reach it.
+It takes two indexed inputs at one key with waiters on both, and the random programs' guards are hashes, which are never indexed. And
+the replay looked for enabled tasks only at the finish, by when a later change or a failover had woken them.
+
+The market workload has six such rules, and checks after every write that nothing is enabled. On the code of 0.3.0 it is drawn by 15 of the first
+400 seeds and fails in 2, and `MarketTest` fails in 3 of its 24.
+
+A campaign of 100,000 on 0.3.0 failed twice, and both times the simulator was wrong. With these two changes alone, both seeds pass on that code:
+
+| Seed | It said | The true reason | Now |
+|---|---|---|---|
+| 71092296 | A younger trigger overtook an older. | The older waited on an `all` input at another partition, and the news of its change was on its way. The manual allows that; the checker knew it of tables only. | An `all` key counts like a table's: only if the younger does not name it, the rule tests its inputs, and it has changed since the older was sent. |
+| 71053427 | No progress. | A lost node left and another joined under its id within a second. The operator looked only at the id, and went on removing a healthy member. | It stops once the id's admission has changed. |
+
+The second had led the cluster into the state that an interrupted `cluster remove` leaves, which was a fault of the product in its own right.

@@ -12,6 +12,10 @@ offered the price in place of the sku, and forgot its other waiters.
 
 **Fix.** A task keeps the number for which it was woken, `wokenFor`, beside the crowd that woke it.
 
+A crowd's index also assumed that a bag's rows only rise, which would hide a taken tuple that is put back in its place. It is now told of those
+(`EngineTest.aTupleThatReturnsToItsOldRowIsOfferedToACrowd`).
+
 **Cost.** Eight bytes for each task. Speed was not measured.
 
-**Test.** `WakingTest.aWokenTaskThatGoesOnToWaitForAnotherInputLetsTheNextOneTry`.
+**Test.** `WakingTest.aWokenTaskThatGoesOnToWaitForAnotherInputLetsTheNextOneTry`, and `MarketTest`, which gives
+[the simulator](../what-the-simulator-found.md#it-missed-a-task-that-slept-and-raised-two-false-alarms) the reach that it lacked.

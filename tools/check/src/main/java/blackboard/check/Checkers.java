@@ -93,6 +93,12 @@ public final class Checkers {
     SerialReplay.checkSnapshot(snapshot, verdict);
   }
 
+  /** Checks that nothing can fire among the tuples of a space that has been reported finished. */
+  public static void checkNothingIsEnabled(Schema schema, List<Record> tuples, Verdict verdict) {
+    SerialReplay.check(
+        new Ending(List.of(schema), tuples, List.of(), Optional.empty(), false), verdict);
+  }
+
   /** Promise 1. The serial replay adds that each task's outputs are all there. */
   private void nothingIsLost() {
     List<Record> accounted = new ArrayList<>(ending.tuples());

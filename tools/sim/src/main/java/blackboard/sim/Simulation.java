@@ -93,6 +93,7 @@ final class Simulation {
             dice.nextBoolean()
                 ? new Histogram(dice.nextBoolean())
                 : new RandomWorkload(dice, batch);
+        case 5 -> dice.chance(0.3) ? new Market(dice) : new RandomWorkload(dice, batch);
         default -> new RandomWorkload(dice, batch);
       };
     }

@@ -65,6 +65,12 @@ final class Crowd {
     }
   }
 
+  void returned(long row, byte[] tuple) {
+    if (offers != null) {
+      offers.returned(row, tuple, this::offer);
+    }
+  }
+
   /** Runs user code. Empty if that throws. */
   OptionalLong wantedBy(Object trigger) {
     return UserCode.orElse(

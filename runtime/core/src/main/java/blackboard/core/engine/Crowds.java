@@ -91,6 +91,13 @@ final class Crowds {
     }
   }
 
+  /** For a tuple that is free again in its old row. Its key must be told as changed too. */
+  void returned(Parcel tuple) {
+    for (Crowd crowd : bySpot.getOrDefault(tuple.spot(), List.of())) {
+      crowd.returned(tuple.row(), tuple.bytes());
+    }
+  }
+
   /** Has a crowd dropped, unless it fills again first. */
   void emptied(Crowd crowd) {
     stir(crowd, context.nextNumber);

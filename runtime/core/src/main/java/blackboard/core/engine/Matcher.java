@@ -222,7 +222,9 @@ final class Matcher {
     if (role != null && bytes != null) {
       context.trace(time -> new TraceEvent.Waited(time, new Tuple(type, bytes)));
       blocked.drop(type, high, low, row);
-      schedule(role, new Parcel(type, high, low, row, bytes));
+      var tuple = new Parcel(type, high, low, row, bytes);
+      schedule(role, tuple);
+      crowds.returned(tuple);
       changed(type, high, low);
     }
   }

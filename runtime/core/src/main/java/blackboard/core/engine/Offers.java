@@ -11,8 +11,9 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tuples of a bag at one key, sorted by what they offer to one {@link Gate}. A bag's rows only
- * ever rise, so it catches up by reading those after its last. It forgets removed ones lazily.
+ * The tuples of a bag at one key, sorted by what they offer to one {@link Gate}. A new tuple's row
+ * is the highest, so it catches up by reading those after its last, and those that it is told have
+ * come back. It forgets removed ones lazily.
  */
 final class Offers {
   private record Offer(long number, long row) implements Comparable<Offer> {
@@ -58,13 +59,7 @@ final class Offers {
         spot.low(),
         nextRow,
         row -> {
-          OptionalLong number = of(type, gate, row.bytes());
-          if (number.isPresent()) {
-            offers.add(new Offer(number.getAsLong(), row.row()));
-            arrived.accept(number.getAsLong());
-          } else {
-            unsorted.add(row.row());
-          }
+          sort(row.row(), row.bytes(), arrived);
           nextRow = row.row() + 1;
           return true;
         });
@@ -72,6 +67,23 @@ final class Offers {
       unsorted.removeFirst();
     }
     return unsorted.isEmpty();
+  }
+
+  /** For a tuple that may have been away while its row was passed, or forgotten since. */
+  void returned(long row, byte[] tuple, LongConsumer arrived) {
+    if (row < nextRow) {
+      sort(row, tuple, arrived);
+    }
+  }
+
+  private void sort(long row, byte[] tuple, LongConsumer arrived) {
+    OptionalLong number = of(type, gate, tuple);
+    if (number.isPresent()) {
+      offers.add(new Offer(number.getAsLong(), row));
+      arrived.accept(number.getAsLong());
+    } else {
+      unsorted.add(row);
+    }
   }
 
   /** The oldest tuple from a row on that offers just this number. */

@@ -26,6 +26,10 @@ class EngineTest implements Post, Audience {
   /** Waits for the counter at its key, and then needs one of the other partition's. */
   record Compare(long key) {}
 
+  record Bolt(long key, long size) {}
+
+  record Nut(long key, long size) {}
+
   private static final Program COUNTERS =
       rules -> {
         var keys = rules.ranged(100);
@@ -50,6 +54,11 @@ class EngineTest implements Post, Audience {
             .with(counters.existing(Compare::key))
             .with(counters.slot(_ -> 99L))
             .fire((_, _, _, _) -> {});
+        var nuts = rules.bag(Nut.class, keys, Nut::key);
+        rules
+            .rule("pair", rules.bag(Bolt.class, keys, Bolt::key))
+            .with(nuts.take(Bolt::key, (bolt, nut) -> bolt.size() == nut.size()))
+            .fire((_, _, _) -> {});
       };
 
   private final Schema schema = Schema.of(COUNTERS, null);
@@ -152,6 +161,19 @@ class EngineTest implements Post, Audience {
     run();
     engine.endBatch();
     assertThat(written).isFalse();
+  }
+
+  @Test
+  void aTupleThatReturnsToItsOldRowIsOfferedToACrowd() {
+    Parcel away = parcel(new Nut(1, 5)).atRow(0);
+    List.of(new Bolt(1, 4), new Nut(1, 9), new Bolt(1, 5))
+        .forEach(tuple -> engine.add(parcel(tuple)));
+    run();
+    store.put(Trees.tuples(away.type()), 1, 0, away.row(), away.bytes());
+    engine.returned(away.spot(), away.row());
+    run();
+    engine.endBatch();
+    assertThat(tuples(store, schema.type(Bolt.class))).containsExactly(new Bolt(1, 4));
   }
 
   private Parcel parcel(Record tuple) {
