@@ -20,8 +20,8 @@ import java.util.stream.Stream;
 
 /**
  * Crowds of orders wait at a few keys. After each write its one client awaits the end, and nothing
- * may be enabled then. A check at the finish alone would miss a task that was left asleep, since the
- * next change or failover wakes it.
+ * may be enabled then. A check at the finish alone would miss a task that was left asleep, since
+ * the next change or failover wakes it.
  */
 final class Market implements Workload {
   private static final int SORTS = 4;

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -30,6 +31,11 @@ class EmitOrderTest {
 
   record Whole(long key) {}
 
+  record Gift(long key) {}
+
+  /** Waits for a gift at a key. */
+  record Wish(long key) {}
+
   record Heard(long key, String letters) {}
 
   record Speaking() implements Program {
@@ -41,6 +47,11 @@ class EmitOrderTest {
       var plain = rules.bag(Plain.class, keys, Plain::key);
       var tested = rules.bag(Tested.class, keys, Tested::key);
       var whole = rules.bag(Whole.class, keys, Whole::key);
+      var gifts = rules.bag(Gift.class, keys, Gift::key);
+      rules
+          .rule("wish", rules.bag(Wish.class, keys, _ -> 0L))
+          .with(gifts.take(Wish::key))
+          .fire((_, _, _) -> {});
       hear(rules.rule("plain", plain), heard, Plain::key, "p");
       hear(rules.rule("tested", tested).when(it -> it.key() >= 0), heard, Tested::key, "t");
       hear(rules.rule("whole", whole), heard, Whole::key, "w");
@@ -66,6 +77,7 @@ class EmitOrderTest {
                 out.emit(whole, new Whole(swear.key()));
               }
             }
+            out.emit(gifts, new Gift(swear.key()));
             out.emit(says, new Say(swear.key(), "p"));
           });
     }
@@ -100,6 +112,15 @@ class EmitOrderTest {
     script.await(
         script.space.write(LongStream.range(0, KEYS).mapToObj(it -> new Swear(it, word)).toList()));
     assertHeardEverywhere(word + "p");
+  }
+
+  @Test
+  void aTupleThatRidesInAReleaseWakesTheTasksOfThatRound() {
+    long far = KEYS - 1;
+    script.await(
+        script.space.write(new Wish(far), new Swear(far, "w"), new Swear(far, "w"), new Wish(far)));
+    script.finish();
+    assertThat(script.readAll(Wish.class)).isEmpty();
   }
 
   private void assertHeardEverywhere(String letters) {

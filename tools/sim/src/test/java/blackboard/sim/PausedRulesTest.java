@@ -4,6 +4,7 @@ import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
+import blackboard.api.Rule;
 import blackboard.api.Rules;
 import blackboard.client.Match;
 import java.time.Duration;
@@ -30,8 +31,7 @@ class PausedRulesTest {
       if (inRuns) {
         rules.inRuns();
       }
-      rules
-          .rule("work", rules.bag(Job.class, rules.hashed(Long.class), Job::key))
+      jobs(rules)
           .when(job -> job.kind != Kind.UNWANTED)
           .after(job -> Duration.ofSeconds(job.kind == Kind.LATER ? 40 : 0))
           .fire((job, _) -> {
@@ -91,6 +91,20 @@ class PausedRulesTest {
     pause(script, false);
     script.runFor(12 * SECONDS);
     assertThat(script.readAll(Job.class)).isEmpty();
+  }
+
+  @Test
+  void aTimerThatARuleGainsWhilePausedRuns() {
+    Script script = new Script(3, 1, rules -> jobs(rules).when(_ -> false).fire((_, _) -> {}));
+    script.await(script.space.write(new Job(1, Kind.LATER)));
+    pause(script, true);
+    script.await(script.clients.upgradeJudged(script.spec.id(), new Working(false)));
+    script.runFor(45 * SECONDS);
+    assertThat(finishes(script)).isFalse();
+  }
+
+  private static Rule<Job> jobs(Rules rules) {
+    return rules.rule("work", rules.bag(Job.class, rules.hashed(Long.class), Job::key));
   }
 
   private static void pause(Script script, boolean paused) {

@@ -82,16 +82,15 @@ final class Loan {
     put(row);
   }
 
-  /** Adds a tuple to a bag. */
+  /** Adds a tuple to a bag. The round's tasks see it if they hold its key, as no Wake will come. */
   void add(Parcel tuple) {
+    if (!most.containsKey(tuple.spot())) {
+      changes.add(new Stored(tuple, null));
+      return;
+    }
     Parcel placed = tuple.atRow(nextRow++);
     changes.add(new Added(placed));
     put(placed);
-  }
-
-  /** Takes a tuple to a bag of the owner's that no task of the round can see it in. */
-  void carry(Parcel tuple) {
-    changes.add(new Stored(tuple, null));
   }
 
   /** Removes a table's row, and returns whether it was there. */

@@ -71,7 +71,9 @@ final class Matcher {
     this.audience = audience;
     paused = new PausedTriggers(store, plan, this::dueMillis);
     for (TupleType type : plan.schema.types()) {
-      if (plan.role(type).rules().length > 0 && !store.isEmpty(Trees.tuples(type.id()))) {
+      // A paused rule gets no tasks, but its timers must start.
+      Role role = plan.role(type);
+      if ((role.rules().length > 0 || role.timed()) && !store.isEmpty(Trees.tuples(type.id()))) {
         toRebuild.add(type);
       }
     }

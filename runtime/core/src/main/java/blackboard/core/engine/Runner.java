@@ -318,19 +318,23 @@ final class Runner {
         intake.emit(parcel);
       } else if (round != null && roleOf(parcel).type().guarded()) {
         // It goes home with the release, so no task there can see the key without it.
-        Parcel tuple = parcel.copy();
-        round.loan(partition).add(tuple);
-        matcher.wake(tuple.spot());
-        round.loan(partition).bringsTriggers |= roleOf(parcel).triggers();
+        addToLoan(round.loan(partition), parcel);
       } else if (round != null && round.bringsTriggersTo(partition)) {
         // On the channel it would overtake them.
-        round.loan(partition).carry(parcel.copy());
+        addToLoan(round.loan(partition), parcel);
       } else {
         post.send(partition, parcel);
       }
     }
     tally.fired(task.rule);
     outputBytes += outputs.bytes();
+  }
+
+  private void addToLoan(Loan loan, ParcelView parcel) {
+    Parcel tuple = parcel.copy();
+    loan.add(tuple);
+    loan.bringsTriggers |= roleOf(parcel).triggers();
+    matcher.wake(tuple.spot());
   }
 
   private void trace(Attempt attempt) {
