@@ -9,7 +9,6 @@ A job may be worked on twice, if a worker stalls for longer than its lease. Only
 import argparse
 import hashlib
 import http.client
-import itertools
 import json
 import sys
 import time
@@ -19,18 +18,20 @@ import uuid
 
 
 def post(spaces, path, body):
-    """Tries the nodes in turn. The one key makes all the attempts apply once."""
+    """Stays with a node until it fails. The one key makes all the attempts apply once."""
     headers = {"Content-Type": "application/json", "Idempotency-Key": str(uuid.uuid4())}
-    for space in itertools.islice(itertools.cycle(spaces), 100):
-        request = urllib.request.Request(space + path, json.dumps(body).encode(), headers)
+    for _ in range(100):
+        request = urllib.request.Request(spaces[0] + path, json.dumps(body).encode(), headers)
         try:
-            with urllib.request.urlopen(request, timeout=60) as reply:
+            # Longer than a node keeps a request, and well within a lease.
+            with urllib.request.urlopen(request, timeout=10) as reply:
                 return json.load(reply)
         except urllib.error.HTTPError as refusal:
             if refusal.code not in (429, 503):
                 return json.load(refusal)
         except (OSError, http.client.HTTPException):
             pass
+        spaces.append(spaces.pop(0))
         time.sleep(0.2)
     sys.exit("worker: no node answers")
 

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import blackboard.client.BlackboardException;
 import blackboard.client.Match;
 import blackboard.client.Space;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +17,30 @@ import org.junit.jupiter.api.Test;
 class JobsTest {
   private static final String SHA256_OF_ABC =
       "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad";
+
+  @Test
+  void aWorkerGoesRoundANodeThatNeverAnswers() throws IOException {
+    Cluster cluster = Cluster.shared();
+    cluster.ok("deploy", "--space", "silent", Cluster.HOME + "/examples/Jobs.java");
+    Space jobs = cluster.client.space("silent");
+    jobs.write(new Jobs.Job(0, "night", "abc"));
+    try (var silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      String live = cluster.nodes().get(0).get("http").asString();
+      var worker =
+          List.of(
+              "timeout",
+              "100",
+              "python3",
+              Cluster.HOME + "/examples/worker.py",
+              "--drain",
+              "--space=silent",
+              "http://127.0.0.1:" + silent.getLocalPort(),
+              live);
+      Command.run(new ProcessBuilder(worker)).ok();
+    }
+    Cluster.finish(jobs);
+    assertThat(jobs.count(Match.of(Jobs.Done.class))).isEqualTo(1);
+  }
 
   @Test
   void pythonWorkersFinishEachJobOnceIncludingOneThatWasAbandoned() {

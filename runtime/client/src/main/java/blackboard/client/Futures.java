@@ -28,12 +28,13 @@ final class Futures {
             });
   }
 
+  /** What {@code good} throws goes to {@code bad} too, or a loop of steps would end unnoticed. */
   static <T> void when(CompletableFuture<T> step, Consumer<T> good, Consumer<Throwable> bad) {
-    var _ = step.thenAccept(good);
     var _ =
-        step.whenComplete((_, failure) -> {
-          if (failure != null) bad.accept(cause(failure));
-        });
+        step.thenAccept(good)
+            .whenComplete((_, failure) -> {
+              if (failure != null) bad.accept(cause(failure));
+            });
   }
 
   /** Starts a call, and turns what it throws into a failed future. */

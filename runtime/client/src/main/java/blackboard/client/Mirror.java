@@ -143,7 +143,7 @@ public final class Mirror implements AutoCloseable {
 
   /**
    * Shows a listener the newest view, and from now on each later one before anybody else sees it.
-   * The listener must be quick, and replaces any earlier one.
+   * The listener must be quick, and replaces any earlier one. If it throws, the mirror ends.
    */
   public void beforeEachView(Consumer<MirrorView> listener) {
     synchronized (publishing) {

@@ -10,6 +10,7 @@ import java.util.List;
  * @param backlog tasks that are enabled or being reserved for
  * @param oldestWaitMillis how long the oldest of those has waited
  * @param waitsFor what keeps it from being quiet, in words; empty when it is quiet
+ * @param fired the tasks that it has ever committed, also of rules that are gone
  */
 public record Stats(
     long term,
@@ -24,7 +25,8 @@ public record Stats(
     String waitsFor,
     List<TypeStats> types,
     List<RuleStats> rules,
-    List<HotKey> hotKeys) {
+    List<HotKey> hotKeys,
+    long fired) {
   /** How many tuples of a type it holds. */
   public record TypeStats(String type, long tuples) {}
 
@@ -66,6 +68,7 @@ public record Stats(
                     it.retriedInVain(),
                     it.emits()))
             .toList(),
-        reply.hotKeys().stream().map(it -> new HotKey(it.type(), it.key(), it.share())).toList());
+        reply.hotKeys().stream().map(it -> new HotKey(it.type(), it.key(), it.share())).toList(),
+        reply.fired());
   }
 }

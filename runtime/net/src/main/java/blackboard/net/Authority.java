@@ -31,15 +31,17 @@ public final class Authority {
   private Authority() {}
 
   /**
-   * Fills a new folder with credentials. In a folder that has them, it replaces only the member's
-   * certificate, so that old and new copies go on working together.
+   * Fills a folder with credentials. In one that has the authority's key, it replaces the member's
+   * certificate and makes only what is missing, so that old and new copies go on working together.
    *
    * @param hosts the names and addresses, beside loopback, under which HTTPS will be reached
+   * @return whether an earlier authority has been given a new token
    */
-  public static void issue(Path folder, List<String> hosts) throws IOException {
+  public static boolean issue(Path folder, List<String> hosts) throws IOException {
     String names = subjectNames(hosts);
-    boolean renewal = Files.exists(folder.resolve(KEY_FILE));
-    if (!renewal && Files.exists(folder) && !isEmpty(folder)) {
+    Path key = folder.resolve(KEY_FILE);
+    boolean renewal = Files.exists(key);
+    if (!renewal && Files.exists(folder) && holdsMoreThan(folder, draftOf(key))) {
       throw new IOException(
           "%s is not empty and has no %s; name a new folder, or put that file back"
               .formatted(folder, KEY_FILE));
@@ -47,51 +49,66 @@ public final class Authority {
     Files.createDirectories(folder);
     Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
     if (!renewal) {
-      createAuthority(folder);
+      make(key, draft -> generate(draft, "ca", "-ext", "bc:c", "-ext", "ku:c=keyCertSign"));
     }
-    issueMember(folder, names);
-    // A power cut must not leave nodes running on keys of which no copy is left.
-    for (String name :
-        List.of(KEY_FILE, Credentials.TOKEN_FILE, Credentials.AUTHORITY_FILE, ".", "..")) {
-      sync(folder.resolve(name));
+    UsersFiles.keepPrivate(key);
+    Path certificate = folder.resolve(Credentials.AUTHORITY_FILE);
+    if (!Files.exists(certificate)) {
+      make(
+          certificate,
+          draft ->
+              keytool(
+                  key, List.of("-exportcert", "-rfc", "-alias", "ca", "-file", draft.toString())));
+      Files.setPosixFilePermissions(certificate, PosixFilePermissions.fromString("rw-r--r--"));
     }
+    Path token = folder.resolve(Credentials.TOKEN_FILE);
+    boolean hadToken = Files.exists(token);
+    if (!hadToken) {
+      byte[] secret = new byte[32];
+      new SecureRandom().nextBytes(secret);
+      make(token, draft -> Files.writeString(draft, HexFormat.of().formatHex(secret) + "\n"));
+    }
+    make(folder.resolve(Credentials.MEMBER_FILE), draft -> writeMember(draft, key, names));
+    sync(folder.resolve(".."));
+    return renewal && !hadToken;
   }
 
-  private static void createAuthority(Path folder) throws IOException {
-    byte[] token = new byte[32];
-    new SecureRandom().nextBytes(token);
-    Files.writeString(
-        folder.resolve(Credentials.TOKEN_FILE), HexFormat.of().formatHex(token) + "\n");
-    keepPrivate(folder.resolve(Credentials.TOKEN_FILE));
-    Path store = folder.resolve(KEY_FILE);
-    generate(store, "ca", "-ext", "bc:c", "-ext", "ku:c=keyCertSign");
-    keepPrivate(store);
-    String pem = folder.resolve(Credentials.AUTHORITY_FILE).toString();
-    keytool(store, List.of("-exportcert", "-rfc", "-alias", "ca", "-file", pem));
+  private interface Writer {
+    void write(Path draft) throws IOException;
   }
 
-  private static void issueMember(Path folder, String names) throws IOException {
-    Path member = UsersFiles.toReplace(folder.resolve(Credentials.MEMBER_FILE));
-    Path draft = member.resolveSibling(member.getFileName() + ".new");
+  /** A file is there whole and for good, or not at all, so that a later run can go on. */
+  private static void make(Path name, Writer writer) throws IOException {
+    Path file = UsersFiles.toReplace(name);
+    Path draft = draftOf(file);
     try {
-      Files.write(draft, Files.readAllBytes(folder.resolve(KEY_FILE)));
-      generate(
-          draft,
-          "member",
-          "-signer",
-          "ca",
-          "-ext",
-          "san=" + names,
-          "-ext",
-          "eku=serverAuth,clientAuth");
-      removeAuthority(draft);
-      keepPrivate(draft);
+      Files.deleteIfExists(draft);
+      writer.write(draft);
+      UsersFiles.keepPrivate(draft);
       sync(draft);
-      Files.move(draft, member, ATOMIC_MOVE);
-      sync(Objects.requireNonNull(member.getParent()));
+      Files.move(draft, file, ATOMIC_MOVE);
+      sync(Objects.requireNonNull(file.getParent()));
     } finally {
       Files.deleteIfExists(draft);
     }
+  }
+
+  private static Path draftOf(Path file) {
+    return file.resolveSibling(file.getFileName() + ".new");
+  }
+
+  private static void writeMember(Path draft, Path key, String names) throws IOException {
+    Files.write(draft, Files.readAllBytes(key));
+    generate(
+        draft,
+        "member",
+        "-signer",
+        "ca",
+        "-ext",
+        "san=" + names,
+        "-ext",
+        "eku=serverAuth,clientAuth");
+    removeAuthority(draft);
   }
 
   private static void removeAuthority(Path file) throws IOException {
@@ -155,13 +172,9 @@ public final class Authority {
     }
   }
 
-  private static void keepPrivate(Path file) throws IOException {
-    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
-  }
-
-  private static boolean isEmpty(Path folder) throws IOException {
+  private static boolean holdsMoreThan(Path folder, Path file) throws IOException {
     try (Stream<Path> files = Files.list(folder)) {
-      return files.findAny().isEmpty();
+      return files.anyMatch(other -> !other.equals(file));
     }
   }
 }

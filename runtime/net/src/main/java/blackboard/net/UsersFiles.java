@@ -1,11 +1,15 @@
 package blackboard.net;
 
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
+import java.util.Set;
 
-/** The files that a user names, and that a command replaces by renaming a new one. */
+/** What must be minded in files that a user names: links, devices, and other users. */
 public final class UsersFiles {
   private static final int MOST_LINKS = 40;
 
@@ -32,5 +36,22 @@ public final class UsersFiles {
       throw new IOException("there is no folder " + folder);
     }
     return file;
+  }
+
+  /**
+   * Shuts other users out of a folder or a plain file. One that is another's, or on a file system
+   * without modes, stays as its owner has set it up.
+   */
+  public static void keepPrivate(Path path) throws IOException {
+    if (Files.isDirectory(path) || Files.isRegularFile(path)) {
+      Set<PosixFilePermission> mode = Files.getPosixFilePermissions(path);
+      try {
+        if (mode.retainAll(PosixFilePermissions.fromString("rwx------"))) {
+          Files.setPosixFilePermissions(path, mode);
+        }
+      } catch (FileSystemException _) {
+        // The node can use it all the same.
+      }
+    }
   }
 }

@@ -31,7 +31,10 @@ final class CredentialsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Authority.issue(folder, hosts);
+    if (Authority.issue(folder, hosts)) {
+      System.err.println(
+          "The folder had no token, so it has a new one. If nodes already use another, copy that over it.");
+    }
     System.out.println(folder.toAbsolutePath());
     System.err.printf(
         "Copy this folder, without %s, to each node and client.%n"

@@ -8,7 +8,6 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.zip.GZIPInputStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
@@ -24,7 +23,11 @@ public final class InputFiles {
       byte[] start = in.readNBytes(3);
       in.reset();
       if (GzipCompressorInputStream.matches(start, start.length)) {
-        return new GZIPInputStream(in, 1 << 16);
+        // The JDK's reader takes a damaged header of a later member for the end of the file.
+        return GzipCompressorInputStream.builder()
+            .setInputStream(in)
+            .setDecompressConcatenated(true)
+            .get();
       }
       return BZip2CompressorInputStream.matches(start, start.length)
           ? new BZip2CompressorInputStream(in, /* decompressConcatenated= */ true)

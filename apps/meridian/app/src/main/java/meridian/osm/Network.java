@@ -72,7 +72,7 @@ record Network(Graph graph, BitSet local, BitSet ferries, BitSet barriers) {
     return network;
   }
 
-  /** Ways may share a segment, which is open if one of them is. */
+  /** Ways may share a segment, which is open if one of them is, and then has an open one's time. */
   private void markSegments(Extract extract, int[] vertices) {
     local.set(0, graph.edgeCount());
     for (Extract.Kept<Extract.Way> way : extract.ways.values()) {
@@ -83,6 +83,9 @@ record Network(Graph graph, BitSet local, BitSet ferries, BitSet barriers) {
             int edge = graph.edge(vertices[step.from()], vertices[step.to()]);
             Access gate = extract.barriers.getOrDefault(step.to(), Verdict.OPEN).access();
             if (step.access() == Access.OPEN && gate != Access.LOCAL) {
+              int[] weights = graph.weights();
+              weights[edge] =
+                  local.get(edge) ? step.weight() : Math.min(weights[edge], step.weight());
               local.clear(edge);
             }
             if (step.ferry()) {

@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.zip.GZIPOutputStream;
 import meridian.generate.Country;
 import org.junit.jupiter.api.Test;
@@ -63,6 +65,26 @@ class DimacsTest {
     assertThat(Dimacs.read(file).weights()).containsExactly(Integer.MAX_VALUE);
     Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 25));
     assertThatThrownBy(() -> Dimacs.read(file)).hasMessageContaining("cut short");
+  }
+
+  @Test
+  void aLaterMemberOfAGzippedFileIsReadOrRefused() throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    int second = 0;
+    for (String line : List.of("a 1 2 5\n", "a 2 1 6\n")) {
+      second = bytes.size();
+      try (var out = new GZIPOutputStream(bytes)) {
+        out.write(line.getBytes(UTF_8));
+      }
+    }
+    byte[] whole = bytes.toByteArray();
+    Path file = Files.write(folder.resolve("g.gr.gz"), whole);
+    assertThat(Dimacs.read(file).weights()).containsExactly(5, 6);
+    Files.write(file, Arrays.copyOf(whole, second + 6));
+    assertThatThrownBy(() -> Dimacs.read(file)).hasMessageContaining("cut short");
+    whole[second]--;
+    Files.write(file, whole);
+    assertThatThrownBy(() -> Dimacs.read(file)).isInstanceOf(BadInputException.class);
   }
 
   @ParameterizedTest

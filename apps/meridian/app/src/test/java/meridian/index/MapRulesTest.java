@@ -148,6 +148,13 @@ class MapRulesTest {
   }
 
   @Test
+  void anOpenRoadDoesNotBorrowTheSpeedOfARestrictedOneOverTheSameNodes() {
+    map.node(7, 6, 0, "").way(5, "highway=living_street", 5, 7);
+    map.way(6, "highway=primary,access=destination", 5, 7);
+    assertThat(load("", "").route(5, 7, false).time()).isBetween(39_000L, 41_000L);
+  }
+
+  @Test
   void aFerryTakesItsDurationAndNoPositionSnapsToIt() {
     map.node(7, 25, 0, "").way(5, "route=ferry,motorcar=yes,duration=00:10", 5, 7);
     map.node(8, 26, 0, "").way(6, "highway=road", 7, 8);

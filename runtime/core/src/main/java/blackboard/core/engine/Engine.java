@@ -502,6 +502,10 @@ public final class Engine {
         .toList();
   }
 
+  public long firedInAll() {
+    return tally.firedInAll();
+  }
+
   public List<Reply.HotKey> hotKeys() {
     return tally.hotKeys();
   }

@@ -7,6 +7,7 @@ import blackboard.program.TupleType;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Reply;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -106,6 +107,17 @@ final class Tally {
             .toList();
     return new Reply.RuleStats(
         rule.name(), fired[rule.index()], backlog, blocked, retriedInVain[rule.index()], types);
+  }
+
+  /** Also by rules that the program no longer has. */
+  long firedInAll() {
+    long others =
+        saved.entrySet().stream()
+            .filter(entry ->
+                schema.rules().stream().noneMatch(rule -> rule.name().equals(entry.getKey())))
+            .mapToLong(entry -> entry.getValue().fired())
+            .sum();
+    return others + Arrays.stream(fired).sum();
   }
 
   List<Reply.HotKey> hotKeys() {

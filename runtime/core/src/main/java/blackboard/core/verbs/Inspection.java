@@ -37,7 +37,8 @@ public record Inspection(Context context, Engine engine, Phase phase, String wai
             .map(type -> new Reply.TypeStats(type.name(), store.rowCount(Trees.tuples(type.id()))))
             .toList(),
         engine.ruleStats(),
-        engine.hotKeys());
+        engine.hotKeys(),
+        engine.firedInAll());
   }
 
   /** Adds a stretch's matches to those of the earlier ones. Throws if more are to be looked for. */

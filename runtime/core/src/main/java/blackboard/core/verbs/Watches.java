@@ -43,6 +43,8 @@ final class Watches {
   /** Events that take less are not worth ending a watch for. */
   private static final int LITTLE_BYTES = 16 << 10;
 
+  private static final int EVENT_OVERHEAD_BYTES = 16;
+
   private final Account memory;
   private final Context context;
   private final Store store;
@@ -59,6 +61,9 @@ final class Watches {
     long next;
     long polledMillis;
     boolean changed;
+
+    /** Of its events, or -1 if they must be counted again. That is seldom asked. */
+    long bytes = -1;
 
     /** When this leader last saw a poll of it. Unlike {@link #polledMillis} it is not stored. */
     long attendedMillis;
@@ -130,6 +135,7 @@ final class Watches {
     for (Watch watch : watches.values()) {
       if (watch.search != null && watch.search.matches(parcel)) {
         store.put(Trees.EVENTS, watch.id, 0, watch.next++, parcel.bytes());
+        watch.bytes += watch.bytes < 0 ? 0 : parcel.bytes().length + EVENT_OVERHEAD_BYTES;
         watch.changed = true;
       }
     }
@@ -199,7 +205,23 @@ final class Watches {
   private Optional<Watch> furthestBehind(Predicate<Watch> among) {
     return watches.values().stream()
         .filter(watch -> watch.next > watch.first && among.test(watch))
-        .max(Comparator.comparingLong(watch -> watch.next - watch.first));
+        .max(Comparator.comparingLong(this::bytesOf));
+  }
+
+  private long bytesOf(Watch watch) {
+    if (watch.bytes < 0) {
+      watch.bytes = 0;
+      store.scanAt(
+          Trees.EVENTS,
+          watch.id,
+          0,
+          watch.first,
+          row -> {
+            watch.bytes += row.bytes().length + EVENT_OVERHEAD_BYTES;
+            return true;
+          });
+    }
+    return watch.bytes;
   }
 
   private boolean answer(Poll poll) {
@@ -230,6 +252,7 @@ final class Watches {
   private void dropBelow(Watch watch, long number) {
     for (; watch.first < number; watch.first++) {
       store.remove(Trees.EVENTS, watch.id, 0, watch.first);
+      watch.bytes = -1;
     }
   }
 

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import blackboard.cli.Folders;
 import blackboard.client.LocalFolder;
+import blackboard.net.Credentials;
 import blackboard.node.command.CommandException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,6 +29,7 @@ import tools.jackson.databind.json.JsonMapper;
  * cluster.json   its nodes, ports and sizes
  * addresses      one host:port a line, for clients
  * id             the cluster's id, which calls to those addresses name
+ * secured        present once a node has been started with credentials
  * node-1/        a node's data, beside node-1.log and node-1.pid
  * </pre>
  */
@@ -136,6 +138,19 @@ final class ClusterFolder {
 
   void writeId(long cluster) {
     locked(() -> replace(LocalFolder.ID, cluster + "\n"));
+  }
+
+  /** A variable is easily forgotten, and nodes without it would serve every local user. */
+  void keepSecured(boolean hasCredentials) throws IOException {
+    Path mark = path.resolve("secured");
+    if (!hasCredentials && Files.exists(mark)) {
+      throw new CommandException(
+          "this cluster runs with credentials; set %s, or delete %s to open it to every local user"
+              .formatted(Credentials.VARIABLE, mark));
+    }
+    if (hasCredentials && !Files.exists(mark)) {
+      replace("secured", "");
+    }
   }
 
   private void replace(String name, String text) throws IOException {

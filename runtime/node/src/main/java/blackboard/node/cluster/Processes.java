@@ -1,6 +1,7 @@
 package blackboard.node.cluster;
 
 import blackboard.net.Address;
+import blackboard.net.Credentials;
 import blackboard.node.cluster.ClusterFolder.Settings;
 import blackboard.node.command.CommandException;
 import blackboard.node.process.JvmFlags;
@@ -113,6 +114,7 @@ final class Processes {
   /** Starts a node in a session of its own, so that it outlives the terminal. */
   ProcessHandle start(Settings settings, int node) throws IOException {
     checkPorts(settings, node);
+    folder.keepSecured(Credentials.find(null).isPresent());
     List<String> command = new ArrayList<>();
     command.add(Files.isExecutable(SETSID) ? SETSID.toString() : "nohup");
     command.addAll(isCrowded(settings) ? List.of("nice", "-n", LOW_PRIORITY) : List.of());

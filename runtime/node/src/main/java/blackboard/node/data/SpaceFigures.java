@@ -120,7 +120,7 @@ public record SpaceFigures(
       }
       Stats stats = calls.get(i).join();
       answers.add(stats);
-      long fired = stats.rules().stream().mapToLong(Stats.RuleStats::fired).sum();
+      long fired = stats.fired();
       partitions.add(
           new PartitionFigures(
               number,

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import blackboard.core.log.Disk;
+import blackboard.net.UsersFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -47,6 +48,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
   public static FolderDisk lock(Path path) throws IOException {
     createDurably(path.toAbsolutePath());
     Path folder = path.toRealPath();
+    UsersFiles.keepPrivate(folder);
     String inUse = "another node is using " + path + "; stop it, or name another data folder";
     if (!OPEN_HERE.add(folder)) {
       throw new IOException(inUse);

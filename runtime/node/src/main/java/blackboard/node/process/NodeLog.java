@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
 import blackboard.net.Fatal;
+import blackboard.net.UsersFiles;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
@@ -45,9 +46,14 @@ public final class NodeLog implements Consumer<String> {
 
   /** A log that is appended to a file, whose older lines move to FILE.1 as it fills. */
   public static NodeLog toFile(Path file) throws IOException {
-    return new NodeLog(
-        new PrintStream(Files.newOutputStream(file, CREATE, APPEND), true, UTF_8),
-        Optional.of(file));
+    var out = new PrintStream(Files.newOutputStream(file, CREATE, APPEND), true, UTF_8);
+    UsersFiles.keepPrivate(file);
+    UsersFiles.keepPrivate(older(file));
+    return new NodeLog(out, Optional.of(file));
+  }
+
+  private static Path older(Path file) {
+    return file.resolveSibling(file.getFileName() + ".1");
   }
 
   /** Never blocks. When too many lines wait, this one is dropped and counted. */
@@ -87,7 +93,7 @@ public final class NodeLog implements Consumer<String> {
     if (path.toFile().length() >= MAX_FILE_BYTES) {
       try {
         try {
-          Files.copy(path, path.resolveSibling(path.getFileName() + ".1"), REPLACE_EXISTING);
+          Files.copy(path, older(path), REPLACE_EXISTING);
         } finally {
           Files.write(path, new byte[0]);
         }

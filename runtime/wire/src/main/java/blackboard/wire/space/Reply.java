@@ -125,7 +125,8 @@ public sealed interface Reply {
       String waitsFor,
       List<TypeStats> types,
       List<RuleStats> rules,
-      List<HotKey> hotKeys)
+      List<HotKey> hotKeys,
+      long fired)
       implements Reply {}
 
   record TypeStats(String type, long tuples) {}

@@ -1,0 +1,38 @@
+package blackboard.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AuthorityTest {
+  @TempDir Path folder;
+
+  @Test
+  void theKeyAloneGivesAWholeFolderOfTheSameAuthority() throws IOException {
+    Authority.issue(folder, List.of());
+    String authority = Files.readString(folder.resolve(Credentials.AUTHORITY_FILE));
+    for (String name :
+        List.of(Credentials.AUTHORITY_FILE, Credentials.TOKEN_FILE, Credentials.MEMBER_FILE)) {
+      Files.delete(folder.resolve(name));
+    }
+    Authority.issue(folder, List.of());
+    var _ = Credentials.load(folder);
+    assertThat(folder.resolve(Credentials.AUTHORITY_FILE)).hasContent(authority);
+  }
+
+  @Test
+  void aFirstRunThatWasKilledIsDoneAgainButANodesCopyIsLeftAlone() throws IOException {
+    Files.writeString(folder.resolve(Authority.KEY_FILE + ".new"), "half");
+    Authority.issue(folder, List.of());
+    var _ = Credentials.load(folder);
+
+    Files.delete(folder.resolve(Authority.KEY_FILE));
+    assertThatThrownBy(() -> Authority.issue(folder, List.of())).hasMessageContaining("not empty");
+  }
+}

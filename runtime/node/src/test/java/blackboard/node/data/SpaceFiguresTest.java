@@ -1,0 +1,51 @@
+package blackboard.node.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.api.Program;
+import blackboard.api.Rules;
+import blackboard.client.Deployment;
+import blackboard.client.Space;
+import blackboard.node.Embedded;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SpaceFiguresTest {
+  public static class First implements Program {
+    record Job(long id) {}
+
+    String name() {
+      return "work";
+    }
+
+    @Override
+    public void define(Rules rules) {
+      rules
+          .rule(name(), rules.bag(Job.class, rules.hashed(Long.class), Job::id))
+          .fire((_, _) -> {});
+    }
+  }
+
+  public static class Renamed extends First {
+    @Override
+    String name() {
+      return "toil";
+    }
+  }
+
+  @Test
+  void aPartitionsCountOfTasksOutlivesItsRules() {
+    try (Embedded node = Embedded.start()) {
+      long fired = 0;
+      for (Class<? extends Program> program : List.of(First.class, Renamed.class)) {
+        node.client().deploy("jobs", program, Deployment.withPartitions(1));
+        Space space = node.client().space("jobs");
+        space.write(new First.Job(1));
+        assertThat(space.await(Duration.ofMinutes(1)).finished()).isTrue();
+        assertThat(SpaceFigures.gather(space.async()).join().partitions().getFirst().fired())
+            .isEqualTo(++fired);
+      }
+    }
+  }
+}
