@@ -30,10 +30,22 @@ public final class Conventions {
     return parser
         // Picocli's own writer hides a failed write even from checkError.
         .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
+        .setErr(new PrintWriter(System.err, true, StandardCharsets.UTF_8))
+        .setExecutionStrategy(Conventions::run)
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler((unparsed, _) -> misunderstood(unparsed))
         .setExecutionExceptionHandler((failure, command, _) -> failed(failure, command, mistake));
+  }
+
+  private static int run(CommandLine.ParseResult parsed) {
+    int status = new CommandLine.RunLast().execute(parsed);
+    CommandLine command = parsed.asCommandLineList().getLast();
+    if (command.getOut().checkError()) {
+      complain(command, "standard output is closed or full");
+      return CommandLine.ExitCode.SOFTWARE;
+    }
+    return status;
   }
 
   private static int misunderstood(ParameterException unparsed) {

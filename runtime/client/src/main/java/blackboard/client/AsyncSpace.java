@@ -324,28 +324,39 @@ public final class AsyncSpace {
   }
 
   public <T extends Record> CompletableFuture<Optional<T>> take(Match<T> match, Duration wait) {
-    return takes()
-        .taking(match, 1, 0, wait, taken -> taken.stream().findFirst().map(Leased::tuple));
+    return takes(match).taking(1, Optional.empty(), wait, it -> it.tuples().stream().findFirst());
   }
 
   public <T extends Record> CompletableFuture<List<T>> take(
       Match<T> match, int most, Duration wait) {
-    return takes()
-        .taking(match, most, 0, wait, taken -> taken.stream().map(Leased::tuple).toList());
+    return takes(match).taking(most, Optional.empty(), wait, Handover::tuples);
   }
 
   public <T extends Record> CompletableFuture<Optional<Leased<T>>> lease(
       Match<T> match, Duration lease, Duration wait) {
-    return takes().leasing(match, 1, lease, wait, taken -> taken.stream().findFirst());
+    return takes(match).taking(1, Optional.of(lease), wait, it -> it.leased().stream().findFirst());
   }
 
   public <T extends Record> CompletableFuture<List<Leased<T>>> lease(
       Match<T> match, int most, Duration lease, Duration wait) {
-    return takes().leasing(match, most, lease, wait, List::copyOf);
+    return takes(match).taking(most, Optional.of(lease), wait, Handover::leased);
   }
 
-  private Takes takes() {
-    return new Takes(this, typing, idempotencyKey.isPresent());
+  /** A take or a lease on behalf of another, whom the tuples may yet fail to reach. */
+  @Internal
+  public <T extends Record> CompletableFuture<Handover<T>> takeFor(
+      Match<T> match, int most, Optional<Duration> lease, Duration wait) {
+    return takes(match).offering(most, lease, wait);
+  }
+
+  /** Completes once a take that was cancelled has nothing left to give back. */
+  @Internal
+  public CompletableFuture<Boolean> after(CompletableFuture<?> take) {
+    return client.takes.after(take);
+  }
+
+  private <T extends Record> Takes<T> takes(Match<T> match) {
+    return new Takes<>(this, typing, idempotencyKey.isPresent(), match);
   }
 
   public CompletableFuture<Void> complete(String lease, List<? extends Record> outputs) {

@@ -27,6 +27,7 @@ import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,9 @@ import org.jspecify.annotations.Nullable;
 public final class Blackboard implements AutoCloseable {
   /** Long enough for a node's first answer, short enough to tell a user soon that none is there. */
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Outlasts a failover. */
+  private static final Duration GIVE_BACK = Duration.ofSeconds(5);
 
   private static final int QUERY_THREADS = 16;
 
@@ -290,9 +294,27 @@ public final class Blackboard implements AutoCloseable {
     Futures.await(Dropping.of(client, name, true));
   }
 
-  /** Calls that have not ended fail as {@link BlackboardException.Unknown}. */
+  /** For a process that is about to end: the first step of {@link #close}, which takes may need. */
+  @Internal
+  public void stopTaking() {
+    // Unlike get, join goes on in a thread that was interrupted.
+    client
+        .stopTaking()
+        .completeOnTimeout(false, GIVE_BACK.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+  }
+
+  /**
+   * Calls that have not ended fail as {@link BlackboardException.Unknown}. It waits up to 5 s for
+   * tuples that were taken, and reached nobody, to go back.
+   */
   @Override
   public void close() {
+    if (network.onLoopThread() && !client.stopTaking().isDone()) {
+      Thread.ofPlatform().name("blackboard-close").daemon(false).start(this::close);
+      return;
+    }
+    stopTaking();
     client.close();
     network.close();
     background.shutdown();

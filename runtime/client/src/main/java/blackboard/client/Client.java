@@ -63,6 +63,7 @@ public final class Client implements AutoCloseable {
   final Settings settings;
   final RandomGenerator random;
   final AtomicLong pendingBytes = new AtomicLong();
+  final OpenTakes takes = new OpenTakes();
 
   private final BiFunction<byte[], Layout, Schema> loader;
   private final Links links;
@@ -342,6 +343,14 @@ public final class Client implements AutoCloseable {
     long millis = settings.timeoutMillis() + 200L * spec.partitions();
     return currentMap()
         .thenCompose(_ -> onLoop(() -> Revisions.await(open(spec).partitions, spec, millis)));
+  }
+
+  /**
+   * Refuses new takes and leases, and fails the open ones. Completes once what reached nobody has
+   * gone back, which {@link #close} would cut short.
+   */
+  public CompletableFuture<Boolean> stopTaking() {
+    return takes.stop();
   }
 
   /** Fails the calls that have not ended, and closes the connections. The network stays. */

@@ -89,8 +89,9 @@ final class Futures {
     try {
       return future.get();
     } catch (InterruptedException _) {
-      future.cancel(false);
       Thread.currentThread().interrupt();
+      // A value that came just now is the caller's: nothing else knows of a take's tuples.
+      if (!future.cancel(false) && !future.isCompletedExceptionally()) return future.resultNow();
       throw new Unknown(Reason.UNAVAILABLE, "interrupted while waiting for the cluster");
     } catch (ExecutionException e) {
       throw switch (cause(Objects.requireNonNull(e.getCause()))) {

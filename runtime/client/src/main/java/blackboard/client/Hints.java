@@ -3,7 +3,6 @@ package blackboard.client;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.client.BlackboardException.Reason;
-import blackboard.wire.space.Filter;
 import blackboard.wire.space.Found;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -58,7 +57,7 @@ final class Hints {
     List<CompletableFuture<Void>> peeks =
         search.onEach(partition ->
             reads
-                .peek(partition, search.filter(), DEPTH, true, 0, timeoutMillis)
+                .peek(partition, search, DEPTH, true, 0, timeoutMillis)
                 .thenAccept(found -> {
                   if (found.isEmpty() || known.contains(partition)) return;
                   int used = result.isDone() ? 0 : 1;
@@ -98,7 +97,7 @@ final class Hints {
           Futures.then(reads.one(search, true, timeoutMillis), result, this::settle);
         } else if (hint.isPresent()) {
           Futures.then(
-              reads.peek(hint.getAsInt(), search.filter(), 1, false, 0, timeoutMillis),
+              reads.peek(hint.getAsInt(), search, 1, false, 0, timeoutMillis),
               result,
               this::settle);
         } else {
@@ -138,7 +137,7 @@ final class Hints {
         others.add(result);
       } else {
         waiters.put(lookout, new ArrayList<>(List.of(result)));
-        peek(lookout, search.filter());
+        peek(lookout, search);
       }
     }
     partitions.network.schedule(
@@ -146,12 +145,12 @@ final class Hints {
     return result;
   }
 
-  private void peek(Lookout lookout, Filter filter) {
+  private void peek(Lookout lookout, Search search) {
     Futures.when(
-        reads.peek(lookout.partition(), filter, 1, lookout.takeable(), PEEK_MILLIS, PEEK_MILLIS),
+        reads.peek(lookout.partition(), search, 1, lookout.takeable(), PEEK_MILLIS, PEEK_MILLIS),
         found -> {
           if (found.isEmpty()) {
-            peekAgain(lookout, filter);
+            peekAgain(lookout, search);
           } else {
             Objects.requireNonNull(waiters.remove(lookout))
                 .forEach(waiter -> waiter.complete(OptionalInt.of(lookout.partition())));
@@ -163,16 +162,16 @@ final class Hints {
             Objects.requireNonNull(waiters.remove(lookout))
                 .forEach(waiter -> waiter.completeExceptionally(failure));
           } else {
-            partitions.network.schedule(RETRY_MILLIS, () -> peekAgain(lookout, filter));
+            partitions.network.schedule(RETRY_MILLIS, () -> peekAgain(lookout, search));
           }
         });
   }
 
-  private void peekAgain(Lookout lookout, Filter filter) {
+  private void peekAgain(Lookout lookout, Search search) {
     if (Objects.requireNonNull(waiters.get(lookout)).stream().allMatch(CompletableFuture::isDone)) {
       waiters.remove(lookout);
     } else {
-      peek(lookout, filter);
+      peek(lookout, search);
     }
   }
 }

@@ -7,6 +7,7 @@ import java.lang.invoke.SerializedLambda;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +76,7 @@ public final class Match<T extends Record> {
 
   /** Narrows to one key; needed only where the key is computed rather than a plain field. */
   public Match<T> at(Object key) {
+    Objects.requireNonNull(key, "a key cannot be null");
     return new Match<>(typeName, resultType, fields, key);
   }
 

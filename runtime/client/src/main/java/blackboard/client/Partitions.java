@@ -228,14 +228,26 @@ final class Partitions {
   }
 
   /** Stops a take that is under way, unless it is too late. Its own reply tells which. */
-  void withdraw(int partition, RequestId take, long timeoutMillis) {
-    var _ =
-        sendChange(
-            partition,
-            age ->
-                new Request.Withdraw(
-                    id(take.session(), take.sequence(), take.doneBelow(), age, partition)),
-            timeoutMillis);
+  CompletableFuture<Reply> withdraw(int partition, RequestId take, long timeoutMillis) {
+    return sendChange(
+        partition,
+        age ->
+            new Request.Withdraw(
+                id(
+                    take.session(),
+                    take.sequence(),
+                    take.doneBelow(),
+                    take.ageMillis() + age,
+                    partition)),
+        timeoutMillis);
+  }
+
+  /** The reply to a take of this session that has only just ended as unknown. */
+  CompletableFuture<Reply> learnOutcome(int partition, RequestId take) {
+    TreeSet<Long> open = unsettled.computeIfAbsent(partition, _ -> new TreeSet<>());
+    open.add(take.sequence());
+    return withdraw(partition, take, Timings.RETRY_CHANGE_MILLIS)
+        .whenComplete((_, _) -> open.remove(take.sequence()));
   }
 
   /** How long a change is retried. */

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import blackboard.client.BlackboardException.Reason;
-import blackboard.wire.space.Filter;
 import blackboard.wire.space.Found;
 import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
@@ -159,12 +158,12 @@ final class Reads {
 
   CompletableFuture<List<Found>> peek(
       int partition,
-      Filter filter,
+      Search search,
       int most,
       boolean takeable,
       long waitMillis,
       long timeoutMillis) {
-    var peek = new Request.Peek(filter, most, takeable, waitMillis);
+    var peek = new Request.Peek(search.filter(), most, takeable, waitMillis, search.fit());
     return partitions
         .ask(partition, peek, Reply.Page.class, waitMillis, timeoutMillis)
         .thenApply(Reply.Page::found);
@@ -175,7 +174,7 @@ final class Reads {
     Supplier<CompletableFuture<List<Found>>> fromSnapshot =
         () -> sample(search, false, timeoutMillis).thenApply(Slice::found);
     if (inRuns || !search.inOnePartition()) return fromSnapshot.get();
-    return peek(search.first(), search.filter(), 1, false, 0, timeoutMillis)
+    return peek(search.first(), search, 1, false, 0, timeoutMillis)
         .thenCompose(found ->
             found.isEmpty() && !search.atLeader() ? fromSnapshot.get() : completedFuture(found));
   }
@@ -201,7 +200,7 @@ final class Reads {
                 timeoutMillis,
                 version -> page(search, start(search, version), most, timeoutMillis, room));
     if (!search.atLeader()) return fromSnapshot.get();
-    return peek(search.first(), search.filter(), most + 1, false, 0, timeoutMillis)
+    return peek(search.first(), search, most + 1, false, 0, timeoutMillis)
         .thenCompose(found ->
             found.size() <= most && bytes(found) < WHOLE_PEEK_BYTES
                 ? completedFuture(charged(new Slice(-1, found, Optional.empty()), room))
@@ -384,7 +383,14 @@ final class Reads {
         int at, Optional<Position> after, List<Found> few, CompletableFuture<Reply.Page> whole) {
       int wanted = most - found.size();
       var scan =
-          new Request.Scan(from.version(), search.filter(), takeable, after, wanted, partBytes(at));
+          new Request.Scan(
+              from.version(),
+              search.filter(),
+              takeable,
+              after,
+              wanted,
+              partBytes(at),
+              search.fit());
       Futures.then(
           partitions.read(at, scan, Reply.Page.class, timeoutMillis),
           whole,

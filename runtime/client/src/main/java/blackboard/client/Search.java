@@ -2,8 +2,10 @@ package blackboard.client;
 
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Filter;
+import blackboard.wire.space.Fit;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -14,8 +16,21 @@ import java.util.stream.IntStream;
  * @param first the first partition to search
  * @param end the partition after the last
  * @param atLeader whether one leader's answer is complete: a key of a table in a free-running space
+ * @param fit for a take that has met tuples which its record cannot hold
  */
-record Search(Filter filter, int first, int end, boolean atLeader) {
+record Search(Filter filter, int first, int end, boolean atLeader, Optional<Fit> fit) {
+  Search(Filter filter, int first, int end, boolean atLeader) {
+    this(filter, first, end, atLeader, Optional.empty());
+  }
+
+  Search whole() {
+    return new Search(filter, first, end, atLeader);
+  }
+
+  Search narrowedTo(Fit record) {
+    return new Search(filter, first, end, atLeader, Optional.of(record));
+  }
+
   boolean inOnePartition() {
     return end - first == 1;
   }
@@ -26,6 +41,7 @@ record Search(Filter filter, int first, int end, boolean atLeader) {
 
   /** Equal for equal templates. */
   String identity() {
-    return Base64.getEncoder().encodeToString(Codec.of(Filter.class).encode(filter));
+    return Base64.getEncoder().encodeToString(Codec.of(Filter.class).encode(filter))
+        + fit.map(it -> " " + Fit.fingerprint(Codec.of(Fit.class).encode(it))).orElse("");
   }
 }

@@ -2,12 +2,16 @@ package blackboard.client;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
+import blackboard.client.BlackboardException.Unknown;
 import blackboard.program.AddedFields;
 import blackboard.program.TupleType;
-import blackboard.wire.space.Request;
+import blackboard.wire.space.Fit;
+import blackboard.wire.space.Found;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -17,68 +21,183 @@ import java.util.function.Predicate;
  *
  * @param keyed whether the call has an idempotency key
  */
-record Takes(AsyncSpace space, Typing typing, boolean keyed) {
-  <T extends Record, R> CompletableFuture<R> leasing(
-      Match<T> match, int most, Duration lease, Duration wait, Function<List<Leased<T>>, R> shape) {
-    return AsyncSpace.millis(lease) < 1
-        ? CompletableFuture.failedFuture(
-            new Refused(Reason.INVALID, "a lease lasts at least a millisecond"))
-        : taking(match, most, AsyncSpace.millis(lease), wait, shape);
+record Takes<T extends Record>(AsyncSpace space, Typing typing, boolean keyed, Match<T> match) {
+  /** How many tuples are tried on the record at once, after it has refused one. */
+  private static final int SCREENED = 1000;
+
+  /** A call names each tuple that it passes over, and must stay within a call's limits. */
+  private static final int MAX_REFUSED = 50_000;
+
+  /** A server may not shorten the reply to a keyed take, so it leaves room for its text. */
+  private static final int KEYED_PAGE_SHARE = 8;
+
+  /** The caller's future has a tuple if and only if that is kept. */
+  <R> CompletableFuture<R> taking(
+      int most, Optional<Duration> lease, Duration wait, Function<Handover<T>, R> shape) {
+    var result = new CompletableFuture<R>();
+    start(
+        most,
+        lease,
+        wait,
+        result,
+        handover ->
+            handover.keep(result.complete(shape.apply(handover)) ? handover.tuples().size() : 0));
+    return result;
   }
 
-  <T extends Record, R> CompletableFuture<R> taking(
-      Match<T> match,
-      int most,
-      long leaseMillis,
-      Duration wait,
-      Function<List<Leased<T>>, R> shape) {
-    var result = new CompletableFuture<R>();
-    Futures.then(
-        typing.typed(types -> {
-          AsyncSpace.requireCount(most);
-          Search search = types.search(match);
-          int fields =
-              typing.followsUpgrades(match)
-                  ? Request.Taker.ALL_FIELDS
-                  : types.bind(match).recordClass().getRecordComponents().length;
-          var order =
-              new Taking.Order(
-                  search,
-                  most,
-                  leaseMillis,
-                  fields,
-                  types.schema.inRuns(),
-                  AsyncSpace.millis(wait),
-                  space.timeoutMillis);
-          return space
-              .changing(
-                  () ->
-                      new Replay.Content("take").add(search.identity()).add(most).add(leaseMillis),
-                  replay -> new Taking(space.open, order, replay, result).run())
-              .thenCompose(outcome -> {
-                var handover = new Handover(space, search.filter().type(), outcome, keyed);
-                List<byte[]> tuples = outcome.delivered().taken().tuples();
-                var decoded =
-                    Futures.guarded(() -> typing.decodeWhole(match, tuples))
-                        .thenApply(it ->
-                            Decoding.losingNothing(it, tuples, tooWide(types, it.type(), fields)));
-                return Futures.ended(List.of(decoded))
-                    .thenCompose(well ->
-                        well
-                            ? handover.give(decoded.resultNow(), shape, result)
-                            : handover.fail(decoded.exceptionNow()));
-              });
-        }),
+  /** The caller says what it keeps. */
+  CompletableFuture<Handover<T>> offering(int most, Optional<Duration> lease, Duration wait) {
+    var result = new CompletableFuture<Handover<T>>();
+    start(
+        most,
+        lease,
+        wait,
         result,
-        _ -> {});
+        handover -> {
+          if (!result.complete(handover)) handover.keep(0);
+        });
     return result;
+  }
+
+  private void start(
+      int most,
+      Optional<Duration> lease,
+      Duration wait,
+      CompletableFuture<?> caller,
+      Consumer<Handover<T>> give) {
+    space.open.client.takes.start(
+        caller,
+        () -> {
+          long leaseMillis = lease.map(AsyncSpace::millis).orElse(0L);
+          if (lease.isPresent() && leaseMillis < 1) {
+            throw new Refused(Reason.INVALID, "a lease lasts at least a millisecond");
+          }
+          return typing.typed(
+              types -> new Call(types, caller, give).take(order(types, most, leaseMillis, wait)));
+        });
+  }
+
+  private Taking.Order order(Types types, int most, long leaseMillis, Duration wait) {
+    AsyncSpace.requireCount(most);
+    Search search = types.search(match);
+    int fields =
+        typing.followsUpgrades(match)
+            ? Fit.ALL_FIELDS
+            : types.bind(match).recordClass().getRecordComponents().length;
+    int mostBytes =
+        space.room.pageBytes() / (keyed && space.room.isBounded() ? KEYED_PAGE_SHARE : 1);
+    return new Taking.Order(
+        search,
+        most,
+        mostBytes,
+        leaseMillis,
+        new Fit(fields),
+        Optional.empty(),
+        types.schema.inRuns(),
+        AsyncSpace.millis(wait),
+        space.timeoutMillis);
+  }
+
+  /** One call. Its futures complete once its partition knows what became of the tuples. */
+  private final class Call {
+    private final Types types;
+    private final CompletableFuture<?> caller;
+    private final Consumer<Handover<T>> give;
+    private long orderedMillis;
+
+    Call(Types types, CompletableFuture<?> caller, Consumer<Handover<T>> give) {
+      this.types = types;
+      this.caller = caller;
+      this.give = give;
+    }
+
+    CompletableFuture<Boolean> take(Taking.Order order) {
+      return space
+          .changing(
+              () ->
+                  new Replay.Content("take")
+                      .add(order.search().identity())
+                      .add(order.most())
+                      .add(order.leaseMillis()),
+              replay -> {
+                orderedMillis = space.open.partitions.millis();
+                return new Taking(space.open, order, replay, caller).run();
+              })
+          .thenCompose(outcome -> {
+            var handover =
+                new Handover<T>(space.open, order.search().filter().type(), outcome, keyed);
+            var decoded = decode(order, outcome.tuples());
+            return Futures.ended(List.of(decoded))
+                .thenCompose(well ->
+                    well
+                        ? handOver(handover, decoded.resultNow(), order, outcome)
+                        : fail(handover, decoded.exceptionNow()));
+          });
+    }
+
+    private CompletableFuture<Decoding.Decoded<T>> decode(Taking.Order order, List<byte[]> tuples) {
+      return Futures.guarded(() -> typing.decodeWhole(match, tuples))
+          .thenApply(it ->
+              Decoding.losingNothing(it, tuples, tooWide(types, it.type(), order.fit().fields())));
+    }
+
+    private CompletableFuture<Boolean> handOver(
+        Handover<T> handover,
+        Decoding.Decoded<T> decoded,
+        Taking.Order order,
+        Taking.Outcome outcome) {
+      if (keyed && !decoded.refused().isEmpty()) {
+        throw new Unknown(
+            Reason.INVALID,
+            decoded.error() + "; repeat the call under its key, with a record that accepts it");
+      }
+      if (decoded.tuples().isEmpty() && !decoded.refused().isEmpty()) {
+        handover.keep(0);
+        String why = decoded.error() + "; it stays in the space";
+        return handover.ended.thenCompose(
+            _ -> passOver(order.without(outcome.tuples(), why, 0), outcome.partition(), why));
+      }
+      handover.fill(decoded);
+      give.accept(handover);
+      return handover.ended;
+    }
+
+    /** For when none of the tuples could be decoded. */
+    private CompletableFuture<Boolean> fail(Handover<T> handover, Throwable failure) {
+      String why = String.valueOf(Futures.cause(failure).getMessage());
+      handover.keep(0);
+      return handover.ended.thenApply(_ -> {
+        throw keyed ? new Unknown(Reason.UNAVAILABLE, why) : new Refused(Reason.UNAVAILABLE, why);
+      });
+    }
+
+    /**
+     * Tries the record on the next tuples without taking them, which would cost two commits each.
+     */
+    private CompletableFuture<Boolean> passOver(Taking.Order order, int partition, String why) {
+      if (order.fit().refused().size() > MAX_REFUSED) {
+        throw new Refused(
+            Reason.INVALID, "%s, like %d others before it".formatted(why, MAX_REFUSED));
+      }
+      OpenSpace open = space.open;
+      return open.client
+          .onLoop(() ->
+              open.reads.peek(partition, order.search(), SCREENED, true, 0, order.timeoutMillis()))
+          .thenCompose(found -> {
+            List<byte[]> next = found.stream().map(Found::bytes).toList();
+            return decode(order, next)
+                .thenApply(decoded -> decoded.refused().stream().map(next::get).toList());
+          })
+          .thenCompose(refused ->
+              take(order.without(refused, why, open.partitions.millis() - orderedMillis)));
+    }
   }
 
   /**
    * A partition judges what it takes, but a repeat gets what an attempt with another record took.
    */
   private Predicate<byte[]> tooWide(Types types, TupleType type, int fields) {
-    if (fields == Request.Taker.ALL_FIELDS) return type::wouldLoseData;
+    if (fields == Fit.ALL_FIELDS) return type::wouldLoseData;
     if (!keyed) return _ -> false;
     var stored = new AddedFields(types.schema.layout().types().get(type.id()));
     return tuple -> stored.hasDataAfter(fields, tuple);

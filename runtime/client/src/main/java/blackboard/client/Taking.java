@@ -2,11 +2,15 @@ package blackboard.client;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
+import blackboard.client.BlackboardException.Unknown;
 import blackboard.wire.codec.Codec;
+import blackboard.wire.space.Away;
+import blackboard.wire.space.Fit;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
 import blackboard.wire.space.Timings;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -28,9 +32,8 @@ import org.jspecify.annotations.Nullable;
 final class Taking {
   private static final int WAIT = -1;
   private static final int NONE = -2;
-  private static final Outcome NOTHING =
-      new Outcome(
-          NONE, new Reply.Delivered(new Reply.Taken(List.of(), List.of()), List.of(), List.of()));
+  private static final int UNFIT = -3;
+  private static final Outcome NOTHING = new Outcome(NONE, new Reply.Handed(0, List.of()));
   private static final int EAGER_MISSES = 4;
   private static final long MAX_PAUSE_MILLIS = 50;
 
@@ -38,21 +41,49 @@ final class Taking {
    * What to take.
    *
    * @param leaseMillis 0 to consume
-   * @param fields how many of the type's fields the caller can receive
+   * @param refusal why the caller's record refused a match earlier in the call, if it did
    */
   record Order(
       Search search,
       int most,
+      int mostBytes,
       long leaseMillis,
-      int fields,
+      Fit fit,
+      Optional<String> refusal,
       boolean inRuns,
       long waitMillis,
-      long timeoutMillis) {}
+      long timeoutMillis) {
+    /** The rest of the call, which passes over some more tuples. */
+    Order without(List<byte[]> tuples, String why, long waitedMillis) {
+      var refused = new ArrayList<>(fit.refused());
+      tuples.forEach(tuple -> refused.add(Fit.fingerprint(tuple)));
+      var narrower = new Fit(fit.fields(), refused);
+      return new Order(
+          search.narrowedTo(narrower),
+          most,
+          mostBytes,
+          leaseMillis,
+          narrower,
+          Optional.of(why),
+          inRuns,
+          Math.max(0, waitMillis - waitedMillis),
+          timeoutMillis);
+    }
+  }
 
-  /** What was taken, and where. */
-  record Outcome(int partition, Reply.Delivered delivered) {}
+  /** What was taken, and where. The reply is {@link Reply.Handed} or {@link Reply.Delivered}. */
+  record Outcome(int partition, Reply reply) {
+    List<byte[]> tuples() {
+      return reply instanceof Reply.Handed handed
+          ? handed.tuples().stream().map(Away::bytes).toList()
+          : ((Reply.Delivered) reply).taken().tuples();
+    }
+  }
 
-  /** A partition to try, {@code WAIT} or {@code NONE}, and which attempt at the call chose it. */
+  /**
+   * A partition to try, {@code WAIT}, {@code NONE} or {@code UNFIT}, and which attempt at the call
+   * chose it.
+   */
   record Step(int choice, long chooser) {}
 
   private record Sent(int partition, RequestId id) {}
@@ -60,12 +91,12 @@ final class Taking {
   private final Partitions partitions;
   private final Reads reads;
   private final Hints hints;
-  private final Order order;
   private final Optional<Replay> replay;
   private final CompletableFuture<?> caller;
   private final CompletableFuture<Outcome> result = new CompletableFuture<>();
   private final long chooser;
   private final long waitEndMillis;
+  private Order order;
   private boolean needsRun;
 
   /** Whether the latest step is known, and is this attempt's own. */
@@ -102,8 +133,10 @@ final class Taking {
   }
 
   private void withdraw() {
-    if (underWay != null) {
-      partitions.withdraw(underWay.partition(), underWay.id(), order.timeoutMillis());
+    if (underWay == null) {
+      result.complete(NOTHING);
+    } else {
+      var _ = partitions.withdraw(underWay.partition(), underWay.id(), order.timeoutMillis());
     }
   }
 
@@ -138,12 +171,22 @@ final class Taking {
       result.completeExceptionally(
           new Refused(
               Reason.BUSY, "matches keep appearing, but others take each first; try again"));
+    } else if (order.refusal().isEmpty()) {
+      sample(NONE);
     } else {
+      // What was passed over may have gone since.
       Futures.then(
-          reads.sample(order.search(), true, order.timeoutMillis()),
+          reads.sample(order.search().whole(), true, order.timeoutMillis()),
           result,
-          sample -> afterRun(sample.next().map(Tokens.ScanCursor::partition).orElse(NONE)));
+          any -> sample(any.found().isEmpty() ? NONE : UNFIT));
     }
+  }
+
+  private void sample(int otherwise) {
+    Futures.then(
+        reads.sample(order.search(), true, order.timeoutMillis()),
+        result,
+        sample -> afterRun(sample.next().map(Tokens.ScanCursor::partition).orElse(otherwise)));
   }
 
   private void afterRun(int choice) {
@@ -185,6 +228,9 @@ final class Taking {
     boolean asWanted = isUpToDate && step.choice() == wanted;
     if (step.choice() == NONE || caller.isDone()) {
       result.complete(NOTHING);
+    } else if (step.choice() == UNFIT) {
+      String why = order.refusal().orElse("only tuples that the record cannot hold matched");
+      result.completeExceptionally(new Refused(Reason.INVALID, why));
     } else if (step.choice() != WAIT) {
       take(step.choice(), asWanted ? this::afterMiss : () -> propose(wanted));
     } else if (asWanted) {
@@ -200,7 +246,13 @@ final class Taking {
         id -> {
           underWay = new Sent(partition, id);
           if (caller.isDone()) return new Request.Withdraw(id);
-          var taker = new Request.Taker(chooser, order.fields(), patienceMillis - id.ageMillis());
+          var taker =
+              new Request.Taker(
+                  chooser,
+                  order.fit(),
+                  order.mostBytes(),
+                  replay.isEmpty(),
+                  patienceMillis - id.ageMillis());
           return new Request.Take(
               id, order.search().filter(), order.most(), order.leaseMillis(), taker);
         };
@@ -209,25 +261,44 @@ final class Taking {
             partition,
             replay.isPresent()
                 ? replay.get().change(stepNumber + 1, partition, take, Reply.class, patienceMillis)
-                : partitions.change(partition, take, Reply.class, patienceMillis)),
+                : partitions
+                    .change(partition, take, Reply.class, patienceMillis)
+                    .exceptionallyCompose(this::failAndLearnOutcome)),
         result,
         reply -> {
           underWay = null;
           if (reply instanceof Reply.Untaken) {
             queueAgain(partition);
-          } else if (delivered(reply).taken().tuples().isEmpty()) {
+          } else if (reply instanceof Reply.Unfit(String why)) {
+            hints.missed(order.search(), partition);
+            order = order.without(List.of(), order.refusal().orElse(why), 0);
+            missed.run();
+          } else if (outcome(partition, reply).tuples().isEmpty()) {
             hints.missed(order.search(), partition);
             missed.run();
           } else {
-            result.complete(new Outcome(partition, delivered(reply)));
+            result.complete(outcome(partition, reply));
           }
         });
   }
 
-  private static Reply.Delivered delivered(Reply reply) {
-    return reply instanceof Reply.Taken stored
-        ? new Reply.Delivered(stored, Collections.nCopies(stored.leases().size(), 1), List.of())
-        : (Reply.Delivered) reply;
+  /** Nobody can repeat a take without a key, so what it may have taken has to go back. */
+  private CompletableFuture<Reply> failAndLearnOutcome(Throwable failure) {
+    Sent sent = underWay;
+    if (sent == null || !(Futures.cause(failure) instanceof Unknown unknown)) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    CompletableFuture<Reply> reply = partitions.learnOutcome(sent.partition(), sent.id());
+    caller.completeExceptionally(unknown);
+    return reply;
+  }
+
+  private static Outcome outcome(int partition, Reply reply) {
+    return new Outcome(
+        partition,
+        reply instanceof Reply.Taken stored
+            ? new Reply.Delivered(stored, Collections.nCopies(stored.leases().size(), 1), List.of())
+            : reply);
   }
 
   private void queueAgain(int partition) {

@@ -130,7 +130,8 @@ final class NodeCommand implements Callable<Integer> {
       service.useStatusOf(node::status);
     }
     // The process ends without closing the node, as in a crash: nothing acknowledged is at risk.
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> onShutdown(node, log)));
+    // Only the tuples that it is taking for HTTP callers would be.
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> onShutdown(node, service, log)));
     try {
       node.ended().join();
       return 0;
@@ -186,9 +187,12 @@ final class NodeCommand implements Callable<Integer> {
     return address.resolve().getAddress().isAnyLocalAddress();
   }
 
-  private static void onShutdown(RunningNode node, NodeLog log) {
+  private static void onShutdown(RunningNode node, @Nullable NodeHttp service, NodeLog log) {
     if (!node.ended().isDone()) {
       log.accept("stopping");
+    }
+    if (service != null) {
+      service.stopTaking();
     }
     log.flush();
   }

@@ -4,6 +4,7 @@ import blackboard.wire.memory.Charge;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.nio.AbstractNioChannel;
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -14,6 +15,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import jdk.net.ExtendedSocketOptions;
 
 /** One request, with its whole body. Accessors throw {@link HttpError} for a malformed value. */
@@ -27,6 +29,7 @@ public final class Call {
       Channel channel,
       Executor thread,
       CompletableFuture<Void> abandoned,
+      CompletableFuture<Boolean> sent,
       Capacity capacity,
       Charge charge) {}
 
@@ -143,6 +146,26 @@ public final class Call {
   /** Runs an action if the client hangs up before it has its reply. */
   public void onAbandoned(Runnable action) {
     var _ = caller.abandoned().thenRun(action);
+  }
+
+  /**
+   * Gives a reply that must not be lost, and later says once whether all of it went to a client
+   * that was still there. A write to a client that has hung up succeeds, so what that client has
+   * sent is read first.
+   */
+  public CompletableFuture<Response> deliver(Response reply, Consumer<Boolean> wasSent) {
+    var _ = caller.sent().thenAccept(wasSent);
+    onAbandoned(() -> caller.sent().complete(false));
+    return CompletableFuture.supplyAsync(
+        () -> {
+          if (caller.channel().isActive()
+              && caller.channel().config().isAutoRead()
+              && caller.channel().unsafe() instanceof AbstractNioChannel.NioUnsafe socket) {
+            socket.read();
+          }
+          return reply;
+        },
+        caller.thread());
   }
 
   /**

@@ -218,6 +218,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
         context.channel(),
         context.executor(),
         new CompletableFuture<>(),
+        new CompletableFuture<>(),
         capacity,
         capacity.memory.open(Use.REPLIES));
   }
@@ -308,7 +309,8 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     settle(exchange);
     var response = Protocol.reply(exchange.request, exchange.response(), exchange.keepAlive);
     Charge charge = exchange.caller.charge();
-    if (exchange.keepAlive && charge.bytes() == 0) {
+    CompletableFuture<Boolean> sent = exchange.caller.sent();
+    if (exchange.keepAlive && charge.bytes() == 0 && sent.getNumberOfDependents() == 0) {
       var _ = context.write(response, context.voidPromise());
       return;
     }
@@ -316,7 +318,8 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     var _ =
         context
             .write(response)
-            .addListener(_ -> {
+            .addListener(written -> {
+              sent.complete(written.isSuccess());
               charge.close();
               unsent--;
               noteIfIdle();

@@ -49,6 +49,12 @@ public final class Checkers {
     for (int i = 0; i < events.size(); i++) {
       if (events.get(i) instanceof TraceEvent.Wrote wrote) {
         tracedWrites.add(Value.of(wrote.tuple()));
+      } else if (events.get(i) instanceof TraceEvent.Returned returned) {
+        Value value = Value.of(returned.tuple());
+        verdict.check(
+            ONCE,
+            tracedRemovals.remove(value),
+            () -> value.decode(ending.schema()) + " went back more often than it was taken");
       } else if (events.get(i) instanceof TraceEvent.Removed removed) {
         Value value = Value.of(removed.tuple());
         if (value.typeIn(ending.schema()).merge() != null

@@ -27,6 +27,9 @@ final class Overwrites {
 
   private static final Step AMBIGUOUS = new Step(-1, -1);
 
+  /** A taker that was cut off for longer than its handover lasts writes these again, in effect. */
+  private final Multiset<Value> returnedLate = new Multiset<>();
+
   private final History history;
   private final Ending ending;
   private final Verdict verdict;
@@ -97,6 +100,12 @@ final class Overwrites {
     switch (event) {
       case TraceEvent.Wrote it -> wrote.merge(Value.of(it.tuple()), step, (_, _) -> AMBIGUOUS);
       case TraceEvent.Removed it -> removed.merge(Value.of(it.tuple()), step, (_, _) -> AMBIGUOUS);
+      case TraceEvent.Returned it -> {
+        removed.put(Value.of(it.tuple()), AMBIGUOUS);
+        if (it.isLate()) {
+          returnedLate.add(Value.of(it.tuple()));
+        }
+      }
       case TraceEvent.Merged _, TraceEvent.Fired _, TraceEvent.Waited _, TraceEvent.InRun _ -> {}
     }
   }
@@ -108,7 +117,7 @@ final class Overwrites {
     }
     Value value = valueOf(tuple);
     Span origin = savedDuring.get(value);
-    if (origin != null && written.count(value) == 1) {
+    if (origin != null && written.count(value) == 1 && returnedLate.count(value) == 0) {
       verdict.check(
           FRESH,
           changes.getOrDefault(rowOf(tuple).orElseThrow(), List.of()).stream()

@@ -54,7 +54,19 @@ final class ReferenceSpace {
     addAgain(value);
   }
 
-  /** The same for a tuple that has arrived before. */
+  /** Undoes a take, beneath whatever has been merged since. False if a newer row is in its way. */
+  boolean putBack(Value value) {
+    TupleType type = value.typeIn(schema);
+    boolean hasRow = !type.isBag() || type.merge() != null;
+    Value newer = hasRow ? rowsAt(placeOf(value)).remove(rowOf(value)) : null;
+    addAgain(value);
+    if (newer != null) {
+      addAgain(newer);
+    }
+    return newer == null || type.isBag();
+  }
+
+  /** As {@link #add}, for a tuple that has arrived before. */
   void addAgain(Value value) {
     TupleType type = value.typeIn(schema);
     var merge = type.merge();

@@ -159,6 +159,13 @@ final class SerialReplay {
                         + " was merged after a newer one from its sender");
       }
       case TraceEvent.Fired fired -> replay(fired);
+      case TraceEvent.Returned returned -> {
+        Value value = Value.of(returned.tuple());
+        yield verdict.check(
+            ATOMIC,
+            space.putBack(value) || returned.isLate(),
+            () -> at(event) + show(List.of(value)) + " went back, but its row had been replaced");
+      }
       case TraceEvent.Waited waited -> {
         keyOrder.excuse(Value.of(waited.tuple()));
         yield true;

@@ -201,6 +201,19 @@ public final class Session {
     return change(space -> space.take(match, wait)).thenApply(it -> noteTake(began, scope, it));
   }
 
+  /** Cancels a take after a while, unless it has ended. The history then knows nothing of it. */
+  public <T extends Record> CompletableFuture<?> takeOrCancel(Match<T> match, long millis) {
+    long began = clock.getAsLong();
+    AsyncSpace space = any();
+    CompletableFuture<Optional<T>> take = space.take(match);
+    var _ = take.thenAccept(it -> noteTake(began, _ -> false, it));
+    return sleep(millis)
+        .thenCompose(_ -> {
+          take.cancel(false);
+          return space.after(take);
+        });
+  }
+
   /** Takes under a key that the caller may use again. */
   public <T extends Record> CompletableFuture<Optional<T>> takeUnder(
       String key, Match<T> match, Duration wait) {

@@ -280,6 +280,9 @@ final class RandomWorkload implements Workload {
     } else if (session.random.nextBoolean()) {
       match = match.where("fuel", session.random.nextInt(3));
     }
+    if (!lasting && session.random.nextInt(3) == 0) {
+      return session.takeOrCancel(match, session.random.nextLong(1L << session.random.nextInt(9)));
+    }
     return session.take(match, _ -> false, Duration.ofMillis(session.random.nextLong(2) * 100));
   }
 }

@@ -2,6 +2,7 @@ package blackboard.core.engine;
 
 import blackboard.program.Schema;
 import blackboard.wire.codec.Input;
+import blackboard.wire.space.Away;
 import blackboard.wire.space.Reply;
 import java.util.Collection;
 import java.util.List;
@@ -33,6 +34,7 @@ public final class Engine {
   private final Fences fences;
   private final Crowds crowds;
   private final Blocked blocked;
+  private final Handovers handovers;
   private final Reservations reservations;
   private final Rounds rounds;
   private final Matcher matcher;
@@ -68,6 +70,7 @@ public final class Engine {
     fences = new Fences(context, plan, agenda);
     crowds = new Crowds(context, agenda, schema.rules().size(), this::noLongerWaitedOn);
     blocked = crowds.blocked;
+    handovers = new Handovers(context, locks, schema.inRuns());
     reservations = new Reservations(context, schema, locks, post);
     rounds = new Rounds(context, locks, lanes, post, this::decide);
     tally = new Tally(context.store, schema, new Emissions(schema));
@@ -109,6 +112,17 @@ public final class Engine {
   public void addAgain(Parcel parcel) {
     matcher.place(parcel);
     audience.returned(parcel);
+  }
+
+  /** Puts a taken tuple back, as {@link Tuples#putBack} does. */
+  public void putBack(int type, Away tuple) {
+    Parcel placed = Tuples.putBack(context.store, plan.schema, type, tuple, context::newNumber);
+    returned(placed.spot(), placed.row());
+    audience.returned(placed);
+  }
+
+  public Handovers handovers() {
+    return handovers;
   }
 
   /** Adds a chunk's parcels in their order, by the end of the batch at the latest. */

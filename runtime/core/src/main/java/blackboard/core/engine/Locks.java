@@ -51,14 +51,26 @@ final class Locks {
 
   /** Queues for distinct keys. Even if they are free, {@code onGrant} runs only in its turn. */
   Claim claim(Collection<Spot> spots, Runnable onGrant) {
-    var claim = new Claim(List.copyOf(spots), onGrant);
+    return queue(new Claim(List.copyOf(spots), onGrant), false);
+  }
+
+  /** Has the keys next, ahead of all who wait. For their holder, to keep them past its own turn. */
+  Claim seize(Collection<Spot> spots) {
+    return queue(new Claim(List.copyOf(spots), () -> {}), true);
+  }
+
+  private Claim queue(Claim claim, boolean first) {
     for (Spot spot : claim.spots) {
       Line line = lines.putIfAbsent(spot, new Line(claim));
       if (line != null) {
         if (line.behind == null) {
           line.behind = new ArrayDeque<>(2);
         }
-        line.behind.add(claim);
+        if (first) {
+          line.behind.addFirst(claim);
+        } else {
+          line.behind.addLast(claim);
+        }
         claim.linesToWait++;
       }
     }

@@ -183,7 +183,7 @@ final class Runner {
             : UserCode.orElse(
                 () -> {
                   attempt.needs.name(
-                      task, role.type().codec().readAll(attempt.input), role.shared());
+                      task, role.type().codec().readAll(attempt.input), needsOwnKey(task, role));
                   return attempt.needs.toList();
                 },
                 _ -> List.of());
@@ -239,7 +239,7 @@ final class Runner {
     if (Tuples.isHeldBack(context.store, role.type(), task.high, task.low, task.row)) {
       throw new IllegalStateException("an older tuple at its key is parked; retry both together");
     }
-    attempt.needs.name(task, trigger, role.shared());
+    attempt.needs.name(task, trigger, needsOwnKey(task, role));
     if (round == null
         ? !attempt.needs.areAllFreeHere(locks)
         : !attempt.needs.toList().equals(task.keys)) {
@@ -261,6 +261,15 @@ final class Runner {
       CarriedFields.carry(attempt, narrowed, triggerBytes(attempt));
     }
     return Step.FIRED;
+  }
+
+  /** Whether others may take its trigger, or a take may yet put an older one back at that key. */
+  private boolean needsOwnKey(Task task, Plan.Role role) {
+    return role.shared()
+        || (openRun == 0
+            && !locks.isEmpty()
+            && Handovers.holdsKeysOf(role.type())
+            && locks.isHeld(new Spot(task.type(), task.high, task.low)));
   }
 
   /** A removal needs the row that it removes, and an older program the fields that it keeps. */

@@ -26,13 +26,18 @@ public final class Trees {
   /** (0, 0, number): chunks of the previous version that arrived after it was left. */
   public static final int LATE = 3;
 
+  /** Also in {@link #LATE}, at (this, 0, number): tuples taken in that version that came back. */
+  public static final long LATE_RETURNS = -1;
+
   /** (0, 0, number): writes that wait for a run. */
   public static final int INBOX = 4;
 
   /** (session, sequence): the replies to clients' changes. */
   public static final int SESSIONS = 5;
 
-  /** (partition, 0, round): keys that another partition holds or waits for. */
+  /**
+   * (partition, 0, round): keys that another partition holds or waits for; and {@link Handovers}.
+   */
   public static final int RESERVATIONS = 6;
 
   /** (key, type and partition): another partition wants to hear when this key changes. */

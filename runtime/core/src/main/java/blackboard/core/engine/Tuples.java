@@ -10,8 +10,12 @@ import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Input;
+import blackboard.wire.space.Away;
+import blackboard.wire.space.Key;
+import blackboard.wire.space.Position;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -22,6 +26,8 @@ import java.util.function.LongSupplier;
  */
 public final class Tuples {
   public static final Codec<Failure> FAILURES = Codec.of(Failure.class);
+  private static final Codec<Long> MILLIS = Codec.of(Long.class);
+  private static final Codec<Integer> COUNTS = Codec.of(Integer.class);
 
   /** The rows of a merged bag's parked arrivals lie below this. */
   private static final long END_OF_ASIDE = Long.MIN_VALUE / 2;
@@ -215,6 +221,67 @@ public final class Tuples {
     store.remove(Trees.leased(type), high, low, ~row);
     store.remove(Trees.arrived(type), high, low, row);
     return store.remove(Trees.tuples(type), high, low, row);
+  }
+
+  /** A stored tuple with what is noted about it, for a take that is about to remove it. */
+  public static Away away(Store store, TupleType type, Row row) {
+    byte[] arrived = store.get(Trees.arrived(type.id()), row.high(), row.low(), row.row());
+    boolean isNumbered = type.isBag() && type.merge() == null;
+    return new Away(
+        new Position(new Key(row.high(), row.low()), row.row()),
+        row.bytes(),
+        isNumbered,
+        arrived == null ? OptionalLong.empty() : OptionalLong.of(MILLIS.decode(arrived)),
+        isNumbered ? deliveries(store, new Spot(type.id(), row.high(), row.low()), row.row()) : 0);
+  }
+
+  /**
+   * Puts a taken tuple back in its place, with its age and its count of deliveries, and returns
+   * what then lies there. What came to its row meanwhile is newer: a table's row stays, and a
+   * merged bag's tuple is folded in after it.
+   */
+  public static Parcel putBack(
+      Store store, Schema schema, int type, Away tuple, LongSupplier numbers) {
+    Layout.Kind kind = schema.layout().types().get(type).kind();
+    Key key = tuple.position().key();
+    long high = key.high();
+    long low = key.low();
+    long row = tuple.position().row();
+    byte[] newer = store.get(Trees.tuples(type), high, low, row);
+    if (newer != null && !kind.isBag()) {
+      return new Parcel(type, high, low, row, newer);
+    }
+    boolean isPlain = kind == Layout.Kind.BAG;
+    if (isPlain && (!tuple.isNumbered() || newer != null)) {
+      row = numbers.getAsLong();
+    }
+    store.put(Trees.tuples(type), high, low, row, tuple.bytes());
+    if (tuple.arrivedMillis().isPresent()) {
+      byte[] arrived = MILLIS.encode(tuple.arrivedMillis().getAsLong());
+      store.put(Trees.arrived(type), high, low, row, arrived);
+    }
+    if (isPlain && tuple.deliveries() > 0) {
+      setDeliveries(store, new Spot(type, high, low), row, tuple.deliveries());
+    }
+    if (!isPlain && newer != null) {
+      Parcel merged = add(store, schema, new Parcel(type, high, low, row, newer), numbers);
+      if (merged.row() == row) {
+        return merged;
+      }
+      // The newer one is now parked in a row of its own, and its mark must not stay with this one.
+      store.remove(Trees.parked(type), high, low, row);
+    }
+    return new Parcel(type, high, low, row, tuple.bytes());
+  }
+
+  /** How often a tuple has been leased before. That lies at the complement of its row. */
+  public static int deliveries(Store store, Spot spot, long row) {
+    byte[] stored = store.get(Trees.leased(spot.type()), spot.high(), spot.low(), ~row);
+    return stored == null ? 0 : COUNTS.decode(stored);
+  }
+
+  public static void setDeliveries(Store store, Spot spot, long row, int count) {
+    store.put(Trees.leased(spot.type()), spot.high(), spot.low(), ~row, COUNTS.encode(count));
   }
 
   /** Whether a tuple is parked or leased: readers see it, but nothing may take it. */

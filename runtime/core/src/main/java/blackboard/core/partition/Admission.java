@@ -4,6 +4,7 @@ import blackboard.core.channel.Chunk;
 import blackboard.core.channel.Receivers;
 import blackboard.core.engine.Context;
 import blackboard.core.engine.Engine;
+import blackboard.core.engine.Handovers;
 import blackboard.core.engine.Parcel;
 import blackboard.core.engine.Trees;
 import blackboard.core.ledger.Ledger;
@@ -45,7 +46,7 @@ final class Admission implements Receivers.Doorstep {
 
   void admit(Engine engine, Batch batch) {
     Row waiting;
-    while ((waiting = next()) != null) {
+    while (!Handovers.holdsRun(context.store) && (waiting = next()) != null) {
       context.store.remove(Trees.INBOX, waiting.high(), waiting.low(), waiting.row());
       Edit.CODEC.decode(waiting.bytes()).make(context, engine);
       batch.step();
@@ -56,7 +57,7 @@ final class Admission implements Receivers.Doorstep {
   }
 
   boolean isDone() {
-    return next() == null;
+    return next() == null && !Handovers.holdsRun(context.store);
   }
 
   private @Nullable Row next() {

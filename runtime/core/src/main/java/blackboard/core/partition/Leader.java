@@ -8,6 +8,7 @@ import blackboard.core.channel.Senders;
 import blackboard.core.engine.Context;
 import blackboard.core.engine.Engine;
 import blackboard.core.engine.Foresight;
+import blackboard.core.engine.Handovers;
 import blackboard.core.engine.Trees;
 import blackboard.core.engine.Tuples;
 import blackboard.core.engine.Weights;
@@ -356,6 +357,7 @@ final class Leader {
     return isInRuns()
         && !tracker.hasNews()
         && !outgoing.hasAnswers()
+        && !Handovers.holdsRun(context.store)
         && (!admission.isDone() || (isOpen() && engine.hasWork()))
         && context.clockMillis - loggedMillis < calls.entryMillis()
         && context.store.putBytes() - log.newest().putBytes() < surroundings.limits().batchBytes();
@@ -366,6 +368,9 @@ final class Leader {
   }
 
   private boolean hasWork(Engine engine) {
+    if (Handovers.holdsRun(context.store)) {
+      return calls.hasArrivals();
+    }
     return (isOpen()
             ? engine.hasWork() || receivers.hasDueArrivals()
             : opening.isReady(ledger.phase()))
@@ -398,7 +403,7 @@ final class Leader {
                         || !ledger.isAsRunLeftIt(parked))));
     return new Report(
         true,
-        inRuns ? Balance.ZERO : ledger.late(),
+        inRuns ? Balance.ZERO : late(),
         quiet,
         quiet ? ledger.unsettled() : Balance.ZERO,
         nextStage,
@@ -409,6 +414,13 @@ final class Leader {
         ledger.parkedBefore(),
         context.table.tiers() == 1 ? Crossing.NONE : crossing(current),
         waitsFor);
+  }
+
+  /** A tuple that may yet come back counts as a chunk that this partition has sent to itself. */
+  private Balance late() {
+    return Handovers.anyBeforeVersion(context.store, ledger.version())
+        ? ledger.late().plus(Balance.ofChunk(context.partition, context.partition, 0))
+        : ledger.late();
   }
 
   private Crossing crossing(@Nullable Engine current) {
@@ -426,6 +438,9 @@ final class Leader {
     String what;
     if (current == null || !(mayStartTasks() || ledger.phase().paused())) {
       what = "waits for revision " + Math.max(1, ledger.phase().revision()) + " of the program";
+    } else if (Handovers.holdsRun(context.store)
+        || Handovers.anyBeforeNumber(context.store, tracker.askedAt())) {
+      what = "waits to hear whether a taker keeps its tuples";
     } else if (!admission.isDone()) {
       what = "is admitting the run's writes";
     } else if (!isOpen()) {

@@ -51,6 +51,12 @@ final class Tracker {
    */
   private long[] neededEntries;
 
+  /** A reason to be quiet: an await's question, or a pause. */
+  private record Ask(long question, boolean paused) {}
+
+  private @Nullable Ask lastAsk;
+  private long askedAt;
+
   private Standing lastStanding;
   private Reporter.@Nullable Heard lastOwn;
 
@@ -136,6 +142,19 @@ final class Tracker {
   /** Whether somebody wants to know if this partition is quiet, in a space of any kind. */
   boolean isAskedIfQuiet() {
     return ledger.phase().paused() || reporters.getFirst().wantsQuiet() || coordinates();
+  }
+
+  /**
+   * The {@link Context#nextNumber} as of the present question or pause. Later takes do not hold up
+   * the answer, since busy takers would never let it come.
+   */
+  long askedAt() {
+    var ask = new Ask(reporters.getFirst().question(), ledger.phase().paused());
+    if (!ask.equals(lastAsk)) {
+      lastAsk = ask;
+      askedAt = context.nextNumber;
+    }
+    return askedAt;
   }
 
   void waitFor(Caller caller, Request.LatestVersion latest, Loaded loaded) {

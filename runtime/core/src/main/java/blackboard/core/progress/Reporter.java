@@ -180,6 +180,10 @@ public final class Reporter {
         && (heard.phase.equals(phase) || !isOpen(phase) || !owed.containsKey(member));
   }
 
+  public long question() {
+    return question;
+  }
+
   public boolean wantsQuiet() {
     return question != NO_QUESTION;
   }

@@ -222,9 +222,8 @@ public final class Exports {
           case Edit.Add add -> add.parcels().stream().map(Exports::written);
           case Edit.Arrive sent -> sent.parcels().stream().map(Exports::written);
           case Edit.Complete done -> done.outputs().stream().map(it -> written(it.parcel()));
-          case Edit.GiveBack back ->
-              back.parcels().stream()
-                  .map(it -> new Content.WaitingReturn(it.type(), position(it), it.bytes()));
+          case Edit.GiveBack back -> back.parcels().stream().map(Exports::returned);
+          case Edit.PutBack back -> back.parcels().stream().map(Exports::returned);
           case Edit.Remove(Spot spot, long row) ->
               Stream.of(
                   new Content.WaitingRemoval(
@@ -235,6 +234,10 @@ public final class Exports {
 
   private static Content written(Parcel parcel) {
     return new Content.WaitingTuple(parcel.type(), position(parcel), parcel.bytes());
+  }
+
+  private static Content returned(Parcel parcel) {
+    return new Content.WaitingReturn(parcel.type(), position(parcel), parcel.bytes());
   }
 
   private static Position position(Parcel parcel) {

@@ -65,6 +65,7 @@ public final class Reads {
 
   private Reply scan(Store state, Request.Scan scan) {
     var search = new Search(program.schema(), scan.filter(), scan.takeable());
+    scan.fit().ifPresent(search::narrowTo);
     int most = Math.clamp(scan.most(), 1, Search.MAX_TUPLES);
     int mostBytes = Math.clamp(scan.mostBytes(), 1, Search.MAX_BYTES);
     var found = new ArrayList<Found>();

@@ -9,6 +9,7 @@ import blackboard.core.ledger.Meta;
 import blackboard.core.room.Surroundings;
 import blackboard.core.store.Retained;
 import blackboard.core.store.Store;
+import blackboard.core.verbs.Edit;
 import blackboard.core.verbs.Refusal;
 import blackboard.core.verbs.Regrouping;
 import blackboard.program.Schema;
@@ -18,8 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One closed version of a partition: its state on leaving that version, plus the chunks of the
- * version that arrived afterwards. These are added when it is first read, since they may need the
- * program's merges, and in the logged order, so that every replica comes to the same rows.
+ * version that arrived afterwards, and the tuples taken in it that came back. These are added when
+ * it is first read, since they may need the program's merges, and in the logged order, so that
+ * every replica comes to the same rows.
  */
 final class Snapshot {
   /** Late tuples are the newest at their keys. */
@@ -112,6 +114,12 @@ final class Snapshot {
     chunks.scan(
         Trees.LATE,
         row -> {
+          if (row.high() == Trees.LATE_RETURNS) {
+            var back = (Edit.PutBack) Edit.CODEC.decode(row.bytes());
+            back.tuples()
+                .forEach(it -> Tuples.putBack(whole, schema, back.type(), it, () -> nextRow++));
+            return true;
+          }
           var chunk = new Chunk(row.bytes());
           chunk.readParcels(add);
           for (Letter letter : chunk.header.letters()) {

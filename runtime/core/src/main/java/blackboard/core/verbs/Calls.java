@@ -60,6 +60,10 @@ public final class Calls implements Audience {
   private final HoldingBack holdingBack = new HoldingBack();
   private final Changes changes;
   private final ArrayDeque<Call> arrived = new ArrayDeque<>();
+
+  /** Behind a backlog these could wait until their handovers had run out, so they go first. */
+  private final ArrayDeque<Call> endingHandovers = new ArrayDeque<>();
+
   private final Set<Call> queuingForKeys = new LinkedHashSet<>();
   private final SequencedSet<Call> waitingForRun = new LinkedHashSet<>();
 
@@ -157,7 +161,8 @@ public final class Calls implements Audience {
   }
 
   public void add(Caller caller, Request request, int sizeBytes, long waitMillis) {
-    if (heldBytes - queuingBytes > limits.queueBytes()
+    boolean endsHandover = request instanceof Request.EndHandover;
+    if (heldBytes - queuingBytes > limits.queueBytes() * (endsHandover ? 2 : 1)
         || (waitMillis > 0 && peeks.sizeBytes() > limits.queueBytes())) {
       throw new Refusal(
           Reply.Why.BUSY, "partition %d has too many calls waiting".formatted(context.partition));
@@ -173,7 +178,7 @@ public final class Calls implements Audience {
         new Call(caller, request, (long) sizeBytes + CALL_BYTES, context.clockMillis, millis);
     call.earliestMillis = batchMillis;
     heldBytes += call.sizeBytes;
-    arrived.add(call);
+    (endsHandover ? endingHandovers : arrived).add(call);
     if (request instanceof Request.Remember) {
       gathering.hurry(context.clockMillis);
     }
@@ -254,6 +259,9 @@ public final class Calls implements Audience {
         !inRuns
             && !engine.wantsArrivals()
             && holdingBack.holds(engine.backlog(), context.clockMillis);
+    while (!endingHandovers.isEmpty()) {
+      attempt(endingHandovers.remove(), firstLook(engine));
+    }
     int before = arrived.size();
     for (long bytes = 0; bytes < mostBytes && replyBytes < mostReplyBytes && hasDueCall(); ) {
       bytes += arrived.element().sizeBytes;
@@ -317,8 +325,9 @@ public final class Calls implements Audience {
       attempt(call, firstLook(engine));
     }
     leases.endBatch();
+    long holdMillis = Math.min(endHolds(engine), engine.handovers().expire());
     long servingMillis =
-        Math.min(endHolds(engine), arrived.isEmpty() ? Long.MAX_VALUE : gathering.restEndMillis());
+        Math.min(holdMillis, arrived.isEmpty() ? Long.MAX_VALUE : gathering.restEndMillis());
     return Math.min(servingMillis, Math.min(watches.endBatch(), peeks.nextDeadlineMillis()));
   }
 
@@ -362,7 +371,7 @@ public final class Calls implements Audience {
   }
 
   public boolean hasArrivals() {
-    return hasDueCall() || !searching.isEmpty();
+    return hasDueCall() || !searching.isEmpty() || !endingHandovers.isEmpty();
   }
 
   public boolean wantsRun() {
@@ -541,6 +550,7 @@ public final class Calls implements Audience {
 
   private void peek(Call call, Request.Peek peek, Turn turn) {
     var search = new Search(turn.engine().schema(), peek.filter(), peek.takeable());
+    peek.fit().ifPresent(search::narrowTo);
     List<Row> rows = turn.matches(search, context.store, peek.most());
     // One that was overtaken must not wait; its empty answer makes the client ask again.
     if (rows.isEmpty() && !call.overtaken && context.clockMillis < call.deadlineMillis) {

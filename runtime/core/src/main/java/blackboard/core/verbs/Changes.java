@@ -2,6 +2,7 @@ package blackboard.core.verbs;
 
 import blackboard.core.engine.Context;
 import blackboard.core.engine.Engine;
+import blackboard.core.engine.Handovers;
 import blackboard.core.engine.Parcel;
 import blackboard.core.engine.Spot;
 import blackboard.core.engine.Trees;
@@ -14,7 +15,7 @@ import blackboard.core.store.Row;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
-import blackboard.wire.space.Found;
+import blackboard.wire.space.Away;
 import blackboard.wire.space.Lease;
 import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
@@ -49,7 +50,7 @@ record Changes(
   static boolean needsFinishedRun(Request.Change change) {
     return switch (change) {
       case Request.Take _, Request.Unpark _ -> true;
-      case Request.Complete _, Request.Renew _, Request.Withdraw _, Request.GiveBack _ -> false;
+      case Request.Complete _, Request.Renew _, Request.Withdraw _, Request.EndHandover _ -> false;
       case Request.Write _, Request.Remove _, Request.Remember _ -> false;
       case Request.StartWatch _, Request.StopWatch _, Request.Import _ -> false;
     };
@@ -61,7 +62,7 @@ record Changes(
       case Request.Remove remove -> remove(remove, turn);
       case Request.Take take -> take(take, turn);
       case Request.Withdraw _ -> new Reply.Untaken();
-      case Request.GiveBack back -> giveBack(back, turn);
+      case Request.EndHandover end -> endHandover(end, turn);
       case Request.Complete complete -> complete(complete, turn);
       case Request.Renew renew -> renew(renew, turn.engine());
       case Request.Unpark unpark -> unpark(unpark, turn);
@@ -177,63 +178,101 @@ record Changes(
     if (take.leaseMillis() > 0) {
       refuseIfHeld();
     }
-    search.narrowTo(take.taker().fields());
+    search.narrowTo(take.taker().fit());
+    search.limitTo(take.taker().mostBytes());
     List<Row> rows = turn.matches(search, context.store, take.most());
     if (rows.isEmpty() && search.passedOverWiderTuple()) {
       // A reply and not a Refusal, so that no later copy of the call takes another tuple.
-      int fields = Math.max(0, take.taker().fields());
+      int fields = Math.max(0, take.taker().fit().fields());
       String remedy =
           fields < type.fields().size()
               ? "add the fields from %s on".formatted(type.fields().get(fields).getName())
               : "the program was rolled back, so deploy one that has them";
-      return new Reply.Refused(
-          Reply.Why.INVALID,
+      return new Reply.Unfit(
           "a matching %s has data in fields that your record lacks, so taking it would lose them; %s"
               .formatted(type.name(), remedy));
+    }
+    if (take.taker().mayGiveBack() && take.leaseMillis() <= 0 && !rows.isEmpty()) {
+      return handOver(type, rows, turn.engine());
     }
     var tuples = new ArrayList<byte[]>();
     var granted = new ArrayList<Lease>();
     var deliveries = new ArrayList<Integer>();
-    var places = new ArrayList<Position>();
     for (Row row : rows) {
       var spot = new Spot(type.id(), row.high(), row.low());
       tuples.add(row.bytes());
       if (take.leaseMillis() > 0) {
         granted.add(leases.grant(spot, row.row(), take.leaseMillis(), take.taker().salt()));
-        deliveries.add(leases.deliveries(spot, row.row()) + 1);
+        deliveries.add(Tuples.deliveries(context.store, spot, row.row()) + 1);
         turn.engine().setAside(spot);
       } else {
-        places.add(Search.position(row));
         new Edit.Remove(spot, row.row()).make(context, turn.engine());
       }
     }
-    return new Reply.Delivered(new Reply.Taken(tuples, granted), deliveries, places);
+    return new Reply.Delivered(new Reply.Taken(tuples, granted), deliveries, List.of());
   }
 
-  /** The program may have changed since the take, and is not asked whether it wants them. */
-  private Reply giveBack(Request.GiveBack back, Turn turn) {
-    refuseIfHeld();
-    Schema schema = turn.engine().schema();
-    Layout.Type stored = Search.storedType(schema, back.type());
-    TupleType type = schema.type(back.type());
-    var parcels = new ArrayList<Parcel>();
-    for (Found tuple : back.tuples()) {
-      checkSize(stored.name(), tuple.bytes());
-      if (!isOwn(stored, tuple.position())) {
-        throw notOwn();
+  private Reply handOver(TupleType type, List<Row> rows, Engine engine) {
+    List<Away> tuples = rows.stream().map(row -> Tuples.away(context.store, type, row)).toList();
+    var spots = new LinkedHashSet<Spot>();
+    for (Row row : rows) {
+      var spot = new Spot(type.id(), row.high(), row.low());
+      new Edit.Remove(spot, row.row()).make(context, engine);
+      if (Handovers.holdsKeysOf(type)) {
+        spots.add(spot);
       }
-      Position at =
-          Optional.ofNullable(type)
-              .flatMap(it -> it.placeOf(tuple.bytes()))
-              .filter(it -> isOwn(stored, it))
-              .orElse(tuple.position());
-      parcels.add(
-          new Parcel(back.type(), at.key().high(), at.key().low(), at.row(), tuple.bytes()));
     }
-    if (type != null) {
-      needKeys(parcels, turn);
+    return new Reply.Handed(engine.handovers().begin(ledger.version(), spots), tuples);
+  }
+
+  private Reply endHandover(Request.EndHandover end, Turn turn) {
+    if (!end.returned().isEmpty()) {
+      putBack(end, turn);
     }
-    return edit(new Edit.GiveBack(parcels), turn.engine());
+    turn.engine().handovers().end(end.handover());
+    return saved();
+  }
+
+  private void putBack(Request.EndHandover end, Turn turn) {
+    refuseIfHeld();
+    Engine engine = turn.engine();
+    Optional<Handovers.Stored> open = engine.handovers().find(end.handover());
+    List<Away> tuples =
+        end.returned().stream().map(it -> placed(engine.schema(), end.type(), it)).toList();
+    var back = new Edit.PutBack(end.type(), tuples, open.isEmpty());
+    if (engine.schema().type(end.type()) != null) {
+      Set<Spot> held = Set.copyOf(open.map(Handovers.Stored::spots).orElse(List.of()));
+      needKeys(back.parcels().stream().filter(it -> !held.contains(it.spot())).toList(), turn);
+    }
+    if (open.isEmpty()) {
+      var _ = edit(back, engine);
+      return;
+    }
+    if (open.get().version() < ledger.version()) {
+      // That version has not closed, and its snapshot must not lack them.
+      context.store.put(
+          Trees.LATE, Trees.LATE_RETURNS, 0, context.newNumber(), Edit.CODEC.encode(back));
+    }
+    back.make(context, engine);
+  }
+
+  /** The program may have changed since the take, and is not asked whether it wants the tuple. */
+  private Away placed(Schema schema, int typeId, Away tuple) {
+    Layout.Type stored = Search.storedType(schema, typeId);
+    Position was = tuple.position();
+    checkSize(stored.name(), tuple.bytes());
+    if (!isOwn(stored, was)) {
+      throw notOwn();
+    }
+    if (tuple.isNumbered() && (was.row() < 0 || was.row() >= context.nextNumber)) {
+      throw Refusal.invalid("no %s was taken from row %d".formatted(stored.name(), was.row()));
+    }
+    Position now =
+        Optional.ofNullable(schema.type(typeId))
+            .flatMap(type -> type.placeOf(tuple.bytes()))
+            .filter(it -> isOwn(stored, it))
+            .orElse(was);
+    return tuple.at(stored.kind() == Layout.Kind.BAG ? new Position(now.key(), was.row()) : now);
   }
 
   private boolean isOwn(Layout.Type type, Position position) {

@@ -10,6 +10,8 @@ import blackboard.core.engine.Tuples;
 import blackboard.program.Layout;
 import blackboard.program.TupleType;
 import blackboard.wire.codec.Codec;
+import blackboard.wire.space.Away;
+import blackboard.wire.space.Position;
 import blackboard.wire.space.TraceEvent;
 import blackboard.wire.space.Tuple;
 import java.util.List;
@@ -59,30 +61,52 @@ public sealed interface Edit {
   /** A bag's tuple, and the partition of its key. */
   record Output(Parcel parcel, int partition) {}
 
-  /**
-   * Taken tuples that reached nobody. What was written in their place meanwhile is newer: a row
-   * stays, and a merged bag's tuple is folded in after them.
-   */
+  /** As {@link PutBack}, for a backup's tuples or an earlier release's, of which less is known. */
   record GiveBack(List<Parcel> parcels) implements Edit {
     @Override
     public void make(Context context, Engine engine) {
       for (Parcel it : parcels) {
-        Layout.Kind kind = engine.schema().layout().types().get(it.type()).kind();
-        byte[] newer =
-            kind == Layout.Kind.BAG
-                ? null
-                : context.store.get(Trees.tuples(it.type()), it.high(), it.low(), it.row());
-        if (kind.isBag() && isUnwanted(it, engine)) {
-          park(it, kind, context);
-          engine.setAside(it.spot());
-        } else if (newer == null) {
-          addAgain(it, context, engine);
-        } else if (kind.isBag()) {
-          new Remove(it.spot(), it.row()).make(context, engine);
-          addAgain(it, context, engine);
-          addAgain(new Parcel(it.type(), it.high(), it.low(), it.row(), newer), context, engine);
+        var tuple = new Away(new Position(it.key(), it.row()), it.bytes());
+        new PutBack(it.type(), List.of(tuple), true).make(context, engine);
+      }
+    }
+  }
+
+  /** A chunk's tuples, which tasks of an earlier tier emitted. */
+  record Arrive(List<Parcel> parcels) implements Edit {
+    @Override
+    public void make(Context context, Engine engine) {
+      parcels.forEach(engine::add);
+    }
+  }
+
+  /**
+   * Taken tuples that reached nobody.
+   *
+   * @param isLate whether their handover had run out
+   */
+  record PutBack(int type, List<Away> tuples, boolean isLate) implements Edit {
+    @Override
+    public void make(Context context, Engine engine) {
+      Layout.Kind kind = engine.schema().layout().types().get(type).kind();
+      for (Away tuple : tuples) {
+        Parcel parcel = parcel(tuple);
+        context.trace(time -> new TraceEvent.Returned(time, parcel.tuple(), isLate));
+        if (kind.isBag() && isUnwanted(parcel, engine)) {
+          park(parcel, kind, context);
+        } else {
+          engine.putBack(type, tuple);
         }
       }
+    }
+
+    public List<Parcel> parcels() {
+      return tuples.stream().map(this::parcel).toList();
+    }
+
+    private Parcel parcel(Away tuple) {
+      Position at = tuple.position();
+      return new Parcel(type, at.key().high(), at.key().low(), at.row(), tuple.bytes());
     }
 
     /** Whether a program that was deployed since the take refuses a tuple, or keys it otherwise. */
@@ -93,7 +117,6 @@ public sealed interface Edit {
     }
 
     private static void park(Parcel parcel, Layout.Kind kind, Context context) {
-      context.trace(time -> new TraceEvent.Wrote(time, parcel.tuple()));
       var why = new Failure("a cancelled take", "the program has changed and does not accept it");
       long row;
       if (kind == Layout.Kind.BAG) {
@@ -109,19 +132,6 @@ public sealed interface Edit {
       }
       context.store.put(
           Trees.tuples(parcel.type()), parcel.high(), parcel.low(), row, parcel.bytes());
-    }
-
-    private static void addAgain(Parcel parcel, Context context, Engine engine) {
-      context.trace(time -> new TraceEvent.Wrote(time, parcel.tuple()));
-      engine.addAgain(parcel);
-    }
-  }
-
-  /** A chunk's tuples, which tasks of an earlier tier emitted. */
-  record Arrive(List<Parcel> parcels) implements Edit {
-    @Override
-    public void make(Context context, Engine engine) {
-      parcels.forEach(engine::add);
     }
   }
 }

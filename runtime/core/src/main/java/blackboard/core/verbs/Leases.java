@@ -3,6 +3,7 @@ package blackboard.core.verbs;
 import blackboard.core.engine.Context;
 import blackboard.core.engine.Spot;
 import blackboard.core.engine.Trees;
+import blackboard.core.engine.Tuples;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.wire.codec.Codec;
@@ -10,6 +11,7 @@ import blackboard.wire.space.Content;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Lease;
 import blackboard.wire.space.Position;
+import blackboard.wire.space.Request;
 import blackboard.wire.space.Timings;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,12 +34,14 @@ public final class Leases {
   record Held(Spot spot, long row, Term term) {}
 
   private static final Codec<Term> TERMS = Codec.of(Term.class);
-  private static final Codec<Integer> COUNTS = Codec.of(Integer.class);
 
   /**
    * The end of a lease that was completed, while its tuple waits for the next run to consume it.
    */
   private static final long COMPLETED = Long.MAX_VALUE;
+
+  /** The end of a lease that reached nobody, and so counts as no delivery. */
+  private static final long UNDELIVERED = -1;
 
   private static final long MAX_MILLIS = 365L * 24 * 60 * 60 * 1000;
 
@@ -92,12 +96,6 @@ public final class Leases {
     return new Lease(context.partition, spot.type(), position, token);
   }
 
-  /** How often a tuple has been leased before. */
-  int deliveries(Spot spot, long row) {
-    byte[] stored = context.store.get(Trees.leased(spot.type()), spot.high(), spot.low(), ~row);
-    return stored == null ? 0 : COUNTS.decode(stored);
-  }
-
   /** The tuple of a lease, if that still stands. */
   @Nullable Held find(Lease lease) {
     Key key = lease.position().key();
@@ -120,7 +118,7 @@ public final class Leases {
     if (millis > 0) {
       begun.add(moveEnd(held, endAfter(millis)));
     } else {
-      moveEnd(held, 0);
+      moveEnd(held, millis == Request.Renew.UNDELIVERED ? UNDELIVERED : 0);
     }
   }
 
@@ -174,8 +172,10 @@ public final class Leases {
       Spot spot = held.spot;
       int tree = Trees.leased(spot.type());
       context.store.remove(tree, spot.high(), spot.low(), held.row);
-      byte[] count = COUNTS.encode(deliveries(spot, held.row) + 1);
-      context.store.put(tree, spot.high(), spot.low(), ~held.row, count);
+      if (held.term.endMillis != UNDELIVERED) {
+        int count = Tuples.deliveries(context.store, spot, held.row) + 1;
+        Tuples.setDeliveries(context.store, spot, held.row, count);
+      }
       returned.accept(held);
     }
   }

@@ -116,6 +116,8 @@ public record Regrouping(Context context, Schema schema, TupleType type) {
       case Edit.Arrive sent -> new Edit.Arrive(sent.parcels().stream().map(this::atHome).toList());
       case Edit.GiveBack back ->
           new Edit.GiveBack(back.parcels().stream().map(this::atHome).toList());
+      case Edit.PutBack back ->
+          back.type() == type.id() ? atHome(new Edit.GiveBack(back.parcels())) : back;
       case Edit.Complete done ->
           new Edit.Complete(
               done.consumed(),

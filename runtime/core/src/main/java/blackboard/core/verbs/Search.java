@@ -11,13 +11,16 @@ import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.wire.codec.Defaults;
 import blackboard.wire.space.Filter;
+import blackboard.wire.space.Fit;
 import blackboard.wire.space.Found;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +55,7 @@ public final class Search {
 
   private BiPredicate<Object, byte[]> fitsTaker = (_, _) -> true;
   private boolean anyTooWide;
+  private int mostBytes = MAX_BYTES;
 
   /** With {@code takeable}, tuples that are leased, parked or cannot be decoded do not match. */
   public Search(Schema schema, Filter filter, boolean takeable) {
@@ -140,16 +144,26 @@ public final class Search {
     }
   }
 
-  /** From now on a takeable tuple must have only defaults after its first so many fields. */
-  void narrowTo(int fieldCount) {
+  /** From now on a takeable tuple must have only defaults in the fields that its taker lacks. */
+  public void narrowTo(Fit fit) {
     var defaults = new ArrayList<Filter.Equal>();
-    for (int i = Math.max(0, fieldCount); i < type.fields().size(); i++) {
+    for (int i = Math.max(0, fit.fields()); i < type.fields().size(); i++) {
       int field = i;
       Defaults.of(type.fields().get(field).getType())
           .ifPresent(value -> defaults.add(type.equal(field, value)));
     }
     Predicate<Object> narrow = type.matcher(new Filter(type.id(), key, defaults));
-    fitsTaker = (tuple, bytes) -> narrow.test(tuple) && !type.wouldLoseData(bytes);
+    Set<Long> refused = new HashSet<>(fit.refused());
+    fitsTaker =
+        (tuple, bytes) ->
+            narrow.test(tuple)
+                && !type.wouldLoseData(bytes)
+                && (refused.isEmpty() || !refused.contains(Fit.fingerprint(bytes)));
+  }
+
+  /** From now on it finds no further match once it has so many bytes of them. */
+  void limitTo(int bytes) {
+    mostBytes = Math.min(bytes, MAX_BYTES);
   }
 
   boolean passedOverWiderTuple() {
@@ -192,7 +206,7 @@ public final class Search {
             last[0] = row;
             return false;
           }
-          return rows.size() < limit && bytes[0] < MAX_BYTES;
+          return rows.size() < limit && (rows.isEmpty() || bytes[0] < mostBytes);
         });
     return new Finds(rows, Optional.ofNullable(last[0]).map(Search::position));
   }

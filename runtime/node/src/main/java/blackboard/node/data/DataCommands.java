@@ -4,6 +4,7 @@ import static blackboard.node.data.Documents.object;
 
 import blackboard.client.BlackboardException;
 import blackboard.client.Events;
+import blackboard.client.Handover;
 import blackboard.client.Match;
 import blackboard.client.Page;
 import blackboard.client.Parked;
@@ -175,19 +176,13 @@ public final class DataCommands {
 
     @Override
     boolean run(Space space) {
-      Space keyed = once.apply(space, "");
-      Match<Record> match = where.match(json);
-      List<?> taken =
-          lease.isPresent()
-              ? keyed.lease(match, limit, lease.get(), wait.time)
-              : keyed.take(match, limit, wait.time);
-      try {
-        print(taken);
-      } catch (CommandException e) {
-        if (!taken.isEmpty()) note("This was taken: " + json.lines(taken).strip());
-        throw e;
-      }
-      return !taken.isEmpty();
+      var printout = new Printout(this);
+      Runtime.getRuntime().addShutdownHook(new Thread(printout::stop));
+      Handover<Record> taken =
+          once.apply(space, "").async().takeFor(where.match(json), limit, lease, wait.time).join();
+      List<?> lines = lease.isPresent() ? taken.leased() : taken.tuples();
+      printout.print(taken, lines);
+      return !lines.isEmpty();
     }
   }
 

@@ -46,6 +46,7 @@ abstract class SpaceCommand implements Callable<Integer> {
 
   @Spec CommandSpec command;
 
+  Blackboard connection;
   TupleJson json;
 
   /** Reads a number of seconds, which may have a fraction. */
@@ -130,7 +131,8 @@ abstract class SpaceCommand implements Callable<Integer> {
 
   @Override
   public final Integer call() throws IOException {
-    try (Blackboard connection = cluster.connect()) {
+    try (Blackboard opened = cluster.connect()) {
+      connection = opened;
       Space space = connection.space(spaceOption.name()).within(timeout);
       json = new TupleJson(space.async());
       return run(space) ? 0 : NOTHING;
@@ -157,7 +159,10 @@ abstract class SpaceCommand implements Callable<Integer> {
     command.commandLine().getOut().println(Conventions.printable(line));
   }
 
-  final void note(String message) {
-    command.commandLine().getErr().println(message);
+  /** Returns whether it could be written. */
+  final boolean note(String message) {
+    PrintWriter err = command.commandLine().getErr();
+    err.println(message);
+    return !err.checkError();
   }
 }

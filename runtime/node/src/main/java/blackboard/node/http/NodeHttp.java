@@ -222,8 +222,14 @@ public final class NodeHttp implements AutoCloseable {
     return server.url();
   }
 
+  /** Refuses takes from now on, and waits until those under way are answered or have gone back. */
+  public void stopTaking() {
+    cluster.stopTaking();
+  }
+
   @Override
   public void close() {
+    stopTaking();
     server.close();
     cluster.close();
     workers.shutdown();

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 
 /** The handlers of the verbs on a space. */
 final class TupleVerbs {
@@ -77,27 +78,35 @@ final class TupleVerbs {
 
   static CompletableFuture<Response> take(SpaceCall to) {
     to.call().probeClient();
-    return to.whileConnected(
-            to.once()
-                .take(to.match("wait_ms", "max_tuples"), to.count("max_tuples", 1), to.waiting(0)))
-        .thenCompose(taken -> to.tuples(taken, Map.of()));
+    return take(to, to.match("wait_ms", "max_tuples"), Optional.empty(), _ -> Map.of());
   }
 
   static CompletableFuture<Response> lease(SpaceCall to) {
-    Match<Record> match = to.match("wait_ms", "lease_ms", "max_tuples");
-    int most = to.count("max_tuples", 1);
-    return to.whileConnected(to.once().lease(match, most, leaseTime(to), to.waiting(0)))
-        .thenCompose(leased -> {
+    return take(
+        to,
+        to.match("wait_ms", "lease_ms", "max_tuples"),
+        Optional.of(leaseTime(to)),
+        leased -> {
+          if (leased.isEmpty()) return Map.of();
           Map<String, Object> more =
               object(
                   "leases",
                   leased.stream().map(Leased::lease).toList(),
                   "deliveries",
                   leased.stream().map(Leased::deliveries).toList());
-          if (most == 1 && !leased.isEmpty()) more.put("lease", leased.getFirst().lease());
-          return to.tuples(
-              leased.stream().map(Leased::tuple).toList(), leased.isEmpty() ? Map.of() : more);
+          if (to.count("max_tuples", 1) == 1) more.put("lease", leased.getFirst().lease());
+          return more;
         });
+  }
+
+  private static CompletableFuture<Response> take(
+      SpaceCall to,
+      Match<Record> match,
+      Optional<Duration> lease,
+      Function<List<Leased<Record>>, Map<String, ?>> moreFields) {
+    return to.whileConnected(
+            to.once().takeFor(match, to.count("max_tuples", 1), lease, to.waiting(0)))
+        .thenCompose(taken -> new TakeReply(to, taken, moreFields).send());
   }
 
   static CompletableFuture<Response> completeMany(SpaceCall to) {

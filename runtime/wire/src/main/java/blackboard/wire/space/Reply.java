@@ -49,7 +49,7 @@ public sealed interface Reply {
    * What a take got.
    *
    * @param deliveries for each lease, how often its tuple has now been leased
-   * @param places where each tuple lay, unless they were leased
+   * @param places empty, except in the replies that 0.3.0 stored
    */
   record Delivered(Taken taken, List<Integer> deliveries, List<Position> places) implements Reply {}
 
@@ -142,4 +142,13 @@ public sealed interface Reply {
 
   /** A key, as text, and its share of a recent sample of tasks. */
   record HotKey(String type, String key, double share) {}
+
+  /**
+   * What a take got whose tuples may yet go back. Nothing acts on their absence until {@link
+   * Request.EndHandover}, or for {@link Timings#HANDOVER_MILLIS}.
+   */
+  record Handed(long handover, List<Away> tuples) implements Reply {}
+
+  /** A take got nothing, and passed over matches that do not {@link Fit} its caller's record. */
+  record Unfit(String message) implements Reply {}
 }

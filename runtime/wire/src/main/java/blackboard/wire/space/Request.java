@@ -31,9 +31,9 @@ public sealed interface Request {
   record Remove(RequestId id, int type, Position position) implements Change {}
 
   /**
-   * Takes up to {@code most} matches that are here now. Gets {@link Reply.Delivered} or {@link
-   * Reply.Untaken}. With a positive {@code leaseMillis} a bag's tuple is only set aside until it is
-   * settled or the lease runs out.
+   * Takes up to {@code most} matches that are here now. Gets {@link Reply.Delivered}, {@link
+   * Reply.Handed}, {@link Reply.Unfit} or {@link Reply.Untaken}. With a positive {@code
+   * leaseMillis} a bag's tuple is only set aside until it is settled or the lease runs out.
    */
   record Take(RequestId id, Filter filter, int most, long leaseMillis, Taker taker)
       implements Change {
@@ -43,7 +43,8 @@ public sealed interface Request {
           filter,
           most,
           leaseMillis,
-          new Taker(0, Taker.ALL_FIELDS, Timings.IDEMPOTENCY_MILLIS));
+          new Taker(
+              0, new Fit(Fit.ALL_FIELDS), Integer.MAX_VALUE, false, Timings.IDEMPOTENCY_MILLIS));
     }
   }
 
@@ -51,22 +52,21 @@ public sealed interface Request {
    * What a take's caller can receive.
    *
    * @param salt random, so that its leases differ from those of any copy of the space
-   * @param fields how many of the type's fields its record has
+   * @param mostBytes it gets no further tuple once it has so many bytes
+   * @param mayGiveBack whether it wants {@link Reply.Handed} for a take without a lease
    * @param patienceMillis how much longer it waits for the reply
    */
-  record Taker(long salt, int fields, long patienceMillis) {
-    public static final int ALL_FIELDS = Integer.MAX_VALUE;
-  }
+  record Taker(long salt, Fit fit, int mostBytes, boolean mayGiveBack, long patienceMillis) {}
 
   /** Under a take's own id: it gets {@link Reply.Untaken}, unless it already has a reply. */
   record Withdraw(RequestId id) implements Change {}
 
   /**
-   * Returns taken tuples that reached nobody. Unlike a write, it replaces no row and needs no room.
-   * Each comes with the place that it was taken from, in case the program can no longer find one.
-   * Gets {@link Reply.Saved}.
+   * Ends the handover of a {@link Reply.Handed}, and returns those of its tuples that reached
+   * nobody. Unlike a write, it replaces no row and needs no room. Gets {@link Reply.Saved}.
    */
-  record GiveBack(RequestId id, int type, List<Found> tuples) implements Change {}
+  record EndHandover(RequestId id, long handover, int type, List<Away> returned)
+      implements Change {}
 
   /** Gets {@link Reply.Saved}, or {@link Reply.Lapsed} if some of the leases no longer stood. */
   record Complete(RequestId id, List<Completion> completions) implements Change {}
@@ -78,7 +78,10 @@ public sealed interface Request {
    * Makes leases run out this long from now; 0 returns their tuples. Gets the same replies as
    * {@link Complete}.
    */
-  record Renew(RequestId id, List<Lease> leases, long leaseMillis) implements Change {}
+  record Renew(RequestId id, List<Lease> leases, long leaseMillis) implements Change {
+    /** Returns tuples that reached nobody, so that their leases count as no delivery. */
+    public static final long UNDELIVERED = -1;
+  }
 
   /**
    * To the leader: proposes the next step of a call that several clients may be making at once. It
@@ -122,7 +125,12 @@ public sealed interface Request {
    * Reply.Page}, without a next position. An empty page proves nothing about a bag, whose tuples
    * may be on their way. In a space that works in runs it is only a hint of when to look again.
    */
-  record Peek(Filter filter, int most, boolean takeable, long waitMillis) implements Request {}
+  record Peek(Filter filter, int most, boolean takeable, long waitMillis, Optional<Fit> fit)
+      implements Request {
+    public Peek(Filter filter, int most, boolean takeable, long waitMillis) {
+      this(filter, most, takeable, waitMillis, Optional.empty());
+    }
+  }
 
   /** To the leader: why the matching tuples have not fired. Gets {@link Reply.Explained}. */
   record Explain(Filter filter, int most) implements Request {}
@@ -175,10 +183,11 @@ public sealed interface Request {
       boolean takeable,
       Optional<Position> after,
       int most,
-      int mostBytes)
+      int mostBytes,
+      Optional<Fit> fit)
       implements Read {
     public Scan(long version, Filter filter, boolean takeable, Optional<Position> after, int most) {
-      this(version, filter, takeable, after, most, Integer.MAX_VALUE);
+      this(version, filter, takeable, after, most, Integer.MAX_VALUE, Optional.empty());
     }
   }
 

@@ -41,4 +41,12 @@ public sealed interface TraceEvent {
 
   /** The run of the partition's tasks from here on. */
   record InRun(long time, long run, boolean joint) implements TraceEvent {}
+
+  /**
+   * A tuple that was {@link Removed} by a take reached nobody, and went back. What is in its row by
+   * then is newer: a table's row stays, and a merged bag's tuple is folded in after it.
+   *
+   * @param isLate whether its handover had run out, so that others may have acted on its absence
+   */
+  record Returned(long time, Tuple tuple, boolean isLate) implements TraceEvent {}
 }

@@ -1,0 +1,151 @@
+package blackboard.core.engine;
+
+import blackboard.core.store.Row;
+import blackboard.core.store.Store;
+import blackboard.program.TupleType;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.space.Timings;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The takes whose tuples have left the store, and may yet come back. Until a taker says whether it
+ * keeps them, nothing acts on their absence: the keys at which that could show are reserved, the
+ * take's version does not close, and its run does not begin. journal/handing-over.md has the
+ * reasons.
+ *
+ * <p>They are stored beside the reservations, and a new leader gives each its full time again.
+ */
+public final class Handovers {
+  /** A stored handover, with the version of its take and the keys that it holds. */
+  public record Stored(long version, List<Spot> spots) {}
+
+  private record Open(Stored stored, long kind, Locks.@Nullable Claim claim) {}
+
+  /**
+   * Time is counted in turns, each from the end of the last. So a leader that was itself stopped
+   * still hears what its takers have said meanwhile.
+   */
+  private record Turn(long handover, long endMillis, int turnsLeft) {}
+
+  private static final int TURNS = 3;
+  private static final Codec<Stored> STORED = Codec.of(Stored.class);
+
+  /** In {@link Trees#RESERVATIONS}: in place of a partition, and then one of two kinds. */
+  private static final long TAKERS = -1;
+
+  private static final long FREE_RUNNING = 3;
+  private static final long BEFORE_RUN = 4;
+
+  private final Context context;
+  private final Locks locks;
+  private final boolean inRuns;
+  private final Map<Long, Open> open = new HashMap<>();
+  private final ArrayDeque<Turn> turns = new ArrayDeque<>();
+
+  /** To be made before anything else queues for keys. */
+  Handovers(Context context, Locks locks, boolean inRuns) {
+    this.context = context;
+    this.locks = locks;
+    this.inRuns = inRuns;
+    for (long kind : List.of(FREE_RUNNING, BEFORE_RUN)) {
+      context.store.scanAt(
+          Trees.RESERVATIONS,
+          TAKERS,
+          kind,
+          0,
+          row -> {
+            index(row.row(), kind, STORED.decode(row.bytes()));
+            return true;
+          });
+    }
+  }
+
+  /**
+   * Whether a take holds the keys of such tuples. At those of other bags, the rest may be taken and
+   * fired meanwhile, as beside a leased one.
+   */
+  public static boolean holdsKeysOf(TupleType type) {
+    return !type.isBag() || type.guarded() || type.merge() != null || type.keepsOrder();
+  }
+
+  /** Whether a run's writes and tasks must wait. */
+  public static boolean holdsRun(Store store) {
+    return oldest(store, BEFORE_RUN) != null;
+  }
+
+  /** Whether the version before this one must not close. */
+  public static boolean anyBeforeVersion(Store store, long version) {
+    Row oldest = oldest(store, FREE_RUNNING);
+    return oldest != null && STORED.decode(oldest.bytes()).version < version;
+  }
+
+  /** Whether one that began before a {@link Context#newNumber} is open. */
+  public static boolean anyBeforeNumber(Store store, long number) {
+    Row oldest = oldest(store, FREE_RUNNING);
+    return oldest != null && oldest.row() < number;
+  }
+
+  private static @Nullable Row oldest(Store store, long kind) {
+    return store.firstAt(Trees.RESERVATIONS, TAKERS, kind, 0);
+  }
+
+  /** Returns its number. The keys must be free, or held by the take itself. */
+  public long begin(long version, Collection<Spot> spots) {
+    long number = context.newNumber();
+    long kind = inRuns ? BEFORE_RUN : FREE_RUNNING;
+    var stored = new Stored(version, inRuns ? List.of() : List.copyOf(spots));
+    context.store.put(Trees.RESERVATIONS, TAKERS, kind, number, STORED.encode(stored));
+    index(number, kind, stored);
+    return number;
+  }
+
+  public Optional<Stored> find(long handover) {
+    return Optional.ofNullable(open.get(handover)).map(Open::stored);
+  }
+
+  /** Ends one, if it is open. */
+  public void end(long handover) {
+    Open ended = open.remove(handover);
+    if (ended != null) {
+      context.store.remove(Trees.RESERVATIONS, TAKERS, ended.kind, handover);
+      if (ended.claim != null) {
+        locks.release(ended.claim);
+      }
+    }
+  }
+
+  /** Ends those whose takers have said nothing in time, and returns when to look again. */
+  public long expire() {
+    while (!turns.isEmpty()) {
+      Turn turn = turns.element();
+      boolean isOpen = open.containsKey(turn.handover);
+      if (isOpen && turn.endMillis > context.clockMillis) {
+        return turn.endMillis;
+      }
+      turns.remove();
+      if (isOpen && turn.turnsLeft > 0) {
+        startTurn(turn.handover, turn.turnsLeft);
+      } else {
+        end(turn.handover);
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
+  private void index(long number, long kind, Stored stored) {
+    open.put(
+        number, new Open(stored, kind, stored.spots.isEmpty() ? null : locks.seize(stored.spots)));
+    startTurn(number, TURNS);
+  }
+
+  private void startTurn(long handover, int turnsLeft) {
+    long endMillis = context.clockMillis + Timings.HANDOVER_MILLIS / TURNS;
+    turns.add(new Turn(handover, endMillis, turnsLeft - 1));
+  }
+}

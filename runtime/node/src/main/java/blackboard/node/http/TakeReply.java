@@ -1,0 +1,63 @@
+package blackboard.node.http;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Unknown;
+import blackboard.client.Handover;
+import blackboard.client.Leased;
+import blackboard.web.Response;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+
+/** The reply to a take or a lease. Only the tuples that are sent in it are kept. */
+record TakeReply(
+    SpaceCall to,
+    Handover<Record> taken,
+    Function<List<Leased<Record>>, Map<String, ?>> moreFields) {
+
+  /** JSON can be many times as long as the stored tuples, which are all that a partition counts. */
+  private static final long MAX_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 64, 1 << 20, 16 << 20);
+
+  CompletableFuture<Response> send() {
+    List<Leased<Record>> all = taken.leased();
+    CompletableFuture<Integer> fitting =
+        all.size() > 1 && taken.canGiveBack()
+            ? CompletableFuture.supplyAsync(this::countFitting, to.workers())
+            : completedFuture(all.size());
+    return fitting.thenCompose(count -> send(all.subList(0, count))).exceptionally(this::fail);
+  }
+
+  private CompletableFuture<Response> send(List<Leased<Record>> part) {
+    return to.tuples(part.stream().map(Leased::tuple).toList(), moreFields.apply(part))
+        .thenCompose(reply -> to.call().deliver(reply, sent -> taken.keep(sent ? part.size() : 0)));
+  }
+
+  /** At least one, so that a tuple that cannot be written fails the call once it is the first. */
+  private int countFitting() {
+    int count = 0;
+    long bytes = 0;
+    for (Record tuple : taken.tuples()) {
+      try {
+        bytes += to.json().write(tuple).length;
+      } catch (RuntimeException _) {
+        break;
+      }
+      if (bytes > MAX_BYTES) break;
+      count++;
+    }
+    return Math.max(1, count);
+  }
+
+  private Response fail(Throwable failure) {
+    taken.keep(0);
+    Throwable cause = failure.getCause() == null ? failure : failure.getCause();
+    throw taken.canGiveBack()
+        ? new CompletionException(cause)
+        : new Unknown(Reason.UNAVAILABLE, "the reply could not be made: " + cause.getMessage());
+  }
+}

@@ -1,0 +1,42 @@
+package blackboard.web;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.InetAddress;
+import java.net.Socket;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+class DeliveryTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHangUpThatHasArrivedButIsUnreadCounts(boolean hangsUp) throws Exception {
+    var mayAnswer = new CompletableFuture<Void>();
+    var wasSent = new CompletableFuture<Boolean>();
+    Routes routes =
+        new Routes()
+            .post(
+                "/take",
+                call -> {
+                  // This stalls the connection's thread, so it cannot read meanwhile.
+                  mayAnswer.join();
+                  return call.deliver(Response.json("the tuple"), wasSent::complete);
+                });
+    var options = new WebServer.Options("127.0.0.1", 0, 1, 1000, Optional.empty());
+    try (var server = WebServer.start(options, routes);
+        var client = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
+      client
+          .getOutputStream()
+          .write("POST /take HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n".getBytes(US_ASCII));
+      if (hangsUp) client.shutdownOutput();
+      mayAnswer.complete(null);
+
+      assertThat(wasSent.get()).isEqualTo(!hangsUp);
+    }
+  }
+}

@@ -1,0 +1,321 @@
+package blackboard.sim;
+
+import static blackboard.sim.Timeline.MILLIS;
+import static blackboard.sim.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNullPointerException;
+
+import blackboard.api.Program;
+import blackboard.api.Rules;
+import blackboard.client.AsyncSpace;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.client.BlackboardException.Unknown;
+import blackboard.client.Leased;
+import blackboard.client.Match;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A tuple reaches its taker, or is back as it was, and nothing has acted on its absence. */
+@SuppressWarnings("SameNameButDifferent") // A client's own records have the program's names.
+class HandoversTest {
+  record Event(long id, long key) {}
+
+  record Count(long key, long events) {}
+
+  record Sum(long key, long amount) {}
+
+  record Job(long key, long number) {}
+
+  record Gate(long key, String passed) {}
+
+  record Alarm(long key) {}
+
+  record Mail(long box, long number) {}
+
+  record Office(boolean inRuns) implements Program {
+    @Override
+    public void define(Rules rules) {
+      if (inRuns) {
+        rules.inRuns();
+      }
+      var keys = rules.hashed(Long.class);
+      var counts = rules.table(Count.class, keys, Count::key);
+      var gates = rules.table(Gate.class, keys, Gate::key);
+      var sums =
+          rules
+              .bag(Sum.class, keys, Sum::key)
+              .merge((a, b) -> new Sum(a.key(), a.amount() + b.amount()));
+      rules.bag(Mail.class, keys, Mail::box);
+      rules
+          .rule("count", rules.bag(Event.class, keys, Event::id))
+          .with(counts.slot(Event::key))
+          .fire((event, count, out) -> {
+            count.set(new Count(event.key(), count.orElse(new Count(0, 0)).events() + 1));
+            out.emit(sums, new Sum(event.key(), 1));
+          });
+      rules
+          .rule("pass", rules.bag(Job.class, keys, Job::key).inOrder())
+          .with(gates.existing(Job::key))
+          .fire(
+              (job, gate, _) -> gate.set(new Gate(job.key(), gate.get().passed() + job.number())));
+      rules
+          .rule("ring", rules.bag(Alarm.class, keys, Alarm::key))
+          .after(Duration.ofSeconds(20))
+          .fire((_, _) -> {});
+    }
+  }
+
+  /** A worker's own record, which is stricter than the program's. */
+  static final class Picky {
+    private Picky() {}
+
+    record Mail(long box, long number) {
+      Mail {
+        if (number < 0) throw new IllegalArgumentException("a negative number");
+      }
+    }
+
+    record Alarm(long key) {
+      Alarm {
+        if (key > 0) throw new IllegalArgumentException("not mine");
+      }
+    }
+  }
+
+  private static final Duration MINUTE = Duration.ofMinutes(1);
+
+  /** So many moments of cancelling, spread from a take's start until a little after its end. */
+  private static final int MOMENTS = 24;
+
+  private Script script = new Script(3, 3, new Office(false));
+  private AsyncSpace taker = openTaker();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noTaskActsOnTheAbsenceOfARowOrOfAMergedTuple(boolean inRuns) {
+    begin(inRuns);
+    for (int key = 1; key <= MOMENTS; key++) {
+      script.await(script.space.write(new Count(key, 100), new Sum(key, 100)));
+      long counted = takeOrCancel(at(Count.class, key), key).map(Count::events).orElse(0L);
+      script.await(script.space.write(new Event(key, key)));
+      long summed = takeOrCancel(at(Sum.class, key), key).map(Sum::amount).orElse(0L);
+      script.await(script.space.write(new Event(-key, key)));
+      script.finish();
+
+      assertThat(counted + read(Count.class, key).orElseThrow().events()).isEqualTo(102);
+      assertThat(summed + read(Sum.class, key).orElseThrow().amount()).isEqualTo(102);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRowThatIsRemovedAfterACancelledTakeStaysRemoved(boolean inRuns) {
+    begin(inRuns);
+    for (int key = 1; key <= MOMENTS; key++) {
+      script.await(script.space.write(new Count(key, 100)));
+      var _ = takeOrCancel(at(Count.class, key), key);
+      script.await(script.space.remove(at(Count.class, key), 0));
+    }
+    script.runFor(10 * SECONDS);
+
+    assertThat(script.readAll(Count.class)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noReadMissesATupleWhoseTakeWasCancelled(boolean inRuns) {
+    begin(inRuns);
+    for (int key = 1; key <= MOMENTS; key++) {
+      for (Record tuple : List.of(new Mail(key, 1), new Count(key, 1), new Sum(key, 1))) {
+        script.await(script.space.write(tuple));
+        Match<? extends Record> match = at(tuple.getClass(), key);
+        int left = takeOrCancel(match, key).isPresent() ? 0 : 1;
+
+        var counted = script.space.count(match);
+        var read = script.space.readAll(match);
+        assertThat(script.await(counted)).isEqualTo(left);
+        assertThat(script.await(read)).hasSize(left);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTupleKeepsItsPlaceAndItsCountOfDeliveries(boolean inRuns) {
+    begin(inRuns);
+    for (int key = 1; key <= MOMENTS; key++) {
+      script.await(script.space.write(new Job(key, 1), new Job(key, 2), new Job(key, 3)));
+      Match<Job> first = at(Job.class, key).where(Job::number, 1L);
+      assertThat(leaseAndRelease(first)).isEqualTo(1);
+      if (takeOrCancel(first, key).isEmpty()) {
+        assertThat(leaseAndRelease(first)).isEqualTo(2);
+        script.await(script.space.write(new Gate(key, "")));
+        script.finish();
+        assertThat(read(Gate.class, key)).contains(new Gate(key, "123"));
+      }
+    }
+  }
+
+  @Test
+  void noYoungerTriggerOvertakesOneThatIsAwayAndNoAwaitEndsWithoutIt() {
+    script.await(script.space.write(new Job(1, 1), new Job(1, 2)));
+    Runnable mend = takeUnheardAndCancel(at(Job.class, 1));
+    script.await(script.space.write(new Gate(1, "")));
+    var finished = script.space.await(MINUTE);
+    script.runFor(200 * MILLIS);
+    assertThat(finished).isNotDone();
+    mend.run();
+    script.await(finished);
+
+    assertThat(read(Gate.class, 1)).contains(new Gate(1, "12"));
+  }
+
+  @Test
+  void aNewLeaderStillHoldsTheKey() {
+    script.await(script.space.write(new Count(1, 100)));
+    Runnable mend = takeUnheardAndCancel(at(Count.class, 1));
+    var type = script.space.type("Count");
+    script.leader(script.partition(type.partitionOf(type.key(1L), 3))).kill();
+    script.await(script.space.write(new Event(1, 1), new Event(2, 1), new Event(3, 1)));
+    script.runFor(500 * MILLIS);
+    mend.run();
+    script.runFor(10 * SECONDS);
+
+    assertThat(read(Count.class, 1)).contains(new Count(1, 103));
+  }
+
+  @Test
+  void aTakerThatIsNeverHeardFromAgainHoldsNothingUpForLong() {
+    script.await(script.space.write(new Count(1, 100)));
+    var _ = takeUnheardAndCancel(at(Count.class, 1));
+    var written = script.space.write(new Count(1, 7));
+    script.runFor(4 * SECONDS);
+
+    assertThat(written).isCompleted();
+    assertThat(script.readAll(Count.class)).containsExactly(new Count(1, 7));
+  }
+
+  @Test
+  void aTakeThatEndsAsUnknownGivesBackWhatItTook() {
+    script.await(script.space.write(new Mail(1, 1), new Mail(1, 2)));
+    script.await(taker.write(new Mail(1, 3)));
+    Runnable mend = deafenTaker();
+    var take = taker.within(Duration.ofSeconds(2)).take(at(Mail.class, 1));
+    assertThat(Depot.failureOf(script, take)).isInstanceOf(Unknown.class);
+    var later = taker.within(MINUTE).write(new Mail(1, 4));
+    script.runFor(10 * SECONDS);
+    mend.run();
+    script.await(later);
+    script.runFor(10 * SECONDS);
+
+    assertThat(script.readAll(Mail.class)).extracting(Mail::number).containsExactly(1L, 2L, 3L, 4L);
+  }
+
+  @Test
+  void aTakerThatRefusesATupleDoesNotPutOffItsTimer() {
+    script.await(script.space.write(new Alarm(1)));
+    for (int second = 0; second < 15; second++) {
+      assertThat(Depot.failureOf(script, taker.take(at(Picky.Alarm.class, 1))))
+          .isInstanceOf(Refused.class);
+      script.runFor(SECONDS);
+    }
+    script.runFor(7 * SECONDS);
+
+    assertThat(script.readAll(Alarm.class)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void takesAndLeasesPassOverWhatTheirRecordRefuses(boolean inRuns) {
+    begin(inRuns);
+    script.await(
+        script.space.write(LongStream.range(-40, 10).mapToObj(n -> new Mail(n & 3, n)).toList()));
+    Match<Picky.Mail> any = Match.of(Picky.Mail.class);
+    var got = new ArrayList<Long>();
+    for (int i = 0; i < 5; i++) {
+      got.add(script.await(taker.take(any)).orElseThrow().number());
+      got.add(script.await(taker.lease(any, MINUTE, Duration.ZERO)).orElseThrow().tuple().number());
+    }
+    assertThat(got).hasSize(10).doesNotHaveDuplicates();
+    assertThat(Depot.failureOf(script, taker.take(any))).hasMessageContaining("a negative number");
+
+    var waiting = taker.take(any, MINUTE);
+    script.runFor(SECONDS);
+    script.await(script.space.write(new Mail(0, 10)));
+    assertThat(script.await(waiting)).contains(new Picky.Mail(0, 10));
+    assertThat(leaseAndRelease(at(Mail.class, 0))).as("deliveries that reached somebody").isOne();
+  }
+
+  @Test
+  void aNullKeyIsNotEveryKey() {
+    assertThatNullPointerException().isThrownBy(() -> Match.of(Mail.class).at(noKey()));
+  }
+
+  @SuppressWarnings("NullAway")
+  private static Object noKey() {
+    return null;
+  }
+
+  private void begin(boolean inRuns) {
+    if (inRuns) {
+      script = new Script(3, 3, new Office(true));
+      taker = openTaker();
+    }
+  }
+
+  private AsyncSpace openTaker() {
+    var clients = new SimClients("taker", script.world, script.cluster);
+    return script.await(clients.operator().space("test"));
+  }
+
+  /** Returns as soon as the take has its tuple, or its future has been cancelled. */
+  private <T extends Record> Optional<T> takeOrCancel(Match<T> match, int moment) {
+    script.finish();
+    script.await(script.space.write(new Gate(-1, "")));
+    long began = script.world.timeline().nanos();
+    script.await(taker.take(at(Gate.class, -1)));
+    long usualNanos = script.world.timeline().nanos() - began;
+    script.finish();
+
+    CompletableFuture<Optional<T>> take = taker.take(match);
+    script.runFor(usualNanos * moment / (MOMENTS - 4));
+    return take.cancel(false) ? Optional.empty() : take.join();
+  }
+
+  /** The take is made, and its reply does not arrive until the result is run. */
+  private Runnable takeUnheardAndCancel(Match<? extends Record> match) {
+    script.await(
+        taker.write(LongStream.range(100, 120).mapToObj(box -> new Mail(box, 0)).toList()));
+    Runnable mend = deafenTaker();
+    var take = taker.take(match);
+    script.runFor(100 * MILLIS);
+    assertThat(take.cancel(false)).isTrue();
+    return mend;
+  }
+
+  private Runnable deafenTaker() {
+    List<String> nodes = script.cluster.nodes().stream().map(SimNode::address).toList();
+    return script.world.network().cut(nodes, List.of("taker"));
+  }
+
+  private int leaseAndRelease(Match<? extends Record> match) {
+    Leased<?> leased = script.await(script.space.lease(match, MINUTE, MINUTE)).orElseThrow();
+    script.await(script.space.renew(leased.lease(), Duration.ZERO));
+    return leased.deliveries();
+  }
+
+  private <T extends Record> Optional<T> read(Class<T> type, long key) {
+    return script.await(script.space.readAll(at(type, key))).stream().findFirst();
+  }
+
+  private static <T extends Record> Match<T> at(Class<T> type, long key) {
+    return Match.of(type).at(key);
+  }
+}
