@@ -6,7 +6,6 @@ import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Input;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.PartitionTable;
-import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -24,9 +23,6 @@ record Keying<K>(Class<K> type, long end, List<Integer> shares, int tier) implem
       Pattern.compile(
           "(?:ranged\\((?<end>\\d+)\\)|hashed\\(.*\\))(?: in (?:tier (?<tier>\\d+)|(?<all>all)) of \\[(?<shares>[1-9]\\d*(?:, [1-9]\\d*)+)])?");
 
-  private static final ThreadLocal<MessageDigest> SHA_256 =
-      ThreadLocal.withInitial(Digests::sha256);
-
   boolean isInteger() {
     return type == Long.class || type == Integer.class;
   }
@@ -38,7 +34,8 @@ record Keying<K>(Class<K> type, long end, List<Integer> shares, int tier) implem
     if (isInteger()) {
       return new Key(((Number) raw).longValue(), 0);
     }
-    var digest = new Input(SHA_256.get().digest(Codec.of(type).encode(type.cast(raw))));
+    // A digest is not reused: a rule's stack may overflow inside it, and leave it half fed.
+    var digest = new Input(Digests.sha256().digest(Codec.of(type).encode(type.cast(raw))));
     return new Key(digest.fixedLong(), digest.fixedLong());
   }
 
