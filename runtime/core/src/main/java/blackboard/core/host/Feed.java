@@ -8,6 +8,7 @@ import blackboard.core.machine.Machine;
 import blackboard.core.mesh.Loop;
 import blackboard.core.raft.Members;
 import blackboard.core.raft.Raft;
+import blackboard.wire.memory.Account;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ final class Feed {
 
   private final Loop loop;
   private final Limits limits;
+  private final Account memory;
   private final Replica replica;
   private final StoredLog log;
   private final Machine machine;
@@ -36,9 +38,15 @@ final class Feed {
   private int portionsInMailbox;
   private int restoresUnderWay;
 
+  /** The size of the state that a checkpoint holds frozen, or 0. */
+  private long frozenBytes;
+
+  private long bytesSinceFreeze;
+
   Feed(Facilities shared, Replica replica, StoredLog log, Machine machine, Actor actor) {
     loop = shared.loop();
     limits = shared.limits();
+    memory = shared.memory();
     this.replica = replica;
     this.log = log;
     this.machine = machine;
@@ -63,8 +71,7 @@ final class Feed {
     if (index < log.checkpointIndex()) {
       restore();
     }
-    while (index < commitIndex && portionsInMailbox < 2) {
-
+    while (index < commitIndex && portionsInMailbox < 2 && hasRoomBesideFrozen()) {
       if (!replica.isAtHand(index + 1)) {
         return;
       }
@@ -91,7 +98,24 @@ final class Feed {
     replica.flushSoon();
   }
 
+  /** Notes that a checkpoint of this size is being written, or with 0 that none is. */
+  void keepFrozen(long bytes) {
+    frozenBytes = bytes;
+    bytesSinceFreeze = 0;
+    replica.flushSoon();
+  }
+
+  /**
+   * Each entry may replace rows that the checkpoint still holds, and a replay is far faster than a
+   * checkpoint. Entries for which there is no room wait in the log until it is written.
+   */
+  private boolean hasRoomBesideFrozen() {
+    long freeBytes = Math.max(memory.limitBytes() - memory.heldBytes(), limits.windowBytes());
+    return Math.min(bytesSinceFreeze, frozenBytes) <= freeBytes;
+  }
+
   private void apply(Entry entry) {
+    bytesSinceFreeze += entry.body().length;
     actor.tell(() -> machine.apply(entry.body()));
     portionBytes += entry.body().length + ENTRY_OVERHEAD_BYTES;
     if (portionBytes >= Math.min(MAX_PORTION_BYTES, limits.windowBytes() / 2)) {
@@ -106,6 +130,8 @@ final class Feed {
 
   private void restore() {
     index = log.checkpointIndex();
+    // The log has given up any checkpoint of the old state.
+    frozenBytes = 0;
     restoresUnderWay++;
     actor.add(new Restoring(machine, log.log().readCheckpoint()));
     actor.then(() -> {

@@ -111,6 +111,7 @@ public final class Host implements Network.Receiver {
             threads,
             random,
             limits,
+            memory,
             storage,
             owner,
             links,

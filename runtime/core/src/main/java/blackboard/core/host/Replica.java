@@ -212,11 +212,16 @@ final class Replica implements Environment {
     feed.freeze(frozen -> {
       if (!closed) {
         byte[] meta = MEMBERS.encode(frozen.members());
+        feed.keepFrozen(frozen.image().sizeBytes());
         log.log()
-            .writeCheckpoint(
-                frozen.index(), frozen.term(), meta, frozen.image(), _ -> checkpointing = false);
+            .writeCheckpoint(frozen.index(), frozen.term(), meta, frozen.image(), _ -> checkpointed());
       }
     });
+  }
+
+  private void checkpointed() {
+    checkpointing = false;
+    feed.keepFrozen(0);
   }
 
   GroupStatus status() {

@@ -237,6 +237,10 @@ public final class Partition implements Machine {
   /** Settles the account: once for a batch, or for a burst of entries. */
   private void charge() {
     Store applied = committed.applied();
+    Account memory = surroundings.memory();
+    if (memory.heldBytes() > memory.limitBytes()) {
+      snapshots.shed(versionsToKeepWhenFull(), applied, memory.limitBytes() / 64);
+    }
     long versionBytes = snapshots.recentBytesNotIn(applied);
     footprint.setEvents((term == null ? applied : term.log.newest()).sizeBytes(Trees.EVENTS));
     if (term == null) {

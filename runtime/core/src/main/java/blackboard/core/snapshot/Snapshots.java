@@ -153,6 +153,20 @@ public final class Snapshots {
   }
 
   /**
+   * Lets go of the versions that hold much beyond a later state, however young they are, down to so
+   * many. A replay can replace every row before any would expire.
+   */
+  public synchronized void shed(int kept, Store later, long muchBytes) {
+    while (recent.size() > kept + ahead && recentBytesNotIn(later) > muchBytes) {
+      recent.pollFirstEntry();
+      if (recent.isEmpty()) {
+        pins.forgetNewest();
+        pins.trim(nanos.getAsLong());
+      }
+    }
+  }
+
+  /**
    * Lets go of all but the usual few and the pinned, however lately this replica saw them close.
    */
   public synchronized void keepOnlyNewest() {

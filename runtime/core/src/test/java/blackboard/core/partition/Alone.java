@@ -30,7 +30,7 @@ final class Alone implements Surroundings, Leadership {
           List.of());
 
   final Schema schema;
-  final Quota quota = new Quota(Account.forHeap(8L << 30));
+  final Quota quota;
   final List<byte[]> entries = new ArrayList<>();
   final List<byte[]> answers = new ArrayList<>();
 
@@ -40,6 +40,11 @@ final class Alone implements Surroundings, Leadership {
   private long nanos;
 
   Alone(Program program) {
+    this(program, 8L << 30);
+  }
+
+  Alone(Program program, long heapBytes) {
+    quota = new Quota(Account.forHeap(heapBytes));
     schema = Schema.of(program, null);
   }
 

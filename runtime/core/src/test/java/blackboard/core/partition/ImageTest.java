@@ -10,6 +10,7 @@ import blackboard.core.store.Delta;
 import blackboard.core.store.Row;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Output;
+import blackboard.wire.memory.Account;
 import blackboard.wire.memory.Use;
 import org.junit.jupiter.api.Test;
 
@@ -19,7 +20,9 @@ class ImageTest {
   private static final Program BOXES =
       rules -> rules.table(Box.class, rules.hashed(Long.class), Box::id);
 
-  private final Alone alone = new Alone(BOXES);
+  private static final int ROWS = 160;
+
+  private final Alone alone = new Alone(BOXES, 128 << 20);
 
   @Test
   void aFollowerKeepsNoVersionOfItsOldStateBesideAnImage() {
@@ -36,14 +39,31 @@ class ImageTest {
     assertThat(alone.memory().heldBytes(Use.VERSIONS)).isLessThan(1 << 20);
   }
 
+  @Test
+  void aReplayThatReplacesEveryRowDoesNotWaitForOldVersionsToExpire() {
+    Account memory = alone.memory();
+    memory.open(Use.TUPLES).set(memory.limitBytes() - (ROWS << 18) * 5 / 4);
+    var follower = new Partition(new Group(1, 0), Alone.SPEC, alone);
+    byte[] bytes = new byte[256 << 10];
+    for (int i = 0; i < 2 * ROWS; i++) {
+      follower.apply(entry(i / ROWS, new Row(i % ROWS, 0, 0, bytes)));
+      follower.step();
+      assertThat(memory.heldBytes()).isLessThan(memory.limitBytes() + (8 << 20));
+    }
+  }
+
+  private static byte[] entry(int version, Row row) {
+    var out = new Output();
+    new EntryHeader(version, version - 1).write(out);
+    new Delta(out).add(Trees.tuples(0), row);
+    return out.toArray();
+  }
+
   /** It has seen so many versions, each of which rewrote one large row. */
   private Partition followerOf(int versions) {
     var partition = new Partition(new Group(1, 0), Alone.SPEC, alone);
     for (int version = 0; version < versions; version++) {
-      var out = new Output();
-      new EntryHeader(version, version - 1).write(out);
-      new Delta(out).add(Trees.tuples(0), new Row(0, 0, 0, new byte[2 << 20]));
-      partition.apply(out.toArray());
+      partition.apply(entry(version, new Row(0, 0, 0, new byte[2 << 20])));
     }
     return partition;
   }

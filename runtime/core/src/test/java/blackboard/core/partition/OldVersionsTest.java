@@ -151,6 +151,17 @@ class OldVersionsTest {
   }
 
   @Test
+  void aYoungVersionIsShedOnlyOnceItHoldsMuch() {
+    var replica = new Replica();
+    replica.run(putRows(8, 1, KEPT_BYTES / 8));
+    replica.snapshots.shed(0, replica.store, KEPT_BYTES / 2);
+    assertThat(replica.kept()).isOne();
+    putRows(8, 1, KEPT_BYTES / 8).accept(replica.store);
+    replica.snapshots.shed(0, replica.store, KEPT_BYTES / 2);
+    assertThat(replica.kept()).isZero();
+  }
+
+  @Test
   void theNewestAndThePinnedOutlastTheBoundOnOldVersions() {
     var replica = new Replica();
     replica.run(putRows(1, 1, KEPT_BYTES + 1));
