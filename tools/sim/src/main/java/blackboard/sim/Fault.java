@@ -18,6 +18,8 @@ enum Fault {
   OUTAGE,
   CLOCK_JUMP,
   OLD_DISK,
+  /** A node goes on with a copy of its folder, or goes back to the one that it left, intact. */
+  OTHER_FOLDER,
   EMPTY_DISK,
   DAMAGED_DISK,
   FULL_DISK,

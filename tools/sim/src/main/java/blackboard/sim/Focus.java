@@ -8,6 +8,7 @@ import static blackboard.sim.Fault.FULL_DISK;
 import static blackboard.sim.Fault.JOIN;
 import static blackboard.sim.Fault.LOSE_NODE;
 import static blackboard.sim.Fault.OLD_DISK;
+import static blackboard.sim.Fault.OTHER_FOLDER;
 import static blackboard.sim.Fault.PASSING_SPACE;
 import static blackboard.sim.Fault.POWER_CUT;
 import static blackboard.sim.Fault.POWER_CUT_ALL;
@@ -85,7 +86,7 @@ enum Focus {
               dice,
               dice.nextInt(3, 6),
               false,
-              List.of(JOIN, DRAIN, OLD_DISK, EMPTY_DISK, DAMAGED_DISK, FULL_DISK, POWER_CUT_ALL));
+              List.of(JOIN, DRAIN, OLD_DISK, OTHER_FOLDER, EMPTY_DISK, DAMAGED_DISK, FULL_DISK, POWER_CUT_ALL));
     };
   }
 

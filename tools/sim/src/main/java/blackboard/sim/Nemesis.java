@@ -20,10 +20,11 @@ import org.jspecify.annotations.Nullable;
 final class Nemesis {
   static final int MAX_NODES = 8;
   static final String RETURNED = "control: a node came back after it had left the map";
+  static final String WENT_BACK = "disk: a node went back to an earlier folder";
   private static final long THICK_NANOS = 200 * MILLIS;
 
   private static final List<Fault> NEED_THREE_REPLICAS =
-      List.of(Fault.OLD_DISK, Fault.EMPTY_DISK, Fault.DAMAGED_DISK, Fault.LOSE_NODE, Fault.RETURN);
+      List.of(Fault.OLD_DISK, Fault.OTHER_FOLDER, Fault.EMPTY_DISK, Fault.DAMAGED_DISK, Fault.LOSE_NODE, Fault.RETURN);
 
   private final World world;
   private final Dice dice;
@@ -34,6 +35,7 @@ final class Nemesis {
   private final List<Span> outages = new ArrayList<>();
 
   private final Map<Integer, Map<String, byte[]>> backups = new HashMap<>();
+  private final Map<Integer, SimDisk.Folder> otherFolders = new HashMap<>();
   private long longestFaultNanos;
   private @Nullable SimNode spoilt;
   private int leastNodes = 3;
@@ -143,6 +145,7 @@ final class Nemesis {
           (dice.chance(0.2) ? clients.process : node.process())
               .jumpClock(dice.spread(10 * MILLIS, 20 * SECONDS));
       case OLD_DISK -> spoil(node, disk -> disk.restore(backups.getOrDefault(node.id(), Map.of())));
+      case OTHER_FOLDER -> changeFolder(node);
       case EMPTY_DISK -> spoil(node, disk -> disk.restore(Map.of()));
       case DAMAGED_DISK -> spoil(node, disk -> world.note(disk.damage()));
       case FULL_DISK -> {
@@ -180,7 +183,7 @@ final class Nemesis {
   private boolean isPossible(Fault fault, SimNode node) {
     return switch (fault) {
       case OLD_DISK -> backups.containsKey(node.id()) && maySpoil(node);
-      case EMPTY_DISK, DAMAGED_DISK -> maySpoil(node);
+      case OTHER_FOLDER, EMPTY_DISK, DAMAGED_DISK -> maySpoil(node);
       case OUTAGE -> isReplicated();
       case PARTIAL_CUT -> cluster.staying().size() >= 3 && cluster.staying().contains(node);
 
@@ -203,7 +206,13 @@ final class Nemesis {
   }
 
   private boolean maySpoil(SimNode node) {
-    return isReplicated() && (spoilt == null || spoilt.equals(node) || cluster.isSound(spoilt));
+    return isReplicated() && (spoilt == null || spoilt.equals(node) || isRepaired(spoilt));
+  }
+
+  /** A folder that was left intact takes itself for sure until it has heard otherwise. */
+  private boolean isRepaired(SimNode node) {
+    return cluster.isSound(node)
+        && (!otherFolders.containsKey(node.id()) || cluster.isCurrentEverywhere(node));
   }
 
   /** Whether every group has had three voters. Only {@link #leastNodes} lets one fall below. */
@@ -275,6 +284,18 @@ final class Nemesis {
     spoilt = node;
     crash(node, dice.nextBoolean() ? SimNode::kill : SimNode::cutPower);
     how.accept(node.disk);
+  }
+
+  private void changeFolder(SimNode node) {
+    spoilt = node;
+    crash(node, SimNode::kill);
+    SimDisk.Folder next = otherFolders.get(node.id());
+    if (next == null) {
+      next = new SimDisk.Folder(dice.chance(0.7) ? node.disk.copy() : Map.of(), new byte[0]);
+    } else {
+      world.coverage().count(WENT_BACK);
+    }
+    otherFolders.put(node.id(), node.disk.exchange(next));
   }
 
   private void pause(SimProcess process) {

@@ -179,6 +179,13 @@ final class SimCluster {
     return unsure.isEmpty();
   }
 
+  /** Whether each of a node's replicas has all that its group has committed. */
+  boolean isCurrentEverywhere(SimNode node) {
+    return node.status().stream()
+        .flatMap(status -> status.replicas().stream())
+        .allMatch(it -> node.replica(it.group()).map(Auditor.Replica::isCurrent).orElse(false));
+  }
+
   /** Why the cluster is not yet at rest: all nodes in, all moves done, all replicas current. */
   Optional<String> unrest() {
     if (map().isEmpty()) {

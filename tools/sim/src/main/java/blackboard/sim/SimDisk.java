@@ -131,6 +131,17 @@ final class SimDisk {
     syncNames();
   }
 
+  /** A folder that no node is using, with the witness that it had. */
+  record Folder(Map<String, byte[]> files, byte[] witness) {}
+
+  /** Takes another folder in place of this one, which it returns. */
+  Folder exchange(Folder other) {
+    var own = new Folder(copy(), witness);
+    restore(other.files);
+    witness = other.witness;
+    return own;
+  }
+
   /** Flips a bit in one file, cuts it short or deletes it, and says which. */
   String damage() {
     Map<String, byte[]> files = copy();

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A machine with one disk, on which a real {@link Node} is started again and again. */
@@ -38,6 +39,18 @@ final class SimNode {
 
   /** Whether it starts with no --join, as a first node may. */
   boolean lacksJoin;
+
+  /** Whether its replicas are held to their groups' one history. */
+  boolean isAudited = true;
+
+  /** The nodes that its --join leaves out. */
+  List<SimNode> notInJoin = List.of();
+
+  /** Hears why the node has stopped for good, which only a test may expect. */
+  Consumer<String> whenItGivesUp =
+      message -> {
+        throw new Failure(this + " gave up: " + message);
+      };
 
   private int id;
   private boolean served;
@@ -160,7 +173,7 @@ final class SimNode {
     world
         .coverage()
         .count(storage.doubt().isPresent() ? "node: started unsure" : "node: started sure");
-    seeds = cluster.nodes().stream().filter(other -> other.number != number).toList();
+    seeds = cluster.nodes().stream().filter(other -> other.number != number && !notInJoin.contains(other)).toList();
     List<String> others = seeds.stream().map(SimNode::address).toList();
     askingForId = mayGoByAddress() && dice.nextBoolean();
     toldItsId = !askingForId && !cluster.picksIds();
@@ -204,6 +217,9 @@ final class SimNode {
   }
 
   private Machine watch(Group group, Machine machine) {
+    if (!isAudited) {
+      return machine;
+    }
     Auditor.Replica replica = cluster.auditor().watch(this, group, machine);
     replicas.put(group, replica);
     return replica;
@@ -383,7 +399,8 @@ final class SimNode {
 
     @Override
     public void failed(String message) {
-      throw new Failure(SimNode.this + " gave up: " + message);
+      whenItGivesUp.accept(message);
+      stop("has given up", false);
     }
 
     @Override

@@ -10,6 +10,7 @@ import static blackboard.sim.Fault.KILL;
 import static blackboard.sim.Fault.KILL_ALL;
 import static blackboard.sim.Fault.LOSE_NODE;
 import static blackboard.sim.Fault.OLD_DISK;
+import static blackboard.sim.Fault.OTHER_FOLDER;
 import static blackboard.sim.Fault.PAUSE;
 import static blackboard.sim.Fault.POWER_CUT;
 import static blackboard.sim.Fault.POWER_CUT_ALL;
@@ -79,6 +80,11 @@ class ThemedStormsTest {
   @Test
   void noConsumedTupleReturnsFromAnOldDisk() {
     storm(3, _ -> new Jobs(3), List.of(OLD_DISK, KILL_ALL), "fault: old disk", "client: takes");
+  }
+
+  @Test
+  void noSavedTupleIsLostToAFolderThatItsNodeHadLeft() {
+    storm(3, _ -> new Jobs(3), List.of(OTHER_FOLDER, KILL), Nemesis.WENT_BACK);
   }
 
   @Test

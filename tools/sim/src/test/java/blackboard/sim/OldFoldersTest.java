@@ -1,0 +1,163 @@
+package blackboard.sim;
+
+import static blackboard.sim.Timeline.MILLIS;
+import static blackboard.sim.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.core.agent.SavedMap;
+import blackboard.core.health.Health;
+import blackboard.core.health.Removal;
+import blackboard.core.log.Recovery;
+import blackboard.sim.TreeSum.Note;
+import blackboard.wire.Group;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.NodeStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No old or copied folder may count in a majority, lead, or spread its map. */
+class OldFoldersTest {
+  @Test
+  void aFolderThatItsNodeHasLeftCountsForNothingThoughItIsIntact() {
+    Script script = new Script(3, 4, new TreeSum(false));
+    SimNode moved = script.cluster.node(3);
+    moved.kill();
+    SimDisk.Folder first = moved.disk.exchange(new SimDisk.Folder(moved.disk.copy(), new byte[0]));
+    moved.start();
+    script.rest();
+    script.runFor(SECONDS);
+    script.cluster.node(2).kill();
+    script.await(script.space.write(script.onePerPartition()));
+
+    script.cluster.nodes().forEach(SimNode::kill);
+    moved.disk.exchange(first);
+    moved.start();
+    script.cluster.node(2).start();
+    script.runFor(10 * SECONDS);
+    assertThat(replicas(moved)).hasSize(5).noneMatch(it -> it.leader() != 0 || it.sure());
+    assertThat(Removal.plan(health(script), List.of(1)).risky()).hasSize(5);
+
+    script.cluster.node(1).start();
+    script.rest();
+    assertThat(script.readAll(Note.class)).hasSize(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 300})
+  void aCopyOfTheOnceLoneNodeLeadsNothingThoughOnlyOneMemberAnswers(int diskSlowdown) {
+    Script script = new Script(1, 20, new TreeSum(false));
+    SimNode first = script.cluster.node(1);
+    Map<String, byte[]> copy = first.disk.copy();
+    growTo(script, 3);
+    growTo(script, 5);
+    script.await(script.space.write(script.onePerPartition()));
+    List<SimNode> silent = script.cluster.nodes().subList(1, 4);
+
+    first.cutPower();
+    first.disk.restore(copy);
+    silent.forEach(node -> node.process().pause());
+    first.notInJoin = List.copyOf(silent);
+    first.start();
+    script.world.timeline().runUntil(() -> first.status().isPresent(), 10 * SECONDS);
+    first.slowDownDisk(diskSlowdown);
+    for (int step = 0; step < 1000; step++) {
+      script.runFor(20 * MILLIS);
+      assertThat(replicas(first)).noneMatch(it -> it.leader() == 1);
+    }
+
+    first.mendDisk();
+    silent.forEach(node -> node.process().resume());
+    script.rest();
+    assertThat(script.readAll(Note.class)).hasSize(20);
+  }
+
+  /** Nothing can keep it from leading while it is out of reach and has been told of nobody. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60})
+  void aCopyThatHasGoneOnAloneStopsForGoodWhenItMeetsTheCluster(int changesOfItsMap) {
+    Script script = new Script(1, 2, new TreeSum(false));
+    SimNode first = script.cluster.node(1);
+    Map<String, byte[]> copy = first.disk.copy();
+    growTo(script, 5);
+    script.await(script.space.write(script.onePerPartition()));
+    List<SimNode> others = script.cluster.nodes().subList(1, 5);
+    ClusterMap before = others.getFirst().map().orElseThrow();
+
+    first.cutPower();
+    first.disk.restore(copy);
+    first.lacksJoin = true;
+    first.isAudited = false;
+    List<String> reasons = new ArrayList<>();
+    first.whenItGivesUp = reasons::add;
+    Runnable mend = script.isolate(first);
+    // Each leader of the control group makes a new version.
+    for (int i = 0; i <= changesOfItsMap; i++) {
+      first.kill();
+      first.start();
+      script.runFor(i == 0 ? 5 * SECONDS : 300 * MILLIS);
+    }
+    assertThat(replicas(first)).allMatch(it -> it.leader() == 1);
+    assertThat(first.map().orElseThrow().version() > before.version() + 10)
+        .isEqualTo(changesOfItsMap > 0);
+
+    mend.run();
+    script.runFor(10 * SECONDS);
+    assertThat(reasons).singleElement().asString().contains("empty data folder");
+    for (SimNode other : others) {
+      ClusterMap map = other.map().orElseThrow();
+      assertThat(map.members()).hasSize(5);
+      assertThat(map.roll().admissions()).isEqualTo(before.roll().admissions());
+    }
+    assertThat(script.readAll(Note.class)).hasSize(2);
+
+    script.isolate(first);
+    first.start();
+    script.runFor(SECONDS);
+    assertThat(reasons).hasSize(2);
+  }
+
+  @Test
+  void aNodeHoldsItsGroupsAloneUntilANewcomerVotes() {
+    Script script = new Script(1, 1, new TreeSum(false));
+    SimNode first = script.cluster.node(1);
+    SimNode newcomer = script.cluster.add();
+    script.world.timeline().runUntil(() -> newcomer.status().isPresent(), 10 * SECONDS);
+    newcomer.hangDisk();
+    script.runFor(10 * SECONDS);
+    assertThat(script.placement(Group.CONTROL).replicas()).hasSize(2);
+    assertThat(script.placement(script.partition(0)).replicas()).hasSize(2);
+    assertThat(showsLoneNode(first)).isTrue();
+
+    newcomer.mendDisk();
+    script.rest();
+    script.runFor(3 * SECONDS);
+    assertThat(showsLoneNode(first)).isFalse();
+  }
+
+  private static boolean showsLoneNode(SimNode node) {
+    return SavedMap.showsLoneNode(new Recovery(node.disk.mount(() -> {}, () -> {})), true);
+  }
+
+  private static void growTo(Script script, int nodes) {
+    while (script.cluster.nodes().size() < nodes) {
+      script.cluster.add();
+    }
+    script.rest();
+    script.runFor(20 * SECONDS);
+    script.rest();
+  }
+
+  private static List<NodeStatus.Replica> replicas(SimNode node) {
+    return node.status().orElseThrow().replicas();
+  }
+
+  private static Health health(Script script) {
+    return Health.of(
+        script.cluster.liveMap().orElseThrow(),
+        script.cluster.nodes().stream().flatMap(node -> node.status().stream()).toList());
+  }
+}
