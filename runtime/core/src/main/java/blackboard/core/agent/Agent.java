@@ -102,7 +102,7 @@ public final class Agent implements Owner {
     jars = new Jars(parts.storage(), calls, this::anyPeer);
     meter = new LoadMeter(self, config, parts, host, calls);
     replicas =
-        new Replicas(self, map.cluster(), config, parts, host, calls, jars, meter, this::map);
+        new Replicas(self, map.cluster(), config, parts, host, calls, jars, meter, feed);
   }
 
   public void start() {
@@ -228,7 +228,23 @@ public final class Agent implements Owner {
 
   @Override
   public void dismiss(Standing standing) {
-    if (standing == Standing.MEMBER || dismissed) {
+    // A map of another history has no say.
+    if (standing != Standing.MEMBER && standing != Standing.STRANGER) {
+      stop(standing);
+    }
+  }
+
+  @Override
+  public boolean yieldsTo(int node) {
+    boolean isCopy = map().version() > 0 && map().members().size() == 1 && !map().hasHad(node);
+    if (isCopy) {
+      stop(Standing.STRANGER);
+    }
+    return isCopy;
+  }
+
+  private void stop(Standing standing) {
+    if (dismissed) {
       return;
     }
     dismissed = true;
@@ -253,6 +269,8 @@ public final class Agent implements Owner {
     Standing standing = peer.standingIn(map());
     if (standing == Standing.MEMBER) {
       replicas.calledBy(peer.address());
+    } else if (standing == Standing.STRANGER) {
+      yieldsTo(peer.node());
     }
     return standing;
   }

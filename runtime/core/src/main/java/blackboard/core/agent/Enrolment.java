@@ -35,6 +35,9 @@ public final class Enrolment {
   /** After this many failures to join, the control group may be waiting for this very node. */
   private static final int PATIENT_REFUSALS = 2;
 
+  /** A file of this name says that the folder has gone on beside its own cluster. */
+  private static final String FORKED = "forked";
+
   private final NodeConfig config;
   private final NodeParts parts;
   private final Storage storage;
@@ -101,7 +104,9 @@ public final class Enrolment {
     Incarnation was = found.restarted(config.address(), storage.bootId(), saved);
     self = was;
     ClusterMap map = saved.orElseGet(() -> alone(identity.cluster(), 0, was.node(), List.of()));
-    if (found.ended()) {
+    if (storage.blobNames().contains(FORKED)) {
+      refuseFork();
+    } else if (found.ended()) {
       joinAnew(map);
     } else if (config.id() != 0 && config.id() != was.node()) {
       parts
@@ -153,12 +158,23 @@ public final class Enrolment {
               .failed(
                   "another machine has run as node %d since this data folder last did%s"
                       .formatted(was.node(), advice));
+      // At its next start it would serve its own history again, or mix that with the cluster's.
+      case STRANGER -> storage.saveBlob(FORKED, new byte[0], this::refuseFork);
       case DEPARTED -> {
         new SavedIncarnation(was, true).write(storage);
         dropReplicas();
         storage.sync(news.draining() ? parts.events()::left : () -> joinAnew(news.map()));
       }
     }
+  }
+
+  private void refuseFork() {
+    parts
+        .events()
+        .failed(
+            "this data folder is a copy from before the cluster grew, and has gone on without it;"
+                + " keep the folder if its own writes matter, and start the node on an empty data"
+                + " folder with --join");
   }
 
   private void dropReplicas() {

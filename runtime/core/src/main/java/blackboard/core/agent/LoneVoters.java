@@ -7,16 +7,17 @@ import blackboard.wire.Group;
 import blackboard.wire.Network;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.NodeStatus;
+import blackboard.wire.control.Placement;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Supplier;
 
 /**
  * Keeps an old copy of a one-node cluster's disk from starting a second history.
@@ -24,8 +25,8 @@ import java.util.function.Supplier;
  * <p>An unsure replica needs every voter's consent to lead, which proves nothing if its disk says
  * that it is the only voter: the group may have grown since. Such a replica waits long enough for
  * running peers to dial it, and then until those and the nodes that it was told to join have
- * answered, and for good if one of them knows of other voters. The others know nothing of a space
- * that has been dropped since, so a partition's replica also waits for a map as new as theirs.
+ * answered, and for good if one of them knows of other voters. Those nodes may hold nothing of the
+ * group, so it also fetches a map as new as theirs, and hears the holders which that names.
  */
 final class LoneVoters {
   /** Running peers dial a node that they have lost at least once a second. */
@@ -35,14 +36,20 @@ final class LoneVoters {
   private final long cluster;
   private final Network network;
   private final Host host;
-  private final Supplier<ClusterMap> map;
+  private final MapFeed feed;
   private final long callMillis;
   private final Set<String> unheard = new TreeSet<>();
   private final Set<String> beingAsked = new TreeSet<>();
   private final Map<Group, Set<Integer>> votersHeardOf = new TreeMap<>();
   private final Set<Group> held = new TreeSet<>();
   private final Set<String> callers = new TreeSet<>();
+  private final Set<String> answered = new TreeSet<>();
+
+  /** The nodes that have answered, at whatever address, or that an operator has given up. */
+  private final Set<Integer> settled = new TreeSet<>();
+
   private long mapVersionHeardOf;
+  private String newestMapAddress = "";
   private boolean listening;
 
   LoneVoters(
@@ -51,8 +58,8 @@ final class LoneVoters {
       NodeConfig config,
       Network network,
       Host host,
-      Supplier<ClusterMap> map) {
-    this.map = map;
+      MapFeed feed) {
+    this.feed = feed;
     this.self = self;
     this.cluster = cluster;
     this.network = network;
@@ -86,9 +93,16 @@ final class LoneVoters {
     }
   }
 
+  void giveUp(List<Integer> nodes) {
+    settled.addAll(nodes);
+  }
+
   void beat() {
     held.removeIf(group -> !isLone(group) || release(group));
-    for (String address : held.isEmpty() ? Set.<String>of() : unheard) {
+    if (!held.isEmpty() && feed.map().version() < mapVersionHeardOf) {
+      feed.fetchFrom(newestMapAddress);
+    }
+    for (String address : awaited()) {
       if (beingAsked.add(address)) {
         byte[] request = Codec.of(NodeRequest.class).encode(new NodeRequest.GetStatus());
         DirectCall.make(
@@ -102,24 +116,62 @@ final class LoneVoters {
   }
 
   private boolean release(Group group) {
-    boolean safe = !listening && unheard.isEmpty() && !isOutgrown(group) && !mayBeDropped(group);
+    ClusterMap map = feed.map();
+    Optional<Placement> placement = map.placement(group);
+    // Otherwise this would wait until the map has reached the disk.
+    placement.ifPresent(it -> host.fence(group, it.settledEpoch()));
+    boolean safe =
+        !listening
+            && unheard.isEmpty()
+            && map.version() >= mapVersionHeardOf
+            && placement.isPresent()
+            && unheardHolders(group).isEmpty()
+            && !isOutgrown(group);
     host.allowLeadingAlone(group, safe);
     return safe;
+  }
+
+  private Set<String> awaited() {
+    Set<String> addresses = new TreeSet<>();
+    for (Group group : held) {
+      addresses.addAll(unheard);
+      addresses.addAll(unheardHolders(group));
+    }
+    return addresses;
+  }
+
+  /** A move that the map has yet to see finished may already have made them voters. */
+  private List<String> unheardHolders(Group group) {
+    ClusterMap map = feed.map();
+    List<Integer> learners = host.status(group).map(GroupStatus::learners).orElse(List.of());
+    return map.placement(group).map(Placement::holders).orElse(List.of()).stream()
+        .filter(node -> node != self && !settled.contains(node) && !learners.contains(node))
+        .flatMap(node -> map.member(node).map(Member::address).stream())
+        .filter(address -> !answered.contains(address))
+        .toList();
   }
 
   private void heard(String address, Optional<NodeReply> reply) {
     beingAsked.remove(address);
     if (reply.orElse(null) instanceof NodeReply.Status(NodeStatus status)
         && status.cluster() == cluster) {
-      mapVersionHeardOf = Math.max(mapVersionHeardOf, status.mapVersion());
+      settled.add(status.node());
+      if (status.mapVersion() > mapVersionHeardOf) {
+        mapVersionHeardOf = status.mapVersion();
+        newestMapAddress = address;
+      }
       for (NodeStatus.Replica replica : status.replicas()) {
         votersHeardOf
             .computeIfAbsent(replica.group(), _ -> new TreeSet<>())
             .addAll(replica.voters());
       }
     }
-    if (reply.isPresent() && unheard.remove(address) && unheard.isEmpty()) {
-      beat();
+    if (reply.isPresent()) {
+      answered.add(address);
+      unheard.remove(address);
+      if (awaited().isEmpty()) {
+        beat();
+      }
     }
   }
 
@@ -130,11 +182,6 @@ final class LoneVoters {
         .anyMatch(voter -> voter != self && !learners.contains(voter));
   }
 
-  private boolean mayBeDropped(Group group) {
-    return !group.equals(Group.CONTROL)
-        && (map.get().version() < mapVersionHeardOf || map.get().placement(group).isEmpty());
-  }
-
   private boolean isLone(Group group) {
     Optional<GroupStatus> status = host.status(group);
     return status.isPresent()
@@ -143,10 +190,11 @@ final class LoneVoters {
   }
 
   Optional<String> problem() {
-    return held.isEmpty() || unheard.isEmpty()
+    Set<String> awaited = awaited();
+    return awaited.isEmpty()
         ? Optional.empty()
         : Optional.of(
-            "its disk may be a copy from before the cluster grew, so it waits to hear from %s; start those, or start it without them in --join"
-                .formatted(String.join(", ", unheard)));
+            "its disk may be a copy from before the cluster grew, so it waits to hear from %s; start those%s"
+                .formatted(String.join(", ", awaited), unheard.isEmpty() ? ", even on an empty disk" : ", or start it without them in --join"));
   }
 }

@@ -10,6 +10,7 @@ import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.Incarnation;
+import blackboard.wire.control.MapDelta;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
@@ -188,7 +189,7 @@ final class MapFeed {
               1, history.map().cluster(), Codec.of(NodeRequest.class).encode(request())),
           config.tuning().callMillis(),
           body -> {
-            body.map(Codec.of(NodeReply.class)::decode).ifPresent(this::learn);
+            body.map(Codec.of(NodeReply.class)::decode).ifPresent(it -> learnFrom(address, it));
             // The first answer ends the round: waiting on a dead address would make this node
             // silent.
             if (awaited.remove(address) && (body.isPresent() || awaited.isEmpty())) {
@@ -196,6 +197,33 @@ final class MapFeed {
               rest();
             }
           });
+    }
+  }
+
+  ClusterMap map() {
+    return history.map();
+  }
+
+  /** Asks whoever is at an address for its whole map. */
+  void fetchFrom(String address) {
+    byte[] request = Codec.of(NodeRequest.class).encode(new NodeRequest.GetMap(0));
+    DirectCall.make(
+        parts.network(),
+        address,
+        new Envelope.ToNode(1, map().cluster(), request),
+        config.tuning().callMillis(),
+        body -> body.map(Codec.of(NodeReply.class)::decode).ifPresent(it -> learnFrom(address, it)));
+  }
+
+  /**
+   * No hello has shown that a member answers there. It may be a node that was removed, and has gone
+   * on to maps of its own, which only a whole one would show.
+   */
+  private void learnFrom(String address, NodeReply reply) {
+    switch (reply) {
+      case NodeReply.Deltas(List<MapDelta> news) when !news.isEmpty() -> fetchFrom(address);
+      case NodeReply.Whole(ClusterMap whole) when !history.mayLeadTo(whole) -> {}
+      default -> learn(reply);
     }
   }
 

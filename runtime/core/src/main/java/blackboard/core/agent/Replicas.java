@@ -20,7 +20,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -67,6 +66,7 @@ final class Replicas {
   /** The groups on disk that are not open: the map does not place them here, or not yet. */
   private final TreeSet<Group> strays;
 
+  private boolean isPlacedAlone;
   private boolean reporting;
   private long beats;
 
@@ -79,7 +79,7 @@ final class Replicas {
       Calls calls,
       Jars jars,
       LoadMeter meter,
-      Supplier<ClusterMap> newestMap) {
+      MapFeed feed) {
     this.self = self;
     this.config = config;
     turnover = new Turnover(config.oldVersionBytes());
@@ -88,7 +88,7 @@ final class Replicas {
     this.calls = calls;
     this.jars = jars;
     this.meter = meter;
-    loneVoters = new LoneVoters(self, cluster, config, parts.network(), host, newestMap);
+    loneVoters = new LoneVoters(self, cluster, config, parts.network(), host, feed);
     strays = new TreeSet<>(host.stored());
   }
 
@@ -97,12 +97,13 @@ final class Replicas {
    * back on it.
    */
   void match(ClusterMap map) {
-    parts.storage().keepMarkExact(map.control().replicas().size() == 1);
+    isPlacedAlone = SavedMap.placesAlone(map, self);
     // The control group may need this voter to elect the leader that has a newer map.
     if (strays.contains(Group.CONTROL)) {
       open(Group.CONTROL, map, map.control());
     }
     if (map.version() == 0) {
+      noteSolitude();
       return;
     }
     map.forEachGroup((group, placement) -> {
@@ -117,7 +118,15 @@ final class Replicas {
       }
     });
     spaces.forEach((id, space) -> map.space(id).ifPresent(each -> space.want(each.spec())));
+    noteSolitude();
     reportSettled();
+  }
+
+  /** The map says where a group should be long before its newcomers hold anything. */
+  private void noteSolitude() {
+    boolean alone = isPlacedAlone || host.holdsAGroupAlone();
+    parts.storage().keepMarkExact(alone);
+    SavedMap.markLone(parts.storage(), alone);
   }
 
   private Replica open(Group group, ClusterMap map, Placement placement) {
@@ -209,6 +218,7 @@ final class Replicas {
 
   void beat() {
     loneVoters.beat();
+    noteSolitude();
     reportSettled();
     if ((++beats > MOST_BEATS_REPLAYING || !isReplaying()) && host.ailment().isEmpty()) {
       askForLeads();
@@ -316,6 +326,7 @@ final class Replicas {
   }
 
   void abandon(List<Integer> nodes, List<NodeRequest.BestLog> groups) {
+    loneVoters.giveUp(nodes);
     for (NodeRequest.BestLog best : groups) {
       for (int node : nodes) {
         host.forceRemove(best.group(), node, best.lastTerm(), best.lastIndex());

@@ -86,6 +86,7 @@ final class RollCall {
     }
     if (reply.orElse(null) instanceof NodeReply.Verdict(Standing standing, Incarnation judge)
         && standing != Standing.MEMBER
+        && standing != Standing.STRANGER
         && judge.standingIn(map) != Standing.REMOVED) {
       awaited.clear();
       then.accept(standing);

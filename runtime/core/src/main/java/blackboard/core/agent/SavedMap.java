@@ -16,6 +16,9 @@ import java.util.Optional;
 public final class SavedMap {
   private static final String NAME = "map";
 
+  /** A file of this name says that the node is some group's only voter, whatever the map wants. */
+  private static final String LONE = "lone";
+
   private SavedMap() {}
 
   static Optional<ClusterMap> read(Storage storage) {
@@ -31,21 +34,33 @@ public final class SavedMap {
     storage.saveBlob(NAME, Codec.of(ClusterMap.class).encode(map), done);
   }
 
+  /** It is kept outside the log, since it is wanted when that is damaged. */
+  static void markLone(Storage storage, boolean lone) {
+    if (lone == storage.blobNames().contains(LONE)) {
+      return;
+    }
+    if (lone) {
+      storage.saveBlob(LONE, new byte[0], () -> {});
+    } else {
+      storage.deleteBlob(LONE);
+    }
+  }
+
   /**
    * Whether the folder may hold a group's only replica, which no peer could repair. Without a map,
    * it may unless the node has been told of others.
    */
   public static boolean showsLoneNode(Recovery folder, boolean hasSeeds) {
     int self = folder.identity().map(Identity::node).orElse(0);
-    return folder
+    return folder.readBlob(LONE).isPresent() || folder
         .readBlob(NAME)
         .map(SavedMap::decode)
-        .map(map -> map.members().size() == 1 || holdsAlone(map, self))
+        .map(map -> map.members().size() == 1 || placesAlone(map, self))
         .orElse(self != 0 && !hasSeeds);
   }
 
   /** The others may be gone from the group long before they are gone from the map. */
-  private static boolean holdsAlone(ClusterMap map, int node) {
+  static boolean placesAlone(ClusterMap map, int node) {
     List<Placement> placements = new ArrayList<>();
     map.forEachGroup((_, placement) -> placements.add(placement));
     return placements.stream().anyMatch(it -> it.replicas().equals(List.of(node)));

@@ -47,6 +47,28 @@ public final class MapHistory {
     }
   }
 
+  /**
+   * False if a map with a later version cannot have come from this one. Only a removal that accepts
+   * the loss of data can take a cluster back.
+   */
+  public boolean mayLeadTo(ClusterMap later) {
+    if (map.version() == 0
+        || later.version() <= map.version()
+        || later.roll().removals().stream()
+            .anyMatch(it -> it.atOnce() && !map.roll().removals().contains(it))) {
+      return true;
+    }
+    return later.control().epoch() >= map.control().epoch()
+        && later.lastSpace() >= map.lastSpace()
+        && later.members().stream().allMatch(it -> mayHave(it.id(), later.roll().since(it.id())));
+  }
+
+  /** Whether a later map may have this stay of a node: it has not begun, or not ended. */
+  private boolean mayHave(int node, long since) {
+    return since > map.version()
+        || (map.member(node).isPresent() && map.roll().since(node) == since);
+  }
+
   /** Takes whatever is new in a reply, and says whether anything was. */
   public boolean learn(NodeReply reply) {
     long before = map.version();

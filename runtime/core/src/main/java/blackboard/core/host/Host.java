@@ -225,6 +225,11 @@ public final class Host implements Network.Receiver {
     return replicas.stream().map(Replica::status).toList();
   }
 
+  /** Whether this node is some group's only voter, so that no peer could repair its disk. */
+  public boolean holdsAGroupAlone() {
+    return replicas.stream().anyMatch(replica -> replica.raft.holdsAlone());
+  }
+
   /** How this node is slow, in words for a user, while it is too slow to lead. */
   public Optional<String> ailment() {
     return shared.checkup().ailment();
@@ -292,6 +297,9 @@ public final class Host implements Network.Receiver {
     switch (message) {
       case ForReplica(Group group, Message said) -> {
         Replica replica = replica(group);
+        if (replica != null && replica.raft.isContestedBy(from, said) && owner.yieldsTo(from)) {
+          return;
+        }
         if (replica != null) {
           replica.receive(from, said);
         } else if (said instanceof Message.ImagePiece piece) {

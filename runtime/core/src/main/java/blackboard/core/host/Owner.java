@@ -34,6 +34,14 @@ public interface Owner extends Peers {
     return Allowance.UNLIMITED;
   }
 
+  /**
+   * A node acts as a voter of a group in which this one is sure that it votes alone. Returns
+   * whether this one stops, as a copy from before the cluster grew.
+   */
+  default boolean yieldsTo(int node) {
+    return false;
+  }
+
   /** A call to the node itself, from a client or another node. */
   void call(Caller caller, byte[] body);
 

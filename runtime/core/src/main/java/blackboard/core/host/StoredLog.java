@@ -25,6 +25,11 @@ record StoredLog(Storage storage, GroupLog log) implements Log {
   }
 
   @Override
+  public void doubt() {
+    log.doubt();
+  }
+
+  @Override
   public byte[] state() {
     return log.state();
   }

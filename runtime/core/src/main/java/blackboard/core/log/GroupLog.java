@@ -23,7 +23,7 @@ public final class GroupLog {
   private final Group group;
   private final EntryIndex entries;
   private final ReadAhead readAhead;
-  private final long bootId;
+  private long bootId;
   private boolean sure;
   private byte[] state;
   private Optional<Checkpoint> checkpoint;
@@ -63,6 +63,13 @@ public final class GroupLog {
 
   public void markSure() {
     sure = true;
+    save();
+  }
+
+  /** For when the group shows that another folder has acted as this replica. */
+  public void doubt() {
+    bootId = storage.newBootId();
+    sure = false;
     save();
   }
 

@@ -341,7 +341,7 @@ public final class Storage implements AutoCloseable {
   }
 
   /** Positive, so that 0 can stand for none. */
-  private long newBootId() {
+  long newBootId() {
     return random.nextLong(1, Long.MAX_VALUE);
   }
 

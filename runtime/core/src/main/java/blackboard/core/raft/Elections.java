@@ -128,12 +128,15 @@ final class Elections {
   /** A voter has appeared, so an attempt that is waiting for it may now succeed. */
   void voterAppeared(int node) {
     if (trial != null && !trial.answered(node) && raft.members().voters().contains(node)) {
-      raft.send(node, request(trial.term, true));
+      raft.send(node, request(node, trial.term, true));
     }
   }
 
   void receive(int from, AskVote ask) {
     int order = compareLog(ask);
+    if (order >= 0) {
+      raft.doubtUnlessNamed(ask.voterBootId());
+    }
     boolean granted;
     if (ask.trial()) {
       granted = ask.term() > raft.term() && order >= 0 && yieldsTo(from, order);
@@ -276,13 +279,13 @@ final class Elections {
     Poll opened = new Poll(term, raft.self, raft.members(), raft.gone());
     for (Poll.Ballot ballot : opened.ballots) {
       if (ballot.node != raft.self) {
-        raft.send(ballot.node, request(term, isTrial));
+        raft.send(ballot.node, request(ballot.node, term, isTrial));
       }
     }
     return opened;
   }
 
-  private AskVote request(long term, boolean isTrial) {
+  private AskVote request(int node, long term, boolean isTrial) {
     long lastIndex = raft.log.lastIndex();
     return new AskVote(
         term,
@@ -290,7 +293,8 @@ final class Elections {
         raft.log.bootId(),
         lastIndex,
         raft.log.term(lastIndex),
-        raft.members().reachedEpoch());
+        raft.members().reachedEpoch(),
+        raft.members().bootIdOf(node));
   }
 
   private Vote ownVote(long term, boolean isTrial) {

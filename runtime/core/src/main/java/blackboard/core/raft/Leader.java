@@ -70,7 +70,7 @@ final class Leader {
       Progress member = find(elector.node);
       if (member != null) {
         member.bootId = elector.bootId;
-        member.sure = elector.sure;
+        member.claimsSure = elector.claimsSure;
       }
     }
   }
@@ -87,7 +87,7 @@ final class Leader {
     return followers.stream()
         .map(each ->
             new Raft.Peer(
-                each.node, isAnswering(each), each.sure && each.bootId != 0, each.matchIndex))
+                each.node, isAnswering(each), each.isSure() && each.bootId != 0, each.matchIndex))
         .toList();
   }
 
@@ -116,6 +116,7 @@ final class Leader {
         members.add(progress);
       }
       progress.voter = member.voter();
+      progress.namedBootId = member.bootId();
       progress.gone = raft.gone().contains(member.node());
     }
     followers.clear();
@@ -159,7 +160,7 @@ final class Leader {
   boolean isCurrent(Progress member) {
     return member.node == raft.self
         || (isAnswering(member)
-            && member.sure
+            && member.isSure()
             && member.mode == Mode.STREAMING
             && member.matchIndex >= startIndex
             && member.nextIndex > raft.commitIndex());
@@ -247,7 +248,7 @@ final class Leader {
   long committableIndex() {
     own.matchIndex = raft.durableIndex();
     own.bootId = log.bootId();
-    own.sure = log.sure();
+    own.claimsSure = log.sure();
     long index = Seat.quorumValue(members, member -> member.matchIndex);
     return index >= startIndex ? index : 0;
   }
@@ -383,7 +384,7 @@ final class Leader {
     return follower.mode != Mode.STREAMING
         || follower.matchIndex < log.lastIndex()
         || follower.silentTicks > 0
-        || !follower.sure
+        || !follower.isSure()
         || (follower.voter && follower.confirmedRound < round);
   }
 
@@ -402,11 +403,11 @@ final class Leader {
       follower.confirmedRound = 0;
       restart(follower, Mode.PROBING, log.lastIndex() + 1);
     }
-    if (follower.bootId != bootId || follower.sure != sure) {
+    if (follower.bootId != bootId || follower.claimsSure != sure) {
       raft.reviewMembers();
     }
     follower.bootId = bootId;
-    follower.sure = sure;
+    follower.claimsSure = sure;
     follower.silentTicks = 0;
     return follower;
   }

@@ -11,6 +11,9 @@ public interface Log {
 
   void markSure();
 
+  /** Takes a new boot id, under which it is not sure. */
+  void doubt();
+
   /** The last state saved, or no bytes. */
   byte[] state();
 

@@ -19,7 +19,8 @@ public record Members(
   /**
    * One replica.
    *
-   * @param bootId the boot id that this entry makes sure by committing, or 0
+   * @param bootId the only boot id under which it counts as sure, and which this entry makes sure
+   *     by committing; 0 if none has been named
    */
   public record Member(int node, boolean voter, long bootId) {}
 
@@ -49,7 +50,12 @@ public record Members(
     return all.size() == target.size() && voters().containsAll(target);
   }
 
-  boolean names(int node, long bootId) {
-    return all.stream().anyMatch(member -> member.node() == node && member.bootId() == bootId);
+  /** The boot id that is named for a node, or 0. */
+  long bootIdOf(int node) {
+    return all.stream()
+        .filter(member -> member.node() == node)
+        .mapToLong(Member::bootId)
+        .findFirst()
+        .orElse(0);
   }
 }

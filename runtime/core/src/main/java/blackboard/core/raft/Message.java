@@ -33,9 +33,13 @@ public sealed interface Message {
       long term, long bootId, boolean sure, long previousIndex, long hintIndex, long hintTerm)
       implements Message {}
 
-  /** A trial asks whether the vote would be given, and changes nobody's term. */
+  /**
+   * A trial asks whether the vote would be given, and changes nobody's term.
+   *
+   * @param voterBootId the boot id that the candidate's log names for the receiver, or 0
+   */
   record AskVote(
-      long term, boolean trial, long bootId, long lastIndex, long lastTerm, long reachedEpoch)
+      long term, boolean trial, long bootId, long lastIndex, long lastTerm, long reachedEpoch, long voterBootId)
       implements Message {}
 
   /**

@@ -27,6 +27,7 @@ final class Poll {
       }
       Ballot ballot = new Ballot(node);
       ballot.voter = member.voter();
+      ballot.namedBootId = member.bootId();
       ballot.gone = gone.contains(node);
       ballots.add(ballot);
     }
@@ -40,7 +41,7 @@ final class Poll {
             (vote.granted() && vote.term() == term)
                 || (!ballot.voter && vote.unpromoted() && (vote.trial() || vote.term() == term));
         ballot.bootId = vote.bootId();
-        ballot.sure = vote.sure();
+        ballot.claimsSure = vote.sure();
       }
     }
   }
@@ -55,7 +56,7 @@ final class Poll {
    */
   boolean won() {
     return Seat.quorumValue(ballots, ballot -> ballot.granted ? 1 : 0) == 1
-        && (ballots.stream().allMatch(ballot -> !ballot.voter || ballot.gone || ballot.sure)
+        && (ballots.stream().allMatch(ballot -> !ballot.voter || ballot.gone || ballot.isSure())
             || ballots.stream().allMatch(ballot -> ballot.voter || ballot.gone || ballot.granted));
   }
 }

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * <p>It departs from Raft in not trusting every disk. A replica that may have forgotten something
  * has a new boot id and is <i>unsure</i>: it counts only in a quorum of every voter, until it holds
  * a committed entry that names that boot id. Such an entry was written after the forgetting, and
- * committed without relying on it, so whatever the replica promised before is settled.
+ * committed without relying on it, so whatever the replica promised before is settled. It
+ * also tells the others to count no earlier boot id, since a node may have several folders.
  */
 public final class Raft {
   /** The kind of entry that belongs to the replicated machine. */
@@ -85,6 +86,7 @@ public final class Raft {
   public void start() {
     // Damage can take the saved term and leave later entries.
     observe(log.term(log.lastIndex()));
+    doubtUnlessNamed(members().bootIdOf(self));
     sendToMembers(new Seek());
     elections.start(term() == 0);
     environment.flushSoon();
@@ -129,6 +131,24 @@ public final class Raft {
   /** Whether this replica knows of committed entries that it does not hold. */
   public boolean lacksCommitted() {
     return memory.isBelowFloor() || memory.isOutdated(members().reachedEpoch());
+  }
+
+  /** Whether no other replica need hold what this one has committed. */
+  public boolean holdsAlone() {
+    List<Integer> alone = List.of(self);
+    return !lacksCommitted()
+        && (members().voters().equals(alone) || membersAt(commitIndex).voters().equals(alone));
+  }
+
+  /**
+   * Whether a message shows that the group has two histories. Its sender takes itself for a voter,
+   * though this replica is sure that it votes alone, and has not added it.
+   */
+  public boolean isContestedBy(int from, Message message) {
+    return (message instanceof Append || message instanceof AskVote)
+        && log.sure()
+        && !members().contains(from)
+        && members().voters().equals(List.of(self));
   }
 
   /** The voters that an operator has declared gone, and that are not yet removed. */
@@ -329,6 +349,7 @@ public final class Raft {
       history.truncateAfter(log.lastIndex());
       history.add(index, members);
       commitIndex = index;
+      doubtUnlessNamed(members().bootIdOf(self));
       reviewMembers();
     }
   }
@@ -402,9 +423,20 @@ public final class Raft {
     log.append(entry);
     if (entry.kind() == MEMBERS) {
       history.add(log.lastIndex(), MEMBERS_CODEC.decode(entry.body()));
+      doubtUnlessNamed(members().bootIdOf(self));
       reviewDue = true;
     }
     environment.flushSoon();
+  }
+
+  /**
+   * Starts again as unsure if a log that is no older than this one names another boot id. This
+   * folder then lacks whatever another has acknowledged in its place.
+   */
+  void doubtUnlessNamed(long namedBootId) {
+    if (log.sure() && Seat.isSupplanted(log.bootId(), namedBootId)) {
+      log.doubt();
+    }
   }
 
   void truncateAfter(long index) {
@@ -477,8 +509,9 @@ public final class Raft {
     steering = true;
     long settledIndex = Math.min(commitIndex, durability.index());
     Members settled = history.at(settledIndex);
-    if (!log.sure() && settled.names(self, log.bootId())) {
+    if (!log.sure() && settled.bootIdOf(self) == log.bootId()) {
       log.markSure();
+      doubtUnlessNamed(members().bootIdOf(self));
       environment.flushSoon();
     }
     memory.raiseFloor(history.writtenAt(settledIndex));

@@ -9,14 +9,29 @@ class Seat {
   boolean voter;
   boolean gone;
 
-  /** Until the member has answered it counts for nothing, so nothing is lost by assuming this. */
-  boolean sure = true;
+  /**
+   * The member's own word. Until it has answered it counts for nothing, so nothing is lost by
+   * assuming this.
+   */
+  boolean claimsSure = true;
 
   /** 0 until the member has answered. */
   long bootId;
 
+  /** As in the counting replica's newest members. */
+  long namedBootId;
+
   Seat(int node) {
     this.node = node;
+  }
+
+  /** A folder cannot know that its node has since run on another, but the log does. */
+  boolean isSure() {
+    return claimsSure && (bootId == 0 || !isSupplanted(bootId, namedBootId));
+  }
+
+  static boolean isSupplanted(long bootId, long namedBootId) {
+    return namedBootId != 0 && namedBootId != bootId;
   }
 
   /**
@@ -48,7 +63,7 @@ class Seat {
       List<S> seats, ToLongFunction<S> value, long least) {
     int count = 0;
     for (S seat : seats) {
-      if (seat.voter && seat.sure && !seat.gone && value.applyAsLong(seat) >= least) {
+      if (seat.voter && seat.isSure() && !seat.gone && value.applyAsLong(seat) >= least) {
         count++;
       }
     }

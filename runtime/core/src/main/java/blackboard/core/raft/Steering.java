@@ -30,7 +30,8 @@ final class Steering {
     reachedEpoch = Math.max(current.reachedEpoch(), committed.settled() ? committed.epoch() : -1);
     for (Member member : current.all()) {
       Progress progress = progress(member.node());
-      long bootId = progress.sure ? member.bootId() : progress.bootId;
+      // A supplanted id is never named again: its folder would count towards its own naming.
+      long bootId = progress.claimsSure ? member.bootId() : progress.bootId;
       all.add(new Member(member.node(), member.voter(), bootId));
     }
   }
@@ -80,7 +81,8 @@ final class Steering {
       if (!member.voter()
           && current.contains(member.node())
           && leader.isCurrent(progress(member.node()))) {
-        all.set(i, new Member(member.node(), true, member.bootId()));
+        // A learner can be sure from an earlier stay in the group, and so may another folder.
+        all.set(i, new Member(member.node(), true, progress(member.node()).bootId));
         return;
       }
     }

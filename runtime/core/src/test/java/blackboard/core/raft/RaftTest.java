@@ -178,7 +178,7 @@ class RaftTest {
   @Test
   void aVoteLeavesOnlyOnceItIsDurable() {
     stage.node(3).diskStalled = true;
-    stage.deliver(new Letter(2, 3, new AskVote(9, false, stage.node(2).bootId(), 9, 8, 0)));
+    stage.deliver(new Letter(2, 3, new AskVote(9, false, stage.node(2).bootId(), 9, 8, 0, 0)));
     assertThat(stage.take(letter -> letter.from() == 3)).isEmpty();
     stage.node(3).diskStalled = false;
     assertThat(stage.take(letter -> letter.from() == 3)).hasSize(1);

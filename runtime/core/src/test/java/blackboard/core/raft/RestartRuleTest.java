@@ -99,6 +99,51 @@ class RestartRuleTest {
   }
 
   @Test
+  void aSupplantedFolderElectsNobodyAndLearnsThatItIsUnsure() {
+    Stage stage = ledByFirst(3);
+    Stage.Node earlier = supplantThird(stage);
+    stage.node(1).write("a");
+    stage.pass(1, 3);
+    stage.loseAll();
+
+    stage.bringBack(earlier);
+    stage.campaign(2, 3);
+    stage.pass(2, 3);
+    assertThat(stage.node(2).raft.leader()).isZero();
+    assertThat(earlier.sure()).isFalse();
+
+    stage.pass(1, 2, 3);
+    assertThat(earlier.committed()).containsExactly("a");
+    assertThat(earlier.sure()).isTrue();
+  }
+
+  /** Its successor may be running too, and electing with the third voter. */
+  @Test
+  void aSupplantedFolderCommitsNothingUntilTheOthersHaveNamedItAnew() {
+    Stage stage = ledByFirst(3);
+    Stage.Node earlier = supplantThird(stage);
+
+    stage.bringBack(earlier);
+    stage.node(1).write("a");
+    stage.pass(1, 3);
+    assertThat(earlier.lastIndex()).isEqualTo(stage.node(1).lastIndex());
+    assertThat(stage.node(1).committed()).isEmpty();
+    assertThat(earlier.sure()).isFalse();
+
+    stage.pass(1, 2, 3);
+    assertThat(earlier.committed()).containsExactly("a");
+    assertThat(earlier.sure()).isTrue();
+  }
+
+  private static Stage.Node supplantThird(Stage stage) {
+    Stage.Node earlier = stage.node(3);
+    Stage.Node later = stage.wipe(3);
+    stage.pass(1, 2, 3);
+    assertThat(later.sure()).isTrue();
+    return earlier;
+  }
+
+  @Test
   void afterAPowerCutEveryVoterIsNeededOnce() {
     Stage stage = ledByFirst(3);
     stage.node(1).write("a");

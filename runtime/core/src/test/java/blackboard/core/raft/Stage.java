@@ -40,6 +40,11 @@ final class Stage {
     return replace(id, Members.NONE);
   }
 
+  /** Has a node that was replaced answer in its place again, as if it had only been cut off. */
+  void bringBack(Node earlier) {
+    nodes.put(earlier.id, earlier);
+  }
+
   /** Delivers messages among these nodes until they fall silent. Others stay in transit. */
   void talk(int... ids) {
     exchange(letter -> isAmong(letter.from(), ids) && isAmong(letter.to(), ids));
@@ -176,6 +181,12 @@ final class Stage {
     @Override
     public void markSure() {
       sure = true;
+    }
+
+    @Override
+    public void doubt() {
+      bootId = ++lastBootId;
+      sure = false;
     }
 
     @Override

@@ -46,6 +46,11 @@ public record ClusterMap(
     return index < 0 ? Optional.empty() : Optional.of(members.get(index));
   }
 
+  /** False if no node with this id, or a higher one, has been admitted since 0.2.0. */
+  public boolean hasHad(int node) {
+    return node <= roll.lastNode() || member(node).isPresent();
+  }
+
   public boolean isUp(int node) {
     int index = indexOf(members, node);
     return index >= 0 && members.get(index).up();

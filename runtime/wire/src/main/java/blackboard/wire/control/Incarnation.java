@@ -23,6 +23,8 @@ public record Incarnation(int node, long since, String address, List<Long> boots
     // Removed nodes may have gone on among themselves, so their version says nothing.
     if (map.roll().removal(node, since).filter(it -> it.atOnce() || member.isEmpty()).isPresent()) {
       return Standing.REMOVED;
+    } else if (since > 0 && map.version() >= since && !map.hasHad(node)) {
+      return Standing.STRANGER;
     } else if (map.version() <= mapVersion) {
       return Standing.MEMBER;
     } else if (member.isEmpty()) {

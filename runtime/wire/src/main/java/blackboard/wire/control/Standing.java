@@ -9,5 +9,7 @@ public enum Standing {
   /** An operator declared it gone for good. */
   REMOVED,
   /** The member has since run on another disk, at another address. */
-  SUPERSEDED
+  SUPERSEDED,
+  /** The map is past the version that admitted it, yet never did: they are of two histories. */
+  STRANGER
 }
