@@ -28,10 +28,21 @@ counters. That [threw](bugs/image-after-patches-kills-node.md), or [filled the h
 Reading the clamp showed a second way to a negative bound: a snapshot adds its late chunks to a fork, so an older state can have
 the higher count of patches. That is bounded too.
 
+## It was not only images
+
+With all that, the case that had filled the heap still did so in two runs of three. The node's log and folder showed that it had taken no image: its leader had
+kept enough log, and the follower replayed 280 MB in about two seconds. An old version is kept for 1.5 s whatever it holds, and
+trimming ran once a second. The follower's own checkpoint is written at a set pace, and holds its frozen state throughout.
+
+- When a node is short of room, a version that holds much goes at once, however young. A pin is then charged against the live state.
+- A follower applies no more entries beside its own checkpoint than there is room for. The rest wait in the log.
+
+With the account's limit as the line, two of five runs still died, at 199 MiB held of 256. The line is now half-way through the reserve.
+
 ## Cost
 
 A replica that has taken an image no longer serves its unpinned versions from before. Readers go to another replica or a newer
-version, as after a restart. No format changed, and nothing was added to a write's path.
+version, as after a restart. A nearly full follower may lag until its checkpoint is written. No format changed, and nothing was added to a write's path.
 
 ## Why the simulator missed it
 
@@ -42,4 +53,4 @@ a node, and so did 3 of the 1,767 ordinary seeds from 1 on. Adding it showed tha
 ## What remains
 
 A node that has missed much takes its partitions' images one by one. If one partition has grown by as much as another has shrunk, it can hold the larger
-state of both for a while.
+state of both for a while. A leader's checkpoint, and an image that it sends, still hold replaced rows that nothing charges.

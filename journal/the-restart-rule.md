@@ -68,3 +68,6 @@ been written for cases 2 to 4.
 
 If an operator declares a majority of a group gone, and a replica that missed a whole move is among
 those told, it can lead alone with old data. That removal already needs the flag that accepts loss.
+Since then it stands only if no survivor has a later log, so its data is the best that is left.
+
+The rule also took each node to have one folder; see [one seat, many folders](one-seat-many-folders.md).

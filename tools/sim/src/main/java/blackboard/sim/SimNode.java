@@ -52,6 +52,7 @@ final class SimNode {
         throw new Failure(this + " gave up: " + message);
       };
 
+  private String address;
   private int id;
   private boolean served;
   private boolean serving;
@@ -72,6 +73,7 @@ final class SimNode {
     this.number = number;
     this.cluster = cluster;
     this.world = world;
+    address = addressOf(number);
     heapBytes = cluster.sizes().heapBytes();
     memory = Account.forHeap(heapBytes);
     crowding = memory.open(Use.TUPLES);
@@ -92,7 +94,13 @@ final class SimNode {
   }
 
   String address() {
-    return addressOf(number);
+    return address;
+  }
+
+  /** From its next start on. It is then told its id, which nobody could know from the address. */
+  void moveTo(String newAddress) {
+    address = newAddress;
+    served = false;
   }
 
   static String addressOf(int number) {

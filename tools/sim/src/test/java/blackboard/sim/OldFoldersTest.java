@@ -138,6 +138,19 @@ class OldFoldersTest {
     assertThat(showsLoneNode(first)).isFalse();
   }
 
+  @Test
+  void anEmptyMachineAtANewAddressTakesThePlaceThatEveryGroupWaitsFor() {
+    Script script = new Script(3, 2, new TreeSum(false));
+    script.await(script.space.write(script.onePerPartition()));
+    script.cluster.nodes().forEach(SimNode::cutPower);
+    SimNode third = script.cluster.node(3);
+    third.disk.restore(Map.of());
+    third.moveTo("elsewhere:7000");
+    script.cluster.nodes().forEach(SimNode::start);
+    script.rest();
+    assertThat(script.readAll(Note.class)).hasSize(2);
+  }
+
   private static boolean showsLoneNode(SimNode node) {
     return SavedMap.showsLoneNode(new Recovery(node.disk.mount(() -> {}, () -> {})), true);
   }

@@ -277,11 +277,40 @@ public final class Enrolment {
                 adopt(id, current);
             case NodeReply.Forwarded(ControlReply.Refused refused) -> {
               refusals++;
-              retry(refused.message());
+              replaceOrRetry(map, refused.message());
             }
             case null, default -> retry(seed + " has stopped answering");
           }
         });
+  }
+
+  /** The control group may be waiting for the very member that this machine is to replace. */
+  private void replaceOrRetry(ClusterMap map, String refusal) {
+    Optional<Member> replaced = map.member(config.id());
+    if (replaced.isEmpty() || refusals < PATIENT_REFUSALS) {
+      retry(refusal);
+      return;
+    }
+    var question = new NodeRequest.Introduce(map.cluster(), admitted(config.id(), map));
+    ask(
+        replaced.get().address(),
+        map.cluster(),
+        question,
+        reply -> {
+          if (reply.orElse(null) instanceof NodeReply.Verdict verdict
+              && verdict.judge().node() == config.id()) {
+            retry(refusal);
+          } else {
+            adopt(config.id(), map);
+          }
+        });
+  }
+
+  /** It lists the boot id in the map too, or a later map that still has that would disown it. */
+  private Incarnation admitted(int id, ClusterMap map) {
+    var fresh = new Incarnation(id, map.roll().since(id), "", List.of(), map.version());
+    return new SavedIncarnation(fresh, false)
+        .restarted(config.address(), storage.bootId(), Optional.of(map));
   }
 
   private void ask(
@@ -313,9 +342,7 @@ public final class Enrolment {
         storage,
         map,
         () -> {
-          List<Long> boots = List.of(storage.bootId());
-          var admitted =
-              new Incarnation(id, map.roll().since(id), config.address(), boots, map.version());
+          Incarnation admitted = admitted(id, map);
           self = admitted;
           new SavedIncarnation(admitted, false).write(storage);
           storage.setIdentity(new Identity(map.cluster(), id));

@@ -110,7 +110,7 @@ final class Feed {
    * checkpoint. Entries for which there is no room wait in the log until it is written.
    */
   private boolean hasRoomBesideFrozen() {
-    long freeBytes = Math.max(memory.limitBytes() - memory.heldBytes(), limits.windowBytes());
+    long freeBytes = Math.max(memory.freeOldStateBytes(), limits.windowBytes());
     return Math.min(bytesSinceFreeze, frozenBytes) <= freeBytes;
   }
 

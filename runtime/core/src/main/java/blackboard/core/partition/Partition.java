@@ -238,7 +238,7 @@ public final class Partition implements Machine {
   private void charge() {
     Store applied = committed.applied();
     Account memory = surroundings.memory();
-    if (memory.heldBytes() > memory.limitBytes()) {
+    if (memory.freeOldStateBytes() < 0) {
       snapshots.shed(versionsToKeepWhenFull(), applied, memory.limitBytes() / 64);
     }
     long versionBytes = snapshots.recentBytesNotIn(applied);

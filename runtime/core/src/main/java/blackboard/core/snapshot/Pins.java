@@ -1,5 +1,6 @@
 package blackboard.core.snapshot;
 
+import blackboard.core.store.Store;
 import blackboard.core.verbs.Refusal;
 import blackboard.wire.memory.Account;
 import blackboard.wire.memory.Charge;
@@ -106,15 +107,20 @@ final class Pins {
     }
   }
 
-  /**
-   * For when no other version is kept: the newest holds on to all that was taken since it closed.
-   * The last pinned version then shares its rows with nothing.
-   */
+  /** For when no version is kept: the newest holds on to all that was taken since it closed. */
   void forgetNewest() {
     newest = null;
     weighed = null;
-    estimate(byVersion.lastEntry());
-    settle();
+  }
+
+  /** For when only pinned versions are kept: the last is charged against the live state. */
+  void standAloneBeside(Store live) {
+    forgetNewest();
+    if (!byVersion.isEmpty()) {
+      Kept last = byVersion.lastEntry().getValue();
+      set(last, last.snapshot.bytesNotIn(live));
+      settle();
+    }
   }
 
   /** Ends the pins whose time is up, and those for which there is no room. */

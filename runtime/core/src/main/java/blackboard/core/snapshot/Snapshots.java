@@ -73,7 +73,7 @@ public final class Snapshots {
   public synchronized void replacing() {
     left = null;
     recent.clear();
-    pins.forgetNewest();
+    pins.standAloneBeside(new Store());
   }
 
   /** Notes that the replica has a new state without having seen how it came about. */
@@ -159,10 +159,10 @@ public final class Snapshots {
   public synchronized void shed(int kept, Store later, long muchBytes) {
     while (recent.size() > kept + ahead && recentBytesNotIn(later) > muchBytes) {
       recent.pollFirstEntry();
-      if (recent.isEmpty()) {
-        pins.forgetNewest();
-        pins.trim(nanos.getAsLong());
-      }
+    }
+    if (recent.isEmpty()) {
+      pins.standAloneBeside(later);
+      pins.trim(nanos.getAsLong());
     }
   }
 

@@ -9,6 +9,8 @@ import blackboard.core.raft.Stage.Letter;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The ways in which a replica that has forgotten something could lose saved data. */
 class RestartRuleTest {
@@ -40,8 +42,9 @@ class RestartRuleTest {
     assertThat(stage.node(3).sure()).isFalse();
   }
 
-  @Test
-  void anAcknowledgementFromBeforeAWipeCommitsNothingThatCanThenBeLost() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAcknowledgementFromBeforeAWipeCommitsNothingThatCanThenBeLost(boolean isOvertaken) {
     Stage stage = ledByFirst(3);
     stage.node(1).write("a");
     stage.exchange(letter -> letter.to() == 2);
@@ -49,11 +52,13 @@ class RestartRuleTest {
     stage.loseAll();
 
     stage.wipe(2);
-    stage.exchange(letter -> letter.from() == 2 || (letter.to() == 2 && !carriesData(letter)));
+    if (isOvertaken) {
+      stage.exchange(letter -> letter.from() == 2 || (letter.to() == 2 && !carriesData(letter)));
+    }
     stage.loseAll();
     late.forEach(stage::deliver);
     stage.talk(1);
-    assertThat(stage.node(1).committed()).containsExactly("a");
+    assertThat(stage.node(1).committed()).isEqualTo(isOvertaken ? List.of() : List.of("a"));
 
     // The two that lack the entry are a majority, but may not act as one.
     stage.loseAll();

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import blackboard.core.log.Disk;
+import blackboard.core.log.Identity;
 import blackboard.net.UsersFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -78,6 +79,11 @@ public final class FolderDisk implements Disk, AutoCloseable {
       disk.list().forEach(disk::delete);
     }
     Files.delete(path);
+  }
+
+  /** Says that a node now runs on this folder, so that no other of its folders is trusted again. */
+  public void claim(Identity identity) {
+    witness.ifPresent(file -> file.claim(identity));
   }
 
   /** Whether a restart can be told from a restore. If not, each is treated as a restore. */

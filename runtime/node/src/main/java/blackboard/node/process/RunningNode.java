@@ -304,6 +304,7 @@ public final class RunningNode implements AutoCloseable {
     return new NodeEvents() {
       @Override
       public void serving(int id) {
+        Optional.ofNullable(storage).flatMap(Storage::identity).ifPresent(disk::claim);
         log.accept("node " + id + " is serving on " + listening);
         serving.complete(listening);
       }

@@ -6,11 +6,14 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import blackboard.core.log.Identity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -22,7 +25,8 @@ import java.util.UUID;
 
 /**
  * A data folder's witness, in Linux's shared memory. The file is named after the folder's path, and
- * its content is tied to the folder's lock file, which a copy or a restore makes anew.
+ * its content is tied to the folder's lock file, which a copy or a restore makes anew. A hash
+ * of the node's identity follows.
  */
 final class WitnessFile implements AutoCloseable {
   private static final Path MEMORY = Path.of("/dev/shm");
@@ -83,6 +87,36 @@ final class WitnessFile implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(
           new IOException("cannot write the witness in " + MEMORY + ": " + e.getMessage(), e));
+    }
+  }
+
+  /**
+   * Notes whose folder this is, and voids the witness of any other folder that has been that node's
+   * on this machine. From now on such a folder lacks what the node acknowledges.
+   */
+  void claim(Identity identity) {
+    long owner = hash(identity.cluster() + " " + identity.node());
+    try (DirectoryStream<Path> all = Files.newDirectoryStream(path.getParent())) {
+      channel.write(ByteBuffer.allocate(Long.BYTES).putLong(0, owner), BYTES);
+      for (Path other : all) {
+        if (!other.equals(path)) {
+          voidIfOwnedBy(other, owner);
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          new IOException("cannot write the witness in " + MEMORY + ": " + e.getMessage(), e));
+    }
+  }
+
+  private static void voidIfOwnedBy(Path witness, long owner) throws IOException {
+    try (FileChannel file = FileChannel.open(witness, READ, WRITE)) {
+      ByteBuffer found = ByteBuffer.allocate(Long.BYTES);
+      if (file.read(found, BYTES) == Long.BYTES && found.getLong(0) == owner) {
+        file.write(ByteBuffer.allocate(BYTES), 0);
+      }
+    } catch (NoSuchFileException _) {
+      // Its folder has just been erased.
     }
   }
 

@@ -45,6 +45,14 @@ public final class Account {
     return limitBytes - Math.min(limitBytes / 6, (512 << 20) + limitBytes / 32);
   }
 
+  /**
+   * How much more may go to rows that only an old state holds; negative if they should give way.
+   * They grow as fast as a log is replayed, so they get only half of the reserve.
+   */
+  public long freeOldStateBytes() {
+    return (limitBytes + tuplesLimitBytes()) / 2 - total.get();
+  }
+
   /** The size of the regions into which G1 cuts a heap with this limit. */
   public int regionBytes() {
     return Math.clamp(Long.highestOneBit(limitBytes / 3 * 4 / 2048), 1 << 20, 32 << 20);
