@@ -37,7 +37,9 @@ trimming ran once a second. The follower's own checkpoint is written at a set pa
 - When a node is short of room, a version that holds much goes at once, however young. A pin is then charged against the live state.
 - A follower applies no more entries beside its own checkpoint than there is room for. The rest wait in the log.
 
-With the account's limit as the line, two of five runs still died, at 199 MiB held of 256. The line is now half-way through the reserve.
+The first try counted the entries' bytes, and drew the line at the account's limit. Two of five runs still died. With the line half-way through
+the reserve, one of three did, and a heap dump showed why: the rewrites were logged as small patches, so a few megabytes of entries had replaced 93 MiB
+that the checkpoint held. Now the machine measures what is replaced, between entries.
 
 ## Cost
 

@@ -38,10 +38,11 @@ final class Feed {
   private int portionsInMailbox;
   private int restoresUnderWay;
 
-  /** The size of the state that a checkpoint holds frozen, or 0. */
-  private long frozenBytes;
+  /** The state that a checkpoint is being written from. */
+  private @Nullable Image saving;
 
-  private long bytesSinceFreeze;
+  /** How much of that the machine had replaced when it was last asked. */
+  private long replacedBytes;
 
   Feed(Facilities shared, Replica replica, StoredLog log, Machine machine, Actor actor) {
     loop = shared.loop();
@@ -71,7 +72,8 @@ final class Feed {
     if (index < log.checkpointIndex()) {
       restore();
     }
-    while (index < commitIndex && portionsInMailbox < 2 && hasRoomBesideFrozen()) {
+    // A replay is far faster than a checkpoint. What would not fit beside one waits in the log.
+    while (index < commitIndex && portionsInMailbox < 2 && replacedBytes <= roomBytes()) {
       if (!replica.isAtHand(index + 1)) {
         return;
       }
@@ -98,40 +100,47 @@ final class Feed {
     replica.flushSoon();
   }
 
-  /** Notes that a checkpoint of this size is being written, or with 0 that none is. */
-  void keepFrozen(long bytes) {
-    frozenBytes = bytes;
-    bytesSinceFreeze = 0;
+  /** Notes the state that a checkpoint is being written from, or that none is. */
+  void noteSaving(@Nullable Image image) {
+    saving = image;
+    replacedBytes = 0;
     replica.flushSoon();
   }
 
-  /**
-   * Each entry may replace rows that the checkpoint still holds, and a replay is far faster than a
-   * checkpoint. Entries for which there is no room wait in the log until it is written.
-   */
-  private boolean hasRoomBesideFrozen() {
-    long freeBytes = Math.max(memory.freeOldStateBytes(), limits.windowBytes());
-    return Math.min(bytesSinceFreeze, frozenBytes) <= freeBytes;
+  /** How much of a checkpoint's state there is room to replace while the checkpoint holds it. */
+  private long roomBytes() {
+    return Math.max(memory.freeOldStateBytes(), limits.windowBytes());
   }
 
   private void apply(Entry entry) {
-    bytesSinceFreeze += entry.body().length;
     actor.tell(() -> machine.apply(entry.body()));
     portionBytes += entry.body().length + ENTRY_OVERHEAD_BYTES;
-    if (portionBytes >= Math.min(MAX_PORTION_BYTES, limits.windowBytes() / 2)) {
-      portionBytes = 0;
-      portionsInMailbox++;
-      actor.then(() -> {
-        portionsInMailbox--;
-        replica.flushSoon();
+    Image image = saving;
+    // A small entry can replace much, so where that may not fit, each is a portion and is weighed.
+    if (image != null && image.sizeBytes() > roomBytes()) {
+      actor.tell(() -> {
+        long bytes = image.replacedBytes();
+        loop.execute(() -> replacedBytes = image.equals(saving) ? bytes : replacedBytes);
       });
+      endPortion();
+    } else if (portionBytes >= Math.min(MAX_PORTION_BYTES, limits.windowBytes() / 2)) {
+      endPortion();
     }
+  }
+
+  private void endPortion() {
+    portionBytes = 0;
+    portionsInMailbox++;
+    actor.then(() -> {
+      portionsInMailbox--;
+      replica.flushSoon();
+    });
   }
 
   private void restore() {
     index = log.checkpointIndex();
     // The log has given up any checkpoint of the old state.
-    frozenBytes = 0;
+    noteSaving(null);
     restoresUnderWay++;
     actor.add(new Restoring(machine, log.log().readCheckpoint()));
     actor.then(() -> {

@@ -212,7 +212,7 @@ final class Replica implements Environment {
     feed.freeze(frozen -> {
       if (!closed) {
         byte[] meta = MEMBERS.encode(frozen.members());
-        feed.keepFrozen(frozen.image().sizeBytes());
+        feed.noteSaving(frozen.image());
         log.log()
             .writeCheckpoint(frozen.index(), frozen.term(), meta, frozen.image(), _ -> checkpointed());
       }
@@ -221,7 +221,7 @@ final class Replica implements Environment {
 
   private void checkpointed() {
     checkpointing = false;
-    feed.keepFrozen(0);
+    feed.noteSaving(null);
   }
 
   GroupStatus status() {

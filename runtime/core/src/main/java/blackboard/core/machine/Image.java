@@ -9,4 +9,9 @@ public interface Image {
 
   /** Roughly the sum of the pieces' lengths. */
   long sizeBytes();
+
+  /** Roughly what it holds that the machine no longer does. Only the machine's thread may ask. */
+  default long replacedBytes() {
+    return 0;
+  }
 }

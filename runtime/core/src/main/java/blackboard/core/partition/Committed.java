@@ -4,6 +4,7 @@ import blackboard.core.store.Delta;
 import blackboard.core.store.Store;
 import blackboard.wire.codec.Input;
 import java.util.ArrayDeque;
+import java.util.function.Consumer;
 
 /**
  * A replica's committed state. A follower applies several entries in one go, when they have piled
@@ -11,15 +12,19 @@ import java.util.ArrayDeque;
  */
 final class Committed {
   private static final int ENTRY_OVERHEAD_BYTES = 256;
+  private static final int MUCH_BYTES = 1 << 20;
 
   private final long mostUnappliedBytes;
+  private final Consumer<Store> grown;
   private final ArrayDeque<Input> unapplied = new ArrayDeque<>();
   private long unappliedBytes;
 
   /** Changed in place while following, and frozen while leading. */
   private Store store = new Store();
 
-  Committed(long mostUnappliedBytes) {
+  /** {@code grown} sees the store now and then while entries rewrite much of it. */
+  Committed(long mostUnappliedBytes, Consumer<Store> grown) {
+    this.grown = grown;
     this.mostUnappliedBytes = mostUnappliedBytes;
   }
 
@@ -36,8 +41,13 @@ final class Committed {
   }
 
   void applyAll() {
+    long seenBytes = store.putBytes();
     while (isBehind()) {
       Delta.apply(unapplied.remove(), store);
+      if (store.putBytes() - seenBytes > MUCH_BYTES) {
+        seenBytes = store.putBytes();
+        grown.accept(store);
+      }
     }
     unappliedBytes = 0;
   }

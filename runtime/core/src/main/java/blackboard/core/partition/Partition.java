@@ -97,7 +97,7 @@ public final class Partition implements Machine {
             surroundings.memory(),
             table.runsAhead(group.partition()));
     subscriptions = new Subscriptions(group.partition(), snapshots, surroundings);
-    committed = new Committed(surroundings.limits().unappliedBytes());
+    committed = new Committed(surroundings.limits().unappliedBytes(), this::shedVersions);
     footprint = new Footprint(surroundings.quota());
     position = new EntryHeader(Phase.first(spec.firstVersion()));
     trimNanos = surroundings.nanos();
@@ -237,10 +237,7 @@ public final class Partition implements Machine {
   /** Settles the account: once for a batch, or for a burst of entries. */
   private void charge() {
     Store applied = committed.applied();
-    Account memory = surroundings.memory();
-    if (memory.freeOldStateBytes() < 0) {
-      snapshots.shed(versionsToKeepWhenFull(), applied, memory.limitBytes() / 64);
-    }
+    shedVersions(applied);
     long versionBytes = snapshots.recentBytesNotIn(applied);
     footprint.setEvents((term == null ? applied : term.log.newest()).sizeBytes(Trees.EVENTS));
     if (term == null) {
@@ -256,6 +253,15 @@ public final class Partition implements Machine {
           versionBytes,
           term.log.bytesInFlight() + term.leader.arrivalBytes(),
           term.leader.comingBytes() + 2 * aheadBytes);
+    }
+  }
+
+  /** A few small patches can replace many rows, so this cannot wait for the next step. */
+  private void shedVersions(Store live) {
+    Account memory = surroundings.memory();
+    long unchargedBytes = snapshots.recentBytesNotIn(live) - footprint.versionBytes();
+    if (unchargedBytes > memory.freeOldStateBytes()) {
+      snapshots.shed(versionsToKeepWhenFull(), live, memory.limitBytes() / 64);
     }
   }
 
@@ -337,6 +343,11 @@ public final class Partition implements Machine {
       @Override
       public long sizeBytes() {
         return frozen.sizeBytes();
+      }
+
+      @Override
+      public long replacedBytes() {
+        return committed.store().bytesReplacedSince(frozen);
       }
     };
   }

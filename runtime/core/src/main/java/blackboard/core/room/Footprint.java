@@ -28,6 +28,10 @@ public final class Footprint {
     return sizeBytes;
   }
 
+  public long versionBytes() {
+    return versions.bytes();
+  }
+
   public synchronized Allowance allowance() {
     return quota.allowance(sizeBytes);
   }
