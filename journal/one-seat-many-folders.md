@@ -62,6 +62,8 @@ The last also keeps a removed majority's maps from a survivor whose `--join` sti
 It put back old copies, but always as a restore: the witness gave them away. The fault `OTHER_FOLDER` gives a node a second folder and
 swaps the two, each with its own witness. On the old code its themed storm failed with "a leader contradicts committed entry".
 `RestartRuleTest` had used a late acknowledgement to commit an entry after the leader had named a new id. That no longer commits, so the test now has both orders.
+The scripted test of moves began one only if the cluster was at rest at the instant of a reply. In the new history that never happened, so it caused no fault
+and failed its own count of kills. It now looks 100 ms later.
 
 ## What remains
 

@@ -5,4 +5,4 @@
 - **Cause.** The image was loaded beside the old state. A version from an earlier read kept that alive, and so did the replica's own
   checkpoint if one was being written. Neither was charged. A fast replay of the log, with no image, did the same, which showed only once images were mended.
 - **Fix.** [The old state goes when an image replaces it](../an-image-starts-a-lineage.md), where the cost is too.
-- **Tests.** `ImageTest`, `StorageTest.aReceivedCheckpointEndsTheWritingOfAnOlderOne`, and for pins `OldVersionsTest.onlyAPinnedVersionOutlastsAnImage…`.
+- **Tests.** `ImageTest`, `SlowCheckpointTest`, `StorageTest.aReceivedCheckpointEndsTheWritingOfAnOlderOne`, and for pins `OldVersionsTest.onlyAPinnedVersionOutlastsAnImage…`.

@@ -233,6 +233,11 @@ final class Auditor {
         public long sizeBytes() {
           return first.length + image.sizeBytes();
         }
+
+        @Override
+        public long replacedBytes() {
+          return image.replacedBytes();
+        }
       };
     }
 

@@ -86,7 +86,15 @@ enum Focus {
               dice,
               dice.nextInt(3, 6),
               false,
-              List.of(JOIN, DRAIN, OLD_DISK, OTHER_FOLDER, EMPTY_DISK, DAMAGED_DISK, FULL_DISK, POWER_CUT_ALL));
+              List.of(
+                  JOIN,
+                  DRAIN,
+                  OLD_DISK,
+                  OTHER_FOLDER,
+                  EMPTY_DISK,
+                  DAMAGED_DISK,
+                  FULL_DISK,
+                  POWER_CUT_ALL));
     };
   }
 

@@ -24,7 +24,13 @@ final class Nemesis {
   private static final long THICK_NANOS = 200 * MILLIS;
 
   private static final List<Fault> NEED_THREE_REPLICAS =
-      List.of(Fault.OLD_DISK, Fault.OTHER_FOLDER, Fault.EMPTY_DISK, Fault.DAMAGED_DISK, Fault.LOSE_NODE, Fault.RETURN);
+      List.of(
+          Fault.OLD_DISK,
+          Fault.OTHER_FOLDER,
+          Fault.EMPTY_DISK,
+          Fault.DAMAGED_DISK,
+          Fault.LOSE_NODE,
+          Fault.RETURN);
 
   private final World world;
   private final Dice dice;

@@ -181,7 +181,10 @@ final class SimNode {
     world
         .coverage()
         .count(storage.doubt().isPresent() ? "node: started unsure" : "node: started sure");
-    seeds = cluster.nodes().stream().filter(other -> other.number != number && !notInJoin.contains(other)).toList();
+    seeds =
+        cluster.nodes().stream()
+            .filter(other -> other.number != number && !notInJoin.contains(other))
+            .toList();
     List<String> others = seeds.stream().map(SimNode::address).toList();
     askingForId = mayGoByAddress() && dice.nextBoolean();
     toldItsId = !askingForId && !cluster.picksIds();

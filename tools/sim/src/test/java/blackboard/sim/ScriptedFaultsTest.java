@@ -95,6 +95,8 @@ class ScriptedFaultsTest {
 
     int kills = 0;
     for (int written = 90_000; written < leaves.size(); written += 250) {
+      // Followers hear of the last commit a moment after the client.
+      script.runFor(100 * MILLIS);
       if (script.cluster.unrest().isEmpty()) {
         // The cluster goes from three nodes to four and back, so there is always a move to spoil.
         if (script.cluster.staying().size() == 3) {

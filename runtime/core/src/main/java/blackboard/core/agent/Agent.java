@@ -101,8 +101,7 @@ public final class Agent implements Owner {
             this::incarnation, config, parts, calls, history, this::mapChanged, this::dismiss);
     jars = new Jars(parts.storage(), calls, this::anyPeer);
     meter = new LoadMeter(self, config, parts, host, calls);
-    replicas =
-        new Replicas(self, map.cluster(), config, parts, host, calls, jars, meter, feed);
+    replicas = new Replicas(self, map.cluster(), config, parts, host, calls, jars, meter, feed);
   }
 
   public void start() {

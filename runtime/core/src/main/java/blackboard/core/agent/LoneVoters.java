@@ -52,13 +52,7 @@ final class LoneVoters {
   private String newestMapAddress = "";
   private boolean listening;
 
-  LoneVoters(
-      int self,
-      long cluster,
-      NodeConfig config,
-      Network network,
-      Host host,
-      MapFeed feed) {
+  LoneVoters(int self, long cluster, NodeConfig config, Network network, Host host, MapFeed feed) {
     this.feed = feed;
     this.self = self;
     this.cluster = cluster;
@@ -195,6 +189,10 @@ final class LoneVoters {
         ? Optional.empty()
         : Optional.of(
             "its disk may be a copy from before the cluster grew, so it waits to hear from %s; start those%s"
-                .formatted(String.join(", ", awaited), unheard.isEmpty() ? ", even on an empty disk" : ", or start it without them in --join"));
+                .formatted(
+                    String.join(", ", awaited),
+                    unheard.isEmpty()
+                        ? ", even on an empty disk"
+                        : ", or start it without them in --join"));
   }
 }

@@ -212,7 +212,8 @@ final class MapFeed {
         address,
         new Envelope.ToNode(1, map().cluster(), request),
         config.tuning().callMillis(),
-        body -> body.map(Codec.of(NodeReply.class)::decode).ifPresent(it -> learnFrom(address, it)));
+        body ->
+            body.map(Codec.of(NodeReply.class)::decode).ifPresent(it -> learnFrom(address, it)));
   }
 
   /**

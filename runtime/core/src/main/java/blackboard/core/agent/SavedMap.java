@@ -52,11 +52,12 @@ public final class SavedMap {
    */
   public static boolean showsLoneNode(Recovery folder, boolean hasSeeds) {
     int self = folder.identity().map(Identity::node).orElse(0);
-    return folder.readBlob(LONE).isPresent() || folder
-        .readBlob(NAME)
-        .map(SavedMap::decode)
-        .map(map -> map.members().size() == 1 || placesAlone(map, self))
-        .orElse(self != 0 && !hasSeeds);
+    return folder.readBlob(LONE).isPresent()
+        || folder
+            .readBlob(NAME)
+            .map(SavedMap::decode)
+            .map(map -> map.members().size() == 1 || placesAlone(map, self))
+            .orElse(self != 0 && !hasSeeds);
   }
 
   /** The others may be gone from the group long before they are gone from the map. */

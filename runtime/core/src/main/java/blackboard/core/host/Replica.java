@@ -214,7 +214,8 @@ final class Replica implements Environment {
         byte[] meta = MEMBERS.encode(frozen.members());
         feed.noteSaving(frozen.image());
         log.log()
-            .writeCheckpoint(frozen.index(), frozen.term(), meta, frozen.image(), _ -> checkpointed());
+            .writeCheckpoint(
+                frozen.index(), frozen.term(), meta, frozen.image(), _ -> checkpointed());
       }
     });
   }

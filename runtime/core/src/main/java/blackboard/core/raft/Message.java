@@ -39,7 +39,13 @@ public sealed interface Message {
    * @param voterBootId the boot id that the candidate's log names for the receiver, or 0
    */
   record AskVote(
-      long term, boolean trial, long bootId, long lastIndex, long lastTerm, long reachedEpoch, long voterBootId)
+      long term,
+      boolean trial,
+      long bootId,
+      long lastIndex,
+      long lastTerm,
+      long reachedEpoch,
+      long voterBootId)
       implements Message {}
 
   /**

@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * <p>It departs from Raft in not trusting every disk. A replica that may have forgotten something
  * has a new boot id and is <i>unsure</i>: it counts only in a quorum of every voter, until it holds
  * a committed entry that names that boot id. Such an entry was written after the forgetting, and
- * committed without relying on it, so whatever the replica promised before is settled. It
- * also tells the others to count no earlier boot id, since a node may have several folders.
+ * committed without relying on it, so whatever the replica promised before is settled. It also
+ * tells the others to count no earlier boot id, since a node may have several folders.
  */
 public final class Raft {
   /** The kind of entry that belongs to the replicated machine. */

@@ -25,8 +25,8 @@ import java.util.UUID;
 
 /**
  * A data folder's witness, in Linux's shared memory. The file is named after the folder's path, and
- * its content is tied to the folder's lock file, which a copy or a restore makes anew. A hash
- * of the node's identity follows.
+ * its content is tied to the folder's lock file, which a copy or a restore makes anew. A hash of
+ * the node's identity follows.
  */
 final class WitnessFile implements AutoCloseable {
   private static final Path MEMORY = Path.of("/dev/shm");
