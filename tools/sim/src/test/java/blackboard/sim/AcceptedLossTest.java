@@ -1,0 +1,129 @@
+package blackboard.sim;
+
+import static blackboard.sim.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.client.AsyncSpace;
+import blackboard.client.Match;
+import blackboard.core.health.Health;
+import blackboard.core.health.Removal;
+import blackboard.sim.TreeSum.Note;
+import blackboard.wire.Group;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.ControlRequest;
+import blackboard.wire.control.NodeRequest;
+import blackboard.wire.space.SpaceSpec;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What an operator has accepted to lose must not take with it what survived, or what came later. */
+class AcceptedLossTest {
+  @Test
+  void aControlGroupThatLostItsMajorityGoesOnFromTheNewestMap() {
+    Script script = unaudited(5, 1);
+    List<Integer> voters = script.placement(Group.CONTROL).replicas();
+    SimNode behind = script.cluster.node(voters.getLast());
+    behind.kill();
+    script.runFor(10 * SECONDS);
+    SpaceSpec later = script.await(script.clients.create("later", new TreeSum(false), 1, false));
+    script.runFor(2 * SECONDS);
+    ClusterMap newest = script.cluster.liveMap().orElseThrow();
+
+    voters.subList(0, 2).forEach(id -> script.cluster.node(id).destroy());
+    behind.start();
+    script.world.timeline().runUntil(() -> behind.status().isPresent(), 10 * SECONDS);
+    remove(script, voters.subList(0, 2));
+
+    SpaceSpec next = script.await(script.clients.create("next", new TreeSum(false), 1, false));
+    script.runFor(5 * SECONDS);
+    assertThat(next.id()).isGreaterThan(later.id());
+    ClusterMap map = behind.map().orElseThrow();
+    assertThat(map.version()).isGreaterThan(newest.version());
+    assertThat(map.specs()).map(SpaceSpec::name).containsExactly("test", "later", "next");
+    assertThat(script.cluster.staying()).allMatch(node -> node.map().orElseThrow().equals(map));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {30, 120})
+  void aRemovedMajoritysMapsReachNoSurvivor(int changes) {
+    Script script = unaudited(3, 1);
+    List<SimNode> removed = script.cluster.nodes().subList(0, 2);
+    SimNode survivor = script.cluster.node(3);
+    removed.forEach(node -> node.process().pause());
+    script.runFor(3 * SECONDS);
+    remove(script, List.of(1, 2));
+    script.runFor(15 * SECONDS);
+    assertThat(survivor.map().orElseThrow().members()).hasSize(1);
+
+    survivor.kill();
+    removed.forEach(node -> node.process().resume());
+    for (int i = 0; i < changes; i++) {
+      script.await(script.clients.pause(script.spec, "add", i % 2 == 0));
+    }
+    // They do not find it there, and it asks them for the map while it has no leader.
+    survivor.moveTo("elsewhere:7000");
+    survivor.cutPower();
+    survivor.start();
+    script.runFor(10 * SECONDS);
+
+    ClusterMap map = survivor.map().orElseThrow();
+    assertThat(map.members()).hasSize(1);
+    assertThat(map.specs()).containsExactly(script.spec);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"checkpoint-1-0-", "checkpoint-1-1-", "checkpoint-0-0-"})
+  void aLoneNodeGoesOnWithWhatIsLeftOfALostCheckpoint(String lost) {
+    Script script = unaudited(1, 2);
+    SimNode only = script.cluster.node(1);
+    for (long key = 0; key < 400; key++) {
+      long[] words = LongStream.range(key, key + 1000).map(it -> it * 0x9E3779B97F4A7C15L).toArray();
+      script.await(script.space.write(new Note(key, words)));
+      if (key % 4 == 0) {
+        script.await(script.clients.pause(script.spec, "add", key % 8 == 0));
+      }
+    }
+    script.runFor(5 * SECONDS);
+    only.kill();
+    Map<String, byte[]> files = only.disk.copy();
+    assertThat(files.keySet().removeIf(name -> name.startsWith(lost))).isTrue();
+    only.disk.restore(files);
+    only.start();
+
+    List<Note> everywhere = script.onePerPartition();
+    script.await(script.space.write(everywhere));
+    assertThat(script.readAll(Note.class).size()).isBetween(150, 400);
+    script.await(script.clients.create("next", new TreeSum(false), 1, false));
+    AsyncSpace next = script.await(script.clients.operator().space("next"));
+    assertThat(script.await(next.count(Match.of(Note.class)))).isZero();
+  }
+
+  /** A group that goes back has two histories, which is what the operator has accepted. */
+  private static Script unaudited(int nodes, int partitions) {
+    Script script = new Script(nodes, partitions, new TreeSum(false));
+    for (SimNode node : script.cluster.nodes()) {
+      node.isAudited = false;
+      node.kill();
+      node.start();
+    }
+    script.runFor(10 * SECONDS);
+    return script;
+  }
+
+  /** As the command does. */
+  private static void remove(Script script, List<Integer> gone) {
+    gone.forEach(script.cluster::markDrained);
+    List<SimNode> rest = script.cluster.staying();
+    Health health =
+        Health.of(
+            script.cluster.liveMap().orElseThrow(),
+            rest.stream().flatMap(node -> node.status().stream()).toList());
+    var abandon = new NodeRequest.Abandon(gone, Removal.plan(health, gone).waiting());
+    rest.forEach(node -> script.await(script.clients.operator().node(node.address(), abandon)));
+    script.await(script.clients.change(new ControlRequest.Remove(1, gone, true)));
+  }
+}
