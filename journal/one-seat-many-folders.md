@@ -48,7 +48,8 @@ For the third, versions say nothing, so the nodes look for facts that one histor
 | A node whose map has only itself is dialled by a stranger; or a node that it never admitted acts as a voter where it is sure that it votes alone. | It stops, and marks its folder so that it never serves again. |
 | A map from an address, rather than from a peer that has said hello, has gone back: it has an earlier control group, fewer spaces ever, or a member that has left. | It is ignored. Changes from such a source are not applied; its whole map is fetched and judged. |
 
-The last also keeps a removed majority's maps from a survivor whose `--join` still names them.
+The last also keeps [a removed majority's maps](bugs/removed-majority-returns.md) from a survivor whose `--join` still names them.
+The second at first also stopped the one survivor of a forced removal, if it met a node whose admission had been lost. A map with such a removal no longer yields.
 
 ## Cost
 
@@ -70,4 +71,5 @@ and failed its own count of kills. It now looks 100 ms later.
 - A lone node that has moved to another machine and grown there, while its first machine has not rebooted and is started again: that folder
   is sure, and serves until a member dials it.
 - A copy that has gone on alone and is rebooted before it meets anyone is again an unsure copy. If its map is still behind the cluster's admissions, nothing shows that it has forked.
+- A copy of a node that was drained back to one, from a cluster that then grew under the same ids, takes the members for departed ones, not strangers.
 - A clone of a machine's memory has the same boot ids as its original.

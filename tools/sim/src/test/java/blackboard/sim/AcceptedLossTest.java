@@ -9,6 +9,7 @@ import blackboard.core.health.Health;
 import blackboard.core.health.Removal;
 import blackboard.sim.TreeSum.Note;
 import blackboard.wire.Group;
+import blackboard.wire.codec.Codec;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.NodeRequest;
@@ -44,7 +45,31 @@ class AcceptedLossTest {
     ClusterMap map = behind.map().orElseThrow();
     assertThat(map.version()).isGreaterThan(newest.version());
     assertThat(map.specs()).map(SpaceSpec::name).containsExactly("test", "later", "next");
-    assertThat(script.cluster.staying()).allMatch(node -> node.map().orElseThrow().equals(map));
+    Codec<ClusterMap> maps = Codec.of(ClusterMap.class);
+    assertThat(script.cluster.staying())
+        .map(node -> maps.encode(node.map().orElseThrow()))
+        .containsOnly(maps.encode(map));
+  }
+
+  @Test
+  void theOneSurvivorDoesNotYieldToANodeWhoseAdmissionWasLost() {
+    Script script = unaudited(3, 1);
+    SimNode survivor = script.cluster.node(3);
+    survivor.kill();
+    SimNode unknown = script.cluster.add();
+    unknown.isAudited = false;
+    script.runFor(3 * SECONDS);
+    unknown.process().pause();
+    script.cluster.markDrained(4);
+    script.cluster.nodes().subList(0, 2).forEach(SimNode::destroy);
+    survivor.start();
+    script.runFor(5 * SECONDS);
+    remove(script, List.of(1, 2));
+    script.runFor(15 * SECONDS);
+
+    unknown.process().resume();
+    script.runFor(10 * SECONDS);
+    script.await(script.space.write(script.onePerPartition()));
   }
 
   @ParameterizedTest
@@ -72,7 +97,7 @@ class AcceptedLossTest {
 
     ClusterMap map = survivor.map().orElseThrow();
     assertThat(map.members()).hasSize(1);
-    assertThat(map.specs()).containsExactly(script.spec);
+    assertThat(map.specs()).map(SpaceSpec::revision).containsExactly(script.spec.revision());
   }
 
   @ParameterizedTest
@@ -120,7 +145,7 @@ class AcceptedLossTest {
     List<SimNode> rest = script.cluster.staying();
     Health health =
         Health.of(
-            script.cluster.liveMap().orElseThrow(),
+            rest.getLast().map().orElseThrow(),
             rest.stream().flatMap(node -> node.status().stream()).toList());
     var abandon = new NodeRequest.Abandon(gone, Removal.plan(health, gone).waiting());
     rest.forEach(node -> script.await(script.clients.operator().node(node.address(), abandon)));

@@ -21,6 +21,7 @@ import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.NodeStatus;
 import blackboard.wire.control.Placement;
+import blackboard.wire.control.Roll;
 import blackboard.wire.control.Standing;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -235,7 +236,13 @@ public final class Agent implements Owner {
 
   @Override
   public boolean yieldsTo(int node) {
-    boolean isCopy = map().version() > 0 && map().members().size() == 1 && !map().hasHad(node);
+    ClusterMap map = map();
+    // A removal that accepted a loss may have lost that node's admission.
+    boolean isCopy =
+        map.version() > 0
+            && map.members().size() == 1
+            && !map.hasHad(node)
+            && map.roll().removals().stream().noneMatch(Roll.Removal::atOnce);
     if (isCopy) {
       stop(Standing.STRANGER);
     }

@@ -121,6 +121,10 @@ final class LoneVoters {
             && placement.isPresent()
             && unheardHolders(group).isEmpty()
             && !isOutgrown(group);
+    if (safe && isSettledAlone(group)) {
+      // A node starts on a log that it alone holds, and that is damaged, only if told to.
+      host.goOnAlone(group, placement.orElseThrow().epoch());
+    }
     host.allowLeadingAlone(group, safe);
     return safe;
   }
@@ -180,7 +184,14 @@ final class LoneVoters {
     Optional<GroupStatus> status = host.status(group);
     return status.isPresent()
         && !status.get().sure()
-        && status.get().voters().equals(List.of(self));
+        && (status.get().voters().equals(List.of(self)) || isSettledAlone(group));
+  }
+
+  private boolean isSettledAlone(Group group) {
+    return feed.map()
+        .placement(group)
+        .filter(it -> it.settled() && it.replicas().equals(List.of(self)))
+        .isPresent();
   }
 
   Optional<String> problem() {

@@ -206,14 +206,70 @@ final class MapFeed {
 
   /** Asks whoever is at an address for its whole map. */
   void fetchFrom(String address) {
-    byte[] request = Codec.of(NodeRequest.class).encode(new NodeRequest.GetMap(0));
+    fetchFrom(address, () -> {});
+  }
+
+  private void fetchFrom(String address, Runnable then) {
+    getMap(
+        address,
+        0,
+        reply -> {
+          reply.ifPresent(it -> learnFrom(address, it));
+          then.run();
+        });
+  }
+
+  /** Runs a job once its map is as new as that of every member that answers, but for some. */
+  void catchUp(List<Integer> excepted, Runnable then) {
+    ClusterMap before = map();
+    Set<Integer> awaited = new HashSet<>();
+    Consumer<Integer> heard =
+        node -> {
+          if (!awaited.remove(node) || !awaited.isEmpty() || closed) {
+            return;
+          }
+          if (!nodesOf(before).containsAll(nodesOf(map()))) {
+            catchUp(excepted, then);
+          } else {
+            then.run();
+          }
+        };
+    awaited.add(self);
+    for (Member member : map().members()) {
+      if (!excepted.contains(member.id()) && awaited.add(member.id())) {
+        Runnable done = () -> heard.accept(member.id());
+        getMap(
+            member.address(),
+            before.version(),
+            reply -> {
+              if (reply.filter(MapFeed::hasNews).isPresent()) {
+                fetchFrom(member.address(), done);
+              } else {
+                done.run();
+              }
+            });
+      }
+    }
+    heard.accept(self);
+  }
+
+  private static List<Integer> nodesOf(ClusterMap map) {
+    return map.members().stream().map(Member::id).toList();
+  }
+
+  private static boolean hasNews(NodeReply reply) {
+    return reply instanceof NodeReply.Whole
+        || (reply instanceof NodeReply.Deltas(List<MapDelta> news) && !news.isEmpty());
+  }
+
+  private void getMap(String address, long have, Consumer<Optional<NodeReply>> then) {
+    byte[] request = Codec.of(NodeRequest.class).encode(new NodeRequest.GetMap(have));
     DirectCall.make(
         parts.network(),
         address,
         new Envelope.ToNode(1, map().cluster(), request),
         config.tuning().callMillis(),
-        body ->
-            body.map(Codec.of(NodeReply.class)::decode).ifPresent(it -> learnFrom(address, it)));
+        body -> then.accept(body.map(Codec.of(NodeReply.class)::decode)));
   }
 
   /**
@@ -222,7 +278,7 @@ final class MapFeed {
    */
   private void learnFrom(String address, NodeReply reply) {
     switch (reply) {
-      case NodeReply.Deltas(List<MapDelta> news) when !news.isEmpty() -> fetchFrom(address);
+      case NodeReply.Deltas _ when hasNews(reply) -> fetchFrom(address);
       case NodeReply.Whole(ClusterMap whole) when !history.mayLeadTo(whole) -> {}
       default -> learn(reply);
     }

@@ -59,6 +59,7 @@ final class Replicas {
   private final Jars jars;
   private final Turnover turnover;
   private final LoadMeter meter;
+  private final MapFeed feed;
   private final LoneVoters loneVoters;
   private final TreeMap<Group, Replica> open = new TreeMap<>();
   private final TreeMap<Integer, LocalSpace> spaces = new TreeMap<>();
@@ -88,6 +89,7 @@ final class Replicas {
     this.calls = calls;
     this.jars = jars;
     this.meter = meter;
+    this.feed = feed;
     loneVoters = new LoneVoters(self, cluster, config, parts.network(), host, feed);
     strays = new TreeSet<>(host.stored());
   }
@@ -135,7 +137,7 @@ final class Replicas {
             ? new ControlMachine(
                 config.tuning(),
                 parts.network()::nanos,
-                map.version() == 1 ? Optional.of(map) : Optional.empty())
+                feed::map)
             : partition(group, map.space(group.space()).orElseThrow().spec());
     List<Founder> founders =
         placement.founders().stream().map(each -> new Founder(each.node(), each.boot())).toList();
@@ -328,8 +330,15 @@ final class Replicas {
   void abandon(List<Integer> nodes, List<NodeRequest.BestLog> groups) {
     loneVoters.giveUp(nodes);
     for (NodeRequest.BestLog best : groups) {
-      for (int node : nodes) {
-        host.forceRemove(best.group(), node, best.lastTerm(), best.lastIndex());
+      Runnable goOn =
+          () ->
+              nodes.forEach(
+                  node -> host.forceRemove(best.group(), node, best.lastTerm(), best.lastIndex()));
+      if (best.group().equals(Group.CONTROL)) {
+        // Its log may lack entries whose maps the nodes have, and it must go on from those.
+        feed.catchUp(nodes, goOn);
+      } else {
+        goOn.run();
       }
     }
   }

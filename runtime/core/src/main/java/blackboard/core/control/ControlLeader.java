@@ -1,5 +1,6 @@
 package blackboard.core.control;
 
+import blackboard.core.control.ControlState.Adopted;
 import blackboard.core.control.ControlState.Changed;
 import blackboard.core.control.ControlState.Entry;
 import blackboard.core.control.ControlState.Founded;
@@ -35,6 +36,10 @@ final class ControlLeader {
   private static final Codec<ControlRequest> REQUESTS = Codec.of(ControlRequest.class);
   private static final Codec<ControlReply> REPLIES = Codec.of(ControlReply.class);
 
+  // More than lost entries can have used up, unseen by any node that is left.
+  private static final int SKIPPED_VERSIONS = 1_000_000;
+  private static final int SKIPPED_SPACES = 1000;
+
   private record Proposal(Entry entry, ControlState result) {}
 
   private record Follower(Caller caller, long have) {}
@@ -47,11 +52,12 @@ final class ControlLeader {
   private final Membership membership;
   private final Loads loads;
   private final Unattended unattended = new Unattended();
-  private final MapHistory published;
   private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
   private final List<Follower> followers = new ArrayList<>();
   private final List<Joiner> joiners = new ArrayList<>();
   private final List<ControlRequest.GroupEpoch> settled = new ArrayList<>();
+
+  private MapHistory published;
 
   /** The state after every proposal so far. */
   private ControlState latest;
@@ -93,6 +99,32 @@ final class ControlLeader {
     return leader;
   }
 
+  /**
+   * For a log that is behind the nodes' map, after a loss that an operator has accepted. Going on
+   * from the log would give versions, ids and epochs a second meaning. The new map starts far
+   * ahead, so that every node takes it whole.
+   */
+  static ControlLeader adopt(
+      ControlState state, ClusterMap known, Leadership leadership, Tuning tuning, LongSupplier nanos) {
+    var map =
+        new ClusterMap(
+            known.cluster(),
+            known.version() + SKIPPED_VERSIONS,
+            known.term(),
+            known.members(),
+            known.control(),
+            known.spaces(),
+            known.lastSpace() + SKIPPED_SPACES,
+            known.roll(),
+            known.replications());
+    var leader = new ControlLeader(state.adopting(map), leadership, tuning, nanos);
+    // A deposed leader can be behind too, and its map must never be seen.
+    leader.published = new MapHistory(known);
+    leader.propose(new Adopted(map), leader.latest);
+    leader.announceTerm();
+    return leader;
+  }
+
   private void announceTerm() {
     Draft draft = new Draft(latest.map());
     draft.edit(new MapDelta.NewTerm(leadership.term()));
@@ -105,6 +137,8 @@ final class ControlLeader {
     if (proposal.entry() instanceof Changed change) {
       published.add(change.delta(), proposal.result().map());
       answerFollowers();
+    } else if (proposal.entry() instanceof Adopted(ClusterMap map)) {
+      published = new MapHistory(map);
     }
     return proposal.result();
   }

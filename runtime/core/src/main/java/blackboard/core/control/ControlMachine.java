@@ -1,5 +1,6 @@
 package blackboard.core.control;
 
+import blackboard.core.control.ControlState.Adopted;
 import blackboard.core.control.ControlState.Changed;
 import blackboard.core.control.ControlState.Entry;
 import blackboard.core.control.ControlState.Founded;
@@ -21,8 +22,8 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +36,7 @@ public final class ControlMachine implements Machine {
 
   private final Tuning tuning;
   private final LongSupplier nanos;
-  private final Optional<ClusterMap> genesis;
+  private final Supplier<ClusterMap> nodesMap;
 
   /** The committed state, which there is from the group's first entry on. */
   private @Nullable ControlState state;
@@ -45,12 +46,13 @@ public final class ControlMachine implements Machine {
   /**
    * Makes a replica with no state.
    *
-   * @param genesis the cluster's first map, on the node that creates the cluster
+   * @param nodesMap the newest map that its node has, for any thread. On the node that creates the
+   *     cluster that is the first.
    */
-  public ControlMachine(Tuning tuning, LongSupplier nanos, Optional<ClusterMap> genesis) {
+  public ControlMachine(Tuning tuning, LongSupplier nanos, Supplier<ClusterMap> nodesMap) {
     this.tuning = tuning;
     this.nanos = nanos;
-    this.genesis = genesis;
+    this.nodesMap = nodesMap;
   }
 
   @Override
@@ -59,20 +61,26 @@ public final class ControlMachine implements Machine {
         switch (ENTRIES.decode(entry)) {
           case Founded(StoredMap map) -> ControlState.founded(map.with(StoredMap.Additions.NONE));
           case Changed change -> Objects.requireNonNull(state, "the first entry").apply(change);
+          case Adopted(ClusterMap map) -> stateOrFirst(map).adopting(map);
         };
   }
 
   @Override
   public void lead(Leadership leadership) {
-    leader =
-        state != null
-            ? ControlLeader.resume(state, leadership, tuning, nanos)
-            : ControlLeader.found(
-                genesis.orElseThrow(
-                    () -> new IllegalStateException("the control group leads without a map")),
-                leadership,
-                tuning,
-                nanos);
+    ClusterMap known = nodesMap.get();
+    if (state != null && state.map().version() >= known.version()) {
+      leader = ControlLeader.resume(state, leadership, tuning, nanos);
+    } else if (known.version() > 1) {
+      leader = ControlLeader.adopt(stateOrFirst(known), known, leadership, tuning, nanos);
+    } else if (known.version() == 1) {
+      leader = ControlLeader.found(known, leadership, tuning, nanos);
+    } else {
+      throw new IllegalStateException("the control group leads without a map");
+    }
+  }
+
+  private ControlState stateOrFirst(ClusterMap map) {
+    return state != null ? state : ControlState.founded(map);
   }
 
   @Override

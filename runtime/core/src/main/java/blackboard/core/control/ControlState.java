@@ -32,6 +32,9 @@ record ControlState(
 
   record Changed(MapDelta delta, Optional<Jar> jar, Optional<Receipt> receipt) implements Entry {}
 
+  /** A map that the nodes have, from entries that this log has lost. */
+  record Adopted(ClusterMap map) implements Entry {}
+
   static ControlState founded(ClusterMap map) {
     return new ControlState(map, List.of(), List.of(), List.of());
   }
@@ -64,6 +67,19 @@ record ControlState(
       nextReceipts.add(change.receipt().get());
     }
     return new ControlState(map.apply(change.delta()), nextHistory, nextJars, nextReceipts);
+  }
+
+  /** A program that only the lost entries brought has its jar on the nodes, and none here. */
+  ControlState adopting(ClusterMap newer) {
+    List<SpaceSpec> nextHistory = new ArrayList<>();
+    for (ClusterMap.Space space : newer.spaces()) {
+      List<SpaceSpec> earlier = new ArrayList<>(historyOf(space.spec().id()));
+      if (earlier.isEmpty() || !earlier.getLast().program().equals(space.spec().program())) {
+        earlier.add(space.spec());
+      }
+      nextHistory.addAll(earlier.subList(Math.max(0, earlier.size() - PROGRAMS_KEPT), earlier.size()));
+    }
+    return new ControlState(newer, nextHistory, jars, receipts);
   }
 
   List<SpaceSpec> historyOf(int space) {

@@ -4,6 +4,7 @@ import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.MapDelta;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeReply;
+import blackboard.wire.control.Roll;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
@@ -47,26 +48,23 @@ public final class MapHistory {
     }
   }
 
-  /**
-   * False if a map with a later version cannot have come from this one. Only a removal that accepts
-   * the loss of data can take a cluster back.
-   */
+  /** False if a map with a later version cannot have come from this one. */
   public boolean mayLeadTo(ClusterMap later) {
-    if (map.version() == 0
+    return map.version() == 0
         || later.version() <= map.version()
-        || later.roll().removals().stream()
-            .anyMatch(it -> it.atOnce() && !map.roll().removals().contains(it))) {
-      return true;
-    }
-    return later.control().epoch() >= map.control().epoch()
-        && later.lastSpace() >= map.lastSpace()
-        && later.members().stream().allMatch(it -> mayHave(it.id(), later.roll().since(it.id())));
+        || (later.control().epoch() >= map.control().epoch()
+            && later.lastSpace() >= map.lastSpace()
+            && later.members().stream().allMatch(it -> mayKeep(later, it.id())));
   }
 
-  /** Whether a later map may have this stay of a node: it has not begun, or not ended. */
-  private boolean mayHave(int node, long since) {
+  /** Whether a later map may have a node: its stay here has not begun, or not been ended. */
+  private boolean mayKeep(ClusterMap later, int node) {
+    long since = later.roll().since(node);
+    boolean isShutOut = map.roll().removal(node, since).filter(Roll.Removal::atOnce).isPresent();
     return since > map.version()
-        || (map.member(node).isPresent() && map.roll().since(node) == since);
+        || (map.member(node).isPresent()
+            && map.roll().since(node) == since
+            && (!isShutOut || later.roll().removal(node, since).isPresent()));
   }
 
   /** Takes whatever is new in a reply, and says whether anything was. */

@@ -202,6 +202,11 @@ public final class Host implements Network.Receiver {
     withReplica(group, replica -> replica.raft.allowLeadingAlone(allowed));
   }
 
+  /** See {@link Raft#goOnAlone}. */
+  public void goOnAlone(Group group, long epoch) {
+    withReplica(group, replica -> replica.raft.goOnAlone(epoch));
+  }
+
   /** Starts to hand a group's leadership over. False unless this node leads and that one can. */
   public boolean transfer(Group group, int to) {
     Replica replica = replica(group);

@@ -88,6 +88,15 @@ final class Memory {
     save(saved.withGone(Stream.concat(gone().stream(), Stream.of(node)).toList()).withFloor(0));
   }
 
+  /** Whether it has ever known of a committed entry. */
+  boolean hasFloor() {
+    return saved.floorIndex() > 0;
+  }
+
+  void dropFloor() {
+    save(saved.withFloor(0));
+  }
+
   void takeBack(int node) {
     save(saved.withGone(gone().stream().filter(other -> other != node).toList()));
   }

@@ -221,6 +221,21 @@ public final class Raft {
     elections.allowLeadingAlone(allowed);
   }
 
+  /**
+   * Makes this replica the only voter if its log has been cut back, given that the group has
+   * settled on it alone at an epoch. Nobody could give it what it lacks. An empty disk stays as it
+   * is: its node has accepted no loss, since it could see none.
+   */
+  public void goOnAlone(long epoch) {
+    boolean isCutBack = lacksCommitted() && (memory.hasFloor() || log.lastIndex() > 0);
+    if (isCutBack && leader() == 0 && members().epoch() <= epoch) {
+      observe(term() + 1);
+      memory.dropFloor();
+      var only = new Members.Member(self, true, 0);
+      propose(new Members(List.of(only), epoch, List.of(self), epoch, commitIndex));
+    }
+  }
+
   public boolean handOver(int node) {
     environment.flushSoon();
     return leader != null && isEstablished() && leader.handOver(node);

@@ -12,7 +12,6 @@ import blackboard.wire.control.Member;
 import blackboard.wire.space.SpaceSpec;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class ControlMachineTest {
@@ -114,9 +113,9 @@ class ControlMachineTest {
     cluster.create("s", 4);
     cluster.ask(upgrade(1, 2));
     cluster.grow(5);
-    Machine follower = new ControlMachine(PaperCluster.TUNING, () -> 0, Optional.empty());
+    Machine follower = new ControlMachine(PaperCluster.TUNING, () -> 0, cluster::map);
     cluster.log.forEach(follower::apply);
-    Machine learner = new ControlMachine(PaperCluster.TUNING, () -> 0, Optional.empty());
+    Machine learner = new ControlMachine(PaperCluster.TUNING, () -> 0, cluster::map);
     Machine.Restore restore = learner.restore();
     pieces(follower).forEach(restore::add);
     restore.finish();

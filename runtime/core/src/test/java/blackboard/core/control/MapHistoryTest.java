@@ -37,6 +37,13 @@ class MapHistoryTest {
   }
 
   @Test
+  void norIsItWhileTheirRemovalIsUnderWay() {
+    ClusterMap removing = after(THREE, new MapDelta.Expel(2, true), new MapDelta.Expel(3, true));
+    assertThat(new MapHistory(removing).mayLeadTo(muchLater(THREE))).isFalse();
+    assertThat(new MapHistory(removing).mayLeadTo(muchLater(removing))).isTrue();
+  }
+
+  @Test
   void aNodeMayLeaveAndJoinAgainUnseen() {
     ClusterMap rejoined =
         after(

@@ -64,7 +64,7 @@ public final class PaperCluster implements Leadership {
     var control = new Placement(1, List.of(1), List.of(), 0, List.of(new Placement.Founder(1, 1)));
     var genesis =
         new ClusterMap(CLUSTER, 1, 0, List.of(first), control, List.of(), 0, Roll.EMPTY, List.of());
-    machine = new ControlMachine(TUNING, () -> nanos, Optional.of(genesis));
+    machine = new ControlMachine(TUNING, () -> nanos, () -> genesis);
     machine.lead(this);
     grow(nodes);
   }

@@ -1,0 +1,14 @@
+# A lone node with `--accept-data-loss` never led its damaged partition
+
+- **Found by** an outside test of replication, by a model.
+- **How it showed.** One checkpoint of a one-node cluster was damaged. Started with the flag, the node served, but that partition said for ever that it lacked saved
+  data. No scan or backup of the space worked.
+- **Cause.** Recovery emptied the log and kept the index that the replica knew to be committed. A replica below that never stands. An emptied log also shows only the founders, who may be long gone.
+- **Fix.** If the newest map has the group settled on this node alone, and nobody knows better, a replica that was cut back drops that index and writes itself in as the
+  only voter. This does not look at the flag: a node starts on such a log only with it, and a kill just afterwards would otherwise bring the wedge back. An empty disk is not
+  treated so. The control group [goes on from the saved map](control-goes-back.md).
+- **Cost.** None outside that case.
+- **Test.** `AcceptedLossTest.aLoneNodeGoesOnWithWhatIsLeftOfALostCheckpoint`, for either partition and the control group.
+- **Not mended.** If rules had sent tuples to or from the partition that went back, its channels' counts no longer agree with its neighbours'. Snapshots and runs
+  of that space then never end, as after any accepted loss. Skipping a channel forward is not enough. The partition would reuse numbers before it had heard from every neighbour, and nobody
+  remembers which chunks were deferred, so that sum cannot be made to cancel. It needs a reset that the whole space agrees on.
