@@ -45,7 +45,8 @@ For the third, versions say nothing, so the nodes look for facts that one histor
 | Fact | Then |
 |---|---|
 | A map is past the version that admitted a peer, and has never had so high an id. | The peer is a *stranger*. It is refused, and pays no heed to that. |
-| A node whose map has only itself is dialled by a stranger; or a node that it never admitted acts as a voter where it is sure that it votes alone. | It stops, and marks its folder so that it never serves again. |
+| A node whose map has only itself is dialled by a stranger; or a node that its map lacks acts as a voter where it is sure that it votes alone. | It stops, and marks its folder so that it never serves again. |
+| A judge calls a node departed by a later version of an earlier control group. | The node pays no heed, where it used to delete its replicas. |
 | A map from an address, rather than from a peer that has said hello, has gone back: it has an earlier control group, fewer spaces ever, or a member that has left. | It is ignored. Changes from such a source are not applied; its whole map is fetched and judged. |
 
 The last also keeps [a removed majority's maps](bugs/removed-majority-returns.md) from a survivor whose `--join` still names them.
@@ -54,7 +55,7 @@ The second at first also stopped the one survivor of a forced removal, if it met
 ## Cost
 
 - An earlier folder now costs what a restore does: until it has caught up, the group needs its other voters.
-- A request for a vote has 8 more bytes. Two marker files are new, `blob-lone` and `blob-forked`. No stored record changed.
+- A request for a vote and a verdict each have one more number. Two marker files are new, `blob-lone` and `blob-forked`. No stored record changed.
 - A node syncs twice for each write for as long as it is any group's only voter, where it used to stop when a second node joined.
 - Time was not measured. Counting a quorum has one more comparison for each seat.
 
@@ -71,5 +72,7 @@ and failed its own count of kills. It now looks 100 ms later.
 - A lone node that has moved to another machine and grown there, while its first machine has not rebooted and is started again: that folder
   is sure, and serves until a member dials it.
 - A copy that has gone on alone and is rebooted before it meets anyone is again an unsure copy. If its map is still behind the cluster's admissions, nothing shows that it has forked.
-- A copy of a node that was drained back to one, from a cluster that then grew under the same ids, takes the members for departed ones, not strangers.
+- A copy of a node that was drained back to one, from a cluster that then grew under the same ids, takes the members for departed ones. They ignore that, but
+  it goes on serving its own history.
+- A copy that has itself been grown into a cluster can catch up on every one of these facts.
 - A clone of a machine's memory has the same boot ids as its original.

@@ -87,19 +87,9 @@ class OldFoldersTest {
     List<SimNode> others = script.cluster.nodes().subList(1, 5);
     ClusterMap before = others.getFirst().map().orElseThrow();
 
-    first.cutPower();
-    first.disk.restore(copy);
-    first.lacksJoin = true;
-    first.isAudited = false;
     List<String> reasons = new ArrayList<>();
     first.whenItGivesUp = reasons::add;
-    Runnable mend = script.isolate(first);
-    // Each leader of the control group makes a new version.
-    for (int i = 0; i <= changesOfItsMap; i++) {
-      first.kill();
-      first.start();
-      script.runFor(i == 0 ? 5 * SECONDS : 300 * MILLIS);
-    }
+    Runnable mend = goOnAlone(script, copy, changesOfItsMap);
     assertThat(replicas(first)).allMatch(it -> it.leader() == 1);
     assertThat(first.map().orElseThrow().version() > before.version() + 10)
         .isEqualTo(changesOfItsMap > 0);
@@ -118,6 +108,50 @@ class OldFoldersTest {
     first.start();
     script.runFor(SECONDS);
     assertThat(reasons).hasSize(2);
+  }
+
+  /** This copy has had all the ids, so to it the members are no strangers, but have departed. */
+  @Test
+  void aCopyOfANodeThatWasDrainedBackToOneDismissesNobody() {
+    Script script = new Script(3, 2, new TreeSum(false));
+    SimNode first = script.cluster.node(1);
+    List<SimNode> others = script.cluster.nodes().subList(1, 3);
+    others.forEach(script.operator::drain);
+    script.runFor(20 * SECONDS);
+    assertThat(first.map().orElseThrow().members()).hasSize(1);
+    Map<String, byte[]> copy = first.disk.copy();
+    others.forEach(SimNode::comeBack);
+    script.runFor(20 * SECONDS);
+    ClusterMap before = first.map().orElseThrow();
+    assertThat(before.control().replicas()).hasSize(3);
+
+    Runnable mend = goOnAlone(script, copy, 60);
+    assertThat(first.map().orElseThrow().version()).isGreaterThan(before.version() + 10);
+    mend.run();
+    script.runFor(10 * SECONDS);
+    others.getFirst().kill();
+    others.getFirst().start();
+    script.runFor(10 * SECONDS);
+    assertThat(others)
+        .map(node -> node.map().orElseThrow().roll().admissions())
+        .containsOnly(before.roll().admissions());
+  }
+
+  /** Runs the first node on a copy, out of reach until the result is run. */
+  private static Runnable goOnAlone(Script script, Map<String, byte[]> copy, int changesOfItsMap) {
+    SimNode first = script.cluster.node(1);
+    first.cutPower();
+    first.disk.restore(copy);
+    first.lacksJoin = true;
+    first.isAudited = false;
+    Runnable mend = script.isolate(first);
+    // Each leader of the control group makes a new version.
+    for (int i = 0; i <= changesOfItsMap; i++) {
+      first.kill();
+      first.start();
+      script.runFor(i == 0 ? 5 * SECONDS : 300 * MILLIS);
+    }
+    return mend;
   }
 
   @Test

@@ -99,7 +99,7 @@ public final class Agent implements Owner {
     calls = new Calls(host, config.tuning());
     feed =
         new MapFeed(
-            this::incarnation, config, parts, calls, history, this::mapChanged, this::dismiss);
+            this::incarnation, config, parts, calls, history, this::mapChanged, this::heed);
     jars = new Jars(parts.storage(), calls, this::anyPeer);
     meter = new LoadMeter(self, config, parts, host, calls);
     replicas = new Replicas(self, map.cluster(), config, parts, host, calls, jars, meter, feed);
@@ -158,7 +158,10 @@ public final class Agent implements Owner {
     ClusterMap map = map();
     // The drain of a node that holds nothing can begin and end between two of its maps.
     draining = history.lastRecordOf(self).map(Member::draining).orElse(draining);
-    dismiss(incarnation.standingIn(map));
+    Standing standing = incarnation.standingIn(map);
+    if (standing != Standing.MEMBER && standing != Standing.STRANGER) {
+      stop(standing);
+    }
     if (dismissed) {
       return;
     }
@@ -227,10 +230,9 @@ public final class Agent implements Owner {
   }
 
   @Override
-  public void dismiss(Standing standing) {
-    // A map of another history has no say.
-    if (standing != Standing.MEMBER && standing != Standing.STRANGER) {
-      stop(standing);
+  public void heed(NodeReply.Verdict verdict) {
+    if (verdict.dismisses(map())) {
+      stop(verdict.standing());
     }
   }
 
@@ -241,7 +243,7 @@ public final class Agent implements Owner {
     boolean isCopy =
         map.version() > 0
             && map.members().size() == 1
-            && !map.hasHad(node)
+            && map.member(node).isEmpty()
             && map.roll().removals().stream().noneMatch(Roll.Removal::atOnce);
     if (isCopy) {
       stop(Standing.STRANGER);
@@ -271,14 +273,14 @@ public final class Agent implements Owner {
   }
 
   @Override
-  public Standing standing(Incarnation peer) {
-    Standing standing = peer.standingIn(map());
-    if (standing == Standing.MEMBER) {
+  public NodeReply.Verdict judge(Incarnation peer) {
+    var verdict = NodeReply.Verdict.of(peer, incarnation, map());
+    if (verdict.standing() == Standing.MEMBER) {
       replicas.calledBy(peer.address());
-    } else if (standing == Standing.STRANGER) {
+    } else if (verdict.standing() == Standing.STRANGER) {
       yieldsTo(peer.node());
     }
-    return standing;
+    return verdict;
   }
 
   @Override
@@ -464,7 +466,7 @@ public final class Agent implements Owner {
 
   static NodeReply verdict(NodeRequest.Introduce question, Incarnation judge, ClusterMap map) {
     return question.cluster() == map.cluster()
-        ? new NodeReply.Verdict(question.from().standingIn(map), judge)
+        ? NodeReply.Verdict.of(question.from(), judge, map)
         : new NodeReply.Refused("node " + judge.node() + " belongs to another cluster");
   }
 

@@ -14,7 +14,6 @@ import blackboard.wire.control.MapDelta;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
-import blackboard.wire.control.Standing;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -40,7 +39,7 @@ final class MapFeed {
 
   private final int self;
   private final Supplier<Incarnation> incarnation;
-  private final Consumer<Standing> dismissed;
+  private final Consumer<NodeReply.Verdict> dismissed;
   private final NodeConfig config;
   private final NodeParts parts;
   private final Calls calls;
@@ -66,7 +65,7 @@ final class MapFeed {
       Calls calls,
       MapHistory history,
       Runnable changed,
-      Consumer<Standing> dismissed) {
+      Consumer<NodeReply.Verdict> dismissed) {
     self = incarnation.get().node();
     this.incarnation = incarnation;
     this.dismissed = dismissed;
@@ -301,10 +300,8 @@ final class MapFeed {
     if (closed || reply instanceof NodeReply.Refused) {
       return;
     }
-    if (reply instanceof NodeReply.Verdict(Standing standing, Incarnation judge)) {
-      if (judge.standingIn(history.map()) != Standing.REMOVED) {
-        dismissed.accept(standing);
-      }
+    if (reply instanceof NodeReply.Verdict verdict) {
+      dismissed.accept(verdict);
       return;
     }
     beatsWithoutWord = 0;

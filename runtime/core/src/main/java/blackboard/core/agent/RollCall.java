@@ -84,12 +84,9 @@ final class RollCall {
     if (!awaited.remove(address)) {
       return;
     }
-    if (reply.orElse(null) instanceof NodeReply.Verdict(Standing standing, Incarnation judge)
-        && standing != Standing.MEMBER
-        && standing != Standing.STRANGER
-        && judge.standingIn(map) != Standing.REMOVED) {
+    if (reply.orElse(null) instanceof NodeReply.Verdict verdict && verdict.dismisses(map)) {
       awaited.clear();
-      then.accept(standing);
+      then.accept(verdict.standing());
     } else if (awaited.isEmpty()) {
       then.accept(Standing.MEMBER);
     }

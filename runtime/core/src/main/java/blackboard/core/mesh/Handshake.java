@@ -3,7 +3,7 @@ package blackboard.core.mesh;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.control.Incarnation;
-import blackboard.wire.control.Standing;
+import blackboard.wire.control.NodeReply.Verdict;
 import java.nio.ByteBuffer;
 
 /** The frames that open a connection between nodes and show that it still works. */
@@ -45,7 +45,7 @@ public sealed interface Handshake {
   record Refusal(String reason) implements Handshake {}
 
   /** Refuses a node that is no member, which must stop acting as one. */
-  record Dismissal(Standing standing, Incarnation judge) implements Handshake {}
+  record Dismissal(Verdict verdict) implements Handshake {}
 
   static boolean isHandshake(ByteBuffer frame) {
     return frame.remaining() >= 8 && frame.duplicate().getInt() == MAGIC;

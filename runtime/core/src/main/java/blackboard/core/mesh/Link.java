@@ -14,6 +14,7 @@ import blackboard.wire.Network;
 import blackboard.wire.Network.Connection;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.control.Incarnation;
+import blackboard.wire.control.NodeReply.Verdict;
 import blackboard.wire.control.Standing;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -309,8 +310,8 @@ final class Link implements Network.Receiver {
         lastRefusal = reason;
         fail(reason);
       }
-      case Dismissal(Standing standing, Incarnation judge) -> {
-        links.dismissedBy(judge, standing);
+      case Dismissal(Verdict verdict) -> {
+        links.heed(verdict);
         fail("it says that this node is no member");
       }
       case Hello _ -> fail("it answered a hello with a hello");

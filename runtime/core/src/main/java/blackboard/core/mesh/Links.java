@@ -9,6 +9,7 @@ import blackboard.core.mesh.Handshake.Refusal;
 import blackboard.wire.Network.Connection;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.control.Incarnation;
+import blackboard.wire.control.NodeReply.Verdict;
 import blackboard.wire.control.Standing;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -192,13 +193,11 @@ public final class Links implements Detours.Direct {
   }
 
   Standing standing(Incarnation peer) {
-    return peers.standing(peer);
+    return peers.judge(peer).standing();
   }
 
-  void dismissedBy(Incarnation judge, Standing standing) {
-    if (standing(judge) != Standing.REMOVED) {
-      peers.dismiss(standing);
-    }
+  void heed(Verdict verdict) {
+    peers.heed(verdict);
   }
 
   public void close() {
@@ -363,7 +362,7 @@ public final class Links implements Detours.Direct {
       } else if (hello.cluster() != cluster) {
         refuse(from, "the node at " + address + " belongs to another cluster");
       } else if (standing(hello.from()) != Standing.MEMBER) {
-        refuse(from, new Dismissal(standing(hello.from()), peers.incarnation()));
+        refuse(from, new Dismissal(peers.judge(hello.from())));
       } else if (hello.to() != self) {
         refuse(from, "the node at " + address + " is node " + self);
       } else if (hello.toSince() != Peers.UNKNOWN

@@ -1,6 +1,7 @@
 package blackboard.core.mesh;
 
 import blackboard.wire.control.Incarnation;
+import blackboard.wire.control.NodeReply.Verdict;
 import blackboard.wire.control.Standing;
 import java.util.List;
 import java.util.Optional;
@@ -18,12 +19,12 @@ public interface Peers {
     return UNKNOWN;
   }
 
-  default Standing standing(Incarnation peer) {
-    return Standing.MEMBER;
+  default Verdict judge(Incarnation peer) {
+    return new Verdict(Standing.MEMBER, incarnation(), 0);
   }
 
   /** A peer says that this node is no member. */
-  default void dismiss(Standing standing) {}
+  default void heed(Verdict verdict) {}
 
   /** Where a node listens, as {@code host:port}. */
   Optional<String> address(int node);

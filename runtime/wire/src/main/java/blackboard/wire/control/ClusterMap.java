@@ -47,7 +47,7 @@ public record ClusterMap(
   }
 
   /** False if no node with this id, or a higher one, has been admitted since 0.2.0. */
-  public boolean hasHad(int node) {
+  boolean hasHad(int node) {
     return node <= roll.lastNode() || member(node).isPresent();
   }
 

@@ -21,8 +21,29 @@ public sealed interface NodeReply {
 
   record Status(NodeStatus status) implements NodeReply {}
 
-  /** What the judge's map says of the caller. */
-  record Verdict(Standing standing, Incarnation judge) implements NodeReply {}
+  /**
+   * What the judge's map says of the caller.
+   *
+   * @param controlEpoch that of the control group's placement in that map
+   */
+  record Verdict(Standing standing, Incarnation judge, long controlEpoch) implements NodeReply {
+    public static Verdict of(Incarnation caller, Incarnation judge, ClusterMap map) {
+      return new Verdict(caller.standingIn(map), judge, map.control().epoch());
+    }
+
+    /**
+     * Whether a node with this map must stop being a member. A judge of another history has no say:
+     * it was removed, or has a later version of an earlier control group.
+     */
+    public boolean dismisses(ClusterMap own) {
+      return judge.standingIn(own) != Standing.REMOVED
+          && switch (standing) {
+            case MEMBER, STRANGER -> false;
+            case REMOVED -> true;
+            case DEPARTED, SUPERSEDED -> controlEpoch >= own.control().epoch();
+          };
+    }
+  }
 
   /** The caller's map after this reply, if the reply makes it newer. */
   default Optional<ClusterMap> advance(Optional<ClusterMap> had) {
