@@ -21,7 +21,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What an operator has accepted to lose must not take with it what survived, or what came later. */
+/**
+ * What an operator has accepted to lose must not take with it what survived, or what came later.
+ */
 class AcceptedLossTest {
   @Test
   void aControlGroupThatLostItsMajorityGoesOnFromTheNewestMap() {
@@ -106,7 +108,8 @@ class AcceptedLossTest {
     Script script = unaudited(1, 2);
     SimNode only = script.cluster.node(1);
     for (long key = 0; key < 400; key++) {
-      long[] words = LongStream.range(key, key + 1000).map(it -> it * 0x9E3779B97F4A7C15L).toArray();
+      long[] words =
+          LongStream.range(key, key + 1000).map(it -> it * 0x9E3779B97F4A7C15L).toArray();
       script.await(script.space.write(new Note(key, words)));
       if (key % 4 == 0) {
         script.await(script.clients.pause(script.spec, "add", key % 8 == 0));

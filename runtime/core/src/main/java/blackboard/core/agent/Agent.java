@@ -98,8 +98,7 @@ public final class Agent implements Owner {
             this);
     calls = new Calls(host, config.tuning());
     feed =
-        new MapFeed(
-            this::incarnation, config, parts, calls, history, this::mapChanged, this::heed);
+        new MapFeed(this::incarnation, config, parts, calls, history, this::mapChanged, this::heed);
     jars = new Jars(parts.storage(), calls, this::anyPeer);
     meter = new LoadMeter(self, config, parts, host, calls);
     replicas = new Replicas(self, map.cluster(), config, parts, host, calls, jars, meter, feed);

@@ -134,10 +134,7 @@ final class Replicas {
   private Replica open(Group group, ClusterMap map, Placement placement) {
     Machine machine =
         group.equals(Group.CONTROL)
-            ? new ControlMachine(
-                config.tuning(),
-                parts.network()::nanos,
-                feed::map)
+            ? new ControlMachine(config.tuning(), parts.network()::nanos, feed::map)
             : partition(group, map.space(group.space()).orElseThrow().spec());
     List<Founder> founders =
         placement.founders().stream().map(each -> new Founder(each.node(), each.boot())).toList();

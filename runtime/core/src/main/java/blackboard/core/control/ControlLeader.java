@@ -105,7 +105,11 @@ final class ControlLeader {
    * ahead, so that every node takes it whole.
    */
   static ControlLeader adopt(
-      ControlState state, ClusterMap known, Leadership leadership, Tuning tuning, LongSupplier nanos) {
+      ControlState state,
+      ClusterMap known,
+      Leadership leadership,
+      Tuning tuning,
+      LongSupplier nanos) {
     var map =
         new ClusterMap(
             known.cluster(),

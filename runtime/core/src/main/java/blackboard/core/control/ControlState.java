@@ -77,7 +77,8 @@ record ControlState(
       if (earlier.isEmpty() || !earlier.getLast().program().equals(space.spec().program())) {
         earlier.add(space.spec());
       }
-      nextHistory.addAll(earlier.subList(Math.max(0, earlier.size() - PROGRAMS_KEPT), earlier.size()));
+      nextHistory.addAll(
+          earlier.subList(Math.max(0, earlier.size() - PROGRAMS_KEPT), earlier.size()));
     }
     return new ControlState(newer, nextHistory, jars, receipts);
   }
