@@ -18,6 +18,7 @@ import java.lang.invoke.MethodType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -233,13 +234,29 @@ final class Types {
     if (boxed == Long.class && value instanceof Integer small) return small.longValue();
     Class<?> given =
         value instanceof Enum<?> constant ? constant.getDeclaringClass() : value.getClass();
-    if (given.getSimpleName().equals(plain.getSimpleName())
-        && (!plain.isRecord()
-            || (given.isRecord() && Layout.fieldsOf(given).equals(Layout.fieldsOf(plain))))) {
-      return Codec.ofType(plain).decode(Codec.ofType(given).encode(value));
+    if (given.getSimpleName().equals(plain.getSimpleName())) {
+      if (value instanceof Enum<?> constant && plain.isEnum()) return named(plain, constant, what);
+      if (Layout.areAlike(given, plain)) {
+        return Codec.ofType(plain).decode(Codec.ofType(given).encode(value));
+      }
+      throw new Refused(
+          Reason.INVALID,
+          "%s is a %s, but your copy of that class differs from the program's"
+              .formatted(what, plain.getSimpleName()));
     }
     throw new Refused(
         Reason.INVALID,
         "%s is a %s, not a %s".formatted(what, plain.getSimpleName(), given.getSimpleName()));
+  }
+
+  private static Object named(Class<?> wanted, Enum<?> constant, String what) {
+    return Arrays.stream((Enum<?>[]) wanted.getEnumConstants())
+        .filter(other -> other.name().equals(constant.name()))
+        .findAny()
+        .orElseThrow(() ->
+            new Refused(
+                Reason.INVALID,
+                "%s is %s, which only one of the copies of %s has"
+                    .formatted(what, constant.name(), wanted.getSimpleName())));
   }
 }

@@ -2,8 +2,10 @@ package blackboard.program;
 
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.MalformedException;
+import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * Cuts and joins the encoded tuples of a type that has gained fields. A tuple's bytes end after the
@@ -44,6 +46,39 @@ public final class AddedFields {
   public boolean hasDataAfter(int fields, byte[] tuple) {
     byte[] rest = after(fields, tuple);
     return !Arrays.equals(rest, new byte[rest.length]);
+  }
+
+  /** The bytes of one field, or none if the tuple ends before it. */
+  byte[] field(int index, byte[] tuple) {
+    return Arrays.copyOfRange(tuple, end(index, tuple), end(index + 1, tuple));
+  }
+
+  /**
+   * The result of a merge, but for the fields that one side left out. There the merge saw a default
+   * that nobody wrote, and if it chose that, the other side's value stays.
+   *
+   * @param asRead gives a tuple with the values that its missing fields are read as
+   */
+  public byte[] merged(byte[] result, byte[] one, byte[] other, UnaryOperator<byte[]> asRead) {
+    boolean oneIsShorter = fieldCount(one) < fieldCount(other);
+    byte[] shorter = oneIsShorter ? one : other;
+    byte[] longer = oneIsShorter ? other : one;
+    int count = fieldCount(result);
+    int known = fieldCount(shorter);
+    if (known >= count) {
+      return result;
+    }
+    byte[] defaults = asRead.apply(shorter);
+    var kept = new ByteArrayOutputStream();
+    kept.writeBytes(first(known, result));
+    int end = kept.size();
+    for (int i = known; i < count; i++) {
+      boolean unwritten = Arrays.equals(field(i, result), field(i, defaults));
+      boolean given = i < fieldCount(longer);
+      kept.writeBytes(field(i, unwritten && given ? longer : result));
+      end = unwritten && !given ? end : kept.size();
+    }
+    return Arrays.copyOf(kept.toByteArray(), end);
   }
 
   public static byte[] join(byte[] first, byte[] rest) {

@@ -168,6 +168,11 @@ public record Layout(boolean inRuns, List<Type> types, List<Integer> sharesInPla
         .toList();
   }
 
+  /** Whether two classes have the same fields and constants, and so read each other's bytes. */
+  public static boolean areAlike(Class<?> one, Class<?> other) {
+    return Shapes.describe(one).equals(Shapes.describe(other));
+  }
+
   /** The shares of the space's tiers, which the description of any keys has. */
   List<Integer> shares() {
     return types.isEmpty()

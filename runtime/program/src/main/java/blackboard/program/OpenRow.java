@@ -87,8 +87,7 @@ public final class OpenRow implements InPlace<Object> {
     }
     if (span.packed()) {
       throw new IllegalArgumentException(
-          "that array of the %s was stored @Packed, so it cannot be used in place"
-              .formatted(type.name()));
+          "that array of the %s is @Packed, so it cannot be used in place".formatted(type.name()));
     }
     int place = 0;
     while (place < arrays.size() && arrays.get(place).start < offset + span.offset()) {
@@ -98,6 +97,17 @@ public final class OpenRow implements InPlace<Object> {
       arrays.add(place, new Words(offset + span.offset(), span.length() * wordsEach));
     }
     return arrays.get(place);
+  }
+
+  /** Whether an earlier program packed an array that this one may want in place. */
+  public boolean hasStrayPacked() {
+    return outline.hasStrayPacked();
+  }
+
+  /** Whether it was opened on just these bytes, so that its patch fits them. */
+  public boolean wasOpenedOn(byte[] row, int from, int count) {
+    return (row == bytes && from == offset)
+        || Arrays.equals(row, from, from + count, bytes, offset, offset + length);
   }
 
   public boolean isChanged() {

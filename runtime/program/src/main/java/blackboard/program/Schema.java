@@ -85,6 +85,11 @@ public final class Schema {
     return Sieve.of(type.recordClass(), layout.types().get(type.id()).fixedWidth(), filter);
   }
 
+  /** Whether a tuple that the program can no longer decode has the filter's values. */
+  public boolean holds(TupleType type, Filter filter, byte[] tuple) {
+    return Sieve.holds(type.recordClass(), layout.types().get(type.id()), filter, tuple);
+  }
+
   /** The space's layout with this program. It equals the previous one if nothing was added. */
   public Layout layout() {
     return layout;

@@ -19,6 +19,7 @@ import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -69,6 +70,28 @@ final class Sieve {
       }
     }
     return all == null ? _ -> true : all;
+  }
+
+  /** Judges a tuple by its bytes alone, for when its record refuses them. */
+  static boolean holds(Class<?> record, Layout.Type stored, Filter filter, byte[] tuple) {
+    var cutter = new AddedFields(stored);
+    return filter.fields().stream()
+        .allMatch(equal -> {
+          Type type = record.getRecordComponents()[equal.field()].getGenericType();
+          byte[] held = cutter.field(equal.field(), tuple);
+          byte[] wanted = equal.value();
+          if (type == int[].class || type == long[].class) {
+            // It may have been stored packed.
+            held =
+                held.length == 0
+                    ? held
+                    : Codec.ofType(type).encode(Codec.ofType(type).decode(held));
+          } else if (type == int.class || type == long.class) {
+            wanted = asStored((Class<?>) type, stored.fixedWidth(), wanted);
+          }
+          // A field that was added later has its default, which is zeros.
+          return Arrays.equals(wanted, held.length == 0 ? new byte[wanted.length] : held);
+        });
   }
 
   /** Whether a field's accessor gives just what was decoded. */

@@ -108,7 +108,7 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
     }
     var parcel = new ParcelView();
     boolean placed = isPlacedWithoutArrays(row, open, parcel);
-    if (mayPatch && placed && changeOf(row) == null) {
+    if (mayPatch && placed && changeOf(row) == null && liesAsOpened(row, open)) {
       patches.add(new RowPatch(row, open.patch()));
       return;
     }
@@ -153,6 +153,15 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
     return openRows.computeIfAbsent(row, this::open);
   }
 
+  /**
+   * A row that was encoded anew may differ from the stored one, if an earlier program wrote that.
+   */
+  private boolean liesAsOpened(long row, OpenRow open) {
+    var in = attempt.input;
+    return store.read(tree(), high, low, row, in)
+        && open.wasOpenedOn(in.array(), in.position(), in.remaining());
+  }
+
   private OpenRow open(long row) {
     Runnable count = attempt.outputs::count;
     if (changeOf(row) == null
@@ -160,7 +169,10 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
         && attempt.decodedRows.get(type, high, low) == null
         && store.read(tree(), high, low, row, attempt.input)) {
       var in = attempt.input;
-      return new OpenRow(type, in.array(), in.position(), in.remaining(), count);
+      var open = new OpenRow(type, in.array(), in.position(), in.remaining(), count);
+      if (!open.hasStrayPacked()) {
+        return open;
+      }
     }
     Object tuple = decoded != null ? decoded : tuple(row);
     if (tuple == null) {

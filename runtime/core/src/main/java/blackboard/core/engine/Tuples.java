@@ -19,6 +19,7 @@ import java.util.OptionalLong;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 
 /**
  * How tuples enter and leave a store, with no thought of the tasks that follow. The leader uses it
@@ -112,13 +113,15 @@ public final class Tuples {
       byte[] bytes = codec.encode(result);
       AddedFields added = schema.addedFields(type.id());
       if (added != null) {
+        UnaryOperator<byte[]> asRead = tuple -> codec.encode(codec.decode(tuple));
         // A merge that just keeps the arrival replaces the tuple, as a write replaces a row.
-        boolean replaces =
-            result == arrival && Arrays.equals(bytes, codec.encode(codec.decode(parcel.bytes())));
+        boolean replaces = result == arrival && Arrays.equals(bytes, asRead.apply(parcel.bytes()));
         bytes =
             replaces
                 ? added.complete(parcel.bytes(), waiting)
-                : AddedFields.join(bytes, unmerged(added, type, waiting, parcel.bytes()));
+                : AddedFields.join(
+                    added.merged(bytes, waiting, parcel.bytes(), asRead),
+                    unmerged(added, type, waiting, parcel.bytes()));
       }
       Parcel folded = Parcel.of(type, result, bytes);
       Outputs.checkSize(type, folded.bytes().length);

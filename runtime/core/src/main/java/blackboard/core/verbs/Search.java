@@ -6,6 +6,7 @@ import blackboard.core.engine.Tuples;
 import blackboard.core.engine.UserCode;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
+import blackboard.program.AddedFields;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
@@ -47,6 +48,7 @@ public final class Search {
 
   public final TupleType type;
   public final Optional<Key> key;
+  private final @Nullable AddedFields added;
   private final boolean takeable;
   private final Predicate<byte[]> fields;
 
@@ -61,6 +63,7 @@ public final class Search {
   public Search(Schema schema, Filter filter, boolean takeable) {
     type = type(schema, filter.type());
     key = filter.key();
+    added = schema.addedFields(type.id());
     this.takeable = takeable;
     if (filter.fields().isEmpty()) {
       fields = _ -> true;
@@ -72,9 +75,12 @@ public final class Search {
                 throw Refusal.invalid(
                     "the template does not fit %s: %s".formatted(type.name(), error));
               });
-      // A tuple that the program can no longer decode matches no field.
+      // A tuple that the program can no longer decode is still there, and its reader is told so.
       Predicate<byte[]> exact =
-          bytes -> UserCode.orElse(() -> matcher.test(type.codec().decode(bytes)), _ -> false);
+          bytes ->
+              UserCode.orElse(
+                  () -> matcher.test(type.codec().decode(bytes)),
+                  _ -> schema.holds(type, filter, bytes));
       fields =
           key.isPresent() && filter.fields().size() == 1
               ? exact
@@ -121,6 +127,11 @@ public final class Search {
     return fields.test(row.bytes()) && (!takeable || isReadable(row));
   }
 
+  /** Whether the program still accepts a tuple of this type. */
+  boolean decodes(byte[] tuple) {
+    return UserCode.orElse(() -> type.codec().decode(tuple) != null, _ -> false);
+  }
+
   private boolean isReadable(Row row) {
     return UserCode.orElse(
         () -> {
@@ -154,9 +165,10 @@ public final class Search {
     }
     Predicate<Object> narrow = type.matcher(new Filter(type.id(), key, defaults));
     Set<Long> refused = new HashSet<>(fit.refused());
+    // A constructor may fill in a field of which nothing is stored.
     fitsTaker =
         (tuple, bytes) ->
-            narrow.test(tuple)
+            (narrow.test(tuple) || (added != null && !added.hasDataAfter(fit.fields(), bytes)))
                 && !type.wouldLoseData(bytes)
                 && (refused.isEmpty() || !refused.contains(Fit.fingerprint(bytes)));
   }

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -62,6 +63,9 @@ final class Watches {
     long polledMillis;
     boolean changed;
 
+    /** The events before this one may be of another revision. */
+    long firstOfRevision;
+
     /** Of its events, or -1 if they must be counted again. That is seldom asked. */
     long bytes = -1;
 
@@ -95,6 +99,7 @@ final class Watches {
     for (Watch watch : List.copyOf(watches.values())) {
       try {
         watch.search = new Search(schema, watch.filter, false);
+        watch.firstOfRevision = watch.next;
       } catch (Refusal refusal) {
         stop(watch.id);
       }
@@ -241,10 +246,21 @@ final class Watches {
         0,
         poll.from,
         row -> {
+          if (row.row() < watch.firstOfRevision
+              && !Objects.requireNonNull(watch.search).decodes(row.bytes())) {
+            return false;
+          }
           events.add(row.bytes());
           bytes[0] += row.bytes().length;
           return events.size() < Search.MAX_TUPLES && bytes[0] < Search.MAX_BYTES;
         });
+    if (events.isEmpty() && poll.from < watch.next) {
+      // To pass over the event would be a gap.
+      stop(watch.id);
+      String why = "the program no longer accepts this watch's next tuple; start a new one";
+      outgoing.answer(poll.caller, new Refusal(Reply.Why.EXPIRED, why).reply);
+      return true;
+    }
     outgoing.answerIfLeading(poll.caller, new Reply.Events(events));
     return true;
   }

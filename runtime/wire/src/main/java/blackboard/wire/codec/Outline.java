@@ -18,6 +18,9 @@ public final class Outline {
   private final int start;
   private final Object value;
 
+  /** The packed arrays, less those of fields that are marked so. */
+  int strayPacked;
+
   @SuppressWarnings("NullAway.Init") // Decoding calls only passOver, which needs no value.
   public Outline(Codec<Object> codec, byte[] bytes, int offset, int length) {
     start = offset;
@@ -28,6 +31,11 @@ public final class Outline {
 
   public Object value() {
     return value;
+  }
+
+  /** Whether an array is packed whose field no longer is. */
+  public boolean hasStrayPacked() {
+    return strayPacked > 0;
   }
 
   /** Where one of the value's arrays lies, if it was decoded from the bytes. */
@@ -43,6 +51,7 @@ public final class Outline {
   Object passOver(Input in, Object standIn, int width) {
     if (PackedArrays.comesNext(in)) {
       PackedArrays.skip(in);
+      strayPacked++;
       spans.add(new Span(standIn, 0, 0, true));
     } else {
       int length = in.count();

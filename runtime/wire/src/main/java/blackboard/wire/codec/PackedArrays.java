@@ -57,6 +57,9 @@ public final class PackedArrays {
 
       @Override
       public Object read(Input in) {
+        if (in.outline != null && comesNext(in)) {
+          in.outline.strayPacked--;
+        }
         return plain.read(in);
       }
     };

@@ -1,0 +1,21 @@
+# An older writer's arrival erased an added field of a merged tuple
+
+**Found by** an outside test of runs and upgrades, by a model.
+
+**How it showed.** `Hits` gained a `title`, and its merge took the arrival's. JSON that ended before the title turned "Home" into
+"", with nothing parked.
+
+**Cause.** The merge saw the default of a field that the arrival had left out, as if it had been written. The field was kept only
+when the merge returned the very arrival.
+
+**Fix.** After the merge, `AddedFields.merged` looks at each field that one side lacked. If the result has just the value that the
+lacking side was read as, the other side's value stays. Fields that neither had are cut off again, so that they still count as
+unwritten.
+
+**Cost.** For a type that has gained fields, each merge walks both tuples, and a short one is decoded again. A merge cannot clear
+a field by choosing the default of a side that lacks it.
+
+**Test.** `OldBytesTest.aMergeKeepsAFieldThatOneSideLeftOutWithoutCountingItTwice`.
+
+**On the way.** Filling the field in before the merge would double a sum. Comparing with zeros would miss a constructor that fills
+in a default of its own.
