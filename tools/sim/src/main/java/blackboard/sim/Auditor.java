@@ -85,6 +85,10 @@ final class Auditor {
       return leading && truth.leaders.lastEntry().getValue() == node.id();
     }
 
+    Machine machine() {
+      return machine;
+    }
+
     /** How many entries of this replica's group are committed. */
     int committedCount() {
       return truth.entries.size();

@@ -40,7 +40,9 @@ enum Focus {
    */
   TIERS,
   /** Storms of twenty minutes, with waits and runs that outlast an idempotency key's window. */
-  LONG;
+  LONG,
+  /** Clients move items and race merges under scans. The faults are as drawn. */
+  SNAPSHOTS;
 
   Plan apply(Plan drawn, Dice dice) {
     return switch (this) {
@@ -50,6 +52,16 @@ enum Focus {
               drawn.nodes(),
               Math.max(drawn.partitions(), dice.nextInt(2, 8)),
               RandomWorkload.gainingTiers(dice),
+              drawn.faults(),
+              drawn.faultGapNanos(),
+              drawn.stormNanos(),
+              drawn.pauseMillis(),
+              drawn.stormFromBirth());
+      case SNAPSHOTS ->
+          new Plan(
+              drawn.nodes(),
+              Math.max(drawn.partitions(), dice.nextInt(3, 8)),
+              new Prefixes(dice.pick(List.of(Prefixes.Kind.values()))),
               drawn.faults(),
               drawn.faultGapNanos(),
               drawn.stormNanos(),

@@ -1,0 +1,199 @@
+package blackboard.sim;
+
+import static blackboard.sim.Timeline.MILLIS;
+import static blackboard.sim.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.client.AsyncSpace;
+import blackboard.client.Match;
+import blackboard.client.Mirror;
+import blackboard.client.MirrorView;
+import blackboard.core.channel.Message;
+import blackboard.core.channel.Outgoing;
+import blackboard.core.limits.Limits;
+import blackboard.core.machine.Machine;
+import blackboard.sim.Prefixes.Hits;
+import blackboard.sim.Prefixes.Kind;
+import blackboard.sim.Prefixes.Place;
+import blackboard.sim.Prefixes.Race;
+import blackboard.sim.Prefixes.Seen;
+import blackboard.sim.Prefixes.Visit;
+import blackboard.sim.Prefixes.Winner;
+import blackboard.wire.Group;
+import blackboard.wire.space.Key;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each snapshot is a prefix of the one history, though a partition is late to hear of it. */
+class CutsTest {
+  private static final int PARTITIONS = 4;
+
+  /** The key of a partition that hears all, and one of the partition that may be deaf. */
+  private static final long PROMPT = Prefixes.KEYS / 3;
+
+  private static final long SLOW = Prefixes.KEYS - 1;
+
+  private Script script;
+  private AsyncSpace other;
+  private Class<? extends Message> lost = Message.class;
+  private long deafUntilNanos;
+
+  private void start(Kind kind) {
+    script =
+        new Script(
+            5,
+            PARTITIONS,
+            new Prefixes.Racing(kind),
+            Limits.forHeap(1L << 30),
+            (_, machine) -> mayBeDeaf(machine));
+    script.finish();
+    other = script.await(new SimClients("other", script.world, script.cluster).any().space("test"));
+  }
+
+  private Machine mayBeDeaf(Machine real) {
+    var wrapped = new Machine[1];
+    wrapped[0] =
+        PlantedBugsTest.replace(
+            Machine.class,
+            real,
+            "receive",
+            post -> {
+              if (!loses(wrapped[0], (byte[]) post[1])) {
+                real.receive((Group) post[0], (byte[]) post[1]);
+              }
+            });
+    return wrapped[0];
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A proxy does not equal itself.
+  private boolean loses(Machine receiver, byte[] mail) {
+    return deafUntilNanos != 0
+        && script.world.timeline().nanos() < deafUntilNanos
+        && lost.isInstance(Outgoing.MAIL.decode(mail).message())
+        && script.cluster.nodes().stream()
+            .flatMap(node -> node.replica(groupOf(SLOW)).stream())
+            .anyMatch(replica -> replica.machine() == receiver);
+  }
+
+  private Group groupOf(long key) {
+    return script.partition(script.space.type("Place").partitionOf(new Key(key, 0), PARTITIONS));
+  }
+
+  private void deafenFor(long nanos) {
+    deafUntilNanos = script.world.timeline().nanos() + nanos;
+  }
+
+  /** Moves the item from the slow partition under a scan, and says how long that took. */
+  private long moveUnderAScan(long deafNanos, Runnable meanwhile) {
+    script.await(script.space.write(new Place(SLOW, 0, 0)));
+    script.finish();
+    script.runFor(SECONDS);
+    deafenFor(deafNanos);
+    CompletableFuture<List<Place>> scan = script.space.readAll(Match.of(Place.class));
+    script.runFor(150 * MILLIS);
+    long beganNanos = script.world.timeline().nanos();
+    script.await(script.space.write(new Place(PROMPT, 0, 1)));
+    script.await(other.remove(Match.of(Place.class).at(SLOW), 0));
+    long tookNanos = script.world.timeline().nanos() - beganNanos;
+    meanwhile.run();
+    assertThat(script.await(scan)).isNotEmpty();
+    return tookNanos;
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anItemThatTwoClientsMoveIsAlwaysSomewhere(Kind kind) {
+    start(kind);
+    moveUnderAScan(400 * MILLIS, () -> {});
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void writesSoonStopWaitingForASilentPartitionAndThatVersionIsNeverShown(Kind kind) {
+    start(kind);
+    script.await(script.space.write(new Place(SLOW, 0, 0)));
+    script.finish();
+    List<MirrorView> views = new ArrayList<>();
+    Mirror mirror =
+        script.await(Mirror.open(script.space, 1 << 20, List.of(Place.class), Runnable::run));
+    mirror.beforeEachView(views::add);
+
+    assertThat(moveUnderAScan(4 * SECONDS, () -> {})).isLessThan(1500 * MILLIS);
+    script.runFor(SECONDS);
+    long newest = views.getLast().version();
+    assertThat(views.size())
+        .as("a version is left out")
+        .isLessThanOrEqualTo((int) (newest - views.getFirst().version()));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void newLeadersKnowThatAVersionWasTorn(Kind kind) {
+    for (boolean ofCoordinator : List.of(false, true)) {
+      deafUntilNanos = 0;
+      start(kind);
+      Group group = ofCoordinator ? script.partition(0) : groupOf(PROMPT);
+      moveUnderAScan(6 * SECONDS, () -> script.leader(group).cutPower());
+    }
+  }
+
+  @Test
+  void aSpaceThatIsAlwaysSlowToCutStillGetsItsSnapshots() {
+    start(Kind.FREE_RUNNING);
+    CompletableFuture<Long> count = script.space.count(Match.of(Place.class));
+    for (long step = 0; step < 400 && !count.isDone(); step++) {
+      // It hears only for a moment, once in three seconds.
+      if (step % 30 == 0) deafenFor(2750 * MILLIS);
+      var _ = other.write(new Place(PROMPT, 0, step));
+      script.runFor(100 * MILLIS);
+    }
+    assertThat(count).isCompleted();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {400, 4000})
+  void aSnapshotMergesInTheOrderOfTheSpace(long lateMillis) {
+    start(Kind.MERGING);
+    lost = Message.Data.class;
+    deafenFor(lateMillis * MILLIS);
+    script.await(script.space.write(new Race(PROMPT, SLOW, 0)));
+    script.runFor(50 * MILLIS);
+    CompletableFuture<List<Winner>> scan = script.space.readAll(Match.of(Winner.class));
+    script.runFor(100 * MILLIS);
+    long beganNanos = script.world.timeline().nanos();
+    script.await(other.write(new Winner(SLOW, 0, false)));
+
+    assertThat(script.world.timeline().nanos() - beganNanos).isLessThan(1500 * MILLIS);
+    assertThat(script.await(scan)).hasSize(1).isEqualTo(script.readAll(Winner.class));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"read", "waiting read", "take"})
+  void aMergedTupleHasTheOutputsOfEveryTaskThatWasSeenBefore(String verb) {
+    start(Kind.MERGING);
+    script.await(script.space.write(new Visit(PROMPT, SLOW)));
+    script.finish();
+    lost = Message.Data.class;
+    deafenFor(400 * MILLIS);
+    script.await(script.space.write(new Visit(PROMPT, SLOW)));
+    script.runFor(50 * MILLIS);
+    assertThat(script.await(other.read(Match.of(Seen.class).at(PROMPT))))
+        .contains(new Seen(PROMPT, 2));
+
+    Match<Hits> hits = Match.of(Hits.class).at(SLOW);
+    assertThat(
+            script.await(
+                switch (verb) {
+                  case "read" -> other.read(hits);
+                  case "waiting read" -> other.read(hits, Duration.ofSeconds(5));
+                  default -> other.take(hits);
+                }))
+        .contains(new Hits(SLOW, 2));
+  }
+}
