@@ -232,12 +232,13 @@ public final class AsyncSpace {
     Futures.pipe(
         typing.typed(types -> {
           Search search = types.search(match);
+          boolean needsSnapshot = types.needsSnapshot(match);
           long waitMillis = millis(wait);
           CompletableFuture<Optional<T>> read =
               client
                   .onLoop(() ->
                       open.hints.read(
-                          search, types.schema.inRuns(), waitMillis, timeoutMillis, result::isDone))
+                          search, needsSnapshot, waitMillis, timeoutMillis, result::isDone))
                   .thenCompose(found -> typing.decodeWhole(match, bytesOf(found)))
                   .thenApply(decoded -> decoded.orThrow().stream().findFirst());
           // "None" may be for a key that only the older program computes.

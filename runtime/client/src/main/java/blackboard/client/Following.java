@@ -95,9 +95,12 @@ final class Following {
     Step(MirrorView old, Supplier<Reply.Version> announced) {
       this.old = old;
       this.announced = announced;
-      // Every version is shown, unless that would keep the mirror from catching up.
-      long newest = announced.get().version();
-      target = newest - old.version() > Inflow.MOST_PREPARED ? newest : old.version() + 1;
+      // Every version is shown, unless it is torn or would keep the mirror from catching up.
+      Reply.Version newest = announced.get();
+      long next = old.version() + 1;
+      boolean skips =
+          next < newest.cleanSince() || newest.version() - old.version() > Inflow.MOST_PREPARED;
+      target = skips ? newest.version() : next;
     }
 
     CompletableFuture<MirrorView> run() {

@@ -76,11 +76,11 @@ final class Hints {
   }
 
   /**
-   * One match. While it waits, a free-running space is only peeked at; "none" takes a full read.
+   * One match. While it waits, leaders are only peeked at if that is enough; "none" takes a full read.
    */
   CompletableFuture<List<Found>> read(
       Search search,
-      boolean inRuns,
+      boolean needsSnapshot,
       long waitMillis,
       long timeoutMillis,
       BooleanSupplier abandoned) {
@@ -92,8 +92,8 @@ final class Hints {
         if (abandoned.getAsBoolean()) {
           result.complete(List.of());
         } else if (left <= 0) {
-          Futures.pipe(reads.one(search, inRuns, timeoutMillis), result);
-        } else if (inRuns) {
+          Futures.pipe(reads.one(search, needsSnapshot, timeoutMillis), result);
+        } else if (needsSnapshot) {
           Futures.then(reads.one(search, true, timeoutMillis), result, this::settle);
         } else if (hint.isPresent()) {
           Futures.then(

@@ -170,10 +170,10 @@ final class Reads {
   }
 
   /** One match, or none if it is certain that there is none. */
-  CompletableFuture<List<Found>> one(Search search, boolean inRuns, long timeoutMillis) {
+  CompletableFuture<List<Found>> one(Search search, boolean needsSnapshot, long timeoutMillis) {
     Supplier<CompletableFuture<List<Found>>> fromSnapshot =
         () -> sample(search, false, timeoutMillis).thenApply(Slice::found);
-    if (inRuns || !search.inOnePartition()) return fromSnapshot.get();
+    if (needsSnapshot || !search.inOnePartition()) return fromSnapshot.get();
     return peek(search.first(), search, 1, false, 0, timeoutMillis)
         .thenCompose(found ->
             found.isEmpty() && !search.atLeader() ? fromSnapshot.get() : completedFuture(found));

@@ -94,6 +94,7 @@ record Takes<T extends Record>(AsyncSpace space, Typing typing, boolean keyed, M
         new Fit(fields),
         Optional.empty(),
         types.schema.inRuns(),
+        types.needsSnapshot(match),
         AsyncSpace.millis(wait),
         space.timeoutMillis);
   }

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An empty partition proves nothing, since a match may be on its way there; only a fresh
  * snapshot without one allows "none". In runs, a partition serves a take from the last finished
- * one, so the take first waits for a run that includes every write acknowledged before it.
+ * one, so the take first waits for a run that includes every write acknowledged before it. The take
+ * of a merged tuple likewise waits for a version, by which all that was on its way has been merged.
  *
  * <p>Under an idempotency key each step is logged before it is made, and only by an attempt that
  * has seen the one before come to nothing. A repeat goes on from the latest step and gets its
@@ -51,6 +52,7 @@ final class Taking {
       Fit fit,
       Optional<String> refusal,
       boolean inRuns,
+      boolean needsSnapshot,
       long waitMillis,
       long timeoutMillis) {
     /** The rest of the call, which passes over some more tuples. */
@@ -66,6 +68,7 @@ final class Taking {
           narrower,
           Optional.of(why),
           inRuns,
+          needsSnapshot,
           Math.max(0, waitMillis - waitedMillis),
           timeoutMillis);
     }
@@ -119,7 +122,7 @@ final class Taking {
     this.chooser = partitions.random.nextLong();
     this.waitEndMillis = partitions.millis() + order.waitMillis();
     this.retryEndMillis = waitEndMillis + order.timeoutMillis();
-    this.needsRun = order.inRuns();
+    this.needsRun = order.needsSnapshot();
     this.isUpToDate = replay.isEmpty();
   }
 

@@ -192,6 +192,14 @@ final class Types {
     return type.key(convert(key, type.keyClass(), "the key of " + type));
   }
 
+  /**
+   * Whether a leader's match may be out of date. In runs it may be of an unfinished one, and a
+   * merged tuple is changed by tuples that are still on their way.
+   */
+  boolean needsSnapshot(Match<?> match) {
+    return schema.inRuns() || bind(match).type().merge() != null;
+  }
+
   Search search(Match<?> match) {
     TupleType type = bind(match).type();
     Optional<Key> key = Optional.ofNullable(match.key).map(given -> key(type, given));

@@ -75,6 +75,10 @@ public final class Schema {
     return layout.inRuns();
   }
 
+  public boolean hasMerge() {
+    return types.stream().anyMatch(type -> type.merge() != null);
+  }
+
   /** The tables whose rows make all tiers work through a run together. */
   public List<TupleType> joiners() {
     return joiners;

@@ -66,12 +66,15 @@ final class Prefixes implements Workload {
             case LAST_TIER -> rules.inTiers(1, 3).in(1, rules.ranged(KEYS));
           };
       rules.table(Place.class, keys, Place::key, Place::item);
+      var races = rules.bag(Race.class, keys, Race::from);
       if (kind == Kind.FREE_RUNNING) {
+        // The operator needs a rule to pause.
+        rules.rule("nothing", races).fire((_, _) -> {});
         return;
       }
       var winners = rules.bag(Winner.class, keys, Winner::key).merge(Winner::race, (a, _) -> a);
       rules
-          .rule("race", rules.bag(Race.class, keys, Race::from))
+          .rule("race", races)
           .fire((race, out) -> out.emit(winners, new Winner(race.key, race.race, true)));
       var hits =
           rules

@@ -4,6 +4,9 @@ import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.api.Program;
+import blackboard.api.Rules;
+import java.util.Collections;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
@@ -143,6 +146,24 @@ class CutsTest {
     }
   }
 
+  /** The tasks of a torn run do run, so it should not get the later write without the earlier. */
+  @Test
+  void aPartitionThatReturnsGivesNoWriteARunThatTheOthersHaveBegun() {
+    start(Kind.IN_RUNS);
+    deafenFor(60 * SECONDS);
+    var _ = script.space.freshVersion();
+    script.runFor(150 * MILLIS);
+    long earlier = script.await(script.space.write(new Place(PROMPT, 0, 0))).version();
+    SimNode old = script.leader(groupOf(SLOW));
+    old.cutPower();
+    script.world.timeline().runUntil(
+        () -> script.cluster.leader(groupOf(SLOW)).filter(it -> !it.equals(old)).isPresent(),
+        10 * SECONDS);
+    deafenFor(500 * MILLIS);
+
+    assertThat(script.await(other.write(new Place(SLOW, 0, 1))).version()).isEqualTo(earlier);
+  }
+
   @Test
   void aSpaceThatIsAlwaysSlowToCutStillGetsItsSnapshots() {
     start(Kind.FREE_RUNNING);
@@ -171,6 +192,48 @@ class CutsTest {
 
     assertThat(script.world.timeline().nanos() - beganNanos).isLessThan(1500 * MILLIS);
     assertThat(script.await(scan)).hasSize(1).isEqualTo(script.readAll(Winner.class));
+  }
+
+  record Tick(long key) {}
+
+  record Load(long key, byte[] padding) {}
+
+  record Chore(long key) {}
+
+  /** Partition 0 floods partition 1, which always has a backlog. */
+  record Flooding() implements Program {
+    @Override
+    public void define(Rules rules) {
+      var keys = rules.ranged(2);
+      var ticks = rules.bag(Tick.class, keys, Tick::key);
+      var loads = rules.bag(Load.class, keys, Load::key);
+      var chores = rules.bag(Chore.class, keys, Chore::key);
+      rules.bag(Hits.class, keys, Hits::page).merge((waiting, _) -> waiting);
+      rules
+          .rule("flood", ticks)
+          .fire((tick, out) -> {
+            out.emit(ticks, tick);
+            out.emit(loads, new Load(1, new byte[16 << 10]));
+          });
+      rules.rule("chore", chores).fire((chore, out) -> out.emit(chores, chore));
+    }
+  }
+
+  private static long loadsAfterAFlood(boolean underScans) {
+    var flooded = new Script(3, 2, new Flooding());
+    flooded.await(flooded.space.write(Collections.nCopies(200, new Chore(1))));
+    flooded.await(flooded.space.write(new Tick(0)));
+    CompletableFuture<?> scan = CompletableFuture.completedFuture(0);
+    for (int i = 0; i < 500; i++) {
+      scan = underScans && scan.isDone() ? flooded.space.freshVersion() : scan;
+      flooded.runFor(10 * MILLIS);
+    }
+    return flooded.await(flooded.space.count(Match.of(Load.class)));
+  }
+
+  @Test
+  void scansDoNotKeepAFullChannelFromHoldingBackItsSender() {
+    assertThat(loadsAfterAFlood(true)).isLessThan(3 * loadsAfterAFlood(false));
   }
 
   @ParameterizedTest

@@ -23,12 +23,16 @@ public final class Outgoing implements Peers {
   /** Without a phase of its own, it carries the one in which its batch ends. */
   private record Addressed(int partition, Message message, @Nullable Phase phase) {}
 
-  private record Answer(Caller caller, byte[] body, boolean confirmed) {}
+  private record Answer(Caller caller, byte[] body, boolean confirmed, boolean mayBeKept) {}
 
   private final Leadership leadership;
   private final int space;
   private final List<Addressed> messages = new ArrayList<>();
   private final List<Answer> answers = new ArrayList<>();
+
+  private final List<Answer> kept = new ArrayList<>();
+  private long keptBytes;
+  private boolean keeps;
 
   public Outgoing(Leadership leadership, int space) {
     this.leadership = leadership;
@@ -41,16 +45,49 @@ public final class Outgoing implements Peers {
 
   /** For what stays true whoever leads, such as the outcome of a logged change. */
   public void answer(Caller caller, Reply reply) {
-    answer(caller, REPLIES.encode(reply));
+    answer(caller, reply, REPLIES.encode(reply));
+  }
+
+  /** The same for a reply that is encoded already. */
+  public void answer(Caller caller, Reply reply, byte[] encoded) {
+    answers.add(new Answer(caller, encoded, false, tellsOfTuples(reply)));
   }
 
   public void answer(Caller caller, byte[] reply) {
-    answers.add(new Answer(caller, reply, false));
+    answers.add(new Answer(caller, reply, false, true));
   }
 
   /** For what was read from the present state, which a deposed leader would have wrong. */
   public void answerIfLeading(Caller caller, Reply reply) {
-    answers.add(new Answer(caller, REPLIES.encode(reply), true));
+    answers.add(new Answer(caller, REPLIES.encode(reply), true, tellsOfTuples(reply)));
+  }
+
+  private static boolean tellsOfTuples(Reply reply) {
+    return switch (reply) {
+      case Reply.Version _, Reply.Progress _, Reply.Stats _, Reply.Refused _ -> false;
+      case Reply.Remembered _, Reply.Step _ -> false;
+      default -> true;
+    };
+  }
+
+  /** Says whether answers that tell of tuples stay here when the rest leave. */
+  public void keepAnswers(boolean keep) {
+    keeps = keep;
+  }
+
+  public boolean hasAnswersToKeep() {
+    return !kept.isEmpty() || answers.stream().anyMatch(Answer::mayBeKept);
+  }
+
+  public long keptBytes() {
+    return keptBytes;
+  }
+
+  /** Lets them follow the entries that have been proposed so far. */
+  public void sendKeptAnswers() {
+    kept.forEach(this::send);
+    kept.clear();
+    keptBytes = 0;
   }
 
   public boolean hasAnswers() {
@@ -90,13 +127,25 @@ public final class Outgoing implements Peers {
           prompt ? Leadership.DIRECT : lingerMillis);
     }
     messages.clear();
+    if (!keeps) {
+      sendKeptAnswers();
+    }
     for (Answer answer : answers) {
-      if (answer.confirmed) {
-        leadership.answerConfirmed(answer.caller, answer.body);
+      if (keeps && answer.mayBeKept) {
+        kept.add(answer);
+        keptBytes += answer.body.length;
       } else {
-        leadership.answerAfterCommit(answer.caller, answer.body);
+        send(answer);
       }
     }
     answers.clear();
+  }
+
+  private void send(Answer answer) {
+    if (answer.confirmed) {
+      leadership.answerConfirmed(answer.caller, answer.body);
+    } else {
+      leadership.answerAfterCommit(answer.caller, answer.body);
+    }
   }
 }

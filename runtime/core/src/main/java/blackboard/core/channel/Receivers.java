@@ -74,6 +74,10 @@ public final class Receivers {
   private long unwantedBytes;
 
   private long intakeMillis;
+
+  /** When it would have accepted, behind its backlog, the late chunks that it has hurried. */
+  private long digestedMillis;
+
   private Pressure pressure = Pressure.NONE;
   private long nextAckMillis = Long.MAX_VALUE;
   private long nextIdleAckMillis = Long.MAX_VALUE;
@@ -291,6 +295,43 @@ public final class Receivers {
     return restingBytes;
   }
 
+  /** Whether a chunk of the version that was left has come, and has not been accepted. */
+  public boolean holdsLate() {
+    return arrivals.stream().anyMatch(this::isLate);
+  }
+
+  private boolean isLate(Arrival arrival) {
+    return arrival.chunk.header.version() < ledger.version();
+  }
+
+  /** Accepts about so many bytes of those chunks, whatever the backlog, and no other. */
+  public void acceptLate(Engine engine, long mostBytes) {
+    long bytes = 0;
+    for (var queued = arrivals.iterator(); bytes < mostBytes && queued.hasNext(); ) {
+      Arrival arrival = queued.next();
+      if (isLate(arrival)) {
+        queued.remove();
+        bytes += accept(engine, dequeued(arrival), false);
+        if (unwantedBytes > enoughBytes) {
+          digestedMillis =
+              Math.max(digestedMillis, context.clockMillis)
+                  + INTAKE_MILLIS * arrival.bytes.length / Senders.CHUNK_BYTES;
+        }
+      }
+    }
+  }
+
+  /**
+   * Whether it has accepted late chunks sooner than its backlog allows. The next version must
+   * then wait, or readers could keep a channel from ever holding back its sender.
+   */
+  public boolean isOverfed(Engine engine) {
+    if (engine.wantsArrivals()) {
+      digestedMillis = 0;
+    }
+    return context.clockMillis < digestedMillis;
+  }
+
   /** Hands the oldest chunk to the engine, and returns its size. */
   public int acceptNext(Engine engine) {
     return accept(engine, dequeued(arrivals.remove()), false);
@@ -302,7 +343,7 @@ public final class Receivers {
     Chunk chunk = arrival.chunk;
     unwantedBytes = engine.wantsArrivals() ? 0 : unwantedBytes + arrival.bytes.length;
     intakeMillis = context.clockMillis;
-    boolean late = chunk.header.version() < ledger.version();
+    boolean late = isLate(arrival);
     ledger.noteAccepted(receiver.from, arrival.sequence, late, chunk.header.isDeferred());
     if (late && !engine.schema().inRuns()) {
       // The snapshot of the version that was left needs it, whatever happens to its tuples now.

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Senders implements Post {
   /** Small enough that a receiver can run a whole chunk's tasks in the batch that accepts it. */
-  private static final int CHUNK_BYTES = 32 << 10;
+  static final int CHUNK_BYTES = 32 << 10;
 
   private static final long POKE_MILLIS = 200;
 

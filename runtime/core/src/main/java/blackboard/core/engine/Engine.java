@@ -1,5 +1,6 @@
 package blackboard.core.engine;
 
+import java.util.ArrayDeque;
 import blackboard.program.Schema;
 import blackboard.wire.codec.Input;
 import blackboard.wire.space.Away;
@@ -42,6 +43,11 @@ public final class Engine {
   private final Tally tally;
   private final Intake intake;
   private final Throttle throttle;
+
+  /** The rounds that got their last keys while the engine stood still. */
+  private final ArrayDeque<Round> undecided = new ArrayDeque<>();
+
+  private boolean standsStill;
   private boolean mayStartTasks;
   private long version;
 
@@ -236,6 +242,11 @@ public final class Engine {
 
   /** Does the next small thing; false if there is none. */
   public boolean work() {
+    if (!undecided.isEmpty()) {
+      runner.storeDecodedRows();
+      decide(undecided.remove());
+      return true;
+    }
     if (locks.hasGranted()) {
       runner.storeDecodedRows();
       return locks.runGranted();
@@ -332,12 +343,22 @@ public final class Engine {
 
   public boolean hasWork() {
     return locks.hasGranted()
+        || !undecided.isEmpty()
         || (mayStartTasks
             && (matcher.isRebuilding()
                 || agenda.readyCount() > 0
                 || crowds.anyStirred()
                 || matcher.paused.isSearching()
                 || throttle.hasWork()));
+  }
+
+  /** A whole batch that only takes in what is late. It runs no task, and no call that has queued. */
+  public void standStill(Runnable takeIn) {
+    standsStill = true;
+    takeIn.run();
+    standsStill = false;
+    intake.addAll();
+    storeBatch();
   }
 
   public void endBatch() {
@@ -354,6 +375,10 @@ public final class Engine {
     if (!matcher.isRebuilding()) {
       fences.release();
     }
+    storeBatch();
+  }
+
+  private void storeBatch() {
     wakeCrowds();
     matcher.storeFresh();
     runner.endBatch();
@@ -367,6 +392,10 @@ public final class Engine {
   }
 
   private void decide(Round round) {
+    if (standsStill) {
+      undecided.add(round);
+      return;
+    }
     // Keys lent in an earlier run may lack writes that were admitted since.
     boolean current = !round.isCalledOff && (!plan.schema.inRuns() || round.version == version);
     long mostBytes = runner.outputBytes() + ROUND_OUTPUT_BYTES;

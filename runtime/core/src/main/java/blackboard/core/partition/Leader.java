@@ -73,6 +73,7 @@ final class Leader {
   private final Calls calls;
   private final Tracker tracker;
   private final Opening opening;
+  private final Cutting cutting;
   private final long zeroNanos;
   private @Nullable Engine engine;
   private @Nullable Foresight foresight;
@@ -111,6 +112,7 @@ final class Leader {
             context, term, ledger, outgoing, surroundings, this::isBacklogged, this::inspection);
     tracker = new Tracker(context, ledger, log, outgoing, term);
     opening = new Opening(context, receivers, tracker::opening);
+    cutting = new Cutting(context, outgoing);
   }
 
   void receive(int from, Message.Mail mail) {
@@ -174,6 +176,7 @@ final class Leader {
   /** Runs one batch, and returns the milliseconds until the next is due. */
   long step() {
     boolean awaited = isInRuns() && (tracker.hasNews() || opening.isReady(ledger.phase()));
+    cutting.hear(tracker.passed());
     if (!entryIsOpen && !log.hasRoom(surroundings.queueBytes(), awaited)) {
       return Long.MAX_VALUE;
     }
@@ -193,6 +196,8 @@ final class Leader {
     loaded.ifPresent(this::follow);
     long dueMillis = Long.MAX_VALUE;
     Engine current = currentEngine();
+    cutting.enter(phase, Optional.ofNullable(current).map(Engine::schema));
+    cutting.hear(tracker.passed());
     if (current != null) {
       // The other partitions wait for the coordinator's entry, so its own tasks go in the next.
       boolean decides =
@@ -211,19 +216,24 @@ final class Leader {
       if (!isOpen() || !current.hasWork()) {
         senders.postDeferred();
       }
-      dueMillis =
-          Math.min(dueMillis, isOpen() ? receivers.nextIntakeMillis() : opening.claim(phase));
+      if (!cutting.standsStill()) {
+        dueMillis =
+            Math.min(dueMillis, isOpen() ? receivers.nextIntakeMillis() : opening.claim(phase));
+      }
     }
+    cutting.tearIfOverdue(current != null && cutting.standsStill() && isHeldUp(current));
     dueMillis = Math.min(dueMillis, Math.min(senders.poke(), receivers.acknowledge()));
     dueMillis = Math.min(dueMillis, write(phaseMustBeLogged, current != null && hasWork(current)));
     boolean asks = isInRuns() && !opening.isKnown(phase);
     dueMillis = Math.min(dueMillis, tracker.report(ownReport(phase, loaded), asks, loaded));
     outgoing.flush(phase, pace.lingerMillis());
     busyNanos += surroundings.nanos() - startNanos;
-    if ((current != null && hasWork(current)) || !tracker.heard().equals(ledger.standing())) {
+    if (cutting.hear(tracker.passed())
+        || (current != null && hasWork(current))
+        || !tracker.heard().equals(ledger.standing())) {
       return 0;
     }
-    dueMillis = Math.min(dueMillis, nextTimeToAct());
+    dueMillis = Math.min(dueMillis, Math.min(nextTimeToAct(), cutting.dueMillis()));
     return dueMillis == Long.MAX_VALUE ? dueMillis : Math.max(1, dueMillis - context.nowMillis());
   }
 
@@ -329,10 +339,21 @@ final class Leader {
         inRuns ? phase.stage() : 0,
         inRuns ? ledger.admittedMillis() : context.clockMillis,
         mayStartTasks());
+    if (cutting.standsStill()) {
+      engine.standStill(() -> {
+        calls.endHandovers(engine);
+        receivers.acceptLate(engine, batch.mostBytes);
+      });
+      return;
+    }
     if (admits && inRuns) {
       calls.admitRun(engine);
     }
-    calls.serve(engine, inRuns ? batch.mostBytes : Math.min(batch.mostBytes, CALL_BYTES_PER_BATCH));
+    calls.endHandovers(engine);
+    if (mayServe()) {
+      calls.serve(
+          engine, inRuns ? batch.mostBytes : Math.min(batch.mostBytes, CALL_BYTES_PER_BATCH));
+    }
     // An entry that has had its share of tasks leaves with the answers, which need none.
     if (entryIsOpen && outgoing.hasAnswers()) {
       engine.endBatch();
@@ -367,14 +388,34 @@ final class Leader {
     return !ledger.phase().paused() && engineRevision == ledger.phase().revision();
   }
 
+  private boolean mayServe() {
+    return outgoing.keptBytes() <= surroundings.limits().queueBytes()
+        && !(isInRuns() && cutting.isNewcomer() && !tracker.wasProbed());
+  }
+
+  /** Whether standing still keeps anything waiting. */
+  private boolean isHeldUp(Engine engine) {
+    return engine.activity() == Engine.Activity.TASKS
+        || engine.hasWork()
+        || receivers.hasArrivals()
+        || calls.hasArrivals()
+        || nextTimerMillis() <= context.clockMillis;
+  }
+
   private boolean hasWork(Engine engine) {
+    if (calls.hasEndingHandovers()) {
+      return true;
+    }
     if (Handovers.holdsRun(context.store)) {
-      return calls.hasArrivals();
+      return calls.hasArrivals() && mayServe();
+    }
+    if (cutting.standsStill()) {
+      return receivers.holdsLate();
     }
     return (isOpen()
             ? engine.hasWork() || receivers.hasDueArrivals()
             : opening.isReady(ledger.phase()))
-        || calls.hasArrivals()
+        || (calls.hasArrivals() && mayServe())
         || !admission.isDone();
   }
 
@@ -413,6 +454,7 @@ final class Leader {
         parked,
         ledger.parkedBefore(),
         context.table.tiers() == 1 ? Crossing.NONE : crossing(current),
+        cutting.report(current != null && receivers.isOverfed(current)),
         waitsFor);
   }
 

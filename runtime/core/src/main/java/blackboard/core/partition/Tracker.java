@@ -44,6 +44,7 @@ final class Tracker {
   private Standing heard;
   private long parkedNow;
   private boolean hasNews;
+  private boolean wasProbed;
 
   /**
    * For each tier, how many of the coordinator's entries its probes depend on. Once those have
@@ -122,6 +123,7 @@ final class Tracker {
       if (!theirs.hasOlderProgram(heard.first())) {
         heard = heard.hear(0, theirs);
         reporters.getFirst().probed(theirs, probe);
+        wasProbed = true;
       }
     } else if ((theirs.joint() || context.isInTier(from))
         && (bringsWork || heard.first().mustLog(theirs))) {
@@ -137,6 +139,16 @@ final class Tracker {
   /** What this partition is owed in a stage, if its opening has come. */
   Optional<List<Due>> opening(Phase phase) {
     return reporters.getFirst().opening(phase, context.partition);
+  }
+
+  /** Whether this leader has heard from its parent. */
+  boolean wasProbed() {
+    return wasProbed;
+  }
+
+  /** The newest cut that is known to have passed. */
+  long passed() {
+    return reporters.getFirst().passed();
   }
 
   /** Whether somebody wants to know if this partition is quiet, in a space of any kind. */
@@ -242,6 +254,7 @@ final class Tracker {
     parkedNow = whole.current() ? whole.parked() : parkedNow;
     waiters.answer(
         deciding.observe(standing, reports, revision),
+        deciding.cleanSince(),
         parkedNow,
         standing.first().revision(),
         () -> deciding.waitsFor(standing, reports),

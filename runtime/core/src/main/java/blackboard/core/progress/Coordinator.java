@@ -16,13 +16,13 @@ import java.util.Optional;
  */
 public final class Coordinator {
   private final Protocol protocol;
+  private final Announcer announcer;
   private final long repeatMillis;
 
   /** When to ask each tier again. */
   private final long[] probeMillis;
 
   private long question = Signal.NO_QUESTION;
-  private long readable = -1;
   private Standing last;
 
   /**
@@ -47,6 +47,7 @@ public final class Coordinator {
     // Asking again costs every partition a message, and a large space is slower to answer.
     repeatMillis = Reporter.REPEAT_MILLIS + partitions / 4;
     last = standing;
+    announcer = new Announcer(standing);
     probeMillis = new long[standing.tiers()];
     Arrays.fill(probeMillis, nowMillis + repeatMillis);
   }
@@ -79,7 +80,8 @@ public final class Coordinator {
 
   /** What the reports prove. */
   public Frontier observe(Standing standing, List<Report> reports, Revision newest) {
-    readable = Math.max(readable, protocol.readable(standing, reports));
+    announcer.judge(standing, reports);
+    Ending readable = announcer.readable(standing);
     Phase phase = standing.first();
     Report report = reports.getFirst();
     boolean finished =
@@ -89,8 +91,13 @@ public final class Coordinator {
             && report.isSettled()
             && !report.rulePaused();
     return finished
-        ? new Frontier(standing.newestUpTo(readable), question, report.parked())
-        : new Frontier(standing.newestUpTo(readable), Signal.NO_QUESTION, 0);
+        ? new Frontier(readable, question, report.parked())
+        : new Frontier(readable, Signal.NO_QUESTION, 0);
+  }
+
+  /** No readable version from this one on is torn. */
+  public long cleanSince() {
+    return announcer.cleanSince();
   }
 
   /** Acts on the reports that were just observed. */
@@ -103,7 +110,7 @@ public final class Coordinator {
     long asked = question;
     question = protocol.ask(standing, endAwaited, reports.stream().allMatch(Report::current));
     boolean anew = question != asked && question != Signal.NO_QUESTION;
-    Standing next = next(standing, reports, newest, nowMillis);
+    Standing next = next(announcer.withoutTorn(standing), reports, newest, nowMillis);
     check(standing, next);
     long dueMillis = protocol.dueMillis() > nowMillis ? protocol.dueMillis() : Long.MAX_VALUE;
     List<Optional<List<Due>>> openings = protocol.openings(next);
@@ -114,6 +121,7 @@ public final class Coordinator {
           !reports.get(tier).current()
               || question != Signal.NO_QUESTION
               || (standing.tiers() > 1 && !reports.get(tier).isSettledWithinTier())
+              || reports.get(tier).cuts().waiting() == Cuts.Waiting.FOR_BACKLOG
               || endAwaited
               || phase.paused()
               || protocol.isUnderWay(standing, tier);
@@ -122,7 +130,9 @@ public final class Coordinator {
       if (again || !waiting) {
         probeMillis[tier] = nowMillis + repeatMillis;
       }
-      probes.add(new Signal.Probe(question, again, openings.get(tier)));
+      Report report = phase.joint() ? Report.sum(reports) : reports.get(tier);
+      long passed = report.hasPassedCut() ? phase.cut() : Signal.NO_CUT;
+      probes.add(new Signal.Probe(question, again, openings.get(tier), Signal.NO_TERM, passed));
       dueMillis = unfinished ? Math.min(dueMillis, probeMillis[tier]) : dueMillis;
     }
     last = standing;

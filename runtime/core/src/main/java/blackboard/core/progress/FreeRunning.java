@@ -1,5 +1,6 @@
 package blackboard.core.progress;
 
+import blackboard.core.progress.Cuts.Waiting;
 import java.util.List;
 import java.util.Optional;
 
@@ -53,7 +54,16 @@ final class FreeRunning implements Protocol {
       long left = phase.version() - 1;
       next = standing.with(0, phase.closing(left)).with(new Ending(left, report.parkedBefore()));
     }
-    boolean opens = !isUnderWay(next, 0) && wantedVersion >= phase.version();
+    if (wantedVersion == phase.closed() && !standing.hasEnding(wantedVersion)) {
+      // It was torn, and its readers wait for the next.
+      wantedVersion++;
+    }
+    // Partitions that have stood still, or been overfed meanwhile, first get on with their tasks.
+    Waiting waiting = report.cuts().waiting();
+    boolean opens =
+        !isUnderWay(next, 0)
+            && wantedVersion >= phase.version()
+            && (waiting == Waiting.NO || waiting == Waiting.FOR_ALL);
     return opens ? next.with(0, next.first().nextVersion(0)) : next;
   }
 
@@ -68,12 +78,6 @@ final class FreeRunning implements Protocol {
   @Override
   public long dueMillis() {
     return Long.MAX_VALUE;
-  }
-
-  /** A version is closed only after all have reported the closing of the one before. */
-  @Override
-  public long readable(Standing standing, List<Report> reports) {
-    return standing.first().closed() - (reports.getFirst().current() ? 0 : 1);
   }
 
   @Override

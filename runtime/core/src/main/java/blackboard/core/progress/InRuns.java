@@ -72,6 +72,10 @@ final class InRuns implements Protocol {
         next = next.with(tier, phase.atStage(0));
       }
     }
+    if (!standing.hasEnding(standing.last().closed())) {
+      // That run was torn, and its readers wait for the next.
+      wantedRun = Math.max(wantedRun, standing.last().closed() + 1);
+    }
     // A partition that still waits for its program cannot say whether the run must be joint.
     boolean ready =
         next.tiers() > 1 ? reports.getFirst().isSettledWithinTier() : reports.getFirst().current();
@@ -143,12 +147,6 @@ final class InRuns implements Protocol {
   @Override
   public long dueMillis() {
     return dueMillis;
-  }
-
-  /** A replica that has yet to hear of the end holds a read until it does. */
-  @Override
-  public long readable(Standing standing, List<Report> reports) {
-    return standing.last().closed();
   }
 
   @Override

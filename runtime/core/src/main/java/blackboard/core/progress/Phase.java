@@ -63,6 +63,11 @@ public record Phase(
     return isAdmitted() ? version + 1 : version;
   }
 
+  /** A number that rises with each of a partition's {@link Cuts}, and with nothing else. */
+  public long cut() {
+    return nextRun();
+  }
+
   Phase atStage(int newStage) {
     return new Phase(version, newStage, closed, revision, paused, joint);
   }

@@ -32,9 +32,6 @@ sealed interface Protocol permits FreeRunning, InRuns {
   /** When {@link #next} may give another answer though nothing has been heard. */
   long dueMillis();
 
-  /** The newest version that can be read. */
-  long readable(Standing standing, List<Report> reports);
-
   /** Whether a tier owes its part of a version that is on its way to being closed. */
   boolean isUnderWay(Standing standing, int tier);
 

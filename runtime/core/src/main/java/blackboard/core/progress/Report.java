@@ -32,6 +32,7 @@ public record Report(
     long parked,
     long parkedBefore,
     Crossing crossing,
+    Cuts cuts,
     String waitsFor) {
   public static final int NO_STAGE = Integer.MAX_VALUE;
 
@@ -48,6 +49,7 @@ public record Report(
         0,
         0,
         Crossing.NONE,
+        Cuts.OF_NOBODY,
         waitsFor);
   }
 
@@ -65,6 +67,7 @@ public record Report(
         0,
         0,
         Crossing.NONE,
+        Cuts.OF_NOBODY,
         "");
   }
 
@@ -93,7 +96,18 @@ public record Report(
             parked,
             parkedBefore,
             crossing,
+            cuts,
             waitsFor);
+  }
+
+  /** Whether they are in a cut, and all that they wait for has happened. */
+  boolean hasPassedCut() {
+    return current
+        && switch (cuts.waiting()) {
+          case NO, FOR_BACKLOG -> false;
+          case FOR_ALL -> true;
+          case FOR_LATE_CHUNKS -> late.isZero();
+        };
   }
 
   /** Whether a tier has no task, and no chunk on its way between two of its own partitions. */
@@ -123,6 +137,7 @@ public record Report(
         parked + other.parked,
         parkedBefore + other.parkedBefore,
         crossing.plus(other.crossing),
+        cuts.plus(other.cuts),
         quiet ? other.waitsFor : waitsFor);
   }
 }

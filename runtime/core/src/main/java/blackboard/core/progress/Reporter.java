@@ -2,6 +2,7 @@ package blackboard.core.progress;
 
 import static blackboard.core.progress.Signal.NO_QUESTION;
 
+import java.util.Objects;
 import blackboard.core.progress.Signal.Probe;
 import blackboard.wire.space.PartitionTable;
 import java.util.ArrayList;
@@ -93,6 +94,8 @@ public final class Reporter {
   /** Whether a question was asked, and is no longer. */
   private boolean wasAnswered;
 
+  private long passed = Signal.NO_CUT;
+  private long toldPassed = Signal.NO_CUT;
   private long question = NO_QUESTION;
   private long confirmedQuestion = NO_QUESTION;
   private @Nullable Heard reported;
@@ -133,6 +136,7 @@ public final class Reporter {
         peers.whenConfirmed(() -> confirmedQuestion = probe.question());
       }
     }
+    passed = Math.max(passed, probe.passed());
     if (probe.again()) {
       reportAgain = true;
       Arrays.fill(probeAgain, true);
@@ -182,6 +186,11 @@ public final class Reporter {
 
   public long question() {
     return question;
+  }
+
+  /** The newest cut that is known to have passed. */
+  public long passed() {
+    return passed;
   }
 
   public boolean wantsQuiet() {
@@ -261,15 +270,24 @@ public final class Reporter {
         // Only a coordinator that has had its question answered knows whose reports ended a run.
         long finalTerm =
             partition == 0 && wasAnswered && heard != null ? newestTerms[i] : Signal.NO_TERM;
-        var probe = new Probe(question, probeAgain[i], opening(phase, child), finalTerm);
-        if (committed) {
-          peers.probeNow(child, phase, probe);
-        } else {
-          peers.signal(child, phase, probe);
-        }
+        var probe = new Probe(question, probeAgain[i], opening(phase, child), finalTerm, passed);
+        send(child, phase, probe, committed);
         probedPhases[i] = phase;
         probeAgain[i] = false;
+      } else if (toldPassed < passed) {
+        // The phase that it has spares it an entry, or a stage in which it has nothing to do.
+        var probe = new Probe(question, false, Optional.empty(), Signal.NO_TERM, passed);
+        send(child, Objects.requireNonNull(probedPhases[i]), probe, committed);
       }
+    }
+    toldPassed = passed;
+  }
+
+  private void send(int child, Phase phase, Probe probe, boolean committed) {
+    if (committed) {
+      peers.probeNow(child, phase, probe);
+    } else {
+      peers.signal(child, phase, probe);
     }
   }
 
@@ -282,6 +300,11 @@ public final class Reporter {
       dues.addAll(heard == null ? List.of() : heard.dues);
     }
     return dues;
+  }
+
+  /** Clients wait until a cut has been reported, however much work is left here. */
+  private static boolean isNewsOfCuts(Report report, Phase phase, Heard told) {
+    return phase.cut() != told.phase.cut() || report.cuts().waiting() != told.report.cuts().waiting();
   }
 
   /**
@@ -304,6 +327,7 @@ public final class Reporter {
         || (last == null && (report.quiet() || asks || (report.current() && !mayWork)))
         || (last != null && !last.current() && report.current())
         || (reported == null)
+        || (report.current() && isNewsOfCuts(report, phase, reported))
         || (last != null && !report.late().equals(last.late()))
         || (report.wantsRun() && !phase.isAdmitted() && (last == null || !last.wantsRun()))) {
       dueMillis = 0;

@@ -6,6 +6,7 @@ import java.util.Optional;
 /** What leaders tell each other about progress. Any may be lost, late or repeated. */
 public sealed interface Signal {
   long NO_QUESTION = 0;
+  long NO_CUT = -1;
   long NO_TERM = Long.MAX_VALUE;
 
   /** A question's high bits are the term, so that no two leaders ask the same. */
@@ -22,11 +23,12 @@ public sealed interface Signal {
    * @param opening in a run, what the receiver's subtree is owed in the phase's stage, if known
    * @param finalTerm the receiver's line in the manifest of the run that the phase has closed: any
    *     leader of this term or a later one holds all that it did there. Or {@link #NO_TERM}.
+   * @param passed a {@link Phase#cut} for which nobody need wait any longer, or {@link #NO_CUT}
    */
-  record Probe(long question, boolean again, Optional<List<Due>> opening, long finalTerm)
+  record Probe(long question, boolean again, Optional<List<Due>> opening, long finalTerm, long passed)
       implements Signal {
     public Probe(long question, boolean again, Optional<List<Due>> opening) {
-      this(question, again, opening, NO_TERM);
+      this(question, again, opening, NO_TERM, NO_CUT);
     }
   }
 

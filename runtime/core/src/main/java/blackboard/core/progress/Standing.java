@@ -1,5 +1,6 @@
 package blackboard.core.progress;
 
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -8,7 +9,8 @@ import java.util.function.UnaryOperator;
  * All that a coordinator stores.
  *
  * @param phases one for each tier, which all name the same revision
- * @param endings of the newest version that can be read, and any later ones; oldest first
+ * @param endings of the newest version that can be read, and any later ones; oldest first. A
+ *     version that is known to be {@link Cuts torn} has none.
  */
 public record Standing(List<Phase> phases, List<Ending> endings) {
   public Phase first() {
@@ -59,7 +61,17 @@ public record Standing(List<Phase> phases, List<Ending> endings) {
   /** A tier ends its run, with this report. */
   Standing ending(int tier, Report report) {
     Phase phase = phases.get(tier);
-    return with(tier, phase.ended()).with(ending(phase.version()).plus(report));
+    Standing ended = with(tier, phase.ended());
+    boolean isTorn = tier > 0 && !hasEnding(phase.version());
+    return isTorn ? ended : ended.with(ending(phase.version()).plus(report));
+  }
+
+  boolean hasEnding(long version) {
+    return newestUpTo(version).version() == version;
+  }
+
+  Standing without(Set<Long> torn) {
+    return new Standing(phases, endings.stream().filter(it -> !torn.contains(it.version())).toList());
   }
 
   Standing with(int tier, Phase phase) {
@@ -93,7 +105,8 @@ public record Standing(List<Phase> phases, List<Ending> endings) {
 
   Standing with(Ending ending) {
     var kept = new ArrayList<>(endings);
-    kept.removeIf(old -> old.version() < last().closed() - 1 || old.version() == ending.version());
+    long oldest = newestUpTo(last().closed() - 1).version();
+    kept.removeIf(old -> old.version() < oldest || old.version() == ending.version());
     kept.add(ending);
     kept.sort((one, other) -> Long.compare(one.version(), other.version()));
     return new Standing(phases, List.copyOf(kept));

@@ -214,7 +214,7 @@ public final class Exports {
    * replica, may have frozen its inbox at another moment.
    */
   private void addWaiting(Edit edit) {
-    if (!live && !(edit instanceof Edit.GiveBack)) {
+    if (!live && !(edit instanceof Edit.GiveBack || edit instanceof Edit.PutBack)) {
       return;
     }
     Stream<Content> waiting =

@@ -1,5 +1,8 @@
 package blackboard.core.snapshot;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import blackboard.core.store.Row;
 import blackboard.core.channel.Chunk;
 import blackboard.core.engine.Letter;
 import blackboard.core.engine.Parcel;
@@ -100,35 +103,32 @@ final class Snapshot {
     Schema newer = program.recent().get(lateRevision);
     return lateRevision > Math.max(1, revision)
         && newer != own
-        && (newer == null || hasMerge(own) || hasMerge(newer));
-  }
-
-  private static boolean hasMerge(Schema schema) {
-    return schema.types().stream().anyMatch(type -> type.merge() != null);
+        && (newer == null || own.hasMerge() || newer.hasMerge());
   }
 
   private Store withLateChunks(Store chunks, Schema schema) {
     Store whole = state.fork();
     Consumer<Parcel> add = parcel -> Tuples.add(whole, schema, parcel, () -> nextRow++);
     Consumer<Parcel> remove = p -> Tuples.remove(whole, p.type(), p.high(), p.low(), p.row());
-    chunks.scan(
-        Trees.LATE,
-        row -> {
-          if (row.high() == Trees.LATE_RETURNS) {
-            var back = (Edit.PutBack) Edit.CODEC.decode(row.bytes());
-            back.tuples()
-                .forEach(it -> Tuples.putBack(whole, schema, back.type(), it, () -> nextRow++));
-            return true;
-          }
-          var chunk = new Chunk(row.bytes());
-          chunk.readParcels(add);
-          for (Letter letter : chunk.header.letters()) {
-            if (letter instanceof Letter.Release release) {
-              Tuples.readRelease(whole, release, add, remove, _ -> {});
-            }
-          }
-          return true;
-        });
+    // Returns lie apart from chunks, and their numbers give the order in which the space had both.
+    var rows = new ArrayList<Row>();
+    chunks.scan(Trees.LATE, rows::add);
+    rows.sort(Comparator.comparingLong(Row::row));
+    for (Row row : rows) {
+      if (row.high() == Trees.LATE_RETURNS) {
+        var back = (Edit.PutBack) Edit.CODEC.decode(row.bytes());
+        back.tuples()
+            .forEach(it -> Tuples.putBack(whole, schema, back.type(), it, () -> nextRow++));
+        continue;
+      }
+      var chunk = new Chunk(row.bytes());
+      chunk.readParcels(add);
+      for (Letter letter : chunk.header.letters()) {
+        if (letter instanceof Letter.Release release) {
+          Tuples.readRelease(whole, release, add, remove, _ -> {});
+        }
+      }
+    }
     return whole.fork();
   }
 }

@@ -251,6 +251,13 @@ public final class Calls implements Audience {
     admitting = false;
   }
 
+  /** Hears what takers keep. A version or a run waits for that, so it cannot wait for either. */
+  public void endHandovers(Engine engine) {
+    while (hasEndingHandovers()) {
+      attempt(endingHandovers.remove(), firstLook(engine));
+    }
+  }
+
   /** Serves calls up to so many bytes of them. */
   public void serve(Engine engine, long mostBytes) {
     boolean inRuns = engine.schema().inRuns();
@@ -259,9 +266,6 @@ public final class Calls implements Audience {
         !inRuns
             && !engine.wantsArrivals()
             && holdingBack.holds(engine.backlog(), context.clockMillis);
-    while (!endingHandovers.isEmpty()) {
-      attempt(endingHandovers.remove(), firstLook(engine));
-    }
     int before = arrived.size();
     for (long bytes = 0; bytes < mostBytes && replyBytes < mostReplyBytes && hasDueCall(); ) {
       bytes += arrived.element().sizeBytes;
@@ -371,7 +375,11 @@ public final class Calls implements Audience {
   }
 
   public boolean hasArrivals() {
-    return hasDueCall() || !searching.isEmpty() || !endingHandovers.isEmpty();
+    return hasDueCall() || !searching.isEmpty();
+  }
+
+  public boolean hasEndingHandovers() {
+    return !endingHandovers.isEmpty();
   }
 
   public boolean wantsRun() {
@@ -545,7 +553,7 @@ public final class Calls implements Audience {
     byte[] bytes = Outgoing.REPLIES.encode(reply);
     sessions.record(id, bytes);
     replyBytes += bytes.length;
-    outgoing.answer(call.caller, bytes);
+    outgoing.answer(call.caller, reply, bytes);
   }
 
   private void peek(Call call, Request.Peek peek, Turn turn) {

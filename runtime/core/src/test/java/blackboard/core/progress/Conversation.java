@@ -83,6 +83,7 @@ final class Conversation {
     private List<Due> dues = List.of();
     private boolean rulePaused;
     private boolean wantsRun;
+    private long torn = -1;
     private long parked;
     private long parkedBefore;
     private Crossing crossing = Crossing.NONE;
@@ -104,6 +105,11 @@ final class Conversation {
 
     Said withTasksOfStage(int stage) {
       nextStage = stage;
+      return this;
+    }
+
+    Said havingTorn(long version) {
+      torn = version;
       return this;
     }
 
@@ -165,6 +171,7 @@ final class Conversation {
           parked,
           parkedBefore,
           crossing,
+          new Cuts(Cuts.Waiting.NO, Long.MAX_VALUE, torn),
           "");
     }
   }

@@ -57,14 +57,34 @@ class InRunsTest {
   }
 
   @Test
-  void aFreshReadWaitsForARunThatBeginsAfterItAndForNoReportAfterItsEnd() {
+  void aFreshReadWaitsForARunThatBeginsAfterItAndForAllToReportItsEnd() {
     Goal goal = talk.coordinator.fresh(talk.standing);
 
     assertThat(talk.hears(quiet())).isEqualTo("run 1, stage 0");
     assertThat(talk.hears(quiet())).isEqualTo("before run 2");
     assertThat(talk.frontier.hasReached(goal)).isFalse();
     talk.hears(silent());
+    assertThat(talk.frontier.hasReached(goal)).isFalse();
+    talk.hears(quiet());
     assertThat(talk.frontier.hasReached(goal)).isTrue();
+  }
+
+  @Test
+  void aTornRunIsNeverAnnouncedNorByTheNextCoordinator() {
+    Goal goal = talk.coordinator.fresh(talk.standing);
+    talk.hears(quiet());
+    assertThat(talk.hears(quiet())).isEqualTo("before run 2");
+    talk.failOver();
+    assertThat(talk.hears(quiet().havingTorn(1))).isEqualTo("run 2, stage 0");
+    assertThat(talk.frontier.readable().version()).isZero();
+    talk.failOver();
+
+    assertThat(talk.hears(quiet().havingTorn(1))).isEqualTo("before run 3");
+    talk.failOver();
+    assertThat(talk.frontier.hasReached(goal)).isFalse();
+    talk.hears(quiet().havingTorn(1));
+    assertThat(talk.frontier.readable().version()).isEqualTo(2);
+    assertThat(talk.coordinator.cleanSince()).isEqualTo(2);
   }
 
   @Test

@@ -73,10 +73,14 @@ public sealed interface Reply {
   /** Some matches, and the position after which to go on unless there are no more. */
   record Page(List<Found> found, Optional<Position> next, int revision) implements Reply {}
 
-  /** A readable version, with the count of parked tasks when it closed. */
-  record Version(long version, long parked, int revision) implements Reply {
+  /**
+   * A readable version, with the count of parked tasks when it closed.
+   *
+   * @param cleanSince the versions from this one on may be shown too. An earlier one may be torn.
+   */
+  record Version(long version, long parked, int revision, long cleanSince) implements Reply {
     public Version(long version, long parked) {
-      this(version, parked, 0);
+      this(version, parked, 0, version);
     }
   }
 

@@ -1,0 +1,136 @@
+package blackboard.core.partition;
+
+import blackboard.core.channel.Outgoing;
+import blackboard.core.engine.Context;
+import blackboard.core.engine.Trees;
+import blackboard.core.progress.Cuts;
+import blackboard.core.progress.Cuts.Waiting;
+import blackboard.core.progress.Phase;
+import blackboard.core.progress.Signal;
+import blackboard.program.Schema;
+import blackboard.wire.codec.Codec;
+import java.util.Optional;
+
+/**
+ * One leader's part in {@link Cuts}. Having made one, it keeps its answers until it hears that the
+ * cut has <i>passed</i> every partition. So nothing that a client does in reply can get in front of
+ * the cut elsewhere.
+ *
+ * <p>A snapshot merges its late chunks into the state at the cut. So in a free-running space with a
+ * merge the leader also <i>stands still</i>: it takes in those chunks, and does nothing else.
+ *
+ * <p>A partition that is silent must not stop the others. If a client or a task has waited for too
+ * long, the leader logs that the version is torn, and goes on.
+ */
+final class Cutting {
+  private static final Codec<Long> VERSIONS = Codec.of(Long.class);
+
+  /** Longer than a failover. */
+  private static final long LEAST_PATIENCE_MILLIS = 1000;
+
+  private static final long MOST_PATIENCE_MILLIS = 16_000;
+  private static final int MOST_GROWTH = 4;
+
+  private final Context context;
+  private final Outgoing outgoing;
+  private final long beganMillis;
+
+  /** The cut that is under way, by its {@link Phase#cut}. */
+  private long cut = Signal.NO_CUT;
+
+  private long closed;
+  private long torn;
+  private long madeMillis;
+  private long patienceMillis = LEAST_PATIENCE_MILLIS;
+  private boolean hasMerge;
+  private boolean hasPassed = true;
+
+  Cutting(Context context, Outgoing outgoing) {
+    this.context = context;
+    this.outgoing = outgoing;
+    beganMillis = context.clockMillis;
+    byte[] stored = context.store.get(Trees.META, Trees.META_TORN, 0, 0);
+    torn = stored == null ? -1 : VERSIONS.decode(stored);
+  }
+
+  /** Notes the phase of a batch. Without a program it must expect the worst. */
+  void enter(Phase phase, Optional<Schema> schema) {
+    boolean isFreeRunning = schema.isPresent() && !schema.get().inRuns();
+    boolean isUnderWay = isFreeRunning ? phase.closed() < phase.version() - 1 : phase.isAdmitted();
+    long present = isUnderWay && !isAlone() ? phase.cut() : Signal.NO_CUT;
+    if (present != cut) {
+      hear(cut);
+      cut = present;
+      madeMillis = context.clockMillis;
+      hasPassed = cut == Signal.NO_CUT;
+    }
+    closed = phase.closed();
+    hasMerge = isFreeRunning ? schema.get().hasMerge() : schema.isEmpty();
+    outgoing.keepAnswers(waits());
+  }
+
+  private boolean isAlone() {
+    return context.joint
+        ? context.partitions == 1
+        : context.table.first(context.tier + 1) - context.table.first(context.tier) == 1;
+  }
+
+  /** Notes the newest cut that has passed, and returns whether that is news. */
+  boolean hear(long passed) {
+    if (hasPassed || passed < cut) {
+      return false;
+    }
+    hasPassed = true;
+    outgoing.keepAnswers(false);
+    outgoing.sendKeptAnswers();
+    // A space that is always slow to cut must still get its snapshots.
+    long mostMillis = Math.min(MOST_GROWTH * patienceMillis, MOST_PATIENCE_MILLIS);
+    patienceMillis =
+        Math.clamp(2 * (context.clockMillis - madeMillis), LEAST_PATIENCE_MILLIS, mostMillis);
+    return true;
+  }
+
+  /** The version of a cut is the one after the newest that is closed. */
+  private boolean waits() {
+    return !hasPassed && torn <= closed;
+  }
+
+  boolean standsStill() {
+    return waits() && hasMerge;
+  }
+
+  /** Stops waiting if the time is up and it matters. The answers then follow the batch's entry. */
+  void tearIfOverdue(boolean workWaits) {
+    if (waits()
+        && context.clockMillis >= madeMillis + patienceMillis
+        && (workWaits || outgoing.hasAnswersToKeep())) {
+      torn = closed + 1;
+      context.store.put(Trees.META, Trees.META_TORN, 0, 0, VERSIONS.encode(torn));
+      outgoing.keepAnswers(false);
+    }
+  }
+
+  long dueMillis() {
+    long endMillis = madeMillis + patienceMillis;
+    return waits() && endMillis > context.clockMillis ? endMillis : Long.MAX_VALUE;
+  }
+
+  /** It says the same after a cut has passed as before, so that the passing costs no report. */
+  Cuts report(boolean isOverfed) {
+    Waiting waiting;
+    if (cut == Signal.NO_CUT) {
+      waiting = isOverfed ? Waiting.FOR_BACKLOG : Waiting.NO;
+    } else {
+      waiting = hasMerge ? Waiting.FOR_LATE_CHUNKS : Waiting.FOR_ALL;
+    }
+    return new Cuts(waiting, closed, torn);
+  }
+
+  /**
+   * Whether a new leader should still wait to be told which run is open. Its partition may be the
+   * one for which the others stopped waiting, and the tasks of a torn run do run.
+   */
+  boolean isNewcomer() {
+    return context.partition != 0 && context.clockMillis < beganMillis + LEAST_PATIENCE_MILLIS;
+  }
+}

@@ -1,0 +1,65 @@
+package blackboard.core.progress;
+
+import java.util.HashSet;
+import java.util.Set;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Decides which closed versions may be read: those that every partition has reported closing, and
+ * that none has {@link Cuts torn}. A torn one loses its {@link Ending}.
+ *
+ * <p>A tier closes a version only on a report that has settled the one before. So a new coordinator
+ * need ask only about the newest.
+ */
+final class Announcer {
+  /** For each tier, the newest version that is known to be torn there or not. */
+  private final long[] judged;
+
+  /** The torn versions that still have their endings. */
+  private final Set<Long> torn = new HashSet<>();
+
+  private long readable = -1;
+  private long cleanSince;
+
+  Announcer(Standing standing) {
+    judged = standing.phases().stream().mapToLong(phase -> phase.closed() - 1).toArray();
+    cleanSince = standing.last().closed();
+  }
+
+  void judge(Standing standing, List<Report> reports) {
+    for (int tier = 0; tier < judged.length; tier++) {
+      Cuts cuts = reports.get(tier).cuts();
+      long closed = Math.min(cuts.closed(), standing.phases().get(tier).closed());
+      if (reports.get(tier).current() && closed > judged[tier]) {
+        judged[tier] = closed;
+        // A partition stores only the newest that it has torn, which may hide this one.
+        if (cuts.torn() >= closed) {
+          torn.add(closed);
+        }
+      }
+    }
+    torn.removeIf(version -> !standing.hasEnding(version));
+    long newest = Arrays.stream(judged).min().orElseThrow();
+    for (long version = Math.max(readable + 1, cleanSince); version <= newest; version++) {
+      if (!withoutTorn(standing).hasEnding(version)) {
+        cleanSince = version + 1;
+      }
+    }
+    readable = Math.max(readable, newest);
+  }
+
+  Standing withoutTorn(Standing standing) {
+    return torn.isEmpty() ? standing : standing.without(torn);
+  }
+
+  /** The newest version that can be read. */
+  Ending readable(Standing standing) {
+    return withoutTorn(standing).newestUpTo(readable);
+  }
+
+  /** None from this version to the readable one is torn. */
+  long cleanSince() {
+    return cleanSince;
+  }
+}
