@@ -47,6 +47,7 @@ final class Checkup {
   private final Samples syncs = new Samples();
   private boolean syncing;
   private long syncNanos;
+  private int lastSyncMillis;
   private long startNanos;
   private int tickedMillis;
   private long upMillis;
@@ -91,6 +92,7 @@ final class Checkup {
       storage.sync(() -> {
         syncing = false;
         syncs.add(loop.nanos() - syncNanos);
+        lastSyncMillis = (int) ((loop.nanos() - syncNanos) / 1_000_000);
       });
     }
   }
@@ -127,7 +129,9 @@ final class Checkup {
     }
     upMillis += HostTimings.CHECKUP_MILLIS;
     boolean takesLeads = limp.isWell() && !busy && upMillis >= HostTimings.LOADING_MILLIS;
-    links.announce(new Vitals(roundTrip, sync, stretch, ailment().isPresent(), takesLeads));
+    // A sync that has only just begun, or none at all, must not make a partner's disk seem slow.
+    int toldSync = Math.max(sync, lastSyncMillis);
+    links.announce(new Vitals(roundTrip, toldSync, stretch, ailment().isPresent(), takesLeads));
   }
 
   private static Optional<String> symptom(Vitals own, boolean busy, List<Links.Partner> partners) {
