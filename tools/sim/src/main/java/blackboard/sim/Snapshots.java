@@ -48,10 +48,18 @@ record Snapshots(SimCluster cluster, SpaceSpec spec) {
 
   Reply agreed(int partition, Request.Read request) {
     List<byte[]> replies = ask(partition, request);
-    if (replies.stream().map(ByteBuffer::wrap).distinct().count() > 1) {
+    if (replies.stream().map(Snapshots::contents).distinct().count() > 1) {
       throw new Failure("the replicas of partition " + partition + " differ over " + request);
     }
     return REPLIES.decode(replies.getFirst());
+  }
+
+  /** One that has started between runs names the revision that it found, which may be newer. */
+  private static ByteBuffer contents(byte[] reply) {
+    return ByteBuffer.wrap(
+        REPLIES.decode(reply) instanceof Reply.Page page
+            ? REPLIES.encode(new Reply.Page(page.found(), page.next(), 0))
+            : reply);
   }
 
   /** The reply of each replica that has the version. */
