@@ -29,6 +29,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 
 - [The end of a run is found with hashed channel counts](finding-the-end.md)
 - [Snapshots: the state on leaving a version, plus late chunks](snapshots-without-stopping.md)
+- [A cut waits for every partition](a-cut-waits-for-all.md)
 - [Progress as a protocol of its own, and a version's count of parked tasks](what-a-version-says-of-itself.md)
 - [Letting runs overlap](runs-in-tiers.md)
 - [What a stage waits for](what-a-stage-waits-for.md)
