@@ -72,6 +72,14 @@ In the simulator, with five nodes, eight partitions, three writers and one clien
 that too. On busy nodes that is a turn for each partition's first batch, and not the whole stage, since a partition now reports its cut at once. Freshness grows by the one commit and two hops.
 Lookups do not change, and tiers overlap as before. When a node dies, acknowledgements at *all* partitions of the tier wait for the failover, and not only at those that it led.
 
+With three local nodes of two cores, 200,000 edges, 16 partitions and 500 updates a second for 20 s, on a machine that was busy with other work. Two runs of each, in turn; the later
+build also has other fixes. It was not measured at full load, where the slowest partition is slower.
+
+| Median and p99, ms | 0.3.0 | With this |
+|---|--:|--:|
+| Acknowledgements | 6.7, 17 and 7.5, 23 | 8.4, 30 and 9.2, 53 |
+| Freshness | 17, 36 and 19, 44 | 22, 58 and 24, 88 |
+
 ## Tests
 
 `CutsTest` makes one partition deaf for a while, in each kind of space. Without the fix 19 of its first 21 cases failed. `sim/run --focus snapshots` has clients that move items, race
@@ -80,3 +88,6 @@ went back. With it 300 of 300 passed.
 
 The new timing also showed a fault in [noticing a node that limps](a-node-that-limps.md). With all disks equally slow, a node told its partners the age of a sync that had only just
 begun, so that theirs seemed slow beside it. It now tells them no less than its last whole sync took.
+
+Two tests had to change. `InRunsTest` demanded that a run be announced with no report after its end, which this design gives up. And one themed storm had reached its rare path by luck
+within its twelve seeds; storms now go on to further seeds until they have, and every seed must pass.

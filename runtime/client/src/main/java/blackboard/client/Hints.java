@@ -76,7 +76,8 @@ final class Hints {
   }
 
   /**
-   * One match. While it waits, leaders are only peeked at if that is enough; "none" takes a full read.
+   * One match. While it waits, leaders are only peeked at if that is enough; "none" takes a full
+   * read.
    */
   CompletableFuture<List<Found>> read(
       Search search,

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
-import java.util.Collections;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
@@ -26,6 +25,7 @@ import blackboard.wire.Group;
 import blackboard.wire.space.Key;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -156,9 +156,12 @@ class CutsTest {
     long earlier = script.await(script.space.write(new Place(PROMPT, 0, 0))).version();
     SimNode old = script.leader(groupOf(SLOW));
     old.cutPower();
-    script.world.timeline().runUntil(
-        () -> script.cluster.leader(groupOf(SLOW)).filter(it -> !it.equals(old)).isPresent(),
-        10 * SECONDS);
+    script
+        .world
+        .timeline()
+        .runUntil(
+            () -> script.cluster.leader(groupOf(SLOW)).filter(it -> !it.equals(old)).isPresent(),
+            10 * SECONDS);
     deafenFor(500 * MILLIS);
 
     assertThat(script.await(other.write(new Place(SLOW, 0, 1))).version()).isEqualTo(earlier);

@@ -86,7 +86,13 @@ class DeferredChunksTest {
   private void receive(Machine machine, Group from, byte[] body) {
     Message.Mail mail = Outgoing.MAIL.decode(body);
     if (opensWithNothingOwed && mail.message() instanceof Message.Progress(Signal.Probe probe)) {
-      var empty = new Signal.Probe(probe.question(), probe.again(), Optional.of(List.of()), Signal.NO_TERM, probe.passed());
+      var empty =
+          new Signal.Probe(
+              probe.question(),
+              probe.again(),
+              Optional.of(List.of()),
+              Signal.NO_TERM,
+              probe.passed());
       machine.receive(
           from, Outgoing.MAIL.encode(new Message.Mail(mail.phase(), new Message.Progress(empty))));
     } else if (!(losing && from.partition() == 1 && mail.message() instanceof Message.Data)) {

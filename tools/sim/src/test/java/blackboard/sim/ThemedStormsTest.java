@@ -28,6 +28,7 @@ import blackboard.check.workload.Relay;
 import blackboard.check.workload.Tally;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -36,6 +37,9 @@ import org.junit.jupiter.api.Test;
  */
 class ThemedStormsTest {
   private static final int SEEDS = 12;
+
+  /** Any change of timing deals the seeds anew, so a rare path may take more. All must pass. */
+  private static final int MOST_SEEDS = 100;
 
   @Test
   void transfersBothWaysBetweenAFewAccountsNeverDeadlock() {
@@ -126,7 +130,7 @@ class ThemedStormsTest {
   private static void storm(
       int nodes, Function<Dice, Workload> workload, List<Fault> faults, String... reached) {
     Coverage total = new Coverage();
-    for (long seed = 1; seed <= SEEDS; seed++) {
+    for (long seed = 1; seed <= SEEDS || (seed <= MOST_SEEDS && lacksAny(total, reached)); seed++) {
       World world = World.of(seed, _ -> {});
       var plan =
           new Simulation.Plan(
@@ -136,5 +140,9 @@ class ThemedStormsTest {
       world.coverage().counts().forEach(total::add);
     }
     assertThat(reached).allSatisfy(path -> assertThat(total.of(path)).as(path).isPositive());
+  }
+
+  private static boolean lacksAny(Coverage total, String... paths) {
+    return Stream.of(paths).anyMatch(path -> total.of(path) == 0);
   }
 }

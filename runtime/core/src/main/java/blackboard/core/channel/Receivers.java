@@ -322,8 +322,8 @@ public final class Receivers {
   }
 
   /**
-   * Whether it has accepted late chunks sooner than its backlog allows. The next version must
-   * then wait, or readers could keep a channel from ever holding back its sender.
+   * Whether it has accepted late chunks sooner than its backlog allows. The next version must then
+   * wait, or readers could keep a channel from ever holding back its sender.
    */
   public boolean isOverfed(Engine engine) {
     if (engine.wantsArrivals()) {

@@ -1,10 +1,10 @@
 package blackboard.core.engine;
 
-import java.util.ArrayDeque;
 import blackboard.program.Schema;
 import blackboard.wire.codec.Input;
 import blackboard.wire.space.Away;
 import blackboard.wire.space.Reply;
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -352,7 +352,9 @@ public final class Engine {
                 || throttle.hasWork()));
   }
 
-  /** A whole batch that only takes in what is late. It runs no task, and no call that has queued. */
+  /**
+   * A whole batch that only takes in what is late. It runs no task, and no call that has queued.
+   */
   public void standStill(Runnable takeIn) {
     standsStill = true;
     takeIn.run();

@@ -49,7 +49,12 @@ final class Waiters {
 
   /** Answers those whose goal is reached or whose time is up. */
   void answer(
-      Frontier frontier, long cleanSince, long parkedNow, int revision, Supplier<String> waitsFor, long nowMillis) {
+      Frontier frontier,
+      long cleanSince,
+      long parkedNow,
+      int revision,
+      Supplier<String> waitsFor,
+      long nowMillis) {
     if (frontier.equals(judged) && nowMillis < nextDeadlineMillis) {
       return;
     }
@@ -57,7 +62,8 @@ final class Waiters {
     endAwaited = false;
     nextDeadlineMillis = Long.MAX_VALUE;
     var version =
-        new Reply.Version(frontier.readable().version(), frontier.readable().parked(), revision, cleanSince);
+        new Reply.Version(
+            frontier.readable().version(), frontier.readable().parked(), revision, cleanSince);
     waiters.removeIf(waiter -> {
       boolean forEnd = waiter.request instanceof Request.Await;
       if (frontier.hasReached(waiter.goal)) {

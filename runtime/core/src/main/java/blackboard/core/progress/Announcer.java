@@ -1,9 +1,9 @@
 package blackboard.core.progress;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Decides which closed versions may be read: those that every partition has reported closing, and

@@ -2,7 +2,6 @@ package blackboard.core.progress;
 
 import static blackboard.core.progress.Signal.NO_QUESTION;
 
-import java.util.Objects;
 import blackboard.core.progress.Signal.Probe;
 import blackboard.wire.space.PartitionTable;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -304,7 +304,8 @@ public final class Reporter {
 
   /** Clients wait until a cut has been reported, however much work is left here. */
   private static boolean isNewsOfCuts(Report report, Phase phase, Heard told) {
-    return phase.cut() != told.phase.cut() || report.cuts().waiting() != told.report.cuts().waiting();
+    return phase.cut() != told.phase.cut()
+        || report.cuts().waiting() != told.report.cuts().waiting();
   }
 
   /**

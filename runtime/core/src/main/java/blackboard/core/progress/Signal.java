@@ -25,7 +25,8 @@ public sealed interface Signal {
    *     leader of this term or a later one holds all that it did there. Or {@link #NO_TERM}.
    * @param passed a {@link Phase#cut} for which nobody need wait any longer, or {@link #NO_CUT}
    */
-  record Probe(long question, boolean again, Optional<List<Due>> opening, long finalTerm, long passed)
+  record Probe(
+      long question, boolean again, Optional<List<Due>> opening, long finalTerm, long passed)
       implements Signal {
     public Probe(long question, boolean again, Optional<List<Due>> opening) {
       this(question, again, opening, NO_TERM, NO_CUT);

@@ -1,8 +1,8 @@
 package blackboard.core.progress;
 
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /**
@@ -71,7 +71,8 @@ public record Standing(List<Phase> phases, List<Ending> endings) {
   }
 
   Standing without(Set<Long> torn) {
-    return new Standing(phases, endings.stream().filter(it -> !torn.contains(it.version())).toList());
+    return new Standing(
+        phases, endings.stream().filter(it -> !torn.contains(it.version())).toList());
   }
 
   Standing with(int tier, Phase phase) {

@@ -1,8 +1,5 @@
 package blackboard.core.snapshot;
 
-import java.util.ArrayList;
-import java.util.Comparator;
-import blackboard.core.store.Row;
 import blackboard.core.channel.Chunk;
 import blackboard.core.engine.Letter;
 import blackboard.core.engine.Parcel;
@@ -11,12 +8,15 @@ import blackboard.core.engine.Tuples;
 import blackboard.core.ledger.Meta;
 import blackboard.core.room.Surroundings;
 import blackboard.core.store.Retained;
+import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.core.verbs.Edit;
 import blackboard.core.verbs.Refusal;
 import blackboard.core.verbs.Regrouping;
 import blackboard.program.Schema;
 import blackboard.wire.space.Reply;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -57,7 +57,9 @@ class PublishingTest implements Caller {
   }
 
   private static void probe(Partition partition, Phase phase, long finalTerm) {
-    var probe = new Signal.Probe(Signal.NO_QUESTION, false, Optional.of(List.of()), finalTerm, Signal.NO_CUT);
+    var probe =
+        new Signal.Probe(
+            Signal.NO_QUESTION, false, Optional.of(List.of()), finalTerm, Signal.NO_CUT);
     partition.receive(
         new Group(1, 0),
         Outgoing.MAIL.encode(new Message.Mail(phase, new Message.Progress(probe))));
