@@ -64,11 +64,13 @@ final class Tokens {
     throw new Refused(Reason.INVALID, "'" + text + "' is not " + what + " of this space");
   }
 
-  /** Up to 0.3.0 none named its cluster. Leases and watches are told apart by a random part. */
+  /**
+   * Up to 0.3.0 none named its cluster. All but a scan outlast an upgrade, and must still count.
+   */
   private static boolean isOf(long cluster, Token token) {
     return token instanceof Issued issued
         ? issued.cluster() == cluster
-        : token instanceof Leasehold || token instanceof WatchCursor;
+        : !(token instanceof ScanCursor);
   }
 
   private static boolean fits(Token token, int partitions) {
