@@ -51,7 +51,8 @@ itself stopped would end handovers whose answers lay in its socket. For a like r
 | An HTTP reply | It holds as many tuples as fit, and they are kept once the socket has taken all of it. A write to a closed connection succeeds, so the socket is read just before. |
 | A constructor that refuses | The tuple goes back, and the take goes on without it. |
 
-A take names what it passes over by a hash of the bytes, not by place, since a row may be replaced by one that fits. Its peeks and snapshots carry the same list, so it waits, and
+A take that waits names what it passes over by a hash of the bytes, since a row may be replaced by one that fits. At first every take did, and one that refused a hot
+row never ended: each look found a new value. So once its wait is over it names the place. Its peeks and snapshots carry the same list, so it waits, and
 says `INVALID`, by the same test. After a refusal the client tries its record on the next thousand tuples by a peek, where taking each would cost two commits.
 A lease that reached nobody no longer counts as a delivery.
 

@@ -156,7 +156,7 @@ record Takes<T extends Record>(AsyncSpace space, Typing typing, boolean keyed, M
         handover.keep(0);
         String why = decoded.error() + "; it stays in the space";
         return handover.ended.thenCompose(
-            _ -> passOver(order.without(outcome.tuples(), why, 0), outcome.partition(), why));
+            _ -> passOver(order.without(outcome.found(), why, 0), outcome.partition(), why));
       }
       handover.fill(decoded);
       give.accept(handover);
@@ -176,7 +176,7 @@ record Takes<T extends Record>(AsyncSpace space, Typing typing, boolean keyed, M
      * Tries the record on the next tuples without taking them, which would cost two commits each.
      */
     private CompletableFuture<Boolean> passOver(Taking.Order order, int partition, String why) {
-      if (order.fit().refused().size() > MAX_REFUSED) {
+      if (order.fit().refusedCount() > MAX_REFUSED) {
         throw new Refused(
             Reason.INVALID, "%s, like %d others before it".formatted(why, MAX_REFUSED));
       }
@@ -187,7 +187,7 @@ record Takes<T extends Record>(AsyncSpace space, Typing typing, boolean keyed, M
           .thenCompose(found -> {
             List<byte[]> next = found.stream().map(Found::bytes).toList();
             return decode(order, next)
-                .thenApply(decoded -> decoded.refused().stream().map(next::get).toList());
+                .thenApply(decoded -> decoded.refused().stream().map(found::get).toList());
           })
           .thenCompose(refused ->
               take(order.without(refused, why, open.partitions.millis() - orderedMillis)));

@@ -6,16 +6,19 @@ import blackboard.client.BlackboardException.Unknown;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Away;
 import blackboard.wire.space.Fit;
+import blackboard.wire.space.Found;
+import blackboard.wire.space.Lease;
+import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
 import blackboard.wire.space.Timings;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,10 +59,8 @@ final class Taking {
       long waitMillis,
       long timeoutMillis) {
     /** The rest of the call, which passes over some more tuples. */
-    Order without(List<byte[]> tuples, String why, long waitedMillis) {
-      var refused = new ArrayList<>(fit.refused());
-      tuples.forEach(tuple -> refused.add(Fit.fingerprint(tuple)));
-      var narrower = new Fit(fit.fields(), refused);
+    Order without(List<Found> tuples, String why, long waitedMillis) {
+      Fit narrower = fit.without(tuples, waitedMillis < waitMillis);
       return new Order(
           search.narrowedTo(narrower),
           most,
@@ -80,6 +81,18 @@ final class Taking {
       return reply instanceof Reply.Handed handed
           ? handed.tuples().stream().map(Away::bytes).toList()
           : ((Reply.Delivered) reply).taken().tuples();
+    }
+
+    /** For a call without a key, whose reply says where each tuple lay. */
+    List<Found> found() {
+      List<Position> places =
+          reply instanceof Reply.Handed handed
+              ? handed.tuples().stream().map(Away::position).toList()
+              : ((Reply.Delivered) reply).taken().leases().stream().map(Lease::position).toList();
+      List<byte[]> tuples = tuples();
+      return IntStream.range(0, tuples.size())
+          .mapToObj(i -> new Found(places.get(i), tuples.get(i)))
+          .toList();
     }
   }
 

@@ -82,6 +82,12 @@ class HandoversTest {
       }
     }
 
+    record Count(long key, long events) {
+      Count {
+        if (events > 0) throw new IllegalArgumentException("not mine");
+      }
+    }
+
     record Alarm(long key) {
       Alarm {
         if (key > 0) throw new IllegalArgumentException("not mine");
@@ -229,6 +235,22 @@ class HandoversTest {
     script.runFor(7 * SECONDS);
 
     assertThat(script.readAll(Alarm.class)).isEmpty();
+  }
+
+  @Test
+  void aTakeThatRefusesARowEndsThoughTheRowKeepsChanging() {
+    script.await(script.space.write(new Count(1, 100)));
+    var take = taker.take(at(Picky.Count.class, 1));
+    int events = 0;
+    while (!take.isDone() && events < 8000) {
+      var _ = script.space.write(new Event(events++, 1));
+      script.runFor(MILLIS / 4);
+    }
+
+    assertThat(events).isLessThan(8000);
+    assertThat(Depot.failureOf(script, take)).isInstanceOf(Refused.class);
+    script.runFor(SECONDS);
+    assertThat(read(Count.class, 1)).contains(new Count(1, 100 + events));
   }
 
   @ParameterizedTest

@@ -55,7 +55,7 @@ public final class Search {
   /** Why some tuple that could otherwise have been taken cannot be decoded, or empty. */
   private String unreadable = "";
 
-  private BiPredicate<Object, byte[]> fitsTaker = (_, _) -> true;
+  private BiPredicate<Object, Row> fitsTaker = (_, _) -> true;
   private boolean anyTooWide;
   private int mostBytes = MAX_BYTES;
 
@@ -135,7 +135,7 @@ public final class Search {
   private boolean isReadable(Row row) {
     return UserCode.orElse(
         () -> {
-          boolean fits = fitsTaker.test(type.codec().decode(row.bytes()), row.bytes());
+          boolean fits = fitsTaker.test(type.codec().decode(row.bytes()), row);
           anyTooWide |= !fits;
           return fits;
         },
@@ -165,12 +165,14 @@ public final class Search {
     }
     Predicate<Object> narrow = type.matcher(new Filter(type.id(), key, defaults));
     Set<Long> refused = new HashSet<>(fit.refused());
+    Set<Position> places = new HashSet<>(fit.places());
     // A constructor may fill in a field of which nothing is stored.
     fitsTaker =
-        (tuple, bytes) ->
-            (narrow.test(tuple) || (added != null && !added.hasDataAfter(fit.fields(), bytes)))
-                && !type.wouldLoseData(bytes)
-                && (refused.isEmpty() || !refused.contains(Fit.fingerprint(bytes)));
+        (tuple, row) ->
+            (narrow.test(tuple) || (added != null && !added.hasDataAfter(fit.fields(), row.bytes())))
+                && !type.wouldLoseData(row.bytes())
+                && (places.isEmpty() || !places.contains(position(row)))
+                && (refused.isEmpty() || !refused.contains(Fit.fingerprint(row.bytes())));
   }
 
   /** From now on it finds no further match once it has so many bytes of them. */

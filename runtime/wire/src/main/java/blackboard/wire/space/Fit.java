@@ -2,20 +2,40 @@ package blackboard.wire.space;
 
 import blackboard.wire.Digests;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
  * The tuples that a taker's record can hold. A take passes over the others.
  *
  * @param fields how many of the type's fields the record has
- * @param refused the {@link #fingerprint}s of the tuples that its constructor has refused. A place
- *     would not do, since a row may be replaced by one that fits.
+ * @param refused the {@link #fingerprint}s of tuples that its constructor has refused. A take that
+ *     waits names them so, since a row may be replaced by one that fits.
+ * @param places where it has refused others, for a take that does not wait. It would never be done
+ *     with the values of a row that keeps changing.
  */
-public record Fit(int fields, List<Long> refused) {
+public record Fit(int fields, List<Long> refused, List<Position> places) {
   public static final int ALL_FIELDS = Integer.MAX_VALUE;
 
   public Fit(int fields) {
-    this(fields, List.of());
+    this(fields, List.of(), List.of());
+  }
+
+  public Fit without(List<Found> tuples, boolean waits) {
+    var values = new ArrayList<>(refused);
+    var rows = new ArrayList<>(places);
+    for (Found tuple : tuples) {
+      if (waits) {
+        values.add(fingerprint(tuple.bytes()));
+      } else {
+        rows.add(tuple.position());
+      }
+    }
+    return new Fit(fields, values, rows);
+  }
+
+  public int refusedCount() {
+    return refused.size() + places.size();
   }
 
   public static long fingerprint(byte[] tuple) {
