@@ -66,7 +66,8 @@ A partition cannot tell a taker that got its tuple and died from one that never 
 
 ## Cost
 
-- One more small entry for each take without a key, after the reply.
+- One more small entry for each take without a key, after the reply. With three nodes on a machine at load 60, which shows sizes only, 64 takers of single tuples
+  made 15,800 and 17,300 takes a second, against 20,200 and 22,000 in 0.3.0. One taker made 441 and 513, against 544 and 534.
 - A snapshot or a run that meets a take waits for a round trip to its taker and a commit. So does the next call at a held key, without the commit.
 - A taker that dies in mid-take, or exits without `close()`, holds those up for 3 s.
 - The JSON of a take of many tuples is made twice, first to measure it.

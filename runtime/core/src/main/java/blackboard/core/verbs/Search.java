@@ -169,7 +169,8 @@ public final class Search {
     // A constructor may fill in a field of which nothing is stored.
     fitsTaker =
         (tuple, row) ->
-            (narrow.test(tuple) || (added != null && !added.hasDataAfter(fit.fields(), row.bytes())))
+            (narrow.test(tuple)
+                    || (added != null && !added.hasDataAfter(fit.fields(), row.bytes())))
                 && !type.wouldLoseData(row.bytes())
                 && (places.isEmpty() || !places.contains(position(row)))
                 && (refused.isEmpty() || !refused.contains(Fit.fingerprint(row.bytes())));
