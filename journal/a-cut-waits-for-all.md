@@ -86,6 +86,9 @@ build also has other fixes. It was not measured at full load, where the slowest 
 tasks for a merged tuple, and read one after a row, through the usual storms. Without the fix 22 of 100 seeds failed: 14 showed a state that never was, 8 a winner that changed, and 5 a read that
 went back. With it 300 of 300 passed.
 
+An outside check had once seen a later page refused as "of an earlier program". It did not show in 188 paged scans of a merged bag, with late chunks, across 149 deploys in the simulator: the first
+page pins the version, which folds its late chunks in at every replica.
+
 The new timing also showed a fault in [noticing a node that limps](a-node-that-limps.md). With all disks equally slow, a node told its partners the age of a sync that had only just
 begun, so that theirs seemed slow beside it. It now tells them no less than its last whole sync took.
 

@@ -241,9 +241,11 @@ public final class AsyncSpace {
                           search, needsSnapshot, waitMillis, timeoutMillis, result::isDone))
                   .thenCompose(found -> typing.decodeWhole(match, bytesOf(found)))
                   .thenApply(decoded -> decoded.orThrow().stream().findFirst());
-          // "None" may be for a key that only the older program computes.
+          // "None" may be for a key that only the older program computes, and a match of a bag
+          // that has since gained a merge.
           return read.thenCompose(seen ->
-              seen.isPresent() ? read : typing.unlessOutdated(types, read, () -> read(match)));
+              typing.unlessOutdated(
+                  types, read, () -> read(match, seen.isPresent() ? wait : Duration.ZERO)));
         }),
         result);
     return result;

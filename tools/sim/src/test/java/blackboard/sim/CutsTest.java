@@ -48,13 +48,13 @@ class CutsTest {
   private long deafUntilNanos;
 
   private void start(Kind kind) {
+    start(new Prefixes.Racing(kind));
+  }
+
+  private void start(Program program) {
     script =
         new Script(
-            5,
-            PARTITIONS,
-            new Prefixes.Racing(kind),
-            Limits.forHeap(1L << 30),
-            (_, machine) -> mayBeDeaf(machine));
+            5, PARTITIONS, program, Limits.forHeap(1L << 30), (_, machine) -> mayBeDeaf(machine));
     script.finish();
     other = script.await(new SimClients("other", script.world, script.cluster).any().space("test"));
   }
@@ -195,6 +195,29 @@ class CutsTest {
 
     assertThat(script.world.timeline().nanos() - beganNanos).isLessThan(1500 * MILLIS);
     assertThat(script.await(scan)).hasSize(1).isEqualTo(script.readAll(Winner.class));
+  }
+
+  record BeforeTheMerge() implements Program {
+    @Override
+    public void define(Rules rules) {
+      rules.bag(Hits.class, rules.ranged(Prefixes.KEYS), Hits::page);
+    }
+  }
+
+  @Test
+  void aClientThatHasNotHeardOfAMergeMissesNothingThatIsOnItsWay() {
+    start(new BeforeTheMerge());
+    Match<Hits> hits = Match.of(Hits.class).at(SLOW);
+    script.await(other.write(new Hits(SLOW, 1)));
+    var merging = script.clients.upgrade(script.spec, new Prefixes.Racing(Kind.MERGING));
+    script.await(merging.thenCompose(script.clients.operator()::awaitRevision));
+    AsyncSpace upgraded = script.await(script.clients.operator().space("test"));
+    lost = Message.Data.class;
+    deafenFor(800 * MILLIS);
+    script.await(upgraded.write(new Visit(PROMPT, SLOW)));
+    script.runFor(50 * MILLIS);
+
+    assertThat(script.await(other.read(hits))).contains(new Hits(SLOW, 2));
   }
 
   record Tick(long key) {}
