@@ -277,7 +277,7 @@ public final class Enrolment {
                 adopt(id, current);
             case NodeReply.Forwarded(ControlReply.Refused refused) -> {
               refusals++;
-              replaceOrRetry(map, refused.message());
+              replaceOrRetry(seed, map, refused.message());
             }
             case null, default -> retry(seed + " has stopped answering");
           }
@@ -285,15 +285,30 @@ public final class Enrolment {
   }
 
   /** The control group may be waiting for the very member that this machine is to replace. */
-  private void replaceOrRetry(ClusterMap map, String refusal) {
+  private void replaceOrRetry(String seed, ClusterMap map, String refusal) {
     Optional<Member> replaced = map.member(config.id());
     if (replaced.isEmpty() || refusals < PATIENT_REFUSALS) {
       retry(refusal);
       return;
     }
+    ask(
+        seed,
+        map.cluster(),
+        new NodeRequest.Forward(0, new ControlRequest.GetMap()),
+        reply -> {
+          // A control group that can answer decides, so that the map disowns the old folder first.
+          if (reply.orElse(null) instanceof NodeReply.Forwarded(ControlReply.Refused _)) {
+            replaceIfSilent(replaced.get(), map, refusal);
+          } else {
+            retry(refusal);
+          }
+        });
+  }
+
+  private void replaceIfSilent(Member replaced, ClusterMap map, String refusal) {
     var question = new NodeRequest.Introduce(map.cluster(), admitted(config.id(), map));
     ask(
-        replaced.get().address(),
+        replaced.address(),
         map.cluster(),
         question,
         reply -> {
