@@ -199,14 +199,21 @@ public final class Blackboard implements AutoCloseable {
     if (options.traced() && !old.traced()) {
       throw new Refused(Reason.INVALID, name + " exists, and only a new space can be traced");
     }
-    // A program that is refused changes nothing, and nor does a number of replicas that is.
-    if (options.replicas().isPresent()) {
-      check(jar, Layout.decode(old.layout()));
-      int replicas = options.replicas().getAsInt();
+    if (options.replicas().isEmpty()) return upgrade(old, jar);
+    // The number is judged first and changed last, so that either refusal leaves both as they were.
+    int replicas = options.replicas().getAsInt();
+    Optional<String> objection = currentMap().objectionToReplicas(replicas);
+    if (objection.isPresent()) throw new Refused(Reason.INVALID, objection.get());
+    SpaceInfo upgraded = upgrade(old, jar);
+    try {
       Futures.await(
           client.change(token -> new ControlRequest.Replicate(token, old.id(), replicas)));
+    } catch (Refused refused) {
+      throw new BlackboardException.Unknown(
+          refused.reason(),
+          "the program is deployed, but the replicas are as they were: " + refused.getMessage());
     }
-    return upgrade(old, jar);
+    return upgraded;
   }
 
   private SpaceInfo upgrade(SpaceSpec old, byte[] jar) {

@@ -98,7 +98,7 @@ public final class Changes {
     Jar jar = jar(create.jar());
     checkReplicas(create.replicas(), map);
     Ring ring = new Ring(map, create.replicas());
-    if (ring.size() < Math.min(2, Spread.staying(map))) {
+    if (ring.size() < Math.min(2, map.staying())) {
       throw new Refusal(Why.NOT_YET, "too few nodes are up to place a space; see cluster status");
     }
     int partitions = create.partitions() > 0 ? create.partitions() : ring.defaultPartitions();
@@ -121,13 +121,9 @@ public final class Changes {
   }
 
   private static void checkReplicas(int replicas, ClusterMap map) throws Refusal {
-    if (replicas != ClusterMap.USUAL_REPLICAS && replicas != ClusterMap.MOST_REPLICAS) {
-      throw new Refusal(Why.INVALID, "a space has 3 or 5 replicas, not " + replicas);
-    } else if (replicas == ClusterMap.MOST_REPLICAS && Spread.staying(map) < replicas) {
-      throw new Refusal(
-          Why.INVALID,
-          "5 replicas need 5 nodes, and this cluster has %d; add nodes first"
-              .formatted(Spread.staying(map)));
+    Optional<String> objection = map.objectionToReplicas(replicas);
+    if (objection.isPresent()) {
+      throw new Refusal(Why.INVALID, objection.get());
     }
   }
 

@@ -19,7 +19,7 @@ public final class Spread {
 
   /** A node that is down counts, so that a failure never lowers the number. */
   public static int replicasWanted(ClusterMap map, int space) {
-    int staying = staying(map);
+    int staying = map.staying();
     int asked =
         space == Group.CONTROL.space() ? controlReplicas(map, staying) : map.replicasOf(space);
     // Four replicas outlive no more failures than three.
@@ -33,10 +33,6 @@ public final class Spread {
             || map.replications().stream()
                 .anyMatch(it -> it.replicas() > ClusterMap.USUAL_REPLICAS);
     return most ? ClusterMap.MOST_REPLICAS : ClusterMap.USUAL_REPLICAS;
-  }
-
-  static int staying(ClusterMap map) {
-    return (int) map.members().stream().filter(member -> !member.draining()).count();
   }
 
   /** How much of a candidate's fate some nodes already share: 0 is none, and zones weigh most. */

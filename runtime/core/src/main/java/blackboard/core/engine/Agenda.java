@@ -1,12 +1,10 @@
 package blackboard.core.engine;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,16 +19,17 @@ final class Agenda {
   private final ArrayDeque<Task> plain = new ArrayDeque<>();
 
   private final PriorityQueue<Task> ranked = new PriorityQueue<>(Agenda::compare);
-  private final PriorityQueue<Task> timers =
-      new PriorityQueue<>(
-          Comparator.<Task>comparingLong(task -> task.dueMillis)
-              .thenComparingLong(task -> task.age));
-  private final TreeMap<Integer, List<Task>> laterStages = new TreeMap<>();
+  private final Postponed timers;
+  private final TreeMap<Integer, Postponed> laterStages = new TreeMap<>();
+  private final Predicate<Task> isCurrent;
   private final long[] readyByRule;
   private int openStage = -1;
   private long timerMillis;
 
-  Agenda(int ruleCount) {
+  /** The test says whether a task still stands for a tuple as that is now. */
+  Agenda(int ruleCount, Predicate<Task> isCurrent) {
+    this.isCurrent = isCurrent;
+    timers = new Postponed(true, isCurrent);
     readyByRule = new long[ruleCount];
     lanes = new Lanes(ruleCount, this::add);
   }
@@ -60,7 +59,7 @@ final class Agenda {
     if (task.dueMillis > timerMillis) {
       timers.add(task);
     } else {
-      laterStages.computeIfAbsent(task.stage, _ -> new ArrayList<>()).add(task);
+      laterStages.computeIfAbsent(task.stage, _ -> new Postponed(false, isCurrent)).add(task);
     }
   }
 
@@ -121,8 +120,8 @@ final class Agenda {
         postpone(task);
       }
     }
-    while (!timers.isEmpty() && timers.element().dueMillis <= millis) {
-      add(timers.remove());
+    while (timers.size() > 0 && timers.firstDueMillis() <= millis) {
+      add(timers.removeFirstDue());
     }
     while (!laterStages.isEmpty() && laterStages.firstKey() <= stage) {
       laterStages.pollFirstEntry().getValue().forEach(this::add);
@@ -138,7 +137,11 @@ final class Agenda {
   }
 
   long nextTimerMillis() {
-    return timers.isEmpty() ? Long.MAX_VALUE : timers.element().dueMillis;
+    return timers.firstDueMillis();
+  }
+
+  int postponedCount() {
+    return timers.size() + laterStages.values().stream().mapToInt(Postponed::size).sum();
   }
 
   int readyCount() {

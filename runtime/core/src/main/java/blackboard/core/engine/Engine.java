@@ -71,7 +71,7 @@ public final class Engine {
     this.post = post;
     this.audience = audience;
     plan = new Plan(schema, pausedRules);
-    agenda = new Agenda(schema.rules().size());
+    agenda = new Agenda(schema.rules().size(), this::isCurrent);
     lanes = agenda.lanes;
     fences = new Fences(context, plan, agenda);
     crowds = new Crowds(context, agenda, schema.rules().size(), this::noLongerWaitedOn);
@@ -533,6 +533,15 @@ public final class Engine {
 
   public long backlog() {
     return agenda.readyCount() + throttle.heldCount() + rounds.taskCount() + lanes.behindCount();
+  }
+
+  private boolean isCurrent(Task task) {
+    return runner.hasTrigger(task) && matcher.fitsStored(task);
+  }
+
+  /** How many tasks wait for their time or their stage, whether or not their triggers still do. */
+  int postponedCount() {
+    return agenda.postponedCount();
   }
 
   public long oldestWaitMillis() {

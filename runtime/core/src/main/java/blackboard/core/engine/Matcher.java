@@ -271,7 +271,19 @@ final class Matcher {
       }
     }
     return (rule.guard() == null || rule.guard().test(trigger))
-        && (rule.stage() == null || rule.stage().applyAsInt(trigger) == task.stage);
+        && (rule.stage() == null || rule.stage().applyAsInt(trigger) == task.stage)
+        && (rule.priority() == null || rule.priority().applyAsLong(trigger) == task.priority);
+  }
+
+  /** The same for the stored trigger. A task whose code fails is left to be parked in its turn. */
+  boolean fitsStored(Task task) {
+    TupleType type = task.rule.trigger();
+    if (type.merge() == null || !task.rule.looksAtTrigger()) {
+      return true;
+    }
+    byte[] bytes = store.get(Trees.tuples(type.id()), task.high, task.low, task.row);
+    return bytes != null
+        && UserCode.orElse(() -> isCurrent(task, type.codec().decode(bytes)), _ -> true);
   }
 
   /** When a rule that waits may fire for a stored tuple. Runs user code. */

@@ -75,7 +75,7 @@ class EngineTest implements Post, Audience {
           this);
   private final List<Letter> letters = new ArrayList<>();
 
-  private static final class PlentyOfRoom implements Room {
+  static final class PlentyOfRoom implements Room {
     @Override
     public long freeBytes() {
       return 1 << 30;

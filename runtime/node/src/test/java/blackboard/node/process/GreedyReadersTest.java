@@ -153,6 +153,11 @@ class GreedyReadersTest {
   void aForgottenWatchOfManyPartitionsEndsAndWritesGoOn() {
     String cursor = json(post(url + "/tuples/Doc/watch", "")).path("cursor").asString();
     for (int round = 1; round <= 40; round++) rewrite(round);
-    assertThat(json(get(url + "/watches/" + cursor)).path("error").asString()).isEqualTo("expired");
+    // A poll returns with the first partition that has events, before it hears from one that ended.
+    JsonNode reply = json(get(url + "/watches/" + cursor));
+    while (!reply.path("tuples").isEmpty()) {
+      reply = json(get(url + "/watches/" + reply.path("cursor").asString()));
+    }
+    assertThat(reply.path("error").asString()).isEqualTo("expired");
   }
 }

@@ -85,6 +85,23 @@ public record ClusterMap(
         .orElse(USUAL_REPLICAS);
   }
 
+  /** How many nodes are not draining. */
+  public int staying() {
+    return (int) members().stream().filter(member -> !member.draining()).count();
+  }
+
+  /** Why a space cannot be given so many replicas, if it cannot. */
+  public Optional<String> objectionToReplicas(int replicas) {
+    if (replicas != USUAL_REPLICAS && replicas != MOST_REPLICAS) {
+      return Optional.of("a space has 3 or 5 replicas, not " + replicas);
+    }
+    return replicas == MOST_REPLICAS && staying() < replicas
+        ? Optional.of(
+            "5 replicas need 5 nodes, and this cluster has %d; add nodes first"
+                .formatted(staying()))
+        : Optional.empty();
+  }
+
   public Optional<Placement> placement(Group group) {
     if (group.equals(Group.CONTROL)) {
       return Optional.of(control);
