@@ -77,4 +77,6 @@ A partition cannot tell a taker that got its tuple and died from one that never 
 
 `HandoversTest` cancels at 24 moments of a take, free-running and in runs, and `TakersThatLeaveTest` ends real clients, nodes and commands. In the simulator's storms a third of the random
 workload's takes are now cancelled, of every kind of tuple. The trace shows each return, and the checkers demand that every removal reached a client or came back, and that a row which came back
-in time found its place empty.
+in time found its place empty. With the holding of keys taken out, one seed of 600 failed that check.
+
+The storms found one fault in this design: a snapshot had a tuple that came back late in its version, while its trace ended with the take. The snapshot now adds the return to its trace.

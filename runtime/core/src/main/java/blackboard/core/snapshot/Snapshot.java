@@ -14,7 +14,11 @@ import blackboard.core.verbs.Edit;
 import blackboard.core.verbs.Refusal;
 import blackboard.core.verbs.Regrouping;
 import blackboard.program.Schema;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.space.Away;
 import blackboard.wire.space.Reply;
+import blackboard.wire.space.TraceEvent;
+import blackboard.wire.space.Tuple;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.function.Consumer;
@@ -40,6 +44,7 @@ final class Snapshot {
   private volatile Store state;
   private @Nullable Store late;
   private long nextRow = FIRST_LATE_ROW;
+  private long returnedCount;
 
   /** {@code late} is the state just before the version closed, if anything can have come late. */
   Snapshot(long version, Store left, @Nullable Store late) {
@@ -116,9 +121,7 @@ final class Snapshot {
     rows.sort(Comparator.comparingLong(Row::row));
     for (Row row : rows) {
       if (row.high() == Trees.LATE_RETURNS) {
-        var back = (Edit.PutBack) Edit.CODEC.decode(row.bytes());
-        back.tuples()
-            .forEach(it -> Tuples.putBack(whole, schema, back.type(), it, () -> nextRow++));
+        putBack((Edit.PutBack) Edit.CODEC.decode(row.bytes()), whole, schema);
         continue;
       }
       var chunk = new Chunk(row.bytes());
@@ -130,5 +133,18 @@ final class Snapshot {
       }
     }
     return whole.fork();
+  }
+
+  /** A trace has the take, and so must end with its undoing. */
+  private void putBack(Edit.PutBack back, Store whole, Schema schema) {
+    for (Away tuple : back.tuples()) {
+      Tuples.putBack(whole, schema, back.type(), tuple, () -> nextRow++);
+      if (!whole.isEmpty(Trees.TRACE)) {
+        returnedCount++;
+        long time = Meta.of(whole, 0).logicalTime() + returnedCount;
+        var event = new TraceEvent.Returned(time, new Tuple(back.type(), tuple.bytes()), false);
+        whole.put(Trees.TRACE, 0, 0, time, Codec.of(TraceEvent.class).encode(event));
+      }
+    }
   }
 }
