@@ -1,5 +1,6 @@
 package blackboard.client;
 
+import java.util.function.Supplier;
 import blackboard.api.Program;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
@@ -165,6 +166,10 @@ public final class Blackboard implements AutoCloseable {
 
   /** Creates or upgrades a space, and returns once every partition runs the program. */
   public SpaceInfo deploy(String name, byte[] jar, Deployment options) {
+    return deployRenewed(name, refusing(() -> ProgramJar.renew(jar)), options);
+  }
+
+  private SpaceInfo deployRenewed(String name, byte[] jar, Deployment options) {
     if (jar.length > ControlRequest.MAX_PROGRAM_BYTES) {
       throw new Refused(
           Reason.TOO_LARGE,
@@ -223,8 +228,12 @@ public final class Blackboard implements AutoCloseable {
   }
 
   private static Schema check(byte[] jar, @Nullable Layout previous) {
+    return refusing(() -> Programs.loadToDeploy(jar, previous));
+  }
+
+  private static <T> T refusing(Supplier<T> loading) {
     try {
-      return Programs.loadToDeploy(jar, previous);
+      return loading.get();
     } catch (ProgramException e) {
       throw new Refused(Reason.INVALID, String.valueOf(e.getMessage()));
     }

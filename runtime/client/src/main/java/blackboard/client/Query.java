@@ -34,7 +34,7 @@ record Query(AsyncSpace space, Types types, QueryDef definition, Object question
     if (definition == null)
       throw new Refused(Reason.NOT_FOUND, types.spec.name() + " has no query " + name);
     return new Query(
-        space, types, definition, Types.convert(question, definition.question(), "the question"));
+        space, types, definition, LookAlikes.convert(question, definition.question(), "the question"));
   }
 
   <R> CompletableFuture<R> run(Class<R> answer, Executor mayBlock) {
@@ -49,7 +49,7 @@ record Query(AsyncSpace space, Types types, QueryDef definition, Object question
                     CompletableFuture.supplyAsync(() -> answerAt(version), mayBlock)
                         // Unpinning and trying again belong to the loop.
                         .whenCompleteAsync((_, _) -> {}, open.client.network)))
-        .thenApply(result -> answer.cast(Types.convert(result, answer, "the answer")));
+        .thenApply(result -> answer.cast(LookAlikes.convert(result, answer, "the answer")));
   }
 
   private Object answerAt(long version) {

@@ -2,6 +2,7 @@ package blackboard.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import blackboard.wire.codec.Output;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.wire.Digests;
@@ -40,6 +41,12 @@ record Replay(Partitions partitions, String key, Key session) {
     }
 
     Content add(String text) {
+      if (!Output.canSpell(text)) {
+        // No length is negative, so this is no other text's beginning.
+        add(~text.length());
+        text.chars().forEach(this::add);
+        return this;
+      }
       byte[] bytes = text.getBytes(UTF_8);
       return add(bytes, bytes.length);
     }

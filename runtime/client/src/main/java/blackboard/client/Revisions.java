@@ -2,6 +2,11 @@ package blackboard.client;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.stream.IntStream;
+import java.util.Optional;
+import blackboard.wire.control.NodeReply;
+import blackboard.wire.control.NodeRequest;
+import blackboard.wire.Group;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
@@ -28,6 +33,35 @@ final class Revisions {
               "revision %d of %s is saved, and takes effect once this is mended: %s"
                   .formatted(spec.revision(), spec.name(), Futures.cause(failure).getMessage()));
         });
+  }
+
+  /** Whether some of a space's nodes answer, and all of those have failed to load the revision. */
+  static CompletableFuture<Boolean> loadsNowhere(Client client, SpaceSpec spec) {
+    return client
+        .currentMap()
+        .thenCompose(map ->
+            Futures.all(
+                IntStream.range(0, spec.partitions())
+                    .mapToObj(partition -> map.placement(new Group(spec.id(), partition)))
+                    .flatMap(Optional::stream)
+                    .flatMap(placement -> placement.holders().stream())
+                    .distinct()
+                    .flatMap(node -> map.member(node).stream())
+                    .filter(member -> member.up())
+                    .map(member -> failsToLoad(client, member.address(), spec))
+                    .toList()))
+        .thenApply(answers ->
+            answers.contains(Optional.of(true)) && !answers.contains(Optional.of(false)));
+  }
+
+  private static CompletableFuture<Optional<Boolean>> failsToLoad(
+      Client client, String address, SpaceSpec spec) {
+    return client
+        .node(address, new NodeRequest.GetStatus())
+        .handle((reply, _) ->
+            reply instanceof NodeReply.Status(var status)
+                ? Optional.of(status.problems().stream().anyMatch(it -> it.startsWith(spec.loadFailure())))
+                : Optional.empty());
   }
 
   /** Waits until every partition of a new space has a leader with the program loaded. */

@@ -141,7 +141,7 @@ final class Types {
     if (tuple instanceof Partial(Record whole, int fields)) return new Partial(copy(whole), fields);
     try {
       Codec<Object> codec = Codec.ofType(tuple.getClass());
-      return (Record) codec.decode(codec.encode(tuple));
+      return (Record) codec.decode(codec.encodeExactly(tuple));
     } catch (RuntimeException e) {
       throw new Refused(
           Reason.INVALID,
@@ -189,7 +189,8 @@ final class Types {
   }
 
   Key key(TupleType type, Object key) {
-    return type.key(convert(key, type.keyClass(), "the key of " + type));
+    String what = "the key of " + type;
+    return LookAlikes.exactly(what, () -> type.key(LookAlikes.convert(key, type.keyClass(), what)));
   }
 
   /**
@@ -207,11 +208,11 @@ final class Types {
     for (Match.Equal equal : match.fields) {
       int index = field(type, equal.field());
       RecordComponent field = type.fields().get(index);
-      Object value = convert(equal.value(), field.getGenericType(), type + "." + equal.field());
+      Object value = LookAlikes.convert(equal.value(), field.getGenericType(), type + "." + equal.field());
       if (key.isEmpty() && type.keyField().equals(OptionalInt.of(index))) {
         key = Optional.of(key(type, value));
       }
-      fields.add(type.equal(index, value));
+      fields.add(LookAlikes.exactly(type + "." + equal.field(), () -> type.equal(index, value)));
     }
     // The order in which a caller names the fields must not make it another request.
     fields.sort(Comparator.comparingInt(Filter.Equal::field));
@@ -232,39 +233,5 @@ final class Types {
     if (names.contains(name)) return names.indexOf(name);
     throw new Refused(
         Reason.INVALID, type + " has no field " + name + "; it has " + String.join(", ", names));
-  }
-
-  /** A value as the program's type: a smaller integer is widened, a look-alike record copied. */
-  static Object convert(Object value, Type wanted, String what) {
-    if (!(wanted instanceof Class<?> plain)) return value;
-    Class<?> boxed = MethodType.methodType(plain).wrap().returnType();
-    if (boxed.isInstance(value)) return value;
-    if (boxed == Long.class && value instanceof Integer small) return small.longValue();
-    Class<?> given =
-        value instanceof Enum<?> constant ? constant.getDeclaringClass() : value.getClass();
-    if (given.getSimpleName().equals(plain.getSimpleName())) {
-      if (value instanceof Enum<?> constant && plain.isEnum()) return named(plain, constant, what);
-      if (Layout.areAlike(given, plain)) {
-        return Codec.ofType(plain).decode(Codec.ofType(given).encode(value));
-      }
-      throw new Refused(
-          Reason.INVALID,
-          "%s is a %s, but your copy of that class differs from the program's"
-              .formatted(what, plain.getSimpleName()));
-    }
-    throw new Refused(
-        Reason.INVALID,
-        "%s is a %s, not a %s".formatted(what, plain.getSimpleName(), given.getSimpleName()));
-  }
-
-  private static Object named(Class<?> wanted, Enum<?> constant, String what) {
-    return Arrays.stream((Enum<?>[]) wanted.getEnumConstants())
-        .filter(other -> other.name().equals(constant.name()))
-        .findAny()
-        .orElseThrow(() ->
-            new Refused(
-                Reason.INVALID,
-                "%s is %s, which only one of the copies of %s has"
-                    .formatted(what, constant.name(), wanted.getSimpleName())));
   }
 }

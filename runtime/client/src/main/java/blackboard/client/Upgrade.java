@@ -154,9 +154,15 @@ public final class Upgrade {
 
   private CompletableFuture<SpaceSpec> run() {
     if (doubted.isEmpty() && !gainsTiers()) return commit(old);
+    if (present != null || doubted.stream().anyMatch(this::regroups) || gainsTiers())
+      return judgeAll();
     // No partition can be held or read with a program that does not load, yet it must be replaced.
-    if (present == null && doubted.stream().noneMatch(this::regroups) && !gainsTiers())
-      return commit(old);
+    // That this process cannot load it says nothing about the nodes.
+    return Revisions.loadsNowhere(client, old)
+        .thenCompose(nowhere -> nowhere ? commit(old) : judgeAll());
+  }
+
+  private CompletableFuture<SpaceSpec> judgeAll() {
     return client
         .currentMap()
         .thenCompose(_ ->

@@ -9,7 +9,7 @@ final class Allowed {
       Pattern.compile(
           """
           \\[.* | blackboard/api/.*
-          | java/lang/( Object | Record | Enum | String | StringBuilder | CharSequence | Appendable
+          | java/lang/( Object | Record | Enum | String | StringBuilder | StringBuffer | CharSequence | Appendable
               | Boolean | Byte | Short | Character | Integer | Long | Float | Double | Number | Void
               | Math | StrictMath | Comparable | Iterable | Cloneable | AutoCloseable
               | Throwable | \\w*Exception | \\w*Error )
@@ -21,6 +21,8 @@ final class Allowed {
               | RandomAccess | Random | SplittableRandom | random/RandomGenerator | concurrent/TimeUnit
               | function/\\w+ | stream/\\w+ | regex/\\w+ | zip/CRC32C? )
           | java/math/\\w+ | java/time/(format/|temporal/)?(?!Clock|InstantSource)\\w+
+          | java/time/( chrono/Chrono(LocalDate|LocalDateTime|ZonedDateTime|Period)
+              | zone/Zone(Rules|OffsetTransition) )
           | java/nio/( (Byte|Char|Short|Int|Long|Float|Double)?Buffer | ByteOrder | charset/\\w+ )
           | java/io/Serializable | java/security/MessageDigest | java/text/Normalizer
           """,

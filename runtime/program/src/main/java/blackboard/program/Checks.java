@@ -4,6 +4,7 @@ import static java.lang.constant.ConstantDescs.CD_CallSite;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
+import java.lang.classfile.attribute.CodeAttribute;
 import blackboard.api.Program;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassHierarchyResolver;
@@ -46,6 +47,7 @@ public final class Checks {
   private static final long MAX_ARRAY_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
   private static final int GUESSED_BYTES = 512;
+  private static final int ROOMY_METHOD_BYTES = 8 << 10;
   private static final ClassDesc SELF = ClassDesc.of(Checks.class.getName());
   private static final ClassDesc FATAL = ClassDesc.of(VirtualMachineError.class.getName());
   private static final DynamicCallSiteDesc CHECK =
@@ -82,7 +84,7 @@ public final class Checks {
   }
 
   /** The classes to load, by internal name, without the methods that the program cannot reach. */
-  static Map<String, byte[]> insert(ProgramCode code) {
+  static Map<String, byte[]> insert(ProgramCode code, boolean smallHeap) {
     var hierarchy = new HashMap<ClassDesc, ClassHierarchyInfo>();
     for (ClassModel type : code.classes().values()) {
       hierarchy.put(
@@ -96,14 +98,23 @@ public final class Checks {
         own.orElse(ClassHierarchyResolver.ofClassLoading(Program.class.getClassLoader()));
     var files = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(resolver));
     var classes = new TreeMap<>(code.shells());
-    var standIns = new StandIns();
-    code.classes().forEach((name, type) -> classes.put(name, rewrite(files, type, code, standIns)));
+    var standIns = new StandIns(code);
+    code.classes().forEach((name, type) -> {
+      try {
+        classes.put(name, rewrite(files, type, code, standIns, smallHeap ? Integer.MAX_VALUE : 0));
+      } catch (IllegalArgumentException e) {
+        if (!smallHeap) throw e;
+        // What loads on a large heap must load here, though a method has no room for more calls.
+        classes.put(name, rewrite(files, type, code, standIns, ROOMY_METHOD_BYTES));
+      }
+    });
     classes.putAll(standIns.classes());
     return classes;
   }
 
+  /** Methods of under {@code watchedBytes} report what they allocate. */
   private static byte[] rewrite(
-      ClassFile files, ClassModel type, ProgramCode code, StandIns standIns) {
+      ClassFile files, ClassModel type, ProgramCode code, StandIns standIns, int watchedBytes) {
     return files.transformClass(
         type,
         (builder, element) -> {
@@ -114,7 +125,8 @@ public final class Checks {
                 method,
                 (rewritten, part) -> {
                   if (part instanceof CodeModel body) {
-                    rewritten.withCode(to -> rewrite(body, method, code, standIns, to));
+                    boolean watched = ((CodeAttribute) body).codeLength() < watchedBytes;
+                    rewritten.withCode(to -> rewrite(body, method, code, standIns, watched, to));
                   } else {
                     rewritten.with(part);
                   }
@@ -124,7 +136,7 @@ public final class Checks {
   }
 
   private static void rewrite(
-      CodeModel body, MethodModel method, ProgramCode code, StandIns standIns, CodeBuilder to) {
+      CodeModel body, MethodModel method, ProgramCode code, StandIns standIns, boolean watched, CodeBuilder to) {
     // These come first in the exception table, so they win over the program's own handlers.
     var rethrows = new ArrayList<Label>();
     for (ExceptionCatch handler : body.exceptionHandlers()) {
@@ -148,7 +160,7 @@ public final class Checks {
           }
         }
       }
-      if (Watchdog.HEAP_IS_SMALL && mayAllocate(element, code)) {
+      if (watched && mayAllocate(element, code)) {
         to.invokestatic(SELF, "allocating", MTD_void);
       }
       standIns.write(element, to);

@@ -88,6 +88,13 @@ final class Flow {
     }
   }
 
+  /** Says anew whether the value on top of the stack is marked. */
+  void markTop(boolean marked) {
+    if (height > 0) {
+      stack.set(height - 1, marked);
+    }
+  }
+
   private static State join(State first, State second) {
     first.variables.and(second.variables);
     first.stack.and(second.stack);

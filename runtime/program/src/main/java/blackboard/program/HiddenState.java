@@ -34,15 +34,12 @@ final class HiddenState {
   static final String ADVICE =
       ", which outlives the task and would be lost in a failover; keep it in a table";
 
-  private static final Pattern CHANGES_RECEIVER =
-      Pattern.compile(
-          "add(All|First|Last)?|put\\w*|remove\\w*|set\\w*|clear|offer\\w*|poll\\w*|push|pop|sort|merge|compute\\w*|replace(All)?|retainAll|flip|and|andNot|x?or|append\\w*|insert|delete\\w*|next\\w*|update|accept");
-  private static final Pattern MUTABLE_CLASS =
-      Pattern.compile(
-          "java/(lang/StringBuilder|nio/\\w*Buffer|security/MessageDigest|util/(?!Optional|function/|stream/|regex/Pattern).*)");
-  private static final Pattern CHANGES_ARGUMENT =
-      Pattern.compile(
-          "java/util/(Arrays|Collections)\\.(fill|sort|setAll|reverse|shuffle|swap|addAll)");
+  /** Methods that give a part of their receiver, and those that give a way through its parts. */
+  private static final Pattern PARTS =
+      Pattern.compile("get(First|Last|OrDefault|Key|Value)?|peek\\w*|element|orElse(Throw)?");
+
+  private static final Pattern VIEWS =
+      Pattern.compile("values|keySet|entrySet|subList|reversed|(sub|head|tail)(Map|Set)");
 
   private static final Pattern RUNS_LAMBDAS =
       Pattern.compile(
@@ -77,14 +74,6 @@ final class HiddenState {
     return search.problems;
   }
 
-  private static List<Instruction> instructions(MethodModel method) {
-    return method.code().stream()
-        .flatMap(body -> body.elementStream())
-        .filter(Instruction.class::isInstance)
-        .map(Instruction.class::cast)
-        .toList();
-  }
-
   private void findSetup() {
     code.resolve(new Member(code.main(), "<init>", "()V")).ifPresent(this::addSetup);
     code.resolve(new Member(code.main(), "define", "(Lblackboard/api/Rules;)V"))
@@ -98,10 +87,10 @@ final class HiddenState {
     if (!setup.add(method)) {
       return;
     }
-    List<Instruction> body = instructions(method);
+    List<Instruction> body = ProgramCode.instructions(method);
     for (int i = 0; i < body.size(); i++) {
       if (body.get(i) instanceof InvokeInstruction || runsAtOnce(body, i)) {
-        Member.usedBy(body.get(i)).forEach(callee -> targets(callee).forEach(this::addSetup));
+        Member.usedBy(body.get(i)).forEach(callee -> code.targets(callee).forEach(this::addSetup));
       }
     }
   }
@@ -114,21 +103,6 @@ final class HiddenState {
         && body.get(index + 1) instanceof InvokeInstruction next
         && RUNS_LAMBDAS.matcher(next.owner().asInternalName()).matches()
         && !next.name().equalsString("<init>");
-  }
-
-  /** The program's methods that a call may run. */
-  private List<MethodModel> targets(Member call) {
-    Optional<MethodModel> named = code.resolve(call);
-    if (named.isEmpty()
-        || call.name().equals("<init>")
-        || named.get().flags().has(AccessFlag.STATIC)) {
-      return named.stream().toList();
-    }
-    return code.classes().keySet().stream()
-        .filter(type -> code.ancestors(type).contains(call.owner()))
-        .flatMap(type -> code.resolve(new Member(type, call.name(), call.descriptor())).stream())
-        .distinct()
-        .toList();
   }
 
   private void findSetupOnlyClasses() {
@@ -153,7 +127,7 @@ final class HiddenState {
 
   private static List<String> createdBy(MethodModel method) {
     var classes = new ArrayList<String>();
-    for (Instruction instruction : instructions(method)) {
+    for (Instruction instruction : ProgramCode.instructions(method)) {
       if (instruction instanceof NewObjectInstruction created) {
         classes.add(created.className().asInternalName());
       }
@@ -164,7 +138,7 @@ final class HiddenState {
   private void followTasks() {
     entered.clear();
     for (MethodModel method : setup) {
-      List<Instruction> body = instructions(method);
+      List<Instruction> body = ProgramCode.instructions(method);
       for (int i = 0; i < body.size(); i++) {
         if (body.get(i) instanceof InvokeDynamicInstruction lambda && !runsAtOnce(body, i)) {
           var captured = new BitSet();
@@ -204,6 +178,8 @@ final class HiddenState {
   private void read(Entry entry) {
     ClassModel type = entry.method().parent().orElseThrow();
     var flow = new Flow(entry.shared());
+    // An iterator is the task's own, but what it gives is as shared as its collection.
+    var iterators = new Flow(new BitSet());
     int line = 0;
     for (CodeElement element :
         entry.method().code().map(body -> body.elementList()).orElse(List.of())) {
@@ -213,7 +189,13 @@ final class HiddenState {
       boolean sharedResult =
           element instanceof Instruction instruction
               && inspect(instruction, flow, ProgramCode.where(type, line));
+      boolean overShared = false;
+      if (element instanceof InvokeInstruction call) {
+        overShared = call.name().equalsString("iterator") && flow.operands(call).get(0);
+        sharedResult |= call.name().equalsString("next") && iterators.operands(call).get(0);
+      }
       flow.step(element, sharedResult);
+      iterators.step(element, overShared);
     }
   }
 
@@ -241,10 +223,12 @@ final class HiddenState {
       case InvokeInstruction call -> {
         Member callee = Member.of(call.method());
         follow(callee, call.opcode() == Opcode.INVOKESTATIC, flow.operands(call), where);
+        if (hasBody(callee, Opcode.GETSTATIC, Opcode.ARETURN)) {
+          return true;
+        }
         boolean getter =
-            callee.owner().startsWith("java/util/")
-                ? callee.name().matches("get(First|Last)?")
-                : isAccessor(callee);
+            inJdk(callee).stream().anyMatch(HiddenState::givesPart)
+                || hasBody(callee, Opcode.ALOAD_0, Opcode.GETFIELD, Opcode.ARETURN);
         return getter && flow.operands(call).get(0);
       }
       case InvokeDynamicInstruction lambda -> follow(lambda, flow.operands(lambda), where);
@@ -253,12 +237,23 @@ final class HiddenState {
     return false;
   }
 
-  private boolean isAccessor(Member method) {
+  private static boolean givesPart(Member method) {
+    return method.owner().startsWith("java/util/")
+        && !method.owner().startsWith("java/util/function/")
+        && (PARTS.matcher(method.name()).matches() || VIEWS.matcher(method.name()).matches());
+  }
+
+  /** The method itself if it is not the program's, or else those that it may be inherited as. */
+  private List<Member> inJdk(Member method) {
+    return code.classes().containsKey(method.owner()) ? code.inherited(method) : List.of(method);
+  }
+
+  private boolean hasBody(Member method, Opcode... opcodes) {
     List<Opcode> body =
-        code.resolve(method).map(HiddenState::instructions).orElse(List.of()).stream()
+        code.resolve(method).map(ProgramCode::instructions).orElse(List.of()).stream()
             .map(Instruction::opcode)
             .toList();
-    return body.equals(List.of(Opcode.ALOAD_0, Opcode.GETFIELD, Opcode.ARETURN));
+    return body.equals(List.of(opcodes));
   }
 
   private void follow(InvokeDynamicInstruction lambda, BitSet captured, String where) {
@@ -271,18 +266,9 @@ final class HiddenState {
       if (callee.name().equals("<init>")) {
         arguments.clear(0);
       }
-      targets(callee).forEach(method -> enter(method, arguments));
-      return;
+      code.targets(callee).forEach(method -> enter(method, arguments));
     }
-    String name = callee.owner() + "." + callee.name();
-    boolean changesFirst =
-        isStatic
-            ? CHANGES_ARGUMENT.matcher(name).matches()
-            : MUTABLE_CLASS.matcher(callee.owner()).matches()
-                && CHANGES_RECEIVER.matcher(callee.name()).matches();
-    if (name.equals("java/lang/System.arraycopy")
-        ? shared.get(2)
-        : (changesFirst && shared.get(0))) {
+    if (inJdk(callee).stream().anyMatch(method -> Mutators.changes(method, isStatic, shared))) {
       problems.add(where + ": " + callee + " changes an object from outside the rule" + ADVICE);
     }
   }

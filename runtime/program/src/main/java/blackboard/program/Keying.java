@@ -35,7 +35,7 @@ record Keying<K>(Class<K> type, long end, List<Integer> shares, int tier) implem
       return new Key(((Number) raw).longValue(), 0);
     }
     // A digest is not reused: a rule's stack may overflow inside it, and leave it half fed.
-    var digest = new Input(Digests.sha256().digest(Codec.of(type).encode(type.cast(raw))));
+    var digest = new Input(Digests.sha256().digest(Codec.of(type).encodeExactly(type.cast(raw))));
     return new Key(digest.fixedLong(), digest.fixedLong());
   }
 

@@ -1,5 +1,6 @@
 package blackboard.program;
 
+import java.util.Comparator;
 import java.lang.classfile.AttributedElement;
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassFile;
@@ -40,6 +41,7 @@ final class ProgramCode {
   private static final Pattern CLASS_IN_SIGNATURE = Pattern.compile("L([^;<]+)[;<]");
 
   private final String main;
+  private final boolean earlyEdition;
   private final Function<String, Optional<byte[]>> source;
   private final Map<String, Optional<ClassModel>> parsed = new HashMap<>();
   private final Map<String, ClassModel> classes = new TreeMap<>();
@@ -50,8 +52,10 @@ final class ProgramCode {
    * Follows the code from one class.
    *
    * @param source the bytes of a class, by internal name, if it is the program's to use
+   * @param earlyEdition whether it was deployed by 0.3.0 or before
    */
-  ProgramCode(String main, Function<String, Optional<byte[]>> source) {
+  ProgramCode(String main, Function<String, Optional<byte[]>> source, boolean earlyEdition) {
+    this.earlyEdition = earlyEdition;
     this.main = main;
     this.source = source;
     if (!isProgram(main, this::parse, 0)) {
@@ -64,7 +68,7 @@ final class ProgramCode {
   }
 
   /** Starts from the only program among some classes. */
-  static ProgramCode find(Map<String, byte[]> classes) {
+  static ProgramCode find(Map<String, byte[]> classes, boolean earlyEdition) {
     Function<String, Optional<byte[]>> source = name -> Optional.ofNullable(classes.get(name));
     Function<String, Optional<ClassModel>> parser = name -> parse(name, source);
     List<String> programs =
@@ -80,7 +84,7 @@ final class ProgramCode {
               .formatted(
                   String.join(" and ", programs).replace('/', '.'), ProgramJar.PROGRAM_ATTRIBUTE));
     }
-    return new ProgramCode(programs.getFirst(), source);
+    return new ProgramCode(programs.getFirst(), source, earlyEdition);
   }
 
   private static boolean isProgram(
@@ -121,6 +125,18 @@ final class ProgramCode {
     return main;
   }
 
+  boolean isEarlyEdition() {
+    return earlyEdition;
+  }
+
+  static List<Instruction> instructions(MethodModel method) {
+    return method.code().stream()
+        .flatMap(body -> body.elementStream())
+        .filter(Instruction.class::isInstance)
+        .map(Instruction.class::cast)
+        .toList();
+  }
+
   Map<String, ClassModel> classes() {
     return classes;
   }
@@ -141,7 +157,48 @@ final class ProgramCode {
         .filter(method ->
             method.methodName().equalsString(call.name())
                 && method.methodType().equalsString(call.descriptor()))
-        .findFirst();
+        // An early jar may lack the classes that the right method needs, and must still load.
+        .filter(method -> earlyEdition || isSeenFrom(call.owner(), method))
+        .min(Comparator.comparing(method -> !earlyEdition && isInInterface(method)));
+  }
+
+  private static boolean isInInterface(MethodModel method) {
+    return method.parent().orElseThrow().flags().has(AccessFlag.INTERFACE);
+  }
+
+  /** An interface's static and private methods are not inherited. */
+  private static boolean isSeenFrom(String owner, MethodModel method) {
+    return memberOf(method).owner().equals(owner)
+        || !isInInterface(method)
+        || !(method.flags().has(AccessFlag.STATIC) || method.flags().has(AccessFlag.PRIVATE));
+  }
+
+  /** The program's methods that a call may run. */
+  List<MethodModel> targets(Member call) {
+    Optional<MethodModel> named = resolve(call);
+    if (named.isEmpty()
+        || call.name().equals("<init>")
+        || named.get().flags().has(AccessFlag.STATIC)) {
+      return named.stream().toList();
+    }
+    return classes.keySet().stream()
+        .filter(type -> ancestors(type).contains(call.owner()))
+        .flatMap(type -> resolve(new Member(type, call.name(), call.descriptor())).stream())
+        .distinct()
+        .toList();
+  }
+
+  /** What a call of a program's class may mean if the class has the method from the JDK. */
+  List<Member> inherited(Member call) {
+    if (!classes.containsKey(call.owner())
+        || !call.descriptor().startsWith("(")
+        || resolve(call).isPresent()) {
+      return List.of();
+    }
+    return ancestors(call.owner()).stream()
+        .filter(name -> !classes.containsKey(name))
+        .map(name -> new Member(name, call.name(), call.descriptor()))
+        .toList();
   }
 
   /** A class and its supertypes, nearest first, as far as the program's own classes name them. */

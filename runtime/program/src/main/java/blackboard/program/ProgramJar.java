@@ -26,6 +26,12 @@ public final class ProgramJar {
   /** The most bytes that a jar may have, and that its classes may have when unpacked. */
   public static final int MAX_BYTES = 64 << 20;
 
+  /**
+   * Marks the jars of releases after 0.3.0. Earlier ones load as they always did, since a fixed
+   * locale or another order of initializers could move their stored keys.
+   */
+  private static final String EDITION_ATTRIBUTE = "Blackboard-Edition";
+
   private static final String CLASS = ".class";
 
   private ProgramJar() {}
@@ -44,8 +50,9 @@ public final class ProgramJar {
       if (Files.size(file) > MAX_BYTES) {
         throw new ProgramException(file + ": a program can have " + (MAX_BYTES >> 20) + " MiB");
       }
-      return pack(
-          source ? ProgramCode.find(SourceCompiler.compile(file)) : open(Files.readAllBytes(file)));
+      return source
+          ? pack(ProgramCode.find(SourceCompiler.compile(file), false))
+          : pack(open(Files.readAllBytes(file), true));
     } catch (IOException e) {
       throw new ProgramException(file + ": cannot be read: " + e, e);
     }
@@ -54,7 +61,16 @@ public final class ProgramJar {
   /** Packs a program that is on the class path. */
   public static byte[] of(Class<? extends Program> program) {
     return pack(
-        new ProgramCode(program.getName().replace('.', '/'), name -> resource(program, name)));
+        new ProgramCode(program.getName().replace('.', '/'), name -> resource(program, name), false));
+  }
+
+  /**
+   * A jar as this release deploys it.
+   *
+   * @throws ProgramException if it holds no program
+   */
+  public static byte[] renew(byte[] jar) {
+    return Programs.readingClasses(() -> open(jar).isEarlyEdition() ? pack(open(jar, true)) : jar);
   }
 
   static Optional<byte[]> resource(Class<?> neighbour, String name) {
@@ -69,8 +85,12 @@ public final class ProgramJar {
   }
 
   static ProgramCode open(byte[] jar) {
+    return open(jar, false);
+  }
+
+  private static ProgramCode open(byte[] jar, boolean renewing) {
     var classes = new TreeMap<String, byte[]>();
-    String main = null;
+    var manifest = new Attributes();
     int room = MAX_BYTES;
     try (var zip = new ZipInputStream(new ByteArrayInputStream(jar))) {
       for (var entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
@@ -81,10 +101,7 @@ public final class ProgramJar {
           throw new ProgramException("a jar can hold " + (MAX_BYTES >> 20) + " MiB when unpacked");
         }
         if (name.equals(JarFile.MANIFEST_NAME)) {
-          main =
-              new Manifest(new ByteArrayInputStream(bytes))
-                  .getMainAttributes()
-                  .getValue(PROGRAM_ATTRIBUTE);
+          manifest = new Manifest(new ByteArrayInputStream(bytes)).getMainAttributes();
         } else if (name.endsWith(CLASS) && !name.startsWith("META-INF/")) {
           classes.put(name.substring(0, name.length() - CLASS.length()), bytes);
         }
@@ -95,10 +112,12 @@ public final class ProgramJar {
     if (classes.isEmpty()) {
       throw new ProgramException("the program is not a jar with classes, nor a .java file");
     }
+    String main = manifest.getValue(PROGRAM_ATTRIBUTE);
+    boolean early = !renewing && manifest.getValue(EDITION_ATTRIBUTE) == null;
     return main == null
-        ? ProgramCode.find(classes)
+        ? ProgramCode.find(classes, early)
         : new ProgramCode(
-            main.strip().replace('.', '/'), name -> Optional.ofNullable(classes.get(name)));
+            main.strip().replace('.', '/'), name -> Optional.ofNullable(classes.get(name)), early);
   }
 
   /** The same classes always give the same bytes, so a jar's hash identifies its program. */
@@ -106,6 +125,7 @@ public final class ProgramJar {
     var manifest = new Manifest();
     manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
     manifest.getMainAttributes().putValue(PROGRAM_ATTRIBUTE, code.main().replace('/', '.'));
+    manifest.getMainAttributes().putValue(EDITION_ATTRIBUTE, "2");
     var jar = new ByteArrayOutputStream();
     try (var zip = new ZipOutputStream(jar)) {
       zip.putNextEntry(entry(JarFile.MANIFEST_NAME));

@@ -1,5 +1,7 @@
 package blackboard.program;
 
+import java.util.function.Supplier;
+import java.util.LinkedHashSet;
 import blackboard.api.Program;
 import java.lang.reflect.InvocationTargetException;
 import java.util.List;
@@ -27,14 +29,17 @@ public final class Programs {
    * @throws ProgramException as {@link #load} does
    */
   public static Schema loadToDeploy(byte[] jar, @Nullable Layout previous) {
+    readingClasses(() -> {
+      ProgramCode code = ProgramJar.open(jar);
+      // An early jar comes back only by a rollback, which no later check may forbid.
+      if (!code.isEarlyEdition()) Purity.checkToDeploy(code);
+      return code;
+    });
     List<Layout.Type> here = load(jar, null).layout().types();
     List<Layout.Type> elsewhere = define(loadClasses(jar), null).layout().types();
     for (Layout.Type type : here) {
       if (!elsewhere.contains(type)) {
-        throw new ProgramException(
-            type.name()
-                + "'s key or row would differ between processes, as the hashCode of an enum or an"
-                + " array does. Use the enum's name(), or Arrays.hashCode");
+        throw new ProgramException(type.name() + "'s " + IdentityHashes.ADVICE);
       }
     }
     return load(jar, previous);
@@ -53,23 +58,34 @@ public final class Programs {
     });
   }
 
-  private static Class<?> loadClasses(byte[] jar) {
-    ProgramCode code;
-    Map<String, byte[]> classes;
+  static <T> T readingClasses(Supplier<T> reading) {
     try {
-      code = ProgramJar.open(jar);
-      Purity.check(code);
-      classes = Checks.insert(code);
+      return reading.get();
     } catch (ProgramException e) {
       throw e;
     } catch (RuntimeException e) {
       throw new ProgramException("the jar holds a damaged class: " + e.getMessage(), e);
     }
+  }
+
+  private static Class<?> loadClasses(byte[] jar) {
+    ProgramCode code = readingClasses(() -> ProgramJar.open(jar));
+    Map<String, byte[]> classes =
+        readingClasses(() -> {
+          Purity.check(code);
+          return Checks.insert(code, Watchdog.HEAP_IS_SMALL);
+        });
+    var order = new LinkedHashSet<String>();
+    if (!code.isEarlyEdition()) {
+      order.addAll(readingClasses(() -> Initializers.order(code)));
+    }
+    order.addAll(classes.keySet());
+    JdkClasses.initializeFor(code);
     var loader = new ProgramLoader(classes);
     Watchdog.watch(loader);
     return start(() -> {
       // An initializer that failed inside a task would break its class until the next restart.
-      for (String name : classes.keySet()) {
+      for (String name : order) {
         Class.forName(name.replace('/', '.'), true, loader);
       }
       Class<?> main = loader.loadClass(code.main().replace('/', '.'));

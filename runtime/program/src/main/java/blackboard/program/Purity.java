@@ -28,20 +28,38 @@ final class Purity {
       List.of("LambdaMetafactory", "StringConcatFactory", "ObjectMethods", "SwitchBootstraps");
 
   private final ProgramCode code;
+  private final boolean deploying;
   private final Set<String> problems = new LinkedHashSet<>();
 
-  private Purity(ProgramCode code) {
+  private Purity(ProgramCode code, boolean deploying) {
+    this.deploying = deploying;
     this.code = code;
   }
 
   static void check(ProgramCode code) {
-    var purity = new Purity(code);
-    code.classes().values().forEach(purity::checkClass);
-    code.methods().forEach(purity::checkMethod);
+    var purity = new Purity(code, false);
+    purity.checkAll();
+    purity.report();
+  }
+
+  /** Also refuses what only a deploy may: a stored program must load however strict this gets. */
+  static void checkToDeploy(ProgramCode code) {
+    var purity = new Purity(code, true);
+    purity.checkAll();
     purity.problems.addAll(HiddenState.find(code));
-    if (!purity.problems.isEmpty()) {
+    purity.problems.addAll(IdentityHashes.inKeys(code));
+    purity.report();
+  }
+
+  private void checkAll() {
+    code.classes().values().forEach(this::checkClass);
+    code.methods().forEach(this::checkMethod);
+  }
+
+  private void report() {
+    if (!problems.isEmpty()) {
       throw new ProgramException(
-          purity.problems.stream()
+          problems.stream()
               .limit(MAX_REPORTED)
               .map(new RuleLines(code)::label)
               .collect(Collectors.joining("\n")));
@@ -97,8 +115,12 @@ final class Purity {
       default -> {}
     }
     for (Member member : Member.usedBy(instruction)) {
-      if (!code.classes().containsKey(member.owner())) {
-        Allowed.refusal(member).ifPresent(reason -> problems.add(where + member + " " + reason));
+      List<Member> outside =
+          !code.classes().containsKey(member.owner())
+              ? List.of(member)
+              : deploying ? code.inherited(member) : List.of();
+      for (Member each : outside) {
+        Allowed.refusal(each).ifPresent(reason -> problems.add(where + member + " " + reason));
       }
     }
   }

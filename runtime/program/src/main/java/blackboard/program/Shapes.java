@@ -110,29 +110,35 @@ final class Shapes {
   }
 
   static boolean isImmutable(Type type) {
+    return classesIn(type).stream().noneMatch(part -> part.isArray() || COLLECTIONS.contains(part));
+  }
+
+  static boolean holdsSetOrMap(Type type) {
+    return classesIn(type).stream().anyMatch(part -> part == Set.class || part == Map.class);
+  }
+
+  /** The classes of a value and of all its parts. */
+  private static Set<Class<?>> classesIn(Type type) {
     var open = new ArrayList<>(List.of(type));
-    var seen = new HashSet<Type>();
+    var seen = new HashSet<Class<?>>();
     while (!open.isEmpty()) {
       Type next = open.removeLast();
-      if (!seen.add(next)) {
-        continue;
-      }
       if (next instanceof ParameterizedType generic) {
         open.add(generic.getRawType());
-        open.add(generic.getActualTypeArguments()[0]);
-      } else if (!(next instanceof Class<?> plain)
-          || plain.isArray()
-          || COLLECTIONS.contains(plain)) {
-        return false;
-      } else if (plain.isRecord()) {
-        for (RecordComponent field : plain.getRecordComponents()) {
-          open.add(field.getGenericType());
+        open.addAll(List.of(generic.getActualTypeArguments()));
+      } else if (next instanceof Class<?> plain && seen.add(plain)) {
+        if (plain.isArray()) {
+          open.add(plain.getComponentType());
+        } else if (plain.isRecord()) {
+          for (RecordComponent field : plain.getRecordComponents()) {
+            open.add(field.getGenericType());
+          }
+        } else if (plain.isSealed()) {
+          open.addAll(List.of(plain.getPermittedSubclasses()));
         }
-      } else if (plain.isSealed()) {
-        open.addAll(List.of(plain.getPermittedSubclasses()));
       }
     }
-    return true;
+    return seen;
   }
 
   static OptionalInt fieldNamed(Class<?> record, String name) {

@@ -1,5 +1,6 @@
 package blackboard.program;
 
+import java.util.stream.Collectors;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.MalformedException;
@@ -40,12 +41,14 @@ final class Sieve {
   private static final int STRING = -1;
   private static final int UNKNOWN = -2;
 
-  /** The fields that a record's constructor stores just as they were decoded. */
+  /** The fields that a record's constructor and accessor pass on just as they were decoded. */
   private static final ClassValue<Set<String>> STORED_AS_GIVEN =
       new ClassValue<>() {
         @Override
         protected Set<String> computeValue(Class<?> record) {
-          return storedAsGiven(record);
+          return storedAsGiven(record).stream()
+              .filter(field -> hasPlainAccessor(record, field))
+              .collect(Collectors.toSet());
         }
       };
 
@@ -96,10 +99,14 @@ final class Sieve {
 
   /** Whether a field's accessor gives just what was decoded. */
   static boolean showsAsStored(Class<?> record, String field) {
-    return STORED_AS_GIVEN.get(record).contains(field)
-        && classFile(record).stream()
+    return STORED_AS_GIVEN.get(record).contains(field);
+  }
+
+  private static boolean hasPlainAccessor(Class<?> record, String field) {
+    return classFile(record).stream()
             .flatMap(bytes -> ClassFile.of().parse(bytes).methods().stream())
             .filter(method -> method.methodName().equalsString(field))
+            .filter(method -> method.methodTypeSymbol().parameterCount() == 0)
             .flatMap(method -> method.code().stream())
             .flatMap(CodeModel::elementStream)
             .allMatch(element ->

@@ -2,6 +2,8 @@ package blackboard.program;
 
 import static java.lang.constant.ConstantDescs.CD_Object;
 
+import java.util.regex.Pattern;
+import java.util.Optional;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
@@ -21,6 +23,7 @@ import java.util.Set;
 /**
  * Turns a program's calls of the JDK's shuffling factories, and its references to them, to {@link
  * FixedOrder}. They go through a generated class, which has a method for each overload in use.
+ * Calls that would start threads or ask the machine's locale go to {@link Portable}.
  */
 final class StandIns {
   private static final String BRIDGES = "blackboard/program/Bridges";
@@ -35,17 +38,42 @@ final class StandIns {
           "java/util/stream/Collectors.toUnmodifiableSet", "toUnmodifiableSet",
           "java/util/stream/Collectors.toUnmodifiableMap", "toUnmodifiableMap");
 
+  private static final ClassDesc PORTABLE = ClassDesc.of(Portable.class.getName());
+  private static final Pattern THREADED =
+      Pattern.compile("java/util/stream/(StreamSupport\\..*|Gatherers\\.mapConcurrent.*)");
+  private static final Pattern LOCALIZED_STATIC =
+      Pattern.compile(
+          """
+          java/lang/String\\.format\\(Ljava/lang/String;.* | java/util/Locale\\.getDefault.*
+          | java/time/format/DateTimeFormatter\\.(ofPattern\\(Ljava/lang/String;\\)|ofLocalized).*
+          """,
+          Pattern.COMMENTS);
+  private static final Pattern LOCALIZED_VIRTUAL =
+      Pattern.compile(
+          """
+          java/lang/String\\.(formatted\\(|to(Lower|Upper)Case\\(\\)).*
+          | java/time/format/DateTimeFormatterBuilder\\.toFormatter\\(\\).*
+          | java/util/Currency\\.get(Symbol|DisplayName)\\(\\).*
+          """,
+          Pattern.COMMENTS);
+
+  private final ProgramCode code;
   private final Set<DirectMethodHandleDesc> used = new LinkedHashSet<>();
+
+  StandIns(ProgramCode code) {
+    this.code = code;
+  }
 
   /** Writes an element of a method's code, or what replaces it. */
   void write(CodeElement element, CodeBuilder to) {
     switch (element) {
-      case InvokeInstruction call when shuffles(Member.of(call.method())) -> {
-        DirectMethodHandleDesc bridge = bridge(Member.of(call.method()));
-        to.invokestatic(bridge.owner(), bridge.methodName(), bridge.invocationType());
-      }
+      case InvokeInstruction call ->
+          standIn(Member.of(call.method()))
+              .ifPresentOrElse(
+                  other -> to.invokestatic(other.owner(), other.methodName(), other.invocationType()),
+                  () -> to.with(call));
       case InvokeDynamicInstruction dynamic
-          when Member.usedBy(dynamic).stream().anyMatch(StandIns::shuffles) ->
+          when Member.usedBy(dynamic).stream().anyMatch(member -> standIn(member).isPresent()) ->
           to.invokedynamic(
               DynamicCallSiteDesc.of(
                   dynamic.bootstrapMethod(),
@@ -75,7 +103,7 @@ final class StandIns {
                             bridge.methodName(),
                             bridge.invocationType(),
                             flags,
-                            code -> forward(bridge, code)))));
+                            body -> forward(bridge, body)))));
   }
 
   private static boolean shuffles(Member member) {
@@ -83,9 +111,33 @@ final class StandIns {
   }
 
   private ConstantDesc replace(ConstantDesc constant) {
-    return constant instanceof DirectMethodHandleDesc handle && shuffles(Member.of(handle))
-        ? bridge(Member.of(handle))
+    return constant instanceof DirectMethodHandleDesc handle
+        ? standIn(Member.of(handle)).orElse(handle)
         : constant;
+  }
+
+  private Optional<DirectMethodHandleDesc> standIn(Member member) {
+    if (shuffles(member)) {
+      return Optional.of(bridge(member));
+    }
+    String whole = member.owner() + "." + member.name() + member.descriptor();
+    boolean pinsLocale = !code.isEarlyEdition();
+    if (THREADED.matcher(whole).matches() || (pinsLocale && LOCALIZED_STATIC.matcher(whole).matches())) {
+      return Optional.of(portable(member, ""));
+    } else if (pinsLocale && LOCALIZED_VIRTUAL.matcher(whole).matches()) {
+      return Optional.of(portable(member, "L" + member.owner() + ";"));
+    } else if (whole.endsWith(".parallelStream()Ljava/util/stream/Stream;") && !code.inherited(member).isEmpty()) {
+      return Optional.of(portable(member, "Ljava/util/Collection;"));
+    }
+    return Optional.empty();
+  }
+
+  private static DirectMethodHandleDesc portable(Member member, String receiver) {
+    return MethodHandleDesc.of(
+        DirectMethodHandleDesc.Kind.STATIC,
+        PORTABLE,
+        member.name(),
+        "(" + receiver + member.descriptor().substring(1));
   }
 
   private DirectMethodHandleDesc bridge(Member factory) {

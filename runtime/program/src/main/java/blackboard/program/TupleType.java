@@ -1,5 +1,6 @@
 package blackboard.program;
 
+import java.util.Arrays;
 import blackboard.api.Bag;
 import blackboard.api.Field;
 import blackboard.api.Rows;
@@ -46,6 +47,8 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
   private final Field<Object, Object> key;
   private final OptionalInt keyField;
   private final Codec<Object> codec;
+  private final boolean sortedWhenStored;
+  private final boolean keySeesOrder;
   private @Nullable ToLongFunction<Object> row;
   private @Nullable BinaryOperator<Object> merge;
   private boolean guarded;
@@ -73,6 +76,11 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
     this.keyField = Shapes.fieldOf(recordClass, key);
     this.row = row;
     this.codec = codec;
+    this.sortedWhenStored = Shapes.holdsSetOrMap(recordClass);
+    this.keySeesOrder =
+        sortedWhenStored
+            && (keyField.isEmpty()
+                || !Sieve.showsAsStored(recordClass, fields.get(keyField.getAsInt()).getName()));
   }
 
   /** A small number that the type keeps through every revision of its space. */
@@ -122,7 +130,12 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
 
   /** The key as the program computes it. */
   public Object rawKeyOf(Object tuple) {
-    return key.apply(tuple);
+    return key.apply(keySeesOrder ? asStored(tuple) : tuple);
+  }
+
+  /** A function may walk a set or a map, and must meet the order that every reader does. */
+  private Object asStored(Object tuple) {
+    return codec.decode(codec.encode(tuple));
   }
 
   public Key keyOf(Object tuple) {
@@ -149,7 +162,7 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
 
   /** The tuple's row, or 0 without a row function. */
   public long rowOf(Object tuple) {
-    return row == null ? 0 : row.applyAsLong(tuple);
+    return row == null ? 0 : row.applyAsLong(sortedWhenStored ? asStored(tuple) : tuple);
   }
 
   /** The key and row of an encoded tuple; empty if the program's code fails on it. */
@@ -215,7 +228,7 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
 
   /** The part of a filter that asks for a value, which must have the field's (boxed) type. */
   public Filter.Equal equal(int field, Object value) {
-    return new Filter.Equal(field, Codec.ofType(fields.get(field).getGenericType()).encode(value));
+    return new Filter.Equal(field, Codec.ofType(fields.get(field).getGenericType()).encodeExactly(value));
   }
 
   /**
@@ -233,29 +246,32 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
       Function<Object, Object> getter = getter(field);
       var fieldCodec = Codec.ofType(field.getGenericType());
       Object wanted = fieldCodec.decode(equal.value());
+      byte[] wantedBytes = fieldCodec.encodeToCompare(wanted);
       // Records compare their arrays by identity, so such values are compared as bytes.
       all =
           all.and(
               Shapes.isImmutable(field.getGenericType())
                   ? t -> wanted.equals(getter.apply(t))
-                  : t -> Objects.deepEquals(equal.value(), fieldCodec.encode(getter.apply(t))));
+                  : t -> Arrays.equals(wantedBytes, fieldCodec.encodeToCompare(getter.apply(t))));
     }
     return all;
   }
 
-  private Function<Object, Object> getter(RecordComponent component) {
+  /** Through the accessor, as a key function and JSON read the field. */
+  private static Function<Object, Object> getter(RecordComponent component) {
     MethodHandle handle;
     try {
-      var field = recordClass.getDeclaredField(component.getName());
-      field.setAccessible(true);
-      handle =
-          MethodHandles.lookup().unreflectGetter(field).asType(MethodType.genericMethodType(1));
+      var accessor = component.getAccessor();
+      accessor.setAccessible(true);
+      handle = MethodHandles.lookup().unreflect(accessor).asType(MethodType.genericMethodType(1));
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("cannot reach " + component, e);
     }
     return tuple -> {
       try {
         return (Object) handle.invokeExact(tuple);
+      } catch (VirtualMachineError e) {
+        throw e;
       } catch (Throwable e) {
         throw new IllegalStateException("cannot read " + component, e);
       }

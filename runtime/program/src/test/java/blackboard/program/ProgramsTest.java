@@ -104,7 +104,7 @@ class ProgramsTest {
             "enum Color { RED, BLUE } record Tile(Color color) {}",
             "p.bag(Tile.class, p.hashed(Integer.class), t -> " + key + ");");
     assertThatThrownBy(() -> Programs.loadToDeploy(jar, null))
-        .hasMessageStartingWith("Tile's key or row would differ between processes");
+        .hasMessageContaining("key or row would differ between processes");
   }
 
   @Test

@@ -77,9 +77,21 @@ class PurityTest {
           static class A { void f() {} } static class B extends A { int n; void f() { n++; } } | A a = new B(); | a.f(); | field P.B.n
           ; | var f = new LongSupplier() { long n; public long getAsLong() { return n++; } }; | f.getAsLong(); | sets the field
           enum E { A; int n; }                    | ; | E.valueOf("A").n++;      | the field P.E.n
+          static java.security.MessageDigest D;   | ; | D.digest(new byte[1]);   | MessageDigest.digest changes
+          static final java.util.regex.Matcher M = java.util.regex.Pattern.compile("a").matcher(""); | ; | M.reset("a"); | Matcher.reset changes
+          static final java.nio.ByteBuffer B = java.nio.ByteBuffer.allocate(8); | ; | B.getInt(); | ByteBuffer.getInt changes
+          static final Random R = new Random(1);  | ; | R.ints(3).sum();         | Random.ints changes
+          static final Random R = new Random(1);  | ; | Collections.shuffle(new ArrayList<Job>(), R); | Collections.shuffle changes
+          static class C extends LinkedHashMap<Job, Job> {} static final C SEEN = new C(); | ; | SEEN.put(j, j); | P.C.put changes
+          static final Map<Job, List<Job>> M = Map.of(); | ; | M.getOrDefault(j, null).add(j); | List.add changes
+          static final List<int[]> L = List.of(); | ; | for (int[] a : L) a[0]++; | changes an array
+          static final Map<Job, int[]> M = Map.of(); | ; | for (var e : M.entrySet()) e.getValue()[0]++; | changes an array
+          static final List<Job> L = new ArrayList<>(); static List<Job> l() { return L; } | ; | l().add(j); | List.add changes
+          static final char[] T = new char[1];    | ; | "a".getChars(0, 1, T, 0); | String.getChars changes
+          static final int[] T = {1};             | ; | Vectors.minPlus(T, 0, 1, null, null, null, 0); | Vectors.minPlus changes
           """)
   void hiddenStateIsRefused(String members, String setup, String body, String reason) {
-    assertThatThrownBy(() -> Programs.load(Sources.rule(folder, members, setup, body), null))
+    assertThatThrownBy(() -> Programs.loadToDeploy(Sources.rule(folder, members, setup, body), null))
         .hasMessageMatching("P.java:[24]: .*keep it in a table")
         .hasMessageContaining(reason);
   }
@@ -124,7 +136,7 @@ class PurityTest {
         assert kept != null;
         throw new IllegalStateException(heap.n + " " + list + " " + grown[0] + " " + j);
         """;
-    Schema schema = Programs.load(Sources.rule(folder, members, "kept = jobs;", body), null);
+    Schema schema = Programs.loadToDeploy(Sources.rule(folder, members, "kept = jobs;", body), null);
     assertThatThrownBy(() -> Sources.run(schema))
         .hasMessage("8 [1, 3, 2, 9, 7] 1 Job[id=1]")
         .satisfies(e -> assertThat(Lines.of(e)).isEqualTo("P.java:4"));

@@ -4,6 +4,7 @@ import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.program.ProgramException;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.BlackboardException.Reason;
@@ -101,6 +102,24 @@ class RekeyTest {
     script.await(script.clients.operator().awaitRevision(spec()));
     script.await(script.space.write(new User("bob", -2)));
     assertThat(refusalOf(Edit.NONE)).as("going back").contains("would get another row");
+  }
+
+  @Test
+  void anEditIsJudgedThoughTheDeployerCannotLoadThePresentProgram() {
+    start(false);
+    script.await(script.space.write(new User("ann@example.org", -1)));
+    SimProcess process = script.clients.process;
+    var small =
+        new Client(
+            process,
+            List.of(SimNode.addressOf(1)),
+            script.world.dice().fork(),
+            process,
+            (_, _) -> {
+              throw new ProgramException("the program needs more memory");
+            },
+            Client.Settings.DEFAULT);
+    assertThat(refusalOf(deploying(small, Edit.KEY))).contains("would get another key");
   }
 
   @Test

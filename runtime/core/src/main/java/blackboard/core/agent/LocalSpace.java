@@ -103,8 +103,8 @@ final class LocalSpace implements Surroundings {
   private void fail(SpaceSpec spec, Throwable error) {
     failedRevision = spec.revision();
     failure =
-        "revision %d of %s does not load: %s; deploy a corrected program or roll back"
-            .formatted(spec.revision(), spec.name(), error.getMessage());
+        "%s: %s; deploy a corrected program or roll back"
+            .formatted(spec.loadFailure(), error.getMessage());
     parts.events().log(failure);
   }
 

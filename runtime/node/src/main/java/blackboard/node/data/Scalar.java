@@ -6,6 +6,7 @@ import static tools.jackson.core.JsonToken.VALUE_NUMBER_INT;
 import static tools.jackson.core.JsonToken.VALUE_STRING;
 import static tools.jackson.core.JsonToken.VALUE_TRUE;
 
+import blackboard.wire.codec.Output;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Duration;
@@ -124,11 +125,6 @@ record Scalar(String demand, Set<JsonToken> tokens, Function<String, @Nullable O
 
   /** JSON can spell half a surrogate pair, which UTF-8 cannot. */
   private static void checkPairs(String text) {
-    for (int i = 0; i < text.length(); i++) {
-      if (Character.isSurrogate(text.charAt(i))
-          && Character.isBmpCodePoint(text.codePointAt(i++))) {
-        throw new JsonMistake("it holds half a surrogate pair");
-      }
-    }
+    if (!Output.canSpell(text)) throw new JsonMistake("it holds half a surrogate pair");
   }
 }

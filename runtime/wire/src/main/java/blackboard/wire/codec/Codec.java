@@ -49,7 +49,7 @@ public abstract class Codec<T> {
   /**
    * A codec for stored tuples, which may have been written by an older or a newer program. Fields
    * after the first {@code required} get defaults where the bytes end early, and extra bytes are
-   * ignored.
+   * ignored. It writes as {@link #encodeExactly} does.
    *
    * @param fixedWidth whether the first version of the record held an array
    */
@@ -84,6 +84,28 @@ public abstract class Codec<T> {
     var out = new Output();
     write(value, out);
     return out.toArray();
+  }
+
+  /**
+   * Encodes a user's value, which must be read back as it is.
+   *
+   * @throws IllegalArgumentException if it holds a null, or half a surrogate pair
+   */
+  public final byte[] encodeExactly(T value) {
+    return encodeExactly(value, new Output());
+  }
+
+  private byte[] encodeExactly(T value, Output out) {
+    write(value, out);
+    out.endExact();
+    return out.toArray();
+  }
+
+  /** Like {@link #encodeExactly}, but equal values give equal bytes whatever their NaNs' bits. */
+  public final byte[] encodeToCompare(T value) {
+    var out = new Output();
+    out.oneNaN = true;
+    return encodeExactly(value, out);
   }
 
   public final T decode(byte[] bytes) {

@@ -20,6 +20,12 @@ public final class Output {
   private int size;
   int depth;
 
+  /** Whether a string was written that UTF-8 cannot spell. A message may be; data may not. */
+  boolean garbled;
+
+  /** Whether all NaNs in arrays are written alike, for bytes that are compared and not stored. */
+  boolean oneNaN;
+
   public Output() {
     this(64);
   }
@@ -119,7 +125,31 @@ public final class Output {
   }
 
   public void string(String value) {
+    garbled |= !canSpell(value);
     bytes(value.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Whether a text is free of halves of surrogate pairs, which UTF-8 turns into {@code ?}. */
+  public static boolean canSpell(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (Character.isSurrogate(text.charAt(i))
+          && Character.isBmpCodePoint(text.codePointAt(i++))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  void beginExact() {
+    garbled = false;
+  }
+
+  /** Refuses what was written since {@link #beginExact} if it would be read back otherwise. */
+  void endExact() {
+    if (garbled) {
+      throw new IllegalArgumentException(
+          "a string holds half a surrogate pair; cut text between code points");
+    }
   }
 
   /** Writes an array's length and returns the room for its elements, which the caller fills. */

@@ -89,9 +89,24 @@ final class PlainCodec extends Codec<Object> {
       case CHARS -> out.elements(((char[]) value).length, 2).asCharBuffer().put((char[]) value);
       case INTS -> out.elements(((int[]) value).length, 4).asIntBuffer().put((int[]) value);
       case LONGS -> out.elements(((long[]) value).length, 8).asLongBuffer().put((long[]) value);
-      case FLOATS -> out.elements(((float[]) value).length, 4).asFloatBuffer().put((float[]) value);
-      case DOUBLES ->
-          out.elements(((double[]) value).length, 8).asDoubleBuffer().put((double[]) value);
+      case FLOATS -> {
+        var array = (float[]) value;
+        var room = out.elements(array.length, 4);
+        if (out.oneNaN) {
+          for (float next : array) room.putInt(Float.floatToIntBits(next));
+        } else {
+          room.asFloatBuffer().put(array);
+        }
+      }
+      case DOUBLES -> {
+        var array = (double[]) value;
+        var room = out.elements(array.length, 8);
+        if (out.oneNaN) {
+          for (double next : array) room.putLong(Double.doubleToLongBits(next));
+        } else {
+          room.asDoubleBuffer().put(array);
+        }
+      }
     }
   }
 

@@ -90,14 +90,17 @@ final class RecordCompiler {
                   MTD_void,
                   ACC_PUBLIC,
                   code -> code.aload(0).invokespecial(CODEC, INIT_NAME, MTD_void).return_());
-              type.withMethodBody("write", WRITE, ACC_PUBLIC, code -> write(code, getters));
+              type.withMethodBody("write", WRITE, ACC_PUBLIC, code -> write(code, getters, skipRest));
               type.withMethodBody(
                   "read", READ, ACC_PUBLIC, code -> read(code, constructor, required, skipRest));
               declareConstants(type);
             });
   }
 
-  private void write(CodeBuilder code, MethodHandle[] getters) {
+  private void write(CodeBuilder code, MethodHandle[] getters, boolean exact) {
+    if (exact) {
+      code.aload(2).invokevirtual(OUTPUT, "beginExact", MTD_void);
+    }
     for (int i = 0; i < fields.length; i++) {
       Class<?> type = fields[i].getType();
       if (isDirect(type)) {
@@ -119,6 +122,9 @@ final class RecordCompiler {
             .invokestatic(COMPILER, "present", MethodTypeDesc.of(CD_Object, CD_Object, CD_String));
       }
       code.aload(2).invokevirtual(CODEC, "write", WRITE);
+    }
+    if (exact) {
+      code.aload(2).invokevirtual(OUTPUT, "endExact", MTD_void);
     }
     code.return_();
   }

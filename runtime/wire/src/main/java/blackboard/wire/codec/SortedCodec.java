@@ -65,12 +65,14 @@ final class SortedCodec extends Codec<Object> {
   public void write(Object collection, Output out) {
     var scratch = new Output();
     scratch.depth = out.depth;
+    scratch.oneNaN = out.oneNaN;
     var items = new ArrayList<Item>();
     if (values == null) {
       ((Set<?>) collection).forEach(element -> items.add(item(element, element, scratch)));
     } else {
       ((Map<?, ?>) collection).forEach((key, value) -> items.add(item(key, value, scratch)));
     }
+    out.garbled |= scratch.garbled;
     items.sort(order);
     out.unsigned(items.size());
     var seen = new HashSet<ByteBuffer>();

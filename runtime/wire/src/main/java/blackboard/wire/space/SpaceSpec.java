@@ -33,6 +33,11 @@ public record SpaceSpec(
     return name.endsWith(RESTORING);
   }
 
+  /** How a node's report begins if it cannot load this revision's program. */
+  public String loadFailure() {
+    return "revision %d of %s does not load".formatted(revision, name);
+  }
+
   public boolean isHeld() {
     return pausedRules.contains(HOLD);
   }

@@ -1,0 +1,34 @@
+package blackboard.program;
+
+import java.util.Optional;
+
+/** The JDK's classes that a program names. */
+final class JdkClasses {
+  private JdkClasses() {}
+
+  /**
+   * Initializes them while the stack is shallow. The JVM never runs an initializer again, so one
+   * that overflowed a task's stack would break its class for the whole process.
+   */
+  static void initializeFor(ProgramCode code) {
+    code.methods().stream()
+        .flatMap(method -> ProgramCode.instructions(method).stream())
+        .flatMap(instruction -> Member.usedBy(instruction).stream())
+        .map(Member::owner)
+        .distinct()
+        .forEach(name -> find(name, true));
+  }
+
+  static boolean isEnum(String internalName) {
+    return find(internalName, false).filter(Enum.class::isAssignableFrom).isPresent();
+  }
+
+  private static Optional<Class<?>> find(String internalName, boolean initialize) {
+    if (!internalName.startsWith("java/")) return Optional.empty();
+    try {
+      return Optional.of(Class.forName(internalName.replace('/', '.'), initialize, null));
+    } catch (ClassNotFoundException _) {
+      return Optional.empty();
+    }
+  }
+}
