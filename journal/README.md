@@ -14,6 +14,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [The triggers at a key fire oldest first](order-at-a-key.md)
 - [Work follows the change, not the crowd](following-the-change.md)
 - [Judging a changed key on the stored tuples](judging-keys-on-stored-tuples.md)
+- [A program computes alike on every node](alike-on-every-node.md)
 
 ## Partitions
 

@@ -1,8 +1,5 @@
 package blackboard.client;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.program.Layout;
@@ -19,6 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Turns values of the caller's classes into those of the downloaded program, and back. */
 final class LookAlikes {
@@ -35,7 +35,9 @@ final class LookAlikes {
         value instanceof Enum<?> constant ? constant.getDeclaringClass() : value.getClass();
     Optional<Class<?>> asCase = caseNamed(plain, given.getSimpleName());
     if (asCase.isPresent()) return convert(value, asCase.get(), what);
-    if (plain.isArray() && value instanceof Object[] items && !plain.getComponentType().isPrimitive()) {
+    if (plain.isArray()
+        && value instanceof Object[] items
+        && !plain.getComponentType().isPrimitive()) {
       var copy = (Object[]) Array.newInstance(plain.getComponentType(), items.length);
       Arrays.setAll(copy, i -> convertPart(items[i], plain.getComponentType(), what));
       return copy;
@@ -43,7 +45,8 @@ final class LookAlikes {
     if (given.getSimpleName().equals(plain.getSimpleName())) {
       if (value instanceof Enum<?> constant && plain.isEnum()) return named(plain, constant, what);
       if (Layout.areAlike(given, plain)) {
-        return Codec.ofType(plain).decode(exactly(what, () -> Codec.ofType(given).encodeExactly(value)));
+        return Codec.ofType(plain)
+            .decode(exactly(what, () -> Codec.ofType(given).encodeExactly(value)));
       }
       throw new Refused(
           Reason.INVALID,

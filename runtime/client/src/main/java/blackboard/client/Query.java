@@ -34,7 +34,10 @@ record Query(AsyncSpace space, Types types, QueryDef definition, Object question
     if (definition == null)
       throw new Refused(Reason.NOT_FOUND, types.spec.name() + " has no query " + name);
     return new Query(
-        space, types, definition, LookAlikes.convert(question, definition.question(), "the question"));
+        space,
+        types,
+        definition,
+        LookAlikes.convert(question, definition.question(), "the question"));
   }
 
   <R> CompletableFuture<R> run(Class<R> answer, Executor mayBlock) {

@@ -2,11 +2,11 @@ package blackboard.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import blackboard.wire.codec.Output;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.wire.Digests;
 import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.Output;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;

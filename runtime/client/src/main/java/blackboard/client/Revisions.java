@@ -2,18 +2,18 @@ package blackboard.client;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.stream.IntStream;
-import java.util.Optional;
-import blackboard.wire.control.NodeReply;
-import blackboard.wire.control.NodeRequest;
-import blackboard.wire.Group;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
+import blackboard.wire.Group;
+import blackboard.wire.control.NodeReply;
+import blackboard.wire.control.NodeRequest;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.SpaceSpec;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** Waits for a space's partitions to switch to a revision, which each does by itself. */
 final class Revisions {
@@ -60,7 +60,8 @@ final class Revisions {
         .node(address, new NodeRequest.GetStatus())
         .handle((reply, _) ->
             reply instanceof NodeReply.Status(var status)
-                ? Optional.of(status.problems().stream().anyMatch(it -> it.startsWith(spec.loadFailure())))
+                ? Optional.of(
+                    status.problems().stream().anyMatch(it -> it.startsWith(spec.loadFailure())))
                 : Optional.empty());
   }
 

@@ -14,11 +14,8 @@ import blackboard.wire.space.Key;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.SpaceSpec;
 import blackboard.wire.space.Tuple;
-import java.lang.invoke.MethodType;
 import java.lang.reflect.RecordComponent;
-import java.lang.reflect.Type;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -208,7 +205,8 @@ final class Types {
     for (Match.Equal equal : match.fields) {
       int index = field(type, equal.field());
       RecordComponent field = type.fields().get(index);
-      Object value = LookAlikes.convert(equal.value(), field.getGenericType(), type + "." + equal.field());
+      Object value =
+          LookAlikes.convert(equal.value(), field.getGenericType(), type + "." + equal.field());
       if (key.isEmpty() && type.keyField().equals(OptionalInt.of(index))) {
         key = Optional.of(key(type, value));
       }

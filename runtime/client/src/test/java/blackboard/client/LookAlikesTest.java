@@ -3,12 +3,12 @@ package blackboard.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import java.util.Set;
-import java.util.Optional;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 @SuppressWarnings("SameNameButDifferent") // A caller may have its own copy of a program's class.
@@ -19,7 +19,6 @@ class LookAlikesTest {
     record Card(String number) implements Payment {}
 
     record Cart(Set<Card> set, Map<String, List<Card>> map, Optional<Payment> paid) {}
-
 
     enum Verdict {
       DENIED,
@@ -33,7 +32,6 @@ class LookAlikesTest {
     record Card(String number) implements Payment {}
 
     record Cart(Set<Card> set, Map<String, List<Card>> map, Optional<Payment> paid) {}
-
 
     enum Verdict {
       UNKNOWN,

@@ -4,7 +4,6 @@ import static java.lang.constant.ConstantDescs.CD_CallSite;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
-import java.lang.classfile.attribute.CodeAttribute;
 import blackboard.api.Program;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassHierarchyResolver;
@@ -16,6 +15,7 @@ import java.lang.classfile.CodeModel;
 import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.TypeKind;
+import java.lang.classfile.attribute.CodeAttribute;
 import java.lang.classfile.instruction.ExceptionCatch;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
@@ -99,15 +99,18 @@ public final class Checks {
     var files = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(resolver));
     var classes = new TreeMap<>(code.shells());
     var standIns = new StandIns(code);
-    code.classes().forEach((name, type) -> {
-      try {
-        classes.put(name, rewrite(files, type, code, standIns, smallHeap ? Integer.MAX_VALUE : 0));
-      } catch (IllegalArgumentException e) {
-        if (!smallHeap) throw e;
-        // What loads on a large heap must load here, though a method has no room for more calls.
-        classes.put(name, rewrite(files, type, code, standIns, ROOMY_METHOD_BYTES));
-      }
-    });
+    code.classes()
+        .forEach((name, type) -> {
+          try {
+            classes.put(
+                name, rewrite(files, type, code, standIns, smallHeap ? Integer.MAX_VALUE : 0));
+          } catch (IllegalArgumentException e) {
+            if (!smallHeap) throw e;
+            // What loads on a large heap must load here, though a method has no room for more
+            // calls.
+            classes.put(name, rewrite(files, type, code, standIns, ROOMY_METHOD_BYTES));
+          }
+        });
     classes.putAll(standIns.classes());
     return classes;
   }
@@ -136,7 +139,12 @@ public final class Checks {
   }
 
   private static void rewrite(
-      CodeModel body, MethodModel method, ProgramCode code, StandIns standIns, boolean watched, CodeBuilder to) {
+      CodeModel body,
+      MethodModel method,
+      ProgramCode code,
+      StandIns standIns,
+      boolean watched,
+      CodeBuilder to) {
     // These come first in the exception table, so they win over the program's own handlers.
     var rethrows = new ArrayList<Label>();
     for (ExceptionCatch handler : body.exceptionHandlers()) {

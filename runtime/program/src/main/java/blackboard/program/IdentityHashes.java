@@ -64,7 +64,8 @@ final class IdentityHashes {
         if (instruction instanceof InvokeDynamicInstruction lambda) {
           String type = lambda.typeSymbol().returnType().displayName();
           if (type.equals("Field") || (declares && type.equals("ToLongFunction"))) {
-            Member.usedBy(lambda).forEach(callee -> search.follow(callee, new BitSet(), new BitSet()));
+            Member.usedBy(lambda)
+                .forEach(callee -> search.follow(callee, new BitSet(), new BitSet()));
           }
         }
       }
@@ -99,7 +100,8 @@ final class IdentityHashes {
     var values = new Flow(entry.values);
     var elements = new Flow(entry.elements);
     int line = 0;
-    for (CodeElement element : entry.method.code().map(body -> body.elementList()).orElse(List.of())) {
+    for (CodeElement element :
+        entry.method.code().map(body -> body.elementList()).orElse(List.of())) {
       if (element instanceof LineNumber number) line = number.line();
       if (!(element instanceof Instruction next)) {
         values.step(element, false);
@@ -134,7 +136,8 @@ final class IdentityHashes {
     if (next instanceof InvokeDynamicInstruction generated) {
       return generated.name().equalsString("hashCode")
           && owner.fields().stream()
-              .anyMatch(field -> !field.flags().has(AccessFlag.STATIC) && isUnsteady(typeOf(field)));
+              .anyMatch(
+                  field -> !field.flags().has(AccessFlag.STATIC) && isUnsteady(typeOf(field)));
     }
     if (!(next instanceof InvokeInstruction call)) return false;
     if (HASHES_ELEMENTS.matcher(nameOf(call)).matches()) return inside.get(0);
@@ -153,7 +156,8 @@ final class IdentityHashes {
       case NewObjectInstruction created -> created.className().asSymbol().descriptorString();
       case TypeCheckInstruction cast -> cast.type().asSymbol().descriptorString();
       case FieldInstruction field -> typeOf(Member.of(field.field()), field.typeSymbol());
-      case InvokeInstruction call -> typeOf(Member.of(call.method()), call.typeSymbol().returnType());
+      case InvokeInstruction call ->
+          typeOf(Member.of(call.method()), call.typeSymbol().returnType());
       default -> "";
     };
   }
@@ -163,10 +167,12 @@ final class IdentityHashes {
     ClassModel owner = code.classes().get(member.owner());
     return (owner == null ? List.<FieldModel>of() : owner.fields())
         .stream()
-        .filter(field -> field.fieldName().equalsString(member.name()) && field.fieldTypeSymbol().equals(erased))
-        .map(IdentityHashes::typeOf)
-        .findAny()
-        .orElse(erased.descriptorString());
+            .filter(field ->
+                field.fieldName().equalsString(member.name())
+                    && field.fieldTypeSymbol().equals(erased))
+            .map(IdentityHashes::typeOf)
+            .findAny()
+            .orElse(erased.descriptorString());
   }
 
   private static String typeOf(FieldModel field) {
@@ -182,7 +188,10 @@ final class IdentityHashes {
 
   private boolean isUnsteady(String signature) {
     return signature.contains("[")
-        || CLASS_IN_SIGNATURE.matcher(signature).results().anyMatch(found -> isUnsteadyClass(found.group(1)));
+        || CLASS_IN_SIGNATURE
+            .matcher(signature)
+            .results()
+            .anyMatch(found -> isUnsteadyClass(found.group(1)));
   }
 
   private boolean isUnsteadyClass(String name) {
@@ -205,7 +214,8 @@ final class IdentityHashes {
     }
     var hashCode = new Member(name, "hashCode", "()I");
     if (code.resolve(hashCode).isEmpty()) {
-      return code.inherited(hashCode).stream().noneMatch(from -> from.owner().matches("java/util/\\w*(List|Set|Map)"));
+      return code.inherited(hashCode).stream()
+          .noneMatch(from -> from.owner().matches("java/util/\\w*(List|Set|Map)"));
     }
     var own = new IdentityHashes(code, unsteadyClasses);
     own.follow(hashCode, new BitSet(), new BitSet());

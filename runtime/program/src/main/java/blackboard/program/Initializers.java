@@ -68,7 +68,9 @@ final class Initializers {
       }
     }
     if (!type.flags().has(AccessFlag.INTERFACE)) {
-      code.ancestors(name).reversed().stream().filter(this::comesWithHeirs).forEach(this::initialize);
+      code.ancestors(name).reversed().stream()
+          .filter(this::comesWithHeirs)
+          .forEach(this::initialize);
     }
     initializer(type).ifPresent(this::walk);
   }
@@ -79,7 +81,8 @@ final class Initializers {
     return type != null
         && (!type.flags().has(AccessFlag.INTERFACE)
             || type.methods().stream()
-                .anyMatch(method -> method.code().isPresent() && !method.flags().has(AccessFlag.STATIC)));
+                .anyMatch(
+                    method -> method.code().isPresent() && !method.flags().has(AccessFlag.STATIC)));
   }
 
   private void walk(MethodModel method) {

@@ -21,7 +21,8 @@ final class Mutators {
 
   private static final Pattern ALWAYS_READS = Pattern.compile("<init>|equals|hashCode|toString");
   private static final Pattern CONTAINER =
-      Pattern.compile("java/(lang/StringBu(ilder|ffer)|util/(?!Optional|function/|stream/|regex/).*)");
+      Pattern.compile(
+          "java/(lang/StringBu(ilder|ffer)|util/(?!Optional|function/|stream/|regex/).*)");
   private static final Pattern CHANGES_CONTAINER =
       Pattern.compile(
           """
@@ -34,9 +35,11 @@ final class Mutators {
   /** Methods that change an argument, with its slot among the operands. */
   private static final Map<String, Integer> CHANGED_SLOTS =
       Map.of(
-          "java/util/(Arrays|Collections)\\.(fill|sort|setAll|reverse|shuffle|swap|addAll|rotate|copy|replaceAll)\\(.*", 0,
+          "java/util/(Arrays|Collections)\\.(fill|sort|setAll|reverse|shuffle|swap|addAll|rotate|copy|replaceAll)\\(.*",
+              0,
           "java/util/Collections\\.shuffle\\(.*", 1,
-          "java/(nio/\\w*Buffer\\.get|util/.*\\.nextBytes|security/MessageDigest\\.digest(?=\\(\\[BII))\\(\\[.*", 1,
+          "java/(nio/\\w*Buffer\\.get|util/.*\\.nextBytes|security/MessageDigest\\.digest(?=\\(\\[BII))\\(\\[.*",
+              1,
           "java/lang/System\\.arraycopy\\(.*|java/nio/\\w*Buffer\\.get\\(I\\[.*", 2,
           "java/lang/\\w+\\.getChars\\(.*", 3,
           "blackboard/api/Vectors\\.(minPlus\\w*|plusTimes)\\(.*", 0,

@@ -33,7 +33,8 @@ public final class Portable {
   }
 
   /** For {@link StreamSupport}. */
-  public static <T> Stream<T> stream(Supplier<? extends Spliterator<T>> source, int traits, boolean parallel) {
+  public static <T> Stream<T> stream(
+      Supplier<? extends Spliterator<T>> source, int traits, boolean parallel) {
     return StreamSupport.stream(source, traits, false);
   }
 
@@ -43,7 +44,8 @@ public final class Portable {
   }
 
   /** For {@link StreamSupport}. */
-  public static IntStream intStream(Supplier<? extends Spliterator.OfInt> source, int traits, boolean parallel) {
+  public static IntStream intStream(
+      Supplier<? extends Spliterator.OfInt> source, int traits, boolean parallel) {
     return StreamSupport.intStream(source, traits, false);
   }
 
@@ -53,7 +55,8 @@ public final class Portable {
   }
 
   /** For {@link StreamSupport}. */
-  public static LongStream longStream(Supplier<? extends Spliterator.OfLong> source, int traits, boolean parallel) {
+  public static LongStream longStream(
+      Supplier<? extends Spliterator.OfLong> source, int traits, boolean parallel) {
     return StreamSupport.longStream(source, traits, false);
   }
 
@@ -63,7 +66,8 @@ public final class Portable {
   }
 
   /** For {@link StreamSupport}. */
-  public static DoubleStream doubleStream(Supplier<? extends Spliterator.OfDouble> source, int traits, boolean parallel) {
+  public static DoubleStream doubleStream(
+      Supplier<? extends Spliterator.OfDouble> source, int traits, boolean parallel) {
     return StreamSupport.doubleStream(source, traits, false);
   }
 

@@ -61,7 +61,8 @@ public final class ProgramJar {
   /** Packs a program that is on the class path. */
   public static byte[] of(Class<? extends Program> program) {
     return pack(
-        new ProgramCode(program.getName().replace('.', '/'), name -> resource(program, name), false));
+        new ProgramCode(
+            program.getName().replace('.', '/'), name -> resource(program, name), false));
   }
 
   /**

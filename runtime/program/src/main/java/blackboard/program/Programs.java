@@ -1,11 +1,11 @@
 package blackboard.program;
 
-import java.util.function.Supplier;
-import java.util.LinkedHashSet;
 import blackboard.api.Program;
 import java.lang.reflect.InvocationTargetException;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a jar into a running program: checked for purity, and able to be stopped. */

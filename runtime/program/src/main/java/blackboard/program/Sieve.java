@@ -1,6 +1,5 @@
 package blackboard.program;
 
-import java.util.stream.Collectors;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.MalformedException;
@@ -29,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Rules out tuples that cannot match a filter from their bytes alone, which is several times faster
@@ -104,17 +104,17 @@ final class Sieve {
 
   private static boolean hasPlainAccessor(Class<?> record, String field) {
     return classFile(record).stream()
-            .flatMap(bytes -> ClassFile.of().parse(bytes).methods().stream())
-            .filter(method -> method.methodName().equalsString(field))
-            .filter(method -> method.methodTypeSymbol().parameterCount() == 0)
-            .flatMap(method -> method.code().stream())
-            .flatMap(CodeModel::elementStream)
-            .allMatch(element ->
-                switch (element) {
-                  case FieldInstruction get -> get.name().equalsString(field);
-                  case LoadInstruction _, ReturnInstruction _ -> true;
-                  default -> !(element instanceof Instruction);
-                });
+        .flatMap(bytes -> ClassFile.of().parse(bytes).methods().stream())
+        .filter(method -> method.methodName().equalsString(field))
+        .filter(method -> method.methodTypeSymbol().parameterCount() == 0)
+        .flatMap(method -> method.code().stream())
+        .flatMap(CodeModel::elementStream)
+        .allMatch(element ->
+            switch (element) {
+              case FieldInstruction get -> get.name().equalsString(field);
+              case LoadInstruction _, ReturnInstruction _ -> true;
+              default -> !(element instanceof Instruction);
+            });
   }
 
   private static boolean mayHold(byte[] tuple, int[] before, byte[] wanted) {

@@ -2,8 +2,6 @@ package blackboard.program;
 
 import static java.lang.constant.ConstantDescs.CD_Object;
 
-import java.util.regex.Pattern;
-import java.util.Optional;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
@@ -18,7 +16,9 @@ import java.lang.constant.MethodTypeDesc;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * Turns a program's calls of the JDK's shuffling factories, and its references to them, to {@link
@@ -70,7 +70,8 @@ final class StandIns {
       case InvokeInstruction call ->
           standIn(Member.of(call.method()))
               .ifPresentOrElse(
-                  other -> to.invokestatic(other.owner(), other.methodName(), other.invocationType()),
+                  other ->
+                      to.invokestatic(other.owner(), other.methodName(), other.invocationType()),
                   () -> to.with(call));
       case InvokeDynamicInstruction dynamic
           when Member.usedBy(dynamic).stream().anyMatch(member -> standIn(member).isPresent()) ->
@@ -122,11 +123,13 @@ final class StandIns {
     }
     String whole = member.owner() + "." + member.name() + member.descriptor();
     boolean pinsLocale = !code.isEarlyEdition();
-    if (THREADED.matcher(whole).matches() || (pinsLocale && LOCALIZED_STATIC.matcher(whole).matches())) {
+    if (THREADED.matcher(whole).matches()
+        || (pinsLocale && LOCALIZED_STATIC.matcher(whole).matches())) {
       return Optional.of(portable(member, ""));
     } else if (pinsLocale && LOCALIZED_VIRTUAL.matcher(whole).matches()) {
       return Optional.of(portable(member, "L" + member.owner() + ";"));
-    } else if (whole.endsWith(".parallelStream()Ljava/util/stream/Stream;") && !code.inherited(member).isEmpty()) {
+    } else if (whole.endsWith(".parallelStream()Ljava/util/stream/Stream;")
+        && !code.inherited(member).isEmpty()) {
       return Optional.of(portable(member, "Ljava/util/Collection;"));
     }
     return Optional.empty();

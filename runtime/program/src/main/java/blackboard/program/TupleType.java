@@ -1,6 +1,5 @@
 package blackboard.program;
 
-import java.util.Arrays;
 import blackboard.api.Bag;
 import blackboard.api.Field;
 import blackboard.api.Rows;
@@ -18,6 +17,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.RecordComponent;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -228,7 +228,8 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
 
   /** The part of a filter that asks for a value, which must have the field's (boxed) type. */
   public Filter.Equal equal(int field, Object value) {
-    return new Filter.Equal(field, Codec.ofType(fields.get(field).getGenericType()).encodeExactly(value));
+    return new Filter.Equal(
+        field, Codec.ofType(fields.get(field).getGenericType()).encodeExactly(value));
   }
 
   /**

@@ -34,7 +34,8 @@ class AlikeEverywhereTest {
   @TempDir Path folder;
 
   private byte[] showing(String members, String value) {
-    return Sources.rule(folder, members, "", "throw new IllegalStateException(\"\" + " + value + ");");
+    return Sources.rule(
+        folder, members, "", "throw new IllegalStateException(\"\" + " + value + ");");
   }
 
   private static void assertShows(byte[] jar, String expected) {
@@ -77,8 +78,11 @@ class AlikeEverywhereTest {
 
   @Test
   void anInheritedParallelStreamIsRefusedAndAStoredOneIsSequential() throws IOException {
-    byte[] jar = showing("static class L extends ArrayList<Job> {}", "new L().parallelStream().isParallel()");
-    assertThatThrownBy(() -> Programs.loadToDeploy(jar, null)).hasMessageContaining("is for threads");
+    byte[] jar =
+        showing(
+            "static class L extends ArrayList<Job> {}", "new L().parallelStream().isParallel()");
+    assertThatThrownBy(() -> Programs.loadToDeploy(jar, null))
+        .hasMessageContaining("is for threads");
     assertShows(early(jar), "false");
   }
 
@@ -116,7 +120,9 @@ class AlikeEverywhereTest {
       })
   void anIdentityHashIsRefusedInAKeyOrARow(String hash) throws IOException {
     for (String functions : new String[] {"s -> " + hash, "s -> 1, s -> " + hash}) {
-      byte[] jar = Sources.jar(folder, STOCK, "p.table(Stock.class, p.hashed(Integer.class), " + functions + ");");
+      byte[] jar =
+          Sources.jar(
+              folder, STOCK, "p.table(Stock.class, p.hashed(Integer.class), " + functions + ");");
       assertThatThrownBy(() -> Programs.loadToDeploy(jar, null))
           .hasMessageMatching("(?s)P.java:\\d: .*would differ between processes.*");
       assertThat(Programs.load(early(jar), null).types()).hasSize(1);
@@ -131,7 +137,9 @@ class AlikeEverywhereTest {
             + Arrays.hashCode(s.sizes()) + Arrays.hashCode(s.tags()) + hashOf(s.sku())
             + Map.of(Region.NORTH, "n").get(s.region()).hashCode()
         """;
-    byte[] jar = Sources.jar(folder, STOCK, "p.table(Stock.class, p.hashed(Integer.class), s -> " + key + ");");
+    byte[] jar =
+        Sources.jar(
+            folder, STOCK, "p.table(Stock.class, p.hashed(Integer.class), s -> " + key + ");");
     assertThat(Programs.loadToDeploy(jar, null).types()).hasSize(1);
   }
 
@@ -141,7 +149,12 @@ class AlikeEverywhereTest {
         IntStream.range(0, 2900)
             .mapToObj(i -> "new City(\"c" + i + "\", 1000, 2000)")
             .collect(Collectors.joining(", "));
-    byte[] jar = showing("record City(String name, int x, int y) {} static final List<City> ALL = List.of(" + cities + ");", "ALL.size()");
+    byte[] jar =
+        showing(
+            "record City(String name, int x, int y) {} static final List<City> ALL = List.of("
+                + cities
+                + ");",
+            "ALL.size()");
     assertThat(Checks.insert(ProgramJar.open(jar), true)).containsKey("P");
   }
 }

@@ -91,7 +91,8 @@ class PurityTest {
           static final int[] T = {1};             | ; | Vectors.minPlus(T, 0, 1, null, null, null, 0); | Vectors.minPlus changes
           """)
   void hiddenStateIsRefused(String members, String setup, String body, String reason) {
-    assertThatThrownBy(() -> Programs.loadToDeploy(Sources.rule(folder, members, setup, body), null))
+    assertThatThrownBy(
+            () -> Programs.loadToDeploy(Sources.rule(folder, members, setup, body), null))
         .hasMessageMatching("P.java:[24]: .*keep it in a table")
         .hasMessageContaining(reason);
   }
@@ -136,7 +137,8 @@ class PurityTest {
         assert kept != null;
         throw new IllegalStateException(heap.n + " " + list + " " + grown[0] + " " + j);
         """;
-    Schema schema = Programs.loadToDeploy(Sources.rule(folder, members, "kept = jobs;", body), null);
+    Schema schema =
+        Programs.loadToDeploy(Sources.rule(folder, members, "kept = jobs;", body), null);
     assertThatThrownBy(() -> Sources.run(schema))
         .hasMessage("8 [1, 3, 2, 9, 7] 1 Job[id=1]")
         .satisfies(e -> assertThat(Lines.of(e)).isEqualTo("P.java:4"));

@@ -33,7 +33,11 @@ class StoredFormTest {
     @Override
     public void define(Rules rules) {
       var names = rules.hashed(String.class);
-      rules.table(Chat.class, names, chat -> String.join("+", chat.members()), chat -> chat.members().iterator().next().length());
+      rules.table(
+          Chat.class,
+          names,
+          chat -> String.join("+", chat.members()),
+          chat -> chat.members().iterator().next().length());
       rules.table(User.class, names, User::email);
       rules.table(Sample.class, rules.hashed(Long.class), Sample::id);
     }
@@ -45,7 +49,8 @@ class StoredFormTest {
     TupleType type = schema.type(tuple.getClass());
     var filter = new Filter(type.id(), Optional.empty(), List.of(type.equal(field, value)));
     byte[] bytes = type.codec().encode(tuple);
-    return schema.sieve(type, filter).test(bytes) && type.matcher(filter).test(type.codec().decode(bytes));
+    return schema.sieve(type, filter).test(bytes)
+        && type.matcher(filter).test(type.codec().decode(bytes));
   }
 
   @Test
@@ -73,7 +78,8 @@ class StoredFormTest {
   void halfASurrogatePairIsRefusedInDataButNotInMessages() {
     String half = "\uD83D\uDE00".substring(0, 1);
     TupleType users = schema.type(User.class);
-    assertThatThrownBy(() -> users.codec().encode(new User(half))).hasMessageContaining("surrogate");
+    assertThatThrownBy(() -> users.codec().encode(new User(half)))
+        .hasMessageContaining("surrogate");
     assertThatThrownBy(() -> schema.type(Chat.class).codec().encode(new Chat(Set.of(half))))
         .hasMessageContaining("surrogate");
     assertThatThrownBy(() -> users.key(half)).hasMessageContaining("surrogate");

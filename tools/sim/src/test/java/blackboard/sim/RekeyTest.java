@@ -4,7 +4,6 @@ import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import blackboard.program.ProgramException;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.BlackboardException.Reason;
@@ -14,6 +13,7 @@ import blackboard.client.Match;
 import blackboard.client.SpaceInfo;
 import blackboard.client.Upgrade;
 import blackboard.program.Layout;
+import blackboard.program.ProgramException;
 import blackboard.program.Schema;
 import blackboard.wire.space.SpaceSpec;
 import java.time.Duration;

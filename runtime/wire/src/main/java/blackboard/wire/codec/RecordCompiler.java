@@ -90,7 +90,8 @@ final class RecordCompiler {
                   MTD_void,
                   ACC_PUBLIC,
                   code -> code.aload(0).invokespecial(CODEC, INIT_NAME, MTD_void).return_());
-              type.withMethodBody("write", WRITE, ACC_PUBLIC, code -> write(code, getters, skipRest));
+              type.withMethodBody(
+                  "write", WRITE, ACC_PUBLIC, code -> write(code, getters, skipRest));
               type.withMethodBody(
                   "read", READ, ACC_PUBLIC, code -> read(code, constructor, required, skipRest));
               declareConstants(type);
