@@ -157,7 +157,8 @@ final class FrameDecoder {
       expecting = Expecting.FRAMES;
     } else {
       throw new MalformedException(
-          "it speaks protocol %d and this build speaks %d".formatted(word, VERSION));
+          "it speaks protocol %d and this build speaks %d; run one release on both"
+              .formatted(word, VERSION));
     }
   }
 }

@@ -300,6 +300,8 @@ final class NioConnection implements Network.Connection {
     } catch (IOException e) {
       fail(e);
     } catch (MalformedException e) {
+      // An end of another release can say why it is refused only if it gets this one's greeting.
+      if (!decoder.greeted()) flush();
       fail(String.valueOf(e.getMessage()));
     }
   }

@@ -74,7 +74,8 @@ class FrameDecoderTest {
     assertThatThrownBy(() -> new FrameDecoder().next(greeting))
         .hasMessage(
             "it speaks protocol 9 and this build speaks "
-                + ByteBuffer.wrap(FrameDecoder.greeting()).getInt(4));
+                + ByteBuffer.wrap(FrameDecoder.greeting()).getInt(4)
+                + "; run one release on both");
   }
 
   private static List<byte[]> frames(SplittableRandom random) {

@@ -106,6 +106,14 @@ class NioNetworkTest {
   }
 
   @Test
+  void aNodeWithOtherCredentialsIsToldFromOneThatIsGone() throws IOException {
+    Address address = listen(ours);
+    assertThat(Greeting.mismatch(address, theirs, 20_000)).hasValue("it has other credentials");
+    assertThat(Greeting.mismatch(address, ours, 20_000)).isEmpty();
+    assertThat(Greeting.mismatch(listen(NONE), NONE, 20_000)).isEmpty();
+  }
+
+  @Test
   @Timeout(180)
   void keysChangeWhileBothEndsHaveMoreToSendThanTheSocketsHold() throws Exception {
     Address address = listen(ours);
