@@ -119,6 +119,7 @@ public final class Dropping {
           List<Member> unheard =
               holders.nodes().stream()
                   .filter(node -> !rid.contains(node))
+                  .filter(node -> map.isUp(node) || !map.roll().isRemoved(node))
                   .flatMap(node -> map.member(node).stream())
                   .toList();
           return unheard.stream().filter(_ -> unheard.size() > holders.harmless());

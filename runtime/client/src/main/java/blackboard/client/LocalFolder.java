@@ -6,9 +6,13 @@ import blackboard.wire.Envelope;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -95,10 +99,26 @@ public record LocalFolder(Path path) {
   public Optional<ProcessHandle> process(int node) {
     try {
       return ProcessHandle.of(Long.parseLong(Files.readString(pid(node)).strip()))
-          .filter(process -> process.info().commandLine().orElse("").contains(mark(node) + " "));
+          .filter(process -> isNode(process, node));
     } catch (IOException | NumberFormatException _) {
       return Optional.empty();
     }
+  }
+
+  public boolean isNode(ProcessHandle process, int node) {
+    return process.info().commandLine().orElse("").contains(mark(node) + " ");
+  }
+
+  /** The running nodes of this folder by id, whatever the pid files say. */
+  public Map<Integer, ProcessHandle> processes() {
+    Pattern node = Pattern.compile("/java " + Pattern.quote(marks()) + "(\\d{1,9}) ");
+    Map<Integer, ProcessHandle> found = new HashMap<>();
+    ProcessHandle.allProcesses()
+        .forEach(process -> {
+          Matcher line = node.matcher(process.info().commandLine().orElse(""));
+          if (line.find()) found.put(Integer.parseInt(line.group(1)), process);
+        });
+    return found;
   }
 
   private List<String> lines(String name) {

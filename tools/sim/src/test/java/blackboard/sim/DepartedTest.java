@@ -100,6 +100,28 @@ class DepartedTest {
     assertThat(script.cluster.node(1).map().orElseThrow().members()).hasSize(1);
   }
 
+  @Test
+  void aRemovalThatOnlyTheGroupsHeardOfIsFinishedByTheCluster() {
+    Script script = new Script(3, 2, new TreeSum(false));
+    script.await(script.space.write(script.onePerPartition()));
+    script.cluster.nodes().subList(1, 3).forEach(SimNode::cutPower);
+    script.cluster.node(2).start();
+    script.runFor(5 * SECONDS);
+    List<Integer> gone = List.of(3);
+    script.cluster.markDrained(3);
+    var abandon = new NodeRequest.Abandon(gone, Removal.plan(health(script), gone).waiting());
+    for (SimNode node : script.cluster.staying()) {
+      script.await(script.clients.operator().node(node.address(), abandon));
+    }
+    script.runFor(5 * SECONDS);
+
+    script.cluster.node(3).start();
+    script.runFor(60 * SECONDS);
+    assertThat(health(script).problems()).isEmpty();
+    assertThat(script.cluster.node(3).hasLeft()).isTrue();
+    assertThat(script.readAll(Note.class)).hasSize(2);
+  }
+
   /** As the command does. */
   private static void removeAllButTheFirst(Script script) {
     List<Integer> gone = List.of(2, 3);

@@ -84,6 +84,28 @@ class DroppedSpaceTest {
   }
 
   @Test
+  void nodesThatAreDrainedWhileCutOffAreStillAwaitedUnlessTheyAreRemoved() {
+    split();
+    assertThat(failureOf(Dropping.of(operator, "test", false))).isInstanceOf(Unknown.class);
+    script.await(script.clients.change(new ControlRequest.Drain(1, two, true)));
+    script.runFor(10 * SECONDS);
+    assertThat(failureOf(Dropping.of(operator, "test", false))).hasMessageContaining("may still");
+
+    script.await(script.clients.change(new ControlRequest.Remove(2, two, false)));
+    assertThat(script.await(Dropping.of(operator, "test", false)).roll().remains()).isEmpty();
+  }
+
+  @Test
+  void aDropOfFiveReplicasDoesNotWaitForTwo() {
+    script.await(script.clients.change(new ControlRequest.Replicate(1, script.spec.id(), 5)));
+    script.runFor(30 * SECONDS);
+    script.rest();
+    two.forEach(node -> script.cluster.node(node).kill());
+    script.runFor(10 * SECONDS);
+    assertThat(script.await(Dropping.of(operator, "test", false)).roll().remains()).isEmpty();
+  }
+
+  @Test
   void aDropDoesNotWaitForANodeThatCannotServeAlone() {
     script.cluster.node(two.getFirst()).cutPower();
     assertThat(script.await(Dropping.of(operator, "test", false)).roll().remains()).isEmpty();

@@ -6,6 +6,7 @@ import blackboard.core.host.Host;
 import blackboard.core.host.Owner;
 import blackboard.core.host.Processor;
 import blackboard.core.host.Threads;
+import blackboard.core.limits.HostTimings;
 import blackboard.core.machine.Allowance;
 import blackboard.core.machine.Caller;
 import blackboard.wire.Envelope;
@@ -337,7 +338,10 @@ public final class Agent implements Owner {
         replicas.statuses(),
         meter.overload.memory(),
         new NodeStatus.Fitness(
-            host.successions().elections(), host.successions().handovers(), host.ailment()));
+            host.successions().elections(),
+            host.successions().handovers(),
+            host.ailment(),
+            parts.storage().hasSavedNothingFor(HostTimings.CURRENT_MILLIS)));
   }
 
   @Override

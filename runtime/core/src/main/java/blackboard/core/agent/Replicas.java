@@ -13,6 +13,7 @@ import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.NodeStatus;
 import blackboard.wire.control.Placement;
+import blackboard.wire.control.Roll;
 import blackboard.wire.space.SpaceSpec;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,8 +28,8 @@ import java.util.stream.Stream;
  * live, hands leadership to the node that should have it, and reports finished moves.
  */
 final class Replicas {
-  /** A follower at most this far behind counts as current: a busy leader is always a bit ahead. */
-  private static final long CURRENT_LAG_ENTRIES = 64;
+  /** A replica at most this far behind can take over: a busy leader is always a bit ahead. */
+  private static final long CLOSE_ENTRIES = 64;
 
   /** A node that has just come back must look well for this long before it asks to lead. */
   private static final int BEATS_BEFORE_ASKING = 2;
@@ -210,6 +211,26 @@ final class Replicas {
     }
   }
 
+  /**
+   * Tells the control group of the nodes that a group has given up while the map still counts on
+   * them, as it does if the operator's command ended between telling the one and the other.
+   */
+  private void reportGivenUp() {
+    Roll roll = feed.map().roll();
+    TreeMap<Integer, ControlRequest.GroupEpoch> givenUp = new TreeMap<>();
+    open.forEach((group, replica) -> {
+      Placement placement = replica.placement;
+      leading(group)
+          .filter(status -> placement.settled() && status.placementEpoch() == placement.epoch())
+          .ifPresent(status ->
+              placement.replicas().stream()
+                  .filter(node -> !status.voters().contains(node) && !roll.isRemoved(node))
+                  .forEach(node ->
+                      givenUp.put(node, new ControlRequest.GroupEpoch(group, placement.epoch()))));
+    });
+    givenUp.forEach((node, by) -> calls.report(new ControlRequest.GivenUp(node, by), _ -> {}));
+  }
+
   boolean isMoving(Group group) {
     Replica replica = open.get(group);
     return replica != null && !replica.placement.settled();
@@ -219,6 +240,7 @@ final class Replicas {
     loneVoters.beat();
     noteSolitude();
     reportSettled();
+    reportGivenUp();
     if ((++beats > MOST_BEATS_REPLAYING || !isReplaying()) && host.ailment().isEmpty()) {
       askForLeads();
     }
@@ -233,7 +255,7 @@ final class Replicas {
   }
 
   private static boolean isApplied(GroupStatus status) {
-    return status.lastIndex() - status.appliedIndex() <= CURRENT_LAG_ENTRIES;
+    return status.lastIndex() - status.appliedIndex() <= CLOSE_ENTRIES;
   }
 
   /**
@@ -298,7 +320,7 @@ final class Replicas {
       Replica replica = open.get(group);
       if (replica != null
           && replica.placement.leader() == node
-          && leading(group).filter(status -> current(status).contains(node)).isPresent()) {
+          && leading(group).filter(status -> isCloseBehind(status, node)).isPresent()) {
         host.transfer(group, node);
       }
     }
@@ -308,20 +330,10 @@ final class Replicas {
     return host.status(group).filter(GroupStatus::serving);
   }
 
-  private List<Integer> current(GroupStatus status) {
-    List<Integer> current = new ArrayList<>();
-    if (status.serving()) {
-      current.add(self);
-      for (GroupStatus.Follower follower : status.followers()) {
-        if (follower.reachable()
-            && follower.sure()
-            && follower.lagEntries() <= CURRENT_LAG_ENTRIES
-            && status.voters().contains(follower.node())) {
-          current.add(follower.node());
-        }
-      }
-    }
-    return current;
+  /** Nothing is proposed during a handover, so the successor must have little left to write. */
+  private static boolean isCloseBehind(GroupStatus status, int node) {
+    return status.followers().stream()
+        .anyMatch(follower -> follower.node() == node && follower.lagEntries() <= CLOSE_ENTRIES);
   }
 
   void abandon(List<Integer> nodes, List<NodeRequest.BestLog> groups) {
@@ -354,7 +366,7 @@ final class Replicas {
               status.lastIndex(),
               status.voters(),
               status.learners(),
-              current(status),
+              status.current(),
               status.reason(),
               isReady(status.group()),
               meter.sizeBytes(status.group()),

@@ -60,12 +60,10 @@ public final class Changes {
         yield new Outcome(
             revise(draft, old, old.program(), old.layout(), old.pausedRules()), Optional.empty());
       }
-      case ControlRequest.Remove(long token, List<Integer> nodes, boolean atOnce) -> {
-        Outcome drained = drain(new ControlRequest.Drain(token, nodes, true), draft);
-        nodes.forEach(node -> draft.edit(new MapDelta.Expel(node, atOnce)));
-        yield drained;
-      }
-      case ControlRequest.Drain drain -> drain(drain, draft);
+      case ControlRequest.Remove(long _, List<Integer> nodes, boolean atOnce) ->
+          remove(nodes, atOnce, draft);
+      case ControlRequest.Drain(long _, List<Integer> nodes, boolean draining) ->
+          drain(nodes, draining, draft);
     };
   }
 
@@ -165,8 +163,10 @@ public final class Changes {
 
   /** A group that is growing from one voter, or shrinking to one, may have that one alone. */
   private static int harmless(Placement at) {
-    boolean steady = at.settled() || at.epoch() == 1;
-    return at.replicas().size() > 1 && (steady || at.holders().size() > 3) ? 1 : 0;
+    if (at.settled() || at.epoch() == 1) {
+      return at.replicas().size() / 2;
+    }
+    return at.replicas().size() > 1 && at.holders().size() > 3 ? 1 : 0;
   }
 
   private static Outcome startRestore(ControlRequest.CreateSpace create, Draft draft)
@@ -267,22 +267,33 @@ public final class Changes {
     return new ControlReply.Deployed(spec, draft.version());
   }
 
-  private static Outcome drain(ControlRequest.Drain drain, Draft draft) throws Refusal {
+  static Outcome remove(List<Integer> nodes, boolean atOnce, Draft draft) throws Refusal {
+    Outcome drained = drain(nodes, true, draft);
+    nodes.forEach(node -> draft.edit(new MapDelta.Expel(node, atOnce)));
+    return drained;
+  }
+
+  private static Outcome drain(List<Integer> ids, boolean draining, Draft draft) throws Refusal {
     ClusterMap map = draft.map();
-    TreeSet<Integer> nodes = new TreeSet<>(drain.nodes());
+    TreeSet<Integer> nodes = new TreeSet<>(ids);
     for (int node : nodes) {
       if (map.member(node).isEmpty()) {
         throw new Refusal(Why.NOT_FOUND, "node " + node + " is not a member of the cluster");
+      } else if (!draining && map.roll().isRemoved(node)) {
+        throw new Refusal(
+            Why.INVALID,
+            "node %d is being removed, which cannot be undone; it can join again on an empty data folder"
+                .formatted(node));
       }
     }
-    if (drain.draining()
+    if (draining
         && map.members().stream()
             .noneMatch(each -> Spread.canTake(each) && !nodes.contains(each.id()))) {
       throw new Refusal(Why.INVALID, "no node would be left to hold the data; add one first");
     }
     for (Member member : map.members()) {
       if (nodes.contains(member.id())) {
-        draft.edit(new MapDelta.PutMember(member.withDraining(drain.draining())));
+        draft.edit(new MapDelta.PutMember(member.withDraining(draining)));
       }
     }
     return done(draft);

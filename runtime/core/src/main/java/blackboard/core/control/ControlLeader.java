@@ -199,6 +199,27 @@ final class ControlLeader {
         loads.report(load);
         acknowledge(caller);
       }
+      case ControlRequest.GivenUp(int node, var by) -> {
+        finishRemoving(node, by);
+        acknowledge(caller);
+      }
+    }
+  }
+
+  /**
+   * The group cannot simply take the node back, whose replica may hold commits that the group has
+   * since overwritten. Other groups may still need it, so it is not shut out at once.
+   */
+  private void finishRemoving(int node, ControlRequest.GroupEpoch by) throws Refusal {
+    ClusterMap map = latest.map();
+    if (!map.roll().isRemoved(node)
+        && map.placement(by.group())
+            .filter(at -> at.epoch() == by.epoch() && at.replicas().contains(node))
+            .isPresent()) {
+      Draft draft = new Draft(map);
+      Changes.remove(List.of(node), false, draft);
+      propose(draft, Optional.empty(), Optional.empty());
+      mustPlan = true;
     }
   }
 

@@ -177,17 +177,15 @@ final class Membership {
     ClusterMap map = draft.map();
     Set<Integer> holders = new HashSet<>();
     map.forEachGroup((_, placement) -> holders.addAll(placement.holders()));
-    // A drop waits for these, and would take one that is forgotten for one that has heard.
-    Set<Integer> awaited = new HashSet<>();
-    for (Roll.Remains remains : map.roll().remains()) {
-      remains.partitions().forEach(partition -> awaited.addAll(partition.nodes()));
-    }
     for (Member member : map.members()) {
+      int node = member.id();
       boolean unwanted =
-          (member.draining() && (!member.up() || knowsItIsLeaving.test(member.id())))
-              || (isDownFor(member.id(), tuning.forgetAfterMillis())
-                  && !awaited.contains(member.id()));
-      if (unwanted && !holders.contains(member.id())) {
+          (member.draining() && (!member.up() || knowsItIsLeaving.test(node)))
+              || isDownFor(node, tuning.forgetAfterMillis());
+      // A drop takes a node that has left for one that serves nobody. Only an operator can say so.
+      if (unwanted
+          && !holders.contains(node)
+          && (map.roll().dropAwaiting(node).isEmpty() || map.roll().isRemoved(node))) {
         draft.edit(new MapDelta.RemoveMember(member.id()));
         lastLeftVersion = draft.version();
       }

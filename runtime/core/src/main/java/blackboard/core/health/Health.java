@@ -30,7 +30,7 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
    * @param consulted the learners that an election needs, as it does if one of two voters is unsure
    * @param answering the nodes that answered and have a replica
    * @param sure those of them whose disks count towards a majority
-   * @param current the voters that the leader finds caught up
+   * @param current the voters that the leader finds caught up, and whose disks are saving
    * @param problem what it waits for and what to do, in words for a user; empty if it is healthy
    */
   public record GroupHealth(
@@ -66,6 +66,17 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
       return GroupStatus.removalCouldLoseData(voters.size(), sureVoters(gone));
     }
 
+    /**
+     * Whether a majority without any sure survivor may have formed unseen. It takes one more voter,
+     * whose promotion counts as soon as it is written, and who cannot now say so.
+     */
+    boolean mayHaveGrownWithout(Collection<Integer> gone) {
+      return !hasSureMajorityWithout(gone)
+          && Stream.concat(learners.stream(), placement.holders().stream())
+              .filter(node -> !voters.contains(node))
+              .anyMatch(node -> gone.contains(node) || !sure.contains(node));
+    }
+
     private int sureVoters(Collection<Integer> gone) {
       return (int) sure.stream().filter(n -> voters.contains(n) && !gone.contains(n)).count();
     }
@@ -88,6 +99,12 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
     wanted.put(
         Group.CONTROL.space(),
         Math.min(ClusterMap.USUAL_REPLICAS, Spread.replicasWanted(map, Group.CONTROL.space())));
+    // An idle group shows no lag, so its leader cannot know of these.
+    List<Integer> stalled =
+        nodes.values().stream()
+            .filter(node -> node.fitness().stalled())
+            .map(NodeStatus::node)
+            .toList();
     List<GroupHealth> groups = new ArrayList<>();
     map.forEachGroup((group, placement) ->
         groups.add(
@@ -95,6 +112,7 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
                 group,
                 placement,
                 replicas.getOrDefault(group, new TreeMap<>()),
+                stalled,
                 wanted.computeIfAbsent(
                     group.space(), space -> Spread.replicasWanted(map, space)))));
     return new Health(map, nodes, groups);
@@ -183,7 +201,11 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
   }
 
   private static GroupHealth judge(
-      Group group, Placement placement, TreeMap<Integer, NodeStatus.Replica> replicas, int wanted) {
+      Group group,
+      Placement placement,
+      TreeMap<Integer, NodeStatus.Replica> replicas,
+      List<Integer> stalled,
+      int wanted) {
     // The leader of the latest term knows best; without one, the log that would win an election.
     NodeStatus.Replica best =
         replicas.entrySet().stream()
@@ -206,7 +228,11 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
             .toList();
     int leader = best == null || best.current().isEmpty() ? 0 : best.leader();
     List<Integer> current =
-        best == null ? List.of() : best.current().stream().filter(sure::contains).toList();
+        best == null
+            ? List.of()
+            : best.current().stream()
+                .filter(n -> sure.contains(n) && !stalled.contains(n))
+                .toList();
     List<Integer> missing = voters.stream().filter(n -> !answering.contains(n)).sorted().toList();
     List<Integer> behind = voters.stream().filter(n -> !current.contains(n)).sorted().toList();
     List<Integer> learners = best == null ? List.of() : best.learners();

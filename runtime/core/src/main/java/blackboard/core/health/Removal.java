@@ -39,25 +39,40 @@ public record Removal(
         silent.addAll(group.placement().holders());
       }
       silent.removeIf(node -> gone.contains(node) || health.nodes().containsKey(node));
-      if (rest.isEmpty()) {
-        obstacles.add(
-            "%s has no other replica. Start one of %s, or drop the space and restore it from a backup"
-                .formatted(name, Health.name(group.voters())));
-      } else if (!silent.isEmpty() && !group.hasSureMajorityWithout(gone)) {
+      if (!silent.isEmpty() && !group.hasSureMajorityWithout(gone)) {
         obstacles.add(
             "%s also waits for %s. Start what can be started, and name the rest in one command"
                 .formatted(name, Health.name(silent)));
+      } else if (rest.isEmpty()) {
+        if (group.group().equals(Group.CONTROL)) {
+          obstacles.add(
+              "%s has no other replica. Start one of %s, or restore backups into a new cluster"
+                  .formatted(name, Health.name(group.voters())));
+        }
       } else if (group.answering().containsAll(rest)) {
         // A voter that has yet to open its replica would not hear. The next plan has its group.
         waiting.add(group.bestLog());
         survivors.addAll(group.answering());
         if (group.couldLoseDataWithout(gone)
+            || group.mayHaveGrownWithout(gone)
             || (outnumbered && !group.placement().replicas().containsAll(rest))) {
           risky.add(group.group());
         }
       }
     }
     return new Removal(waiting, List.copyOf(survivors), risky, obstacles);
+  }
+
+  /**
+   * The partitions that have no other voter. They hold up no removal, since their spaces can be
+   * dropped only once the control group is free, and they never start again empty.
+   */
+  public static List<Group> lost(Health health, Collection<Integer> gone) {
+    return health.groups().stream()
+        .filter(group -> group.mayWaitFor(gone) && gone.containsAll(group.voters()))
+        .map(GroupHealth::group)
+        .filter(group -> !group.equals(Group.CONTROL))
+        .toList();
   }
 
   /**

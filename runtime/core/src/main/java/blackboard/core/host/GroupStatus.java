@@ -13,6 +13,7 @@ import java.util.List;
  * @param placementEpoch the epoch of the last placement that the group has fully reached, as a
  *     committed fact, or -1 during a move; a new group's is 0
  * @param followers how far the others have got; only a leader knows
+ * @param current the voters that are caught up, if this replica is serving
  * @param waitingFor the voters that are unreachable, or silent, while the group has no leader
  * @param reason what the group waits for, in words for a user; empty if it has a leader
  */
@@ -30,11 +31,12 @@ public record GroupStatus(
     List<Integer> learners,
     long placementEpoch,
     List<Follower> followers,
+    List<Integer> current,
     List<Integer> waitingFor,
     String reason) {
 
   /** A leader's view of another replica. */
-  public record Follower(int node, boolean reachable, boolean sure, long lagEntries) {}
+  public record Follower(int node, long lagEntries) {}
 
   /**
    * Whether going on without some voters could lose saved data. It cannot if every majority

@@ -229,12 +229,7 @@ final class Replica implements Environment {
     Members committed = raft.membersAt(raft.commitIndex());
     List<GroupStatus.Follower> followers =
         raft.peers().stream()
-            .map(peer ->
-                new GroupStatus.Follower(
-                    peer.node(),
-                    peer.answering(),
-                    peer.sure(),
-                    log.lastIndex() - peer.matchIndex()))
+            .map(peer -> new GroupStatus.Follower(peer.node(), log.lastIndex() - peer.matchIndex()))
             .toList();
     return new GroupStatus(
         group,
@@ -250,6 +245,7 @@ final class Replica implements Environment {
         raft.members().learners(),
         committed.atRest() && raft.members().atRest() ? committed.epoch() : -1,
         followers,
+        isServing() ? raft.current() : List.of(),
         raft.leader() == 0 ? missingVoters() : List.of(),
         reason());
   }

@@ -97,6 +97,9 @@ public final class HostTimings {
   /** A leader whose disk has written nothing for this long hands over. */
   public static final int HUNG_DISK_MILLIS = 1000;
 
+  /** A replica is not current if its disk lacks anything that was committed this long ago. */
+  public static final int CURRENT_MILLIS = 2000;
+
   /** A restarted node's log catches up at once, but its state takes seconds to load. */
   public static final int LOADING_MILLIS = 5000;
 

@@ -213,6 +213,11 @@ public final class Storage implements AutoCloseable {
     return log.outOfRoom() ? Optional.of("its disk is full; free some space") : room.full();
   }
 
+  /** Whether the disk has no room for a write, or has been sitting on one for this long. */
+  public boolean hasSavedNothingFor(long millis) {
+    return log.outOfRoom() || log.waitedNanos() / 1_000_000 >= millis;
+  }
+
   /** Says so, in words for a user, if the disk has been sitting on one write for a while. */
   public Optional<String> stall() {
     long seconds = log.waitedNanos() / 1_000_000_000;

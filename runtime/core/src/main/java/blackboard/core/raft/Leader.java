@@ -48,6 +48,11 @@ final class Leader {
   private boolean roundWanted;
   private long confirmedRound;
   private boolean ticking;
+
+  /** The commit index of one to two halves of {@link HostTimings#CURRENT_MILLIS} ago. */
+  private long dueIndex;
+
+  private boolean aging;
   private int noQuorumTicks;
   private long durableAtLastTick;
   private int stalledDiskTicks;
@@ -147,7 +152,7 @@ final class Leader {
     if (successor != null || member == null || node == raft.self) {
       return false;
     }
-    if (!member.voter || !isCurrent(member)) {
+    if (!member.voter || !keepsUp(member)) {
       return false;
     }
     successor = member;
@@ -156,14 +161,41 @@ final class Leader {
     return true;
   }
 
-  /** Whether a member is sure, answering, and at most a window behind. */
-  boolean isCurrent(Progress member) {
-    return member.node == raft.self
-        || (isAnswering(member)
-            && member.isSure()
-            && member.mode == Mode.STREAMING
-            && member.matchIndex >= startIndex
-            && member.nextIndex > raft.commitIndex());
+  /** The voters that are current, this one first if it is. */
+  List<Integer> current() {
+    return members.stream()
+        .filter(member -> member.voter && isCurrent(member))
+        .map(member -> member.node)
+        .toList();
+  }
+
+  /** Whether a member is sure, answering, and has synced all but the latest commits. */
+  private boolean isCurrent(Progress member) {
+    return member.matchIndex >= dueIndex
+        && (member.node == raft.self
+            || (isAnswering(member)
+                && member.isSure()
+                && member.mode == Mode.STREAMING
+                && member.matchIndex >= startIndex));
+  }
+
+  /** Whether a member is current and at most a window behind, so nothing would wait for it. */
+  boolean keepsUp(Progress member) {
+    return isCurrent(member) && (member.node == raft.self || member.nextIndex > raft.commitIndex());
+  }
+
+  private void ageCommits() {
+    long committed = raft.commitIndex();
+    if (!aging && !ended && committed > dueIndex) {
+      aging = true;
+      environment.schedule(
+          HostTimings.CURRENT_MILLIS / 2,
+          () -> {
+            aging = false;
+            dueIndex = committed;
+            ageCommits();
+          });
+    }
   }
 
   boolean isAnswering(Progress member) {
@@ -271,6 +303,7 @@ final class Leader {
       }
     }
     notices.flushed();
+    ageCommits();
     tellSuccessor();
     if (!ticking && (restless || !hasQuorum())) {
       ticking = true;

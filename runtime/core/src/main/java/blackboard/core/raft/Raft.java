@@ -168,6 +168,11 @@ public final class Raft {
     return leader == null ? List.of() : leader.peers();
   }
 
+  /** The voters that a leader finds current; none if this replica does not lead. */
+  public List<Integer> current() {
+    return leader == null ? List.of() : leader.current();
+  }
+
   /** The lowest index that has yet to be sent to a member that is keeping up. */
   public long lowestUnsentIndex() {
     return leader == null ? Long.MAX_VALUE : leader.lowestUnsentIndex();

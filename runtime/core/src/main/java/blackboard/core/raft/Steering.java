@@ -80,7 +80,7 @@ final class Steering {
       Member member = all.get(i);
       if (!member.voter()
           && current.contains(member.node())
-          && leader.isCurrent(progress(member.node()))) {
+          && leader.keepsUp(progress(member.node()))) {
         // A learner can be sure from an earlier stay in the group, and so may another folder.
         all.set(i, new Member(member.node(), true, progress(member.node()).bootId));
         return;
@@ -97,7 +97,7 @@ final class Steering {
       return false;
     }
     List<Progress> rest = leader.members().stream().filter(other -> other.node != node).toList();
-    return Seat.quorumValue(rest, other -> leader.isCurrent(other) ? 1 : 0) == 1;
+    return Seat.quorumValue(rest, other -> leader.keepsUp(other) ? 1 : 0) == 1;
   }
 
   /**

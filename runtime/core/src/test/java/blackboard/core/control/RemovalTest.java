@@ -70,6 +70,20 @@ class RemovalTest {
   }
 
   @Test
+  void theLastOfTwoVotersIsARiskIfTheOtherMayHavePromotedANewcomerThatIsGoneToo() {
+    var health = Health.of(map, List.of(status(1, replica(true, 5, List.of(1, 2)))));
+    assertThat(Removal.plan(health, List.of(2, 3)).risky()).containsExactly(Group.CONTROL);
+  }
+
+  @Test
+  void theLastOfTwoVotersIsARiskOnlyIfANewcomerCannotVouchForItsDisk() {
+    List<Integer> voters = List.of(1, 2);
+    NodeStatus last = status(1, replica(true, 5, voters));
+    assertThat(plan(last, status(3, replica(false, 0, voters))).risky()).hasSize(1);
+    assertThat(plan(last, status(3, replica(true, 5, voters))).risky()).isEmpty();
+  }
+
+  @Test
   void aNewcomerWhoseLogDoesNotYetNameItSetsNoMarkForTheOthers() {
     List<Integer> voters = List.of(1, 2);
     Removal removal =

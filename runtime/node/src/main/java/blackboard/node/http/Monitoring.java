@@ -55,9 +55,6 @@ final class Monitoring {
   private final Supplier<CompletableFuture<Optional<NodeStatus>>> own;
   private final Executor workers;
 
-  /** Asked only until it is true: a busy follower is often a little behind, and none the worse. */
-  private volatile boolean hasCaughtUp;
-
   /** The node's own status comes from within the process, so no connection's state colours it. */
   Monitoring(
       Client client, Supplier<CompletableFuture<Optional<NodeStatus>>> own, Executor workers) {
@@ -85,7 +82,6 @@ final class Monitoring {
           return countBehind(status)
               .thenApply(behind -> {
                 requireReady(List.of(), behind);
-                hasCaughtUp = true;
                 return Response.json(object("node", status.node()));
               });
         });
@@ -99,7 +95,7 @@ final class Monitoring {
 
   /** A follower cannot tell how much it has missed, so its leaders are asked. */
   private CompletableFuture<Long> countBehind(NodeStatus status) {
-    if (hasCaughtUp) return completedFuture(0L);
+    if (status.fitness().stalled()) return completedFuture((long) status.replicas().size());
     return client
         .map()
         .thenCompose(map ->
@@ -115,11 +111,17 @@ final class Monitoring {
               leaders.stream()
                   .flatMap(Optional::stream)
                   .flatMap(leader -> leader.replicas().stream())
-                  .filter(replica -> replica.current().contains(status.node()))
+                  .filter(replica -> isContent(replica, status.node()))
                   .map(NodeStatus.Replica::group)
                   .collect(toSet());
           return status.replicas().stream().filter(it -> !current.contains(it.group())).count();
         });
+  }
+
+  /** Whether a leader finds a node current, or has moved its group off that node. */
+  private static boolean isContent(NodeStatus.Replica led, int node) {
+    boolean isMember = led.voters().contains(node) || led.learners().contains(node);
+    return isMember ? led.current().contains(node) : !led.current().isEmpty();
   }
 
   private CompletableFuture<NodeStatus> ownStatus() {

@@ -18,7 +18,10 @@ public sealed interface ControlRequest {
    * Whether this is a node's word, which the control group cannot check and takes from no client.
    */
   default boolean isReport() {
-    return this instanceof Suspect || this instanceof Settled || this instanceof ReportLoad;
+    return this instanceof Suspect
+        || this instanceof Settled
+        || this instanceof ReportLoad
+        || this instanceof GivenUp;
   }
 
   /** A change that applies once, however often it is sent. */
@@ -177,4 +180,10 @@ public sealed interface ControlRequest {
 
   /** From a node whose load has changed. Gets {@link ControlReply.Done}. */
   record ReportLoad(NodeLoad load) implements ControlRequest {}
+
+  /**
+   * From the leader of a group that has reached a placement without one of its nodes, which it does
+   * only on an operator's word. Gets {@link ControlReply.Done}.
+   */
+  record GivenUp(int node, GroupEpoch by) implements ControlRequest {}
 }

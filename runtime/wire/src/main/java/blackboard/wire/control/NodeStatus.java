@@ -40,9 +40,10 @@ public record NodeStatus(
    * @param elections how often one of its replicas has replaced a leader that was lost
    * @param handovers how often one has been handed the lead
    * @param ailment how it is slow, in words for a user, while it is too slow to lead
+   * @param stalled whether its disk has hung or has no room, so that it can acknowledge nothing
    */
-  public record Fitness(long elections, long handovers, Optional<String> ailment) {
-    public static final Fitness UNKNOWN = new Fitness(0, 0, Optional.empty());
+  public record Fitness(long elections, long handovers, Optional<String> ailment, boolean stalled) {
+    public static final Fitness UNKNOWN = new Fitness(0, 0, Optional.empty(), false);
   }
 
   /** What is charged for one use. */
@@ -54,7 +55,8 @@ public record NodeStatus(
    * @param leader the node that it takes for the leader, or 0
    * @param sure false until it has caught up after starting on a disk that it cannot vouch for
    * @param lastTerm the term of the last entry in its log
-   * @param current from a leader: the voters that are in touch, sure and caught up
+   * @param current from a leader: the voters that are in touch, sure, and hold on disk all that was
+   *     committed two seconds ago
    * @param reason what the group waits for, in words for a user; empty if it has a leader
    * @param ready whether its space's present program is loaded
    * @param parked from a leader: the tasks that have failed

@@ -54,6 +54,18 @@ public record Roll(
     return removals.stream().filter(it -> it.node() == node && it.since() == since).findFirst();
   }
 
+  /** Whether an operator has given up on the member that has this id now. */
+  public boolean isRemoved(int member) {
+    return removal(member, since(member)).isPresent();
+  }
+
+  /** The unfinished drop that needs this member's word, if there is one. */
+  public Optional<Remains> dropAwaiting(int member) {
+    return remains.stream()
+        .filter(it -> it.partitions().stream().anyMatch(held -> held.nodes().contains(member)))
+        .findFirst();
+  }
+
   public Optional<Remains> remains(String name) {
     return remains.stream().filter(it -> it.name().equals(name)).findFirst();
   }

@@ -1,0 +1,50 @@
+package blackboard.node.http;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import blackboard.client.Blackboard;
+import blackboard.node.cluster.LocalCluster;
+import blackboard.wire.control.NodeStatus;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class ReadinessTest {
+  /** The node's own view stays as it was, like that of one that has just been woken. */
+  @Test
+  void aNodeThatWasReadyIsNotOnceItsLeaderFindsItBehind(@TempDir Path folder)
+      throws InterruptedException {
+    try (var cluster = LocalCluster.create(folder, LocalCluster.Options.small(3), _ -> {})) {
+      try {
+        cluster.up();
+        check(cluster);
+      } finally {
+        cluster.kill(cluster.nodes());
+      }
+    }
+  }
+
+  private static void check(LocalCluster cluster) throws InterruptedException {
+    try (var connection = Blackboard.connect(cluster.path().toString())) {
+      var view = new AtomicReference<Optional<NodeStatus>>();
+      var monitoring =
+          new Monitoring(connection.client(), () -> completedFuture(view.get()), Runnable::run);
+      do {
+        Thread.sleep(50);
+        view.set(Monitoring.status(connection.client(), cluster.address(3)).join());
+      } while (monitoring.readiness(null).handle((_, failure) -> failure != null).join());
+
+      cluster.kill(3);
+      while (cluster.health().orElseThrow().map().isUp(3)) {
+        Thread.sleep(100);
+      }
+      assertThatThrownBy(() -> monitoring.readiness(null).join())
+          .hasMessageContaining("catching up");
+    }
+  }
+}
