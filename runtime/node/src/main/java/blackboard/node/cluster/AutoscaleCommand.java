@@ -7,12 +7,13 @@ import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeLoad;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,6 +27,9 @@ import picocli.CommandLine.Option;
     name = "autoscale",
     description = "Keeps growing and shrinking the cluster to fit its CPU use, backlog and data.")
 final class AutoscaleCommand implements Callable<Integer> {
+  /** How long an order may take, and either command. */
+  private static final int PATIENCE_MINUTES = 10;
+
   @Mixin private final ClusterCommand.Where where = new ClusterCommand.Where();
 
   @Option(names = "--min", paramLabel = "N", description = "The fewest nodes. Default: 3.")
@@ -66,12 +70,17 @@ final class AutoscaleCommand implements Callable<Integer> {
   private @Nullable String removeCommand;
 
   /** New machines may take minutes to boot, and must not be ordered twice meanwhile. */
-  private record Order(int nodes, Deadline deadline) {}
+  private record Order(int count, ClusterMap before, Deadline deadline) {
+    /** An old member that comes back is none of the machines that were ordered. */
+    boolean isMetIn(ClusterMap map) {
+      return newcomers(before, map).count() >= count;
+    }
+  }
 
   private @Nullable Order order;
 
-  /** The nodes that it has begun to drain, until each has been released. */
-  private final List<Member> leaving = new ArrayList<>();
+  /** The nodes that it has begun to drain, until each has been released, and the map of then. */
+  private final Map<Member, ClusterMap> leaving = new LinkedHashMap<>();
 
   @Override
   public Integer call() throws IOException {
@@ -103,17 +112,22 @@ final class AutoscaleCommand implements Callable<Integer> {
     return map.members().stream().filter(member -> member.up() && !member.draining()).toList();
   }
 
+  private static Stream<Member> newcomers(ClusterMap before, ClusterMap map) {
+    return map.members().stream().filter(it -> map.roll().since(it.id()) > before.version());
+  }
+
   private void review(Target target, Autoscaler autoscaler) throws IOException {
     ClusterMap map = target.probe().currentMap();
-    release(target, map);
-    List<Member> nodes = working(map);
-    if (order != null && nodes.size() < order.nodes()) {
+    if (order != null && !order.isMetIn(map)) {
       if (!order.deadline().hasPassed()) {
         return;
       }
-      where.progress("the new nodes have not joined in 10 minutes");
+      where.progress("the new nodes have not joined in " + PATIENCE_MINUTES + " minutes");
     }
     order = null;
+    // Not before now, since a node that was ordered may be booting on a machine that one has left.
+    release(target, map);
+    List<Member> nodes = working(map);
     // Moves take CPU and hold some replicas twice, so readings taken meanwhile would mislead.
     if (isChanging(target)) {
       return;
@@ -134,10 +148,10 @@ final class AutoscaleCommand implements Callable<Integer> {
                 Autoscaler.backlog(loads),
                 100 * Autoscaler.fill(loads)));
     if (wanted > nodes.size()) {
-      grow(target, nodes, wanted);
+      grow(target, map, wanted - nodes.size());
     } else {
       List<Member> spare = Autoscaler.spare(nodes, nodes.size() - wanted);
-      leaving.addAll(spare);
+      spare.forEach(member -> leaving.put(member, map));
       new Moves(target.probe(), where::progress)
           .setDraining(spare.stream().map(Member::id).toList(), true);
     }
@@ -152,37 +166,45 @@ final class AutoscaleCommand implements Callable<Integer> {
         .anyMatch(each -> !each.settled() && each.replicas().stream().allMatch(map::isUp));
   }
 
-  private void grow(Target target, List<Member> nodes, int wanted) throws IOException {
+  private void grow(Target target, ClusterMap map, int count) throws IOException {
     if (addCommand == null) {
-      LocalCluster local = target.local().orElseThrow();
-      local.addNodes(wanted + leaving.size());
-      local.up();
+      target.local().orElseThrow().startMore(count);
     } else {
-      String join = nodes.stream().limit(5).map(Member::address).collect(Collectors.joining(","));
-      run(
-          addCommand,
-          Map.of("BLACKBOARD_COUNT", "" + (wanted - nodes.size()), "BLACKBOARD_JOIN", join));
-      order = new Order(wanted, Deadline.inSeconds(600));
+      String join =
+          working(map).stream().limit(5).map(Member::address).collect(Collectors.joining(","));
+      // A command that fails may have started machines all the same.
+      order = new Order(count, map, Deadline.inSeconds(PATIENCE_MINUTES * 60L));
+      run(addCommand, Map.of("BLACKBOARD_COUNT", "" + count, "BLACKBOARD_JOIN", join));
     }
   }
 
   /** Gives back the nodes that have left. One whose command fails is tried again next time. */
   private void release(Target target, ClusterMap map) throws IOException {
-    for (Member member : List.copyOf(leaving)) {
-      Optional<Member> now = map.member(member.id());
+    for (var entry : new LinkedHashMap<>(leaving).entrySet()) {
+      Member member = entry.getKey();
+      var leaver = Leavers.of(List.of(member.id()), entry.getValue());
       try {
-        if (now.isEmpty()) {
-          target.local().ifPresent(local -> local.forget(List.of(member.id())));
-          runRemoveCommand(member);
-          where.result("node " + member.id() + " has left");
-        }
-        if (now.filter(Member::draining).isEmpty()) {
+        if (leaver.stillIn(map).isEmpty()) {
+          target.local().ifPresent(local -> local.forget(leaver));
+          if (newcomers(leaver.before(), map).anyMatch(it -> hasMachineOf(it, member))) {
+            where.result("node " + member.id() + " has left, and its machine is in use again");
+          } else {
+            runRemoveCommand(member);
+            where.result("node " + member.id() + " has left");
+          }
+          leaving.remove(member);
+        } else if (map.member(member.id()).filter(Member::draining).isEmpty()) {
           leaving.remove(member);
         }
       } catch (CommandException failed) {
         where.progress("will try again: " + failed.getMessage());
       }
     }
+  }
+
+  private static boolean hasMachineOf(Member one, Member other) {
+    return one.address().equals(other.address())
+        || one.profile().host().equals(other.profile().host());
   }
 
   private void runRemoveCommand(Member member) throws IOException {
@@ -200,7 +222,14 @@ final class AutoscaleCommand implements Callable<Integer> {
   private static void run(String command, Map<String, String> variables) throws IOException {
     ProcessBuilder builder = new ProcessBuilder("sh", "-c", command).inheritIO();
     builder.environment().putAll(variables);
-    int status = builder.start().onExit().join().exitValue();
+    Process process = builder.start();
+    process.onExit().completeOnTimeout(process, PATIENCE_MINUTES, TimeUnit.MINUTES).join();
+    if (process.isAlive()) {
+      process.destroyForcibly();
+      throw new CommandException(
+          "'%s' has not ended in %d minutes".formatted(command, PATIENCE_MINUTES));
+    }
+    int status = process.exitValue();
     if (status != 0) {
       throw new CommandException("'" + command + "' failed with status " + status);
     }

@@ -93,7 +93,8 @@ public final class ClusterCommand {
           target.local().isPresent()
               ? target.probe().health()
               : Optional.of(target.probe().requireHealth());
-      StatusReport report = StatusReport.of(health, target.local());
+      StatusReport report =
+          StatusReport.of(health, target.local(), target.probe().mismatchesOfSilent(health));
       if (json) {
         where.result(JsonMapper.shared().writeValueAsString(report));
       } else {
@@ -146,8 +147,8 @@ public final class ClusterCommand {
         moves.setDraining(nodes, false);
         where.result("No longer draining " + Health.name(nodes) + ".");
       } else {
-        moves.drain(nodes);
-        target.local().ifPresent(cluster -> cluster.forget(nodes));
+        Leavers drained = moves.drain(nodes);
+        target.local().ifPresent(cluster -> cluster.forget(drained));
         where.result("Drained " + Health.name(nodes) + ".");
       }
     }
@@ -165,8 +166,8 @@ public final class ClusterCommand {
       @Parameters(paramLabel = "NODE", arity = "1..*", split = ",", description = "Node ids.")
           List<Integer> nodes) {
     try (Target target = where.open()) {
-      new Moves(target.probe(), where::progress).remove(nodes, acceptLoss);
-      target.local().ifPresent(cluster -> cluster.forget(nodes));
+      Leavers removed = new Moves(target.probe(), where::progress).remove(nodes, acceptLoss);
+      target.local().ifPresent(cluster -> cluster.forget(removed));
       where.result("Removed " + Health.name(nodes) + ".");
     }
   }

@@ -31,6 +31,7 @@ import tools.jackson.databind.json.JsonMapper;
  * id             the cluster's id, which calls to those addresses name
  * secured        present once a node has been started with credentials
  * node-1/        a node's data, beside node-1.log and node-1.pid
+ * removed-2/     the data of a node that was removed
  * </pre>
  */
 final class ClusterFolder {
@@ -182,6 +183,19 @@ final class ClusterFolder {
     }
     try (Stream<Path> files = Files.list(data(node))) {
       return files.findAny().isPresent();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** Renames a node's data folder, and returns where it now is. */
+  Path setAside(int node) {
+    Path aside = path.resolve("removed-" + node);
+    for (int count = 2; Files.exists(aside); count++) {
+      aside = path.resolve("removed-" + node + "." + count);
+    }
+    try {
+      return Files.move(data(node), aside);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

@@ -6,6 +6,8 @@ import blackboard.net.Credentials;
 import blackboard.node.cluster.ClusterFolder.Settings;
 import blackboard.node.command.CommandException;
 import blackboard.wire.Envelope;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,7 +26,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -66,7 +71,9 @@ public final class LocalCluster implements AutoCloseable {
   public static LocalCluster open(Path path, Consumer<String> progress) {
     var folder = new ClusterFolder(path);
     folder.read();
-    return new LocalCluster(folder, progress);
+    var cluster = new LocalCluster(folder, progress);
+    cluster.processes.search();
+    return cluster;
   }
 
   /** Lays out a new cluster, which {@link #up} then starts. */
@@ -200,6 +207,7 @@ public final class LocalCluster implements AutoCloseable {
   private void launch(List<Integer> nodes, Deadline deadline, boolean mustAnswer) {
     int window = 3 * Runtime.getRuntime().availableProcessors() + 12;
     Settings settings = folder.read();
+    processes.search();
     // Those with data go first: the others have nobody to join until then.
     ArrayDeque<Integer> waiting = new ArrayDeque<>(nodes.stream().filter(folder::hasData).toList());
     if (waiting.size() < nodes.size() && settings.created()) checkNoStranger(settings);
@@ -308,16 +316,27 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  /** Adds nodes, or drains those with the highest ids, and returns when the moves are done. */
+  /**
+   * Keeps the members with the lowest ids, even if they were being drained, and drains the rest or
+   * adds more. Returns when the moves are done.
+   */
   public void scale(int nodeCount) {
     checkCount(nodeCount);
-    List<Integer> nodes = nodes();
-    if (nodeCount < nodes.size()) {
-      drain(nodes.subList(nodeCount, nodes.size()));
-    } else {
-      probe.currentMap();
-      launch(addNodes(nodeCount), Deadline.inSeconds(600), true);
-      new Moves(probe, progress).await();
+    ClusterMap map = forgetDeparted();
+    List<Member> members =
+        map.members().stream()
+            .filter(member -> !map.roll().isRemoved(member.id()))
+            .sorted(Comparator.comparing(Member::draining))
+            .toList();
+    List<Member> kept = members.stream().limit(nodeCount).toList();
+    var moves = new Moves(probe, progress);
+    moves.setDraining(kept.stream().filter(Member::draining).map(Member::id).toList(), false);
+    launch(addNodes(nodeCount - kept.size(), map), Deadline.inSeconds(600), true);
+    forget(moves.drain(members.stream().skip(nodeCount).map(Member::id).toList()));
+    long size = probe.currentMap().members().stream().filter(it -> !it.draining()).count();
+    if (size != nodeCount) {
+      throw new CommandException(
+          "the members changed meanwhile, and are now %d; run this command again".formatted(size));
     }
     // Leadership follows the replicas within seconds, unless a node is down.
     Deadline deadline = Deadline.inSeconds(10);
@@ -326,14 +345,39 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  /** Makes room in the folder for more nodes, under the lowest free ids, and returns those. */
-  public List<Integer> addNodes(int nodeCount) {
+  /** Brings so many more nodes up: first members of this folder that are down, then new ones. */
+  void startMore(int count) {
+    ClusterMap map = forgetDeparted();
+    List<Integer> listed = nodes();
+    List<Integer> starting =
+        map.members().stream()
+            .filter(member -> listed.contains(member.id()) && !member.up() && !member.draining())
+            .map(Member::id)
+            .limit(count)
+            .collect(Collectors.toCollection(ArrayList::new));
+    starting.addAll(addNodes(count - starting.size(), map));
+    launch(starting, Deadline.inSeconds(600), true);
+    await(health -> starting.stream().allMatch(health.map()::isUp), Duration.ofMinutes(2), true);
+  }
+
+  /** Makes room in the folder for so many nodes in all. */
+  public void addNodes(int nodeCount) {
     checkCount(nodeCount);
+    addNodes(nodeCount - nodes().size(), _ -> true);
+  }
+
+  private List<Integer> addNodes(int count, ClusterMap map) {
+    return addNodes(count, node -> map.member(node).isEmpty());
+  }
+
+  /** Makes room in the folder for more nodes, under the lowest free ids, and returns those. */
+  private List<Integer> addNodes(int count, IntPredicate isFree) {
     List<Integer> added = new ArrayList<>();
     folder.update(settings -> {
+      Processes.checkRoom(settings.nodes().size() + count);
       TreeSet<Integer> all = new TreeSet<>(settings.nodes());
-      for (int node = 1; all.size() < nodeCount; node++) {
-        if (all.add(node)) {
+      for (int node = 1; added.size() < count; node++) {
+        if (isFree.test(node) && all.add(node)) {
           Processes.checkPorts(settings, node);
           added.add(node);
         }
@@ -343,18 +387,37 @@ public final class LocalCluster implements AutoCloseable {
     return added;
   }
 
-  /** Moves every replica off some nodes, then stops them and deletes their data. */
-  public void drain(Collection<Integer> nodes) {
-    new Moves(probe, progress).drain(nodes);
-    forget(nodes);
+  /** Clears away the nodes that left while no command watched, and returns the current map. */
+  private ClusterMap forgetDeparted() {
+    // One that runs and is no member is about to join, or to exit.
+    Deadline deadline = Deadline.inSeconds(30);
+    while (true) {
+      ClusterMap map = probe.currentMap();
+      List<Integer> outside = nodes().stream().filter(n -> map.member(n).isEmpty()).toList();
+      if (outside.stream().allMatch(node -> pid(node).isEmpty()) || !deadline.pause(200)) {
+        forget(Leavers.of(outside, map));
+        return map;
+      }
+    }
   }
 
-  /** Takes nodes that are no longer members out of the folder. */
-  void forget(Collection<Integer> nodes) {
+  /**
+   * Takes nodes that have left out of the folder. A removed node's data may be the last copy of
+   * what the removal lost, so it stays, under a name that no later node takes.
+   */
+  void forget(Leavers leavers) {
+    ClusterMap map = probe.currentMap();
+    List<Integer> gone = leavers.notSucceededIn(map).stream().filter(nodes()::contains).toList();
+    processes.stop(gone, false);
+    for (int node : gone) {
+      if (leavers.wasRemoved(node, map) && folder.hasData(node)) {
+        progress.accept("the data of node " + node + " is kept in " + folder.setAside(node));
+      } else {
+        folder.deleteData(node);
+      }
+    }
     folder.update(settings ->
-        settings.withNodes(settings.nodes().stream().filter(n -> !nodes.contains(n)).toList()));
-    processes.stop(nodes, false);
-    nodes.forEach(folder::deleteData);
+        settings.withNodes(settings.nodes().stream().filter(n -> !gone.contains(n)).toList()));
   }
 
   /** Stops every node, keeping the data. */

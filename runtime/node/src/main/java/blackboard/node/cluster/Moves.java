@@ -10,19 +10,18 @@ import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
-import blackboard.wire.control.Roll;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
- * Takes nodes out of a cluster, and waits for moves. The control group does the work, so a command
- * that is interrupted changes nothing about it and can be run again.
+ * Takes nodes out of a cluster, and waits for moves. A command states its wish once and then only
+ * watches the map, so it can be interrupted and run again, and another command can overrule it.
  */
 final class Moves {
   /** One large partition can take minutes to copy, with nothing to show for it in the map. */
@@ -34,6 +33,9 @@ final class Moves {
   private final Consumer<String> progress;
   private final Set<Group> told = new HashSet<>();
 
+  /** The partitions that a removal leaves without a replica, and so cannot move. */
+  private List<Group> lost = List.of();
+
   Moves(Probe probe, Consumer<String> progress) {
     this.probe = probe;
     this.progress = progress;
@@ -44,45 +46,30 @@ final class Moves {
   }
 
   void setDraining(Collection<Integer> nodes, boolean draining) {
-    probe.control(request(nodes, draining));
+    if (!nodes.isEmpty()) {
+      probe.control(new ControlRequest.Drain(token(), List.copyOf(nodes), draining));
+    }
   }
 
-  private static ControlRequest request(Collection<Integer> nodes, boolean draining) {
-    return new ControlRequest.Drain(
-        ThreadLocalRandom.current().nextLong(), List.copyOf(nodes), draining);
+  private static long token() {
+    return ThreadLocalRandom.current().nextLong();
   }
 
   /** Returns once these nodes have left the cluster and nothing is moving. */
-  void drain(Collection<Integer> nodes) {
-    probe.currentMap();
-    drain(nodes, this::startDraining, () -> {});
-  }
-
-  private void startDraining(ClusterMap map, List<Member> leaving) {
-    if (!leaving.stream().allMatch(Member::draining)) {
-      setDraining(leaving.stream().map(Member::id).toList(), true);
-    }
-  }
-
-  /** Unless the operator has accepted a loss, one that returns in time may bring its data back. */
-  private void startRemoving(ClusterMap map, List<Member> leaving, boolean atOnce) {
-    Roll roll = map.roll();
-    List<Integer> ids = leaving.stream().map(Member::id).toList();
-    if (ids.stream()
-        .anyMatch(
-            id -> roll.removal(id, roll.since(id)).filter(it -> it.atOnce() == atOnce).isEmpty())) {
-      probe.control(new ControlRequest.Remove(ThreadLocalRandom.current().nextLong(), ids, atOnce));
-    }
+  Leavers drain(Collection<Integer> nodes) {
+    Leavers leavers = Leavers.of(nodes, probe.currentMap());
+    seeOff(leavers, members -> setDraining(members, true), () -> {});
+    return leavers;
   }
 
   /**
    * Waits for nodes to leave.
    *
-   * @param ask has the control group start on those that are still members, unless it has
+   * @param ask has the control group start on those that are still members, once it answers
    * @param whileStill runs every few seconds for as long as the map does not change
    */
-  private void drain(
-      Collection<Integer> nodes, BiConsumer<ClusterMap, List<Member>> ask, Runnable whileStill) {
+  private void seeOff(Leavers leavers, Consumer<List<Integer>> ask, Runnable whileStill) {
+    boolean asked = false;
     Deadline still = Deadline.inSeconds(STILL_SECONDS);
     Deadline stall = Deadline.inSeconds(STALL_SECONDS);
     Deadline report = Deadline.inSeconds(0);
@@ -96,15 +83,24 @@ final class Moves {
           instanceof ControlReply.Moves(ClusterMap map, boolean planned, List<Group> homeless))) {
         continue;
       }
-      List<Member> leaving = nodes.stream().flatMap(node -> map.member(node).stream()).toList();
-      ask.accept(map, leaving);
+      List<Integer> leaving = leavers.stillIn(map);
+      if (!asked && !leaving.isEmpty()) {
+        asked = true;
+        ask.accept(leaving);
+      } else {
+        requireDraining(leaving, map);
+      }
       List<Group> moving = new ArrayList<>();
+      List<Integer> awaited = new ArrayList<>(leaving);
       map.forEachGroup((group, placement) -> {
-        if (!placement.settled() || placement.holders().stream().anyMatch(nodes::contains)) {
+        if (lost.contains(group)) {
+          awaited.removeAll(placement.holders());
+        } else if (!placement.settled()
+            || placement.holders().stream().anyMatch(leaving::contains)) {
           moving.add(group);
         }
       });
-      if (planned && leaving.isEmpty() && moving.isEmpty()) {
+      if (planned && awaited.isEmpty() && moving.isEmpty()) {
         return;
       }
       if (map.version() != version) {
@@ -112,15 +108,35 @@ final class Moves {
         still = Deadline.inSeconds(STILL_SECONDS);
         stall = Deadline.inSeconds(STALL_SECONDS);
       }
-      if (!moving.isEmpty() && report.hasPassed()) {
+      Optional<String> news =
+          moving.isEmpty()
+              ? awaitedByDrop(awaited, map)
+              : Optional.of(
+                  "moving replicas of %d groups%s"
+                      .formatted(moving.size(), hindrance(map, homeless)));
+      if (news.isPresent() && report.hasPassed()) {
         report = Deadline.inSeconds(5);
-        progress.accept(
-            "moving replicas of %d groups%s".formatted(moving.size(), hindrance(map, homeless)));
+        progress.accept(news.get());
       }
     } while (stall.pause(250));
     throw new CommandException(
         "no move has finished for %d minutes; they go on when they can:\n  %s"
             .formatted(STALL_SECONDS / 60, String.join("\n  ", probe.requireHealth().problems())));
+  }
+
+  private static void requireDraining(List<Integer> leaving, ClusterMap map) {
+    List<Integer> staying =
+        leaving.stream().filter(node -> !map.member(node).orElseThrow().draining()).toList();
+    if (!staying.isEmpty()) {
+      throw new CommandException("the drain of " + Health.name(staying) + " was cancelled");
+    }
+  }
+
+  private static Optional<String> awaitedByDrop(List<Integer> leaving, ClusterMap map) {
+    return leaving.stream()
+        .flatMap(node -> map.roll().dropAwaiting(node).stream())
+        .findFirst()
+        .map(drop -> "waiting for the unfinished drop of " + drop.name() + "; drop it again");
   }
 
   private static String hindrance(ClusterMap map, List<Group> homeless) {
@@ -137,7 +153,7 @@ final class Moves {
    * Gives up on nodes that are gone for good. The groups that cannot go on without them are told
    * directly, because the control group may be one of them.
    */
-  void remove(List<Integer> nodes, boolean acceptLoss) {
+  Leavers remove(List<Integer> nodes, boolean acceptLoss) {
     Health health = probe.requireHealth();
     for (int node : nodes) {
       if (health.map().member(node).isEmpty()) {
@@ -147,25 +163,61 @@ final class Moves {
         throw new CommandException("node " + node + " is running; use 'cluster drain' instead");
       }
     }
+    Leavers leavers = Leavers.of(nodes, health.map());
+    requireStopped(nodes, health.map());
     Removal first = Removal.plan(health, nodes);
     if (!first.obstacles().isEmpty()) {
       throw new CommandException("nothing was changed: " + first.obstacles().getFirst());
     }
     free(health, nodes, acceptLoss, "nothing was changed");
-    drain(
-        nodes,
-        (map, leaving) -> startRemoving(map, leaving, acceptLoss),
+    seeOff(
+        leavers,
+        // Unless the operator has accepted a loss, one that returns in time may bring its data
+        // back.
+        members -> probe.control(new ControlRequest.Remove(token(), members, acceptLoss)),
         () ->
             probe
                 .health()
                 .filter(now -> !now.nodes().isEmpty())
-                .ifPresent(now -> free(now, nodes, acceptLoss, "the removal is unfinished")));
+                .ifPresent(now ->
+                    free(
+                        now,
+                        leavers.notSucceededIn(now.map()),
+                        acceptLoss,
+                        "the removal is unfinished")));
+    if (!lost.isEmpty()) {
+      progress.accept(
+          ("lost with every replica: %s. Drop each such space and restore it from a backup; until"
+                  + " then status lists the removed nodes")
+              .formatted(health.describe(lost)));
+    }
+    return leavers;
+  }
+
+  /** A node that cannot be talked to would never hear of its removal, and would go on serving. */
+  private void requireStopped(List<Integer> silent, ClusterMap map) {
+    List<String> running =
+        probe.mismatches(
+            silent.stream()
+                .flatMap(node -> map.member(node).stream())
+                .map(Member::address)
+                .toList());
+    if (!running.isEmpty()) {
+      throw new CommandException("nothing was changed: " + running.getFirst());
+    }
   }
 
   /** Tells the groups that wait for some nodes that they are gone. One that is back is drained. */
   private void free(Health health, List<Integer> nodes, boolean acceptLoss, String ifRefused) {
     List<Integer> silent = nodes.stream().filter(n -> !health.nodes().containsKey(n)).toList();
     Removal removal = Removal.plan(health, silent);
+    lost = Removal.lost(health, silent);
+    if (!lost.isEmpty() && !acceptLoss) {
+      throw new CommandException(
+          ("%s: no other node has a replica of %s. If the data folder can be had at all, start one of"
+                  + " %s instead; otherwise add --accept-data-loss, then drop and restore each such space")
+              .formatted(ifRefused, health.describe(lost), Health.name(silent)));
+    }
     if (!removal.risky().isEmpty() && !acceptLoss) {
       throw new CommandException(
           ("%s: removing %s could lose saved data of %s. If the data folder can be had at all, start"

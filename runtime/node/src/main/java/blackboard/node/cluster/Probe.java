@@ -5,7 +5,9 @@ import blackboard.client.BlackboardException;
 import blackboard.client.Client;
 import blackboard.core.agent.DirectCall;
 import blackboard.core.health.Health;
+import blackboard.net.Address;
 import blackboard.net.Credentials;
+import blackboard.net.Greeting;
 import blackboard.net.NioNetwork;
 import blackboard.node.command.CommandException;
 import blackboard.wire.Envelope;
@@ -29,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -46,6 +49,7 @@ final class Probe implements AutoCloseable {
   private static final long MAP_MILLIS = 800;
   private static final long STATUS_MILLIS = 2000;
   private static final long DETOUR_AFTER_MILLIS = 800;
+  private static final int GREETING_MILLIS = 1000;
   private static final Duration CONTROL = Duration.ofSeconds(30);
   private static final Duration POLL = Duration.ofSeconds(2);
   private static final int SEEDS_ASKED = 16;
@@ -211,8 +215,40 @@ final class Probe implements AutoCloseable {
     return health().filter(health -> !health.nodes().isEmpty()).orElseThrow(this::nobodyAnswers);
   }
 
+  /** A line for each of these addresses where a node runs that this command cannot talk to. */
+  List<String> mismatches(Collection<String> addresses) {
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<CompletableFuture<Optional<String>>> lines =
+          addresses.stream()
+              .map(each -> CompletableFuture.supplyAsync(() -> mismatch(each), threads))
+              .toList();
+      return lines.stream().flatMap(line -> line.join().stream()).toList();
+    }
+  }
+
+  private Optional<String> mismatch(String address) {
+    return Greeting.mismatch(Address.parse(address), credentials, GREETING_MILLIS)
+        .map(why -> "the node at " + address + " is running, but " + why);
+  }
+
+  /** The same for the members that gave no status, or for the seeds if there is no map. */
+  List<String> mismatchesOfSilent(Optional<Health> health) {
+    return mismatches(
+        health
+            .map(found ->
+                found.map().members().stream()
+                    .filter(member -> !found.nodes().containsKey(member.id()))
+                    .map(Member::address)
+                    .toList())
+            .orElseGet(seeds));
+  }
+
   private CommandException nobodyAnswers() {
     List<String> tried = seeds.get();
+    List<String> mismatches = mismatches(tried.stream().limit(SEEDS_ASKED).toList());
+    if (!mismatches.isEmpty()) {
+      return new CommandException("no node answers: " + mismatches.getFirst());
+    }
     return new CommandException(
         "no node answers at %s%s; check that the cluster is up, and the address and credentials"
             .formatted(

@@ -1,5 +1,6 @@
 package blackboard.node.cluster;
 
+import blackboard.client.LocalFolder;
 import blackboard.net.Address;
 import blackboard.net.Credentials;
 import blackboard.node.cluster.ClusterFolder.Settings;
@@ -19,6 +20,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -43,6 +45,7 @@ final class Processes {
   private static final String LOW_PRIORITY = "10";
 
   private final ClusterFolder folder;
+  private final Map<Integer, ProcessHandle> found = new ConcurrentHashMap<>();
   private Map<Integer, String> advertised = Map.of();
 
   Processes(ClusterFolder folder) {
@@ -108,7 +111,15 @@ final class Processes {
   }
 
   Optional<ProcessHandle> find(int node) {
-    return folder.local().process(node);
+    LocalFolder local = folder.local();
+    return local
+        .process(node)
+        .or(() -> Optional.ofNullable(found.get(node)).filter(it -> local.isNode(it, node)));
+  }
+
+  /** Looks through all processes, since a pid file may be lost, or never have been written. */
+  void search() {
+    found.putAll(folder.local().processes());
   }
 
   /** Starts a node in a session of its own, so that it outlives the terminal. */
@@ -148,7 +159,12 @@ final class Processes {
       builder.environment().put("MALLOC_ARENA_MAX", "1");
     }
     Process process = builder.start();
-    Files.writeString(folder.local().pid(node), process.pid() + "\n");
+    try {
+      Files.writeString(folder.local().pid(node), process.pid() + "\n");
+    } catch (IOException _) {
+      // A node starts on a full disk too, and a search finds it.
+      found.put(node, process.toHandle());
+    }
     return process.toHandle();
   }
 
@@ -199,6 +215,7 @@ final class Processes {
 
   /** Stops nodes and waits until they are gone; one that takes over ten seconds is killed. */
   void stop(Collection<Integer> nodes, boolean kill) {
+    search();
     List<Integer> running = nodes.stream().filter(node -> find(node).isPresent()).toList();
     if (!kill) {
       running.forEach(node -> find(node).ifPresent(ProcessHandle::destroy));

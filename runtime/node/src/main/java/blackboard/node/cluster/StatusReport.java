@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,7 +82,9 @@ record StatusReport(
     }
   }
 
-  static StatusReport of(Optional<Health> health, Optional<LocalCluster> local) {
+  /** The lines about nodes that cannot be talked to go first, since they explain the others. */
+  static StatusReport of(
+      Optional<Health> health, Optional<LocalCluster> local, List<String> mismatches) {
     TreeSet<Integer> localIds = new TreeSet<>(local.map(LocalCluster::nodes).orElse(List.of()));
     TreeSet<Integer> ids = new TreeSet<>(localIds);
     health.ifPresent(each -> each.map().members().forEach(member -> ids.add(member.id())));
@@ -89,7 +92,13 @@ record StatusReport(
         ids.stream().map(id -> line(id, health, local.filter(_ -> localIds.contains(id)))).toList();
     if (health.isEmpty()) {
       return new StatusReport(
-          false, false, false, 0, nodes, List.of(), List.of("no node answers; run 'cluster up'"));
+          false,
+          false,
+          false,
+          0,
+          nodes,
+          List.of(),
+          mismatches.isEmpty() ? List.of("no node answers; run 'cluster up'") : mismatches);
     }
     Health found = health.get();
     List<SpaceLine> spaces = new ArrayList<>();
@@ -115,7 +124,7 @@ record StatusReport(
         moves,
         nodes,
         spaces,
-        found.problems());
+        Stream.concat(mismatches.stream(), found.problems().stream()).toList());
   }
 
   /** A deposed leader may not know it yet, so each partition is counted once. */

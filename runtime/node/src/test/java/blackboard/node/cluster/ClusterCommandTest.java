@@ -9,7 +9,9 @@ import blackboard.client.Deployment;
 import blackboard.client.Match;
 import blackboard.client.Space;
 import blackboard.core.health.Health;
+import blackboard.net.Address;
 import blackboard.node.Ran;
+import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeRequest;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -17,9 +19,11 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -199,6 +203,50 @@ class ClusterCommandTest {
     assertEachArrivedOnce();
   }
 
+  private void awaitUp(int node, boolean up) {
+    while (cluster.probe().currentMap().isUp(node) != up) {
+      Deadline.sleep(50);
+    }
+    // The autoscaler gets a few readings of this.
+    Deadline.sleep(2500);
+  }
+
+  @Test
+  void anOrderStandsThoughItsCommandFailsOrAnOldNodeComesBack(@TempDir Path notes)
+      throws IOException, InterruptedException {
+    start(3);
+    cluster.awaitHealthy(PATIENCE);
+    cluster.kill(3);
+    Path calls = notes.resolve("calls");
+    Runnable restart =
+        () -> {
+          cluster.start(3);
+          awaitUp(3, true);
+          cluster.kill(3);
+          awaitUp(3, false);
+        };
+    String add = "--add-command=echo $BLACKBOARD_COUNT >> '%s'; false".formatted(calls);
+    assertThat(autoscaleUntil(calls, 1, restart, "--max=3", add)).containsExactly("1");
+  }
+
+  @Test
+  void aMachineThatIsInUseAgainIsNotReleased(@TempDir Path notes)
+      throws IOException, InterruptedException {
+    start(4);
+    Path calls = notes.resolve("calls");
+    Runnable replace =
+        () -> {
+          cluster.kill(3);
+          awaitUp(3, false);
+          cluster.addNodes(5);
+          cluster.start(5);
+          awaitUp(5, true);
+        };
+    String add = "--add-command=echo add >> '%s'".formatted(calls);
+    String remove = "--remove-command=echo remove >> '%s'; false".formatted(calls);
+    assertThat(autoscaleUntil(calls, 1, replace, "--max=3", add, remove)).endsWith("add");
+  }
+
   @Test
   void aWipedFirstNodeRejoinsInsteadOfStartingAnotherCluster() {
     start(3);
@@ -232,6 +280,100 @@ class ClusterCommandTest {
     succeed("scale", "--nodes", "3");
     send();
     assertEachArrivedOnce();
+  }
+
+  @Test
+  void aRemovedNodesDataStaysEvenWhenItsIdIsUsedAgain() throws IOException {
+    start(3);
+    cluster.awaitHealthy(PATIENCE);
+    cluster.kill(3);
+    Files.writeString(cluster.data(3).resolve("mark"), "");
+    succeed("remove", "3");
+    succeed("scale", "--nodes", "3");
+    assertThat(folder.resolve("removed-3/mark")).exists();
+
+    succeed("drain", "3");
+    assertThat(cluster.data(3)).doesNotExist();
+    assertThat(folder.resolve("removed-3.2")).doesNotExist();
+  }
+
+  @Test
+  void aNodeOfAnotherReleaseIsNamedAndIsNotTakenForGone() throws IOException {
+    start(3);
+    cluster.awaitHealthy(PATIENCE);
+    cluster.kill(3);
+    try (var old = new ServerSocket()) {
+      old.bind(Address.parse(cluster.address(3)).resolve());
+      Thread.ofPlatform().daemon().start(() -> greetAsTheFirstRelease(old));
+      assertThat(succeed("status")).contains(cluster.address(3) + " is running", "one release");
+      assertThat(fail("remove", "3", "--accept-data-loss")).contains("one release");
+    }
+  }
+
+  private static void greetAsTheFirstRelease(ServerSocket port) {
+    while (!port.isClosed()) {
+      try (var caller = port.accept()) {
+        caller.getOutputStream().write(HexFormat.of().parseHex("b1acb0a200000001"));
+      } catch (IOException _) {
+        // The caller has hung up, or the test is over.
+      }
+    }
+  }
+
+  @Test
+  void aPartitionWithoutASurvivorDoesNotKeepTheRestFromBeingFreed() {
+    start(4);
+    Health health = cluster.health().orElseThrow();
+    int survivor = health.map().control().leader();
+    String lost =
+        String.join(
+            ",", cluster.nodes().stream().filter(n -> n != survivor).map(n -> "" + n).toList());
+    cluster.awaitHealthy(PATIENCE);
+    cluster.kill(cluster.nodes().stream().filter(n -> n != survivor).toList());
+    assertThat(fail("remove", lost)).contains("of post", "--accept-data-loss");
+
+    Ran removal = run("remove", lost, "--accept-data-loss");
+    assertThat(removal.exit()).as(removal.err()).isZero();
+    assertThat(removal.err()).contains("lost with every replica");
+    assertThat(Ran.on(folder, Stream.of("drop", "--space", "post")).exit()).isZero();
+    cluster.awaitHealthy(PATIENCE);
+  }
+
+  @Test
+  void scaleGoesByTheMembersAndNotByTheFolder() {
+    start(3);
+    new Moves(cluster.probe(), _ -> {}).drain(List.of(2, 3));
+    succeed("scale", "--nodes", "3");
+    assertThat(cluster.probe().currentMap().members()).hasSize(3).allMatch(Member::up);
+    assertEachArrivedOnce();
+  }
+
+  @Test
+  void aDrainThatIsCancelledElsewhereFailsAndIsNotStartedAgain() {
+    start(3);
+    cluster.awaitHealthy(PATIENCE);
+    cluster.kill(3);
+    // With node 3 down, the groups cannot spare node 2.
+    var drain = CompletableFuture.supplyAsync(() -> run("drain", "2"));
+    while (!cluster.probe().currentMap().member(2).orElseThrow().draining()) {
+      Deadline.sleep(20);
+    }
+    succeed("drain", "--cancel", "2");
+    assertThat(drain.orTimeout(1, TimeUnit.MINUTES).join().err()).contains("was cancelled");
+    assertThat(cluster.probe().currentMap().members()).noneMatch(Member::draining);
+  }
+
+  @Test
+  void aNodeWhosePidFileIsLostIsStoppedAllTheSame() throws IOException {
+    start(1);
+    ProcessHandle node = ProcessHandle.of(cluster.pid(1).orElseThrow()).orElseThrow();
+    try {
+      Files.writeString(folder.resolve("node-1.pid"), "");
+      succeed("down");
+      assertThat(node.info().commandLine().orElse("")).doesNotContain("blackboard");
+    } finally {
+      node.destroyForcibly();
+    }
   }
 
   @Test

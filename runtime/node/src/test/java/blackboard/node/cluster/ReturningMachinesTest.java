@@ -1,6 +1,7 @@
 package blackboard.node.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.core.limits.Tuning;
@@ -17,6 +18,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -75,6 +78,28 @@ class ReturningMachinesTest {
     serve("replacement", 3);
 
     assertThatThrownBy(() -> serve("old", 0)).hasMessageContaining("has run as node 3");
+  }
+
+  @Test
+  void aRemovalThatIsStillWaitingSparesASuccessorUnderTheSameId() throws IOException {
+    serve("second", 0);
+    RunningNode old = serve("old", 0);
+    moves.await();
+    old.close();
+    var replaced = new AtomicBoolean();
+    Consumer<String> replaceMeanwhile =
+        _ -> {
+          while (!replaced.get() && probe.currentMap().member(3).isPresent()) {
+            Deadline.sleep(20);
+          }
+          if (!replaced.getAndSet(true)) {
+            assertThatNoException().isThrownBy(() -> serve("successor", 3));
+          }
+        };
+    new Moves(probe, replaceMeanwhile).remove(List.of(3), false);
+
+    assertThat(replaced).isTrue();
+    assertThat(probe.currentMap().member(3)).get().returns(false, Member::draining);
   }
 
   @Test
