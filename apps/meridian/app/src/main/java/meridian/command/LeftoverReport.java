@@ -1,7 +1,14 @@
 package meridian.command;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
+import java.util.UUID;
+import java.util.stream.Stream;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,26 +21,56 @@ import meridian.graph.TrafficRow;
 import meridian.index.Leftovers;
 import org.jspecify.annotations.Nullable;
 
-/** Prints what a release did not carry over, and saves all such traffic in a file if asked to. */
+/**
+ * Prints the start of what a release did not carry over, and saves all such traffic in a file. That
+ * takes its name only once it is whole, and a file with earlier leftovers is moved aside for it.
+ */
 final class LeftoverReport implements Leftovers, AutoCloseable {
+  private static final String HEADER = "from,to,weight\n";
   private static final int CLOSURES_SHOWN = 1000;
   private static final int WEIGHTS_SHOWN = 20;
   private static final int MEMBERS_SHOWN = 20;
 
-  private final @Nullable Path file;
-  private final PrintWriter saved;
+  private final boolean named;
+  private final Path file;
+
+  /** Null if the file is a pipe or the like, or if there is nowhere to write but the output. */
+  private final @Nullable Path draft;
+
+  private final @Nullable Writer rows;
+  private boolean placed;
   private long closures;
   private long weights;
+  private long savedRows = -1;
 
-  /** Makes the file now, since after the switch it would be too late to find that it cannot. */
-  LeftoverReport(@Nullable Path file) {
-    this.file = file;
+  /** Opens the file now, to find before the switch that it cannot. */
+  LeftoverReport(@Nullable Path given, String space) {
+    named = given != null;
+    Path target = given != null ? given : Path.of(space + "-leftovers.csv");
+    Path beside = null;
+    Writer writer = null;
     try {
-      saved = new PrintWriter(file == null ? Writer.nullWriter() : Files.newBufferedWriter(file));
+      if (Files.isSymbolicLink(target) && Files.isRegularFile(target)) {
+        target = target.toRealPath();
+      }
+      if (Files.isRegularFile(target) || !Files.exists(target)) {
+        Path folder = target.toAbsolutePath().getParent();
+        if (!Files.isWritable(folder)) {
+          throw new AccessDeniedException(folder.toString());
+        }
+        beside = Files.createTempFile("leftovers", ".csv");
+        beside.toFile().deleteOnExit();
+      }
+      writer = Files.newBufferedWriter(beside != null ? beside : target);
+      writer.write(HEADER);
     } catch (IOException e) {
-      throw InputFiles.unreadable(String.valueOf(file), e);
+      if (named) {
+        throw InputFiles.unreadable(target.toString(), e);
+      }
     }
-    saved.print("from,to,weight\n");
+    file = target;
+    draft = beside;
+    rows = writer;
   }
 
   @Override
@@ -49,9 +86,16 @@ final class LeftoverReport implements Leftovers, AutoCloseable {
   private void note(TrafficRow row, String reason) {
     var text = new StringBuilder();
     TrafficCsv.append(text, row);
-    saved.append(text);
-    if (row.weight() < 0 ? ++closures <= CLOSURES_SHOWN : ++weights <= WEIGHTS_SHOWN) {
+    boolean shown = row.weight() < 0 ? ++closures <= CLOSURES_SHOWN : ++weights <= WEIGHTS_SHOWN;
+    if (shown || rows == null) {
       System.out.print("Not carried over, as " + reason + ": " + text);
+    }
+    try {
+      if (rows != null) {
+        rows.append(text);
+      }
+    } catch (IOException e) {
+      throw unsaved(e);
     }
   }
 
@@ -70,15 +114,70 @@ final class LeftoverReport implements Leftovers, AutoCloseable {
   }
 
   @Override
+  public void save() {
+    long count = closures + weights;
+    if (count == savedRows || (count == 0 && !named)) {
+      return;
+    }
+    try {
+      if (rows == null) {
+        if (System.out.checkError()) {
+          throw new IOException("the output failed too");
+        }
+      } else {
+        rows.flush();
+      }
+      if (draft != null) {
+        publish(draft);
+      }
+    } catch (IOException e) {
+      throw unsaved(e);
+    }
+    savedRows = count;
+  }
+
+  private void publish(Path whole) throws IOException {
+    Path copy = file.resolveSibling(file.getFileName() + "." + UUID.randomUUID());
+    try (var out = FileChannel.open(copy, CREATE_NEW, WRITE)) {
+      Files.copy(whole, Channels.newOutputStream(out));
+      out.force(true);
+      if (!placed && Files.exists(file) && Files.size(file) > HEADER.length()) {
+        System.out.println("The earlier " + file + " is now " + Files.move(file, spareName()));
+      }
+      Files.move(copy, file, ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(copy);
+    }
+    placed = true;
+  }
+
+  private Path spareName() {
+    return Stream.iterate(1, number -> number + 1)
+        .map(number -> file.resolveSibling(file.getFileName() + "." + number))
+        .filter(name -> !Files.exists(name))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private BadInputException unsaved(IOException cause) {
+    return new BadInputException(
+        "could not write %s (%s); the space keeps the leftovers for the next 'load --replace'"
+            .formatted(file, cause.getMessage()));
+  }
+
+  @Override
   public void close() {
-    if (closures + weights > 0) {
+    if (savedRows > 0) {
       System.out.printf(
           "In all, %,d closures and %,d live weights were not carried over%s%n",
-          closures, weights, file == null ? "" : "; " + file + " lists them");
+          closures, weights, rows == null ? "" : "; " + file + " lists them");
     }
-    saved.close();
-    if (saved.checkError()) {
-      throw new BadInputException("could not write all of " + file);
+    try {
+      if (rows != null) {
+        rows.close();
+      }
+    } catch (IOException e) {
+      throw unsaved(e);
     }
   }
 }

@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import meridian.graph.BadInputException;
 import meridian.graph.Columns;
 import meridian.graph.GraphParts;
@@ -71,7 +70,7 @@ public final class LoadCommand implements Runnable {
   @Option(
       names = "--leftovers",
       paramLabel = "FILE.csv",
-      description = "Where to list all the traffic that does not fit the new graph.")
+      description = "Where to list the traffic that does not fit the new graph. Default: SPACE-leftovers.csv.")
   private @Nullable Path leftoversFile;
 
   @Option(
@@ -112,10 +111,13 @@ public final class LoadCommand implements Runnable {
     try (Blackboard connected = cluster.connect()) {
       var loader = new Loader(connected, cluster.space, deployment, progress);
       GraphParts graph;
-      OptionalLong sourceMap = OptionalLong.empty();
+      Optional<ServedGraph.Source> source = Optional.empty();
+      if (replace) {
+        loader.takeTurn();
+      }
       if (file == null) {
         ServedGraph served = loader.readBack();
-        sourceMap = OptionalLong.of(served.map());
+        source = Optional.of(served.source());
         graph = StoredParts.of(served.graph(), StoredParts.BLOCK_SIZE, columns);
       } else {
         graph = graphs.parts(file, columns, progress);
@@ -126,11 +128,11 @@ public final class LoadCommand implements Runnable {
               : OriginsCsv.read(originsFile, id -> graph.vertexOf(id) >= 0);
       OriginsCsv.warnings(origins).forEach(progress);
       long edges;
-      try (var leftovers = new LeftoverReport(leftoversFile)) {
+      try (var leftovers = new LeftoverReport(leftoversFile, cluster.space)) {
         edges =
             loader.load(
                 new Loader.Job(
-                    graph, origins, replace, leftovers, share, columns, tiers, sourceMap));
+                    graph, origins, replace, leftovers, share, columns, tiers, source));
       }
       if (share.number() > 1) {
         System.out.printf("Loaded part %s in %.1f s%n", part, progress.seconds());

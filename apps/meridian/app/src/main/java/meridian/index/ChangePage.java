@@ -1,5 +1,6 @@
 package meridian.index;
 
+import meridian.rules.EdgeState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -10,7 +11,7 @@ import meridian.rules.Shape;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Some of the edges whose weight is not the loaded one, as the rows that would make it so.
+ * Some of the edges that are closed or whose weight is not the loaded one, as the rows that would make it so.
  *
  * @param next where the next page starts, if there may be one; a page can be empty and still go on
  */
@@ -60,7 +61,7 @@ public record ChangePage(List<TrafficRow> rows, OptionalLong next) {
         visit(child);
       }
       if (next.isEmpty()) {
-        EdgeVisitor.visit(shape, tables.weights(cell), this::note);
+        EdgeState.touched(shape, tables.weights(cell)).forEach(this::note);
         endIfFull(cell);
       }
     }
@@ -76,9 +77,10 @@ public record ChangePage(List<TrafficRow> rows, OptionalLong next) {
       return far != null && far.isServed(cell);
     }
 
-    void note(long from, long to, int weight, int loaded) {
-      if (weight != loaded && tables.standsForSegment(from, to)) {
-        rows.add(new TrafficRow(tables.id(from), tables.id(to), weight));
+    void note(EdgeState edge) {
+      if ((edge.closed() || edge.live() != edge.loaded())
+          && tables.standsForSegment(edge.from(), edge.to())) {
+        rows.add(new TrafficRow(tables.id(edge.from()), tables.id(edge.to()), edge.weight()));
       }
     }
   }

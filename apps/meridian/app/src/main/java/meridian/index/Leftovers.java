@@ -18,6 +18,9 @@ public interface Leftovers {
    */
   void members(String origin, List<Long> vertices, boolean removed);
 
+  /** Returns once what it has heard is safe, for the space then forgets it. */
+  default void save() {}
+
   /** For a first load, which leaves nothing over, and for a caller who does not care. */
   Leftovers IGNORED =
       new Leftovers() {

@@ -1,5 +1,7 @@
 package meridian.index;
 
+import meridian.rules.Steer;
+import org.jspecify.annotations.Nullable;
 import blackboard.api.Program;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
@@ -15,7 +17,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.zip.ZipEntry;
@@ -57,7 +58,7 @@ public final class Loader {
    * @param leftovers told of the traffic and origins that do not fit the new graph
    * @param tiers whether the space is to work in tiers; if empty, a new one does what suits the
    *     cluster and a loaded one stays as it is
-   * @param sourceMap the served map, if the graph was read back from it
+   * @param source set if the graph was read back from the space
    */
   public record Job(
       GraphParts graph,
@@ -67,7 +68,7 @@ public final class Loader {
       Share share,
       Columns columns,
       Optional<Boolean> tiers,
-      OptionalLong sourceMap) {
+      Optional<ServedGraph.Source> source) {
     public Job(
         GraphParts graph,
         List<Origin> origins,
@@ -76,14 +77,20 @@ public final class Loader {
         Share share,
         Columns columns,
         Optional<Boolean> tiers) {
-      this(graph, origins, replace, leftovers, share, columns, tiers, OptionalLong.empty());
+      this(graph, origins, replace, leftovers, share, columns, tiers, Optional.empty());
     }
+  }
+
+  /** The space and its run when a load started. Either is {@code NONE} if there was none. */
+  private record Turn(int space, long run) {
+    static final int NONE = -1;
   }
 
   private final Blackboard cluster;
   private final String name;
   private final Deployment deployment;
   private final Consumer<String> progress;
+  private @Nullable Turn taken;
 
   public Loader(
       Blackboard cluster, String space, Deployment deployment, Consumer<String> progress) {
@@ -91,6 +98,19 @@ public final class Loader {
     this.name = space;
     this.deployment = deployment;
     this.progress = progress;
+  }
+
+  /** Fixes the next load's place among rival releases, before its graph takes minutes to read. */
+  public void takeTurn() {
+    taken = turnNow();
+  }
+
+  private Turn turnNow() {
+    return new Turn(
+        cluster.find(name).map(SpaceInfo::id).orElse(Turn.NONE),
+        loadedSpace(true)
+            .map(space -> space.within(PATIENCE).write(Steer.NOTHING).version())
+            .orElse((long) Turn.NONE));
   }
 
   /** Returns when lookups can be answered. */
@@ -118,12 +138,17 @@ public final class Loader {
     if (job.replace() && job.share().count() > 1) {
       throw new BadInputException("one loader makes a release; leave out --part or --replace");
     }
+    Turn turn = taken != null || !job.replace() ? taken : turnNow();
+    taken = null;
     loadedSpace(job.replace()).ifPresent(space -> checkTiers(space.spec(), job.tiers()));
     Register.check(job.graph(), job.origins());
     var overview =
         new Overview(
             job.graph(), new Pace(progress, "surveying the graph", job.graph().vertexCount()));
     Optional<Space> loaded = loadedSpace(job.replace());
+    if (loaded.isPresent() && (turn == null || loaded.get().spec().id() != turn.space())) {
+      throw Release.superseded();
+    }
     Space space =
         loaded
             .orElseGet(() -> spaceFor(fingerprint(overview, job), job.share(), rules(job, sizes)))
@@ -131,7 +156,7 @@ public final class Loader {
     SpaceInfo spec = loaded.isPresent() ? readyForRelease(space, job.tiers()) : space.spec();
     var plan = new Assembly.Plan(overview, sizes, MeridianSpace.table(spec), job.share());
     if (loaded.isPresent()) {
-      Release.run(space, new Headroom(cluster.client(), space.spec()), plan, job, progress);
+      Release.run(space, new Headroom(cluster.client(), space.spec()), plan, job, Objects.requireNonNull(turn).run(), progress);
     } else {
       new FirstLoad(cluster, space, job.share()).run(plan, job.origins(), job.columns(), progress);
     }

@@ -1,5 +1,6 @@
 package meridian.index;
 
+import meridian.rules.Unreported;
 import blackboard.api.Program;
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
@@ -18,7 +19,6 @@ import meridian.rules.Change;
 import meridian.rules.Meridian;
 import meridian.rules.MeridianInPlace;
 import meridian.rules.MeridianWithDoors;
-import meridian.rules.Outpost;
 import meridian.rules.Releasing;
 import meridian.rules.Shape;
 import meridian.rules.Steer;
@@ -30,7 +30,7 @@ public final class MeridianSpace {
   private MeridianSpace() {}
 
   /**
-   * First upgrades the rules if they are from before 0.3.0. Their tuples stay as they are.
+   * First upgrades the rules if they are from 0.3.0 or before. Their tuples stay as they are.
    *
    * @throws BadInputException if the space runs another program
    */
@@ -41,7 +41,7 @@ public final class MeridianSpace {
       throw new BadInputException(
           "the space " + spec.name() + " runs another program; choose another with --space");
     }
-    if (layout.type(Outpost.class.getSimpleName()).isEmpty()) {
+    if (layout.type(Unreported.class.getSimpleName()).isEmpty()) {
       cluster.deploy(spec.name(), rules(spec).getClass(), Deployment.DEFAULT);
     }
     return cluster.space(spec.name(), rules(spec));

@@ -19,6 +19,10 @@ record Nodes(Tables tables, Catalog catalog) implements Segment.Finder {
   private static final long UNKNOWN = -1;
 
   boolean isMap() {
+    return isMap(catalog);
+  }
+
+  static boolean isMap(Catalog catalog) {
     return catalog.firstIds().length > 0 && catalog.firstIds()[0] == MAP_MARK;
   }
 

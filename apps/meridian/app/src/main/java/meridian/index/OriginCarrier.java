@@ -11,7 +11,6 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import meridian.graph.Origin;
 import meridian.rules.Define;
-import meridian.rules.Erase;
 import meridian.rules.Standing;
 import org.jspecify.annotations.Nullable;
 
@@ -80,16 +79,6 @@ final class OriginCarrier {
     built.keySet().forEach(name -> changes.add(RoadIndex.removal(name, next.map())));
     space.write(changes);
     return changes.isEmpty();
-  }
-
-  /** Deletes the origins of all maps before this one. */
-  void eraseBefore(long map) {
-    space.write(
-        space
-            .scan(Match.of(Standing.class))
-            .filter(one -> LongStream.range(0, map).anyMatch(old -> RoadIndex.isOf(old, one)))
-            .map(one -> new Erase(one.source()))
-            .toList());
   }
 
   private static boolean areAlike(Standing one, @Nullable Standing other) {

@@ -1,5 +1,6 @@
 package meridian.index;
 
+import meridian.rules.Successors;
 import blackboard.client.BlackboardException;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
@@ -51,8 +52,6 @@ final class Release {
   private static final int BEAT_SECONDS = 20;
   private static final int ROSTER_PART = 20_000;
   private static final int MOST_SWITCHES = 100;
-  private static final int MOST_PARKED = 10_000;
-  private static final int CHANGES_PER_PAGE = 100_000;
 
   /** Few, so that the served map's runs stay short. */
   private static final int BATCHES_IN_FLIGHT = 4;
@@ -64,7 +63,7 @@ final class Release {
 
   private static final long LONGEST_WARMING_SECONDS = 60;
 
-  private record State(long run, Catalog served, Releases releases) {}
+  record State(long run, Catalog served, Releases releases) {}
 
   private final Space space;
   private final Mirror mirror;
@@ -73,9 +72,9 @@ final class Release {
   private final Loader.Job job;
   private final Consumer<String> progress;
   private final long loader = UUID.randomUUID().getLeastSignificantBits();
+  private final long map;
+  private final int firstCell;
   private final Catalog old;
-  private final Succession succession;
-  private final OriginCarrier origins;
 
   /** The parts of the next map's roster that have been written. */
   private final List<Record> roster = new ArrayList<>();
@@ -86,6 +85,7 @@ final class Release {
       Headroom headroom,
       Assembly.Plan plan,
       Loader.Job job,
+      long turn,
       Consumer<String> progress) {
     this.space = space;
     this.mirror = mirror;
@@ -93,41 +93,46 @@ final class Release {
     this.plan = plan;
     this.job = job;
     this.progress = progress;
-    progress.accept(MATCHING);
-    old = state().served();
-    if (job.sourceMap().orElse(old.map()) != old.map()) {
-      throw new BadInputException("this load changed nothing: another has replaced the map since");
-    }
-    succession =
-        new Succession(
-            job.graph(),
-            space.scan(Match.of(Places.class)).filter(places -> old.has(places.cell())),
-            job.columns(),
-            new Pace(progress, MATCHING, old.vertexCount()));
-    origins = new OriginCarrier(space, old.map(), succession, job.origins());
+    State before;
+    State after = state();
+    // An earlier loader may begin, or switch, between this one's look and its own beginning.
+    do {
+      before = after;
+      if (before.releases().hasOvertaken(turn, before.run())) {
+        throw superseded();
+      }
+      if (job.source().isPresent() && job.source().get().map() != before.served().map()) {
+        throw new BadInputException(
+            "this load changed nothing: another has replaced the map since");
+      }
+      long number = before.releases().lastMap() + 1;
+      int end = freeCells(before) + plan.cellCount();
+      space.write(new Steer(new Steer.Begin(number, loader, end), turn));
+      after = state();
+    } while (!isBuilding(after) || after.served().map() != before.served().map());
+    old = after.served();
+    map = after.releases().lastMap();
+    firstCell = after.releases().nextCell() - plan.cellCount();
   }
 
-  /** Returns once the new map is served. */
+  /**
+   * Returns once the new map is served.
+   *
+   * @param turn the run at which the loader started; one that started later wins
+   */
   static void run(
       Space space,
       Headroom headroom,
       Assembly.Plan plan,
       Loader.Job job,
+      long turn,
       Consumer<String> progress) {
     try (Mirror mirror = space.mirror(CACHE_BYTES, RoadIndex.TABLES)) {
-      new Release(space, mirror, headroom, plan, job, progress).run(job.leftovers());
+      new Release(space, mirror, headroom, plan, job, turn, progress).run(job.leftovers());
     }
   }
 
   private void run(Leftovers leftovers) {
-    // What a failed task holds can be carried over only if it is applied first.
-    space.retryAll();
-    State before = state();
-    long map = before.releases().lastMap() + 1;
-    int firstCell = freeCells(before);
-    var next = new Register(job.graph(), origins.wanted(Leftovers.IGNORED), map, job.columns());
-    space.write(new Steer(new Steer.Begin(map, loader, firstCell + plan.cellCount())));
-    own(map);
     ScheduledExecutorService beats =
         Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory());
     var _ =
@@ -138,43 +143,56 @@ final class Release {
             BEAT_SECONDS,
             BEAT_SECONDS,
             TimeUnit.SECONDS);
-    Catalog catalog;
+    OriginCarrier origins;
     try {
+      Settlement.makeUp(space, mirror, leftovers, progress);
+      // What a failed task holds can be carried over only if it is applied first.
+      space.retryAll();
+      Succession succession = match();
+      origins = new OriginCarrier(space, old.map(), succession, job.origins());
+      var next = new Register(job.graph(), origins.wanted(Leftovers.IGNORED), map, job.columns());
       Graph whole = job.graph().map();
       SplitMap split = whole == null ? null : whole.split();
       headroom.requireRoomFor(
           split == null ? plan.overview().edgeCount() : split.graph().edgeCount());
-      listOldMap();
-      catalog = upload(next, firstCell);
+      listOldMap(succession);
+      Catalog catalog = upload(next);
       long warmNanos = System.nanoTime() + warmingNanos();
-      handOver(next);
+      handOver(succession, next);
       while (warmNanos - System.nanoTime() > 0) {
         LockSupport.parkNanos(warmNanos - System.nanoTime());
       }
-      switchTo(catalog, next);
+      switchTo(catalog, next, origins);
     } catch (RuntimeException e) {
-      abandon(map, e);
+      abandon(e);
       throw e;
     } finally {
       beats.shutdownNow();
     }
-    discardOldFailures(catalog, leftovers);
-    origins.eraseBefore(map);
     origins.wanted(leftovers);
-    reportTraffic(leftovers);
+    new Settlement(space, mirror, old, leftovers, progress).run();
+  }
+
+  private Succession match() {
+    progress.accept(MATCHING);
+    return new Succession(
+        job.graph(),
+        space.scan(Match.of(Places.class)).filter(places -> old.has(places.cell())),
+        job.columns(),
+        new Pace(progress, MATCHING, old.vertexCount()));
   }
 
   /** Numbers go round, so a late write for a deleted map finds no cell of a newer one. */
   private int freeCells(State state) {
     int count = plan.cellCount();
-    int after = Math.max(state.releases().nextCell(), Names.number(old.root()) + 1);
+    int after = Math.max(state.releases().nextCell(), Names.number(state.served().root()) + 1);
     int first = after + count > Names.MAX_CELLS ? 0 : after;
-    List<Catalog> kept = new ArrayList<>(List.of(old));
+    List<Catalog> kept = new ArrayList<>(List.of(state.served()));
     for (Releases.Retired retired : state.releases().retired()) {
       space.read(Match.of(Catalog.class).at(Catalog.spareKey(retired.map()))).ifPresent(kept::add);
     }
     if (kept.stream()
-        .anyMatch(map -> first <= Names.number(map.root()) && first + count > map.firstCell())) {
+        .anyMatch(one -> first <= Names.number(one.root()) && first + count > one.firstCell())) {
       throw new BadInputException(
           "the space has no run of %,d free cell numbers beside the maps that it holds; load into another with --space"
               .formatted(count));
@@ -203,7 +221,7 @@ final class Release {
   }
 
   /** A first load writes neither a roster nor a spare catalog. */
-  private void listOldMap() {
+  private void listOldMap(Succession succession) {
     if (old.map() == 0) {
       long[] keys = Register.keys(0, old.firstIds().length);
       space.write(roster(0, 0, succession.oldCells(), keys));
@@ -211,7 +229,7 @@ final class Release {
     }
   }
 
-  private Catalog upload(Register next, int firstCell) {
+  private Catalog upload(Register next) {
     Upload upload =
         new Upload(
             tuples -> {
@@ -228,7 +246,9 @@ final class Release {
           }
         };
     Catalog catalog = new Assembly(plan, next, depot, progress).build(firstCell).orElseThrow();
-    own(next.map());
+    job.source().ifPresent(source -> upload.all(TrafficBatch.of(source.unloading(), next).tuples()));
+    // The carried rows take other channels, so these must be in a finished run before them.
+    own();
     space.write(catalog.at(Catalog.spareKey(next.map())));
     return catalog;
   }
@@ -238,7 +258,7 @@ final class Release {
     return Duration.ofMillis(Math.min(millis, LONGEST_WARMING_SECONDS * 1000)).toNanos();
   }
 
-  private void handOver(Register next) {
+  private void handOver(Succession succession, Register next) {
     progress.accept("carrying traffic over");
     long[] cells = succession.oldCells();
     for (int first = 0; first < cells.length; first += CELLS_PER_RUN) {
@@ -246,19 +266,18 @@ final class Release {
           LongStream.of(cells)
               .skip(first)
               .limit(CELLS_PER_RUN)
-              .mapToObj(cell -> new Chore(cell, new Chore.HandOver(succession.of(cell, next))))
+              .mapToObj(cell -> new Chore(cell, new Chore.HandOver(succession.of(cell, next, job.source().isPresent()))))
               .toList());
-      own(next.map());
+      own();
     }
   }
 
-  private void switchTo(Catalog catalog, Register next) {
-    long map = next.map();
+  private void switchTo(Catalog catalog, Register next, OriginCarrier origins) {
     origins.catchUp(next);
     space.write(new Steer(new Steer.Notice(map)));
     progress.accept("switching");
     for (int attempts = 0; attempts < MOST_SWITCHES; ) {
-      State state = own(map);
+      State state = own();
       if (state.run() + 1 < state.releases().building(map).orElseThrow().earliestRun()) {
         space.write(Steer.NOTHING);
         continue;
@@ -280,23 +299,31 @@ final class Release {
   }
 
   /** The state now, in which this load must still be the one that builds. */
-  private State own(long map) {
+  private State own() {
     State state = state();
-    if (state.served().map() != old.map()
-        || state.releases().building(map).filter(next -> next.loader() == loader).isEmpty()) {
-      throw new BadInputException(
-          "this load changed nothing: another has begun since, or it was silent for minutes");
+    if (!isBuilding(state)) {
+      throw superseded();
     }
     return state;
   }
 
-  private State state() {
-    return read(
-        view -> new State(view.version(), RoadIndex.of(view).catalog(), RoadIndex.releases(view)));
+  private boolean isBuilding(State state) {
+    return state.releases().next().filter(next -> next.loader() == loader).isPresent();
   }
 
-  private <T> T read(Function<MirrorView, T> reader) {
-    return read(mirror, reader);
+  static BadInputException superseded() {
+    return new BadInputException(
+        "this load changed nothing: another has begun since, or it was silent for minutes");
+  }
+
+  private State state() {
+    return state(mirror);
+  }
+
+  static State state(Mirror mirror) {
+    return read(
+        mirror,
+        view -> new State(view.version(), RoadIndex.of(view).catalog(), RoadIndex.releases(view)));
   }
 
   static <T> T read(Mirror mirror, Function<MirrorView, T> reader) {
@@ -309,7 +336,7 @@ final class Release {
 
   /** A release mends an old map whose tasks have failed, but must not serve a new one like it. */
   private void refuseIfFailed(Catalog catalog) {
-    for (Parked.Task task : space.parked(MOST_PARKED).tasks()) {
+    for (Parked.Task task : space.parked(Settlement.MOST_PARKED).tasks()) {
       if (!isOld(task, catalog)) {
         throw new BadInputException(
             "the old map is still served, because a task of the rule '%s' has failed: %s"
@@ -326,72 +353,43 @@ final class Release {
     };
   }
 
-  private void discardOldFailures(Catalog served, Leftovers leftovers) {
-    long count =
-        discard(task -> {
-          if (task.trigger() instanceof Change change && old.has(change.cell())) {
-            read(view -> rowsOf(change, new Tables.Mirrored(view))).forEach(leftovers::failed);
-          }
-          return isOld(task, served);
-        });
-    if (count > 0) {
-      progress.accept("discarded %,d failed tasks of the old map".formatted(count));
-    }
-  }
-
-  private static List<TrafficRow> rowsOf(Change change, Tables tables) {
-    if (!(change.edit() instanceof Edit.Traffic(long[] from, long[] to, int[] weights))) {
-      return List.of();
-    }
-    return IntStream.range(0, weights.length)
-        .filter(i -> tables.standsForSegment(from[i], to[i]))
-        .mapToObj(i -> new TrafficRow(tables.id(from[i]), tables.id(to[i]), weights[i]))
-        .toList();
-  }
-
-  /** Discards the parked tasks that pass a test, and counts them. */
-  private long discard(Predicate<Parked.Task> test) {
-    for (long count = 0; ; space.freshVersion()) {
-      List<Parked.Task> tasks = space.parked(MOST_PARKED).tasks().stream().filter(test).toList();
+  /** Any parked task stops lookups, even one of a map that nobody will see. */
+  private void discardOwnFailures() {
+    for (; ; space.freshVersion()) {
+      List<Parked.Task> tasks =
+          space.parked(Settlement.MOST_PARKED).tasks().stream().filter(this::isOwn).toList();
       if (tasks.isEmpty()) {
-        return count;
+        return;
       }
       tasks.forEach(task -> space.discard(task.id()));
-      count += tasks.size();
     }
+  }
+
+  private boolean isOwn(Parked.Task task) {
+    return switch (task.trigger()) {
+      case Change change -> {
+        int number = Names.number(change.cell());
+        yield number >= firstCell && number < firstCell + plan.cellCount();
+      }
+      case Chore(_, Chore.HandOver(Successors next)) -> next.map() == map;
+      case Chore(_, Chore.LetGo(long given)) -> given == map;
+      case Define define -> define.map() == map;
+      default -> false;
+    };
   }
 
   /** The roster goes again because the rules may have deleted it while tuples were still coming. */
-  private void abandon(long map, RuntimeException cause) {
+  private void abandon(RuntimeException cause) {
     try {
       Space brief = space.within(Duration.ofSeconds(10));
       brief.write(roster);
       brief.write(new Steer(new Steer.Abandon(map)));
       if (brief.freshVersion().parked() > 0 && state().served().map() == old.map()) {
-        // Any parked task stops lookups, even one of a map that nobody will see.
-        discard(task ->
-            task.trigger() instanceof Change change
-                ? !old.has(change.cell())
-                : task.trigger() instanceof Chore);
+        discardOwnFailures();
       }
     } catch (BlackboardException e) {
       // The rules notice the silence and do the same.
       cause.addSuppressed(e);
     }
-  }
-
-  /** The retired map keeps its weights as they were at the switch. */
-  private void reportTraffic(Leftovers leftovers) {
-    progress.accept("listing what does not fit the new map");
-    OptionalLong next = OptionalLong.empty();
-    do {
-      OptionalLong start = next;
-      ChangePage page =
-          read(view -> RoadIndex.ofSpare(view, old.map()).changes(start, CHANGES_PER_PAGE));
-      page.rows().stream()
-          .filter(row -> !succession.keepsEdge(row.from(), row.to()))
-          .forEach(leftovers::traffic);
-      next = page.next();
-    } while (next.isPresent());
   }
 }

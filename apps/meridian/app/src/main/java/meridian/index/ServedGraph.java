@@ -1,5 +1,11 @@
 package meridian.index;
 
+import java.util.ArrayList;
+import java.util.stream.IntStream;
+import meridian.graph.SplitMap;
+import meridian.graph.TrafficRow;
+import meridian.rules.EdgeState;
+import meridian.rules.Edit;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.Space;
@@ -12,7 +18,6 @@ import meridian.graph.Copy;
 import meridian.graph.EdgeList;
 import meridian.graph.Graph;
 import meridian.rules.Catalog;
-import meridian.rules.Closure;
 import meridian.rules.Names;
 import meridian.rules.Places;
 import meridian.rules.Shape;
@@ -20,12 +25,17 @@ import meridian.rules.Weights;
 
 /**
  * The graph that a space serves, read back into the heap with the weights that it was loaded with.
- * An edge that traffic has added is in it too, with the weight that it has now, or has beneath a
- * closure.
- *
- * @param map which of the space's maps it is
+ * An edge that traffic has added is in it too, so that the next index is cut to suit it.
  */
-public record ServedGraph(long map, Graph graph) {
+public record ServedGraph(Source source, Graph graph) {
+  /**
+   * Where a graph was read from.
+   *
+   * @param map which of the space's maps it is
+   * @param unloading rows that leave the added edges to the traffic that is carried over
+   */
+  public record Source(long map, List<TrafficRow> unloading) {}
+
   private static final long CACHE_BYTES = 64 << 20;
   private static final int CELLS_AT_ONCE = 500;
 
@@ -54,41 +64,49 @@ public record ServedGraph(long map, Graph graph) {
         at.latitudes()[own[i]] = cell.latitudes()[i];
       }
     }
-    Graph graph = edges(space, catalog, numbers, progress).toGraph(ids);
+    List<TrafficRow> unloading = new ArrayList<>();
+    var edges = new EdgeList((int) catalog.edgeCount());
+    forEachCell(
+        space,
+        numbers.keys().toArray(),
+        cell -> {
+          EdgeVisitor.visit(
+              cell.shape(),
+              cell.weights(),
+              (from, to, _, loaded) -> {
+                if (loaded >= 0) {
+                  edges.add(number(numbers, from), number(numbers, to), loaded);
+                }
+              });
+          for (EdgeState edge : EdgeState.touched(cell.shape(), cell.weights())) {
+            if (edge.loaded() < 0 && edge.live() >= 0) {
+              int from = number(numbers, edge.from());
+              int to = number(numbers, edge.to());
+              edges.add(from, to, edge.live());
+              unloading.add(new TrafficRow(ids[from], ids[to], Edit.Traffic.UNLOAD));
+            }
+          }
+        });
+    if (!unloading.isEmpty()) {
+      progress.accept("making room for the edges that traffic added: %,d".formatted(unloading.size()));
+    }
     boolean located = cells.stream().anyMatch(cell -> cell.longitudes().length > 0);
-    return new ServedGraph(catalog.map(), graph.withCoordinates(located ? at : null));
+    Graph graph = edges.toGraph(ids).withCoordinates(located ? at : null);
+    if (Nodes.isMap(catalog)) {
+      graph = graph.withSplit(new SplitMap(graph, IntStream.rangeClosed(0, ids.length).toArray()));
+    }
+    return new ServedGraph(new Source(catalog.map(), unloading), graph);
   }
 
-  private static EdgeList edges(
-      Space space, Catalog catalog, LongObjectHashMap<int[]> numbers, Consumer<String> progress) {
-    var edges = new EdgeList((int) catalog.edgeCount());
-    long[] added = {0};
-    EdgeVisitor adder =
-        (from, to, weight, loaded) -> {
-          added[0] += loaded < 0 ? 1 : 0;
-          edges.add(number(numbers, from), number(numbers, to), loaded < 0 ? weight : loaded);
-        };
+  private static void forEachCell(Space space, long[] cells, Consumer<Cell> visitor) {
     try (Mirror mirror = space.mirror(CACHE_BYTES, RoadIndex.TABLES)) {
-      long[] cells = numbers.keys().toArray();
       Arrays.sort(cells);
       for (int first = 0; first < cells.length; first += CELLS_AT_ONCE) {
         long[] some =
             Arrays.copyOfRange(cells, first, Math.min(cells.length, first + CELLS_AT_ONCE));
-        for (Cell cell : Release.read(mirror, view -> fetch(new Tables.Mirrored(view), some))) {
-          EdgeVisitor.visit(cell.shape(), cell.weights(), adder);
-          for (Closure closed : cell.weights().closures()) {
-            if (closed.beneath() >= 0 && cell.shape().loaded(closed.from(), closed.to()) < 0) {
-              adder.edge(closed.from(), closed.to(), closed.beneath(), -1);
-            }
-          }
-        }
+        Release.read(mirror, view -> fetch(new Tables.Mirrored(view), some)).forEach(visitor);
       }
     }
-    if (added[0] > 0) {
-      progress.accept(
-          "making part of the map the edges that traffic added: %,d".formatted(added[0]));
-    }
-    return edges;
   }
 
   private static List<Cell> fetch(Tables tables, long[] cells) {

@@ -17,7 +17,6 @@ import meridian.graph.Pace;
 import meridian.rules.Names;
 import meridian.rules.Places;
 import meridian.rules.Successors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Which vertices of a new graph are those of the served map: the ones that keep their id and, if
@@ -43,9 +42,6 @@ final class Succession {
 
   /** For each old cell, the vertices of the new graph at the ends of the edges that it may hold. */
   private final Map<Long, IntArrayList> endsByCell = new LinkedHashMap<>();
-
-  /** Rows come cell by cell, so the next is likely to be in the same block. */
-  private @Nullable Block lastBlock;
 
   Succession(GraphParts graph, Stream<Places> oldCells, Columns columns, Pace pace) {
     this.graph = graph;
@@ -144,19 +140,8 @@ final class Succession {
     return isKept(graph.vertexOf(id));
   }
 
-  boolean keepsEdge(long from, long to) {
-    if (!keepsVertex(from) || !keepsVertex(to)) {
-      return false;
-    }
-    int tail = graph.vertexOf(from);
-    if (lastBlock == null || !lastBlock.has(tail)) {
-      lastBlock = graph.block(graph.blockOf(tail));
-    }
-    return lastBlock.edge(tail, graph.vertexOf(to)) >= 0;
-  }
-
   /** What an old cell needs to pass its traffic on to the next map. */
-  Successors of(long cell, Register next) {
+  Successors of(long cell, Register next, boolean sameGraph) {
     var vertices = new LongArrayList();
     var firsts = new LongArrayList();
     var counts = new IntArrayList();
@@ -171,6 +156,6 @@ final class Succession {
             counts.add(next.countOfId(ids.longAt(node)));
           }
         });
-    return new Successors(next.map(), vertices.toArray(), firsts.toArray(), counts.toArray());
+    return new Successors(next.map(), vertices.toArray(), firsts.toArray(), sameGraph ? new int[0] : counts.toArray());
   }
 }

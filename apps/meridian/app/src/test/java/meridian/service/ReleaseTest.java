@@ -1,5 +1,10 @@
 package meridian.service;
 
+import java.util.Arrays;
+import meridian.graph.Columns;
+import meridian.graph.StoredParts;
+import meridian.index.ServedGraph;
+import meridian.index.Share;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -127,8 +132,38 @@ class ReleaseTest {
   }
 
   private void load(Graph graph, Consumer<String> progress, Origin... origins) {
-    var leftovers =
-        new Leftovers() {
+    loader(progress).load(graph, List.of(origins), true, leftovers());
+  }
+
+  private Loader loader(Consumer<String> progress) {
+    return new Loader(node.client(), name, Deployment.withPartitions(partitions), progress);
+  }
+
+  private void loadWithoutFile(Consumer<String> progress) {
+    Loader loader = loader(progress);
+    ServedGraph served = loader.readBack();
+    loader.load(
+        new Loader.Job(
+            StoredParts.of(served.graph(), StoredParts.BLOCK_SIZE, Columns.TEMPORARY),
+            List.of(),
+            true,
+            leftovers(),
+            Share.ALL,
+            Columns.TEMPORARY,
+            Optional.empty(),
+            Optional.of(served.source())));
+  }
+
+  private static Consumer<String> at(String step, Runnable action) {
+    return now -> {
+      if (now.startsWith(step)) {
+        action.run();
+      }
+    };
+  }
+
+  private Leftovers leftovers() {
+    return new Leftovers() {
           @Override
           public void traffic(TrafficRow row) {
             leftOver.add(row.from() + "," + row.to() + "," + row.weight());
@@ -144,8 +179,6 @@ class ReleaseTest {
             leftOver.add(origin + vertices + (removed ? " removed" : ""));
           }
         };
-    new Loader(node.client(), name, Deployment.withPartitions(partitions), progress)
-        .load(graph, List.of(origins), true, leftovers);
   }
 
   private HttpResponse<String> call(
@@ -205,6 +238,105 @@ class ReleaseTest {
     assertThat(time(1, 900)).isEqualTo(899 * 10);
     post("traffic", "1,900,open");
     assertThat(time(1, 900)).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"matching", "switching"})
+  void aReleaseWithoutAFileLeavesAddedEdgesToTraffic(String step) {
+    post("traffic", "1,900,3 2,1000,4 3,1100,5 3,1100,closed");
+    loadWithoutFile(at(step, () -> post("traffic", "1,900,reset")));
+    assertThat(time(1, 900)).isEqualTo(10 + 4 + 100 * 10);
+    assertThat(get("/v1/traffic").path("rows").values())
+        .map(JsonNode::toString)
+        .containsExactlyInAnyOrder("[2,1000,4]", "[3,1100,\"closed\"]");
+    post("traffic", "2,1000,reset 3,1100,open");
+    assertThat(List.of(time(2, 1000), time(3, 1100))).containsExactly(10L + 5 + 100 * 10, 5L);
+    assertThat(leftOver).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"matching", "switching"})
+  void aRowMeansTheSameBeforeAndAfterTheHandOver(String step) {
+    EdgeList edges = new EdgeList(2 * LENGTH);
+    IntStream.range(1, LENGTH).forEach(v -> edges.addBothWays(v - 1, v, 20));
+    edges.add(19, 21, 1);
+    String rows = "1,2,90 1,2,10 2,3,10 2,3,closed 3,4,10 3,4,reset 20,22,closed 5,7,99";
+    load(edges.toGraph(LENGTH), at(step, () -> post("traffic", rows)));
+    post("traffic", "2,3,open");
+    assertThat(List.of(time(1, 2), time(2, 3), time(3, 4), time(20, 22)))
+        .containsExactly(10L, 10L, 20L, 1L);
+  }
+
+  @Test
+  void leftoversHoldTheWeightsBeneathClosures() {
+    post("traffic", "1,900,7 1,900,closed 1200,1201,70 1200,1201,closed 1300,1301,10");
+    load(road(1000, 20, 0));
+    assertThat(leftOver)
+        .hasSize(5)
+        .containsSubsequence("1,900,7", "1,900,-1")
+        .containsSubsequence("1200,1201,70", "1200,1201,-1")
+        .contains("1300,1301,10");
+  }
+
+  @Test
+  void theNextReleaseReportsWhatALoaderThatDiedAfterItsSwitchLeft() {
+    post("traffic", "1200,1201,closed");
+    post("origins", "gone,1300,");
+    Runnable death =
+        () -> {
+          throw new Killed();
+        };
+    assertThatThrownBy(() -> load(road(1000, 20, 0), at("the new map is served", death)))
+        .isInstanceOf(Killed.class);
+    space.write(new Steer(new Steer.Forget(0)));
+    load(road(1000, 20, 0));
+    load(road(1000, 20, 0));
+    assertThat(leftOver).containsExactly("gone[1300] removed", "1200,1201,-1");
+  }
+
+  @Test
+  void openLiftsAClosureThatIsOnlyAWeight() {
+    for (Weights row : space.readAll(Match.of(Weights.class))) {
+      Arrays.fill(row.edges(), -1);
+      space.write(row);
+    }
+    load(road(LENGTH, 20, 0));
+    post("traffic", "1,2,open 2,3,closed 2,3,open");
+    assertThat(List.of(time(1, 3), time(3, 4))).containsExactly(40L, -1L);
+  }
+
+  @Test
+  void aLoaderThatStartedEarlierLosesThoughItHadNotBegunToBuild() {
+    Loader slow = loader(_ -> {});
+    slow.takeTurn();
+    space.freshVersion();
+    load(road(1000, 30, 0));
+    assertThatThrownBy(() -> slow.load(road(2000, 20, 0), List.of(), true))
+        .hasMessageContaining("another has begun");
+    assertThat(time(1, 2)).isEqualTo(30);
+  }
+
+  @Test
+  void aLoaderThatWasHeldUpDiscardsNoTaskOfALaterMap() {
+    Runnable later =
+        () -> {
+          load(road(LENGTH, 30, 0));
+          space
+              .readAll(Match.of(Clique.class))
+              .forEach(
+                  row -> space.remove(Match.of(Clique.class).at(Names.key(row.cell())), row.of()));
+          post("traffic", "1,2,5");
+          space.freshVersion();
+        };
+    load(road(LENGTH, 20, 0), at("the new map is served", later));
+    assertThat(space.freshVersion().parked()).isPositive();
+  }
+
+  @Test
+  void aMapThatIsReadBackStaysAMap(@TempDir Path folder) throws IOException {
+    load(junction(folder, ""));
+    loadWithoutFile(_ -> {});
+    assertThat(post("traffic", "1,3,5").path("rejected").toString()).contains("add=true");
   }
 
   @Test

@@ -29,11 +29,15 @@ final class Closures {
     return closed;
   }
 
-  /** Lifts an edge's closure, and returns the weight beneath it; {@code otherwise} without one. */
-  int lift(long from, long to, int otherwise) {
-    Closure lifted = byEnds.isEmpty() ? null : byEnds.remove(new Ends(from, to));
-    changed |= lifted != null;
-    return lifted == null ? otherwise : lifted.beneath();
+  void lift(long from, long to) {
+    changed |= !byEnds.isEmpty() && byEnds.remove(new Ends(from, to)) != null;
+  }
+
+  /** The state of an edge that routes now see with this weight. */
+  EdgeState over(long from, long to, int loaded, int weight, boolean stated) {
+    Closure closure = byEnds.isEmpty() ? null : byEnds.get(new Ends(from, to));
+    int live = closure == null ? weight : closure.beneath();
+    return new EdgeState(from, to, loaded, live, stated, closure != null);
   }
 
   boolean changed() {

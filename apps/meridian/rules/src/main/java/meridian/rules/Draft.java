@@ -87,6 +87,11 @@ public final class Draft {
     put(from, to, weight, weight);
   }
 
+  /** Keeps an edge's place, but neither its weight nor that it was loaded. */
+  void unload(long from, long to) {
+    put(from, to, -1, -1);
+  }
+
   /** Replaces a source's edges. */
   public void setMembers(long source, long[] members) {
     pairs.keySet().removeIf(ends -> ends.high() == source);

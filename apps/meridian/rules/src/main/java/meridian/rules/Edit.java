@@ -9,6 +9,12 @@ public sealed interface Edit {
 
     /** Lifts a {@link Closure}, and keeps the weight beneath it. */
     public static final int OPEN = -3;
+
+    /** Leaves an edge absent, and as if never loaded: a map that was read back has added ones. */
+    public static final int UNLOAD = -4;
+
+    /** Carries over a closure of 0.2.0, which a speed lifts as well as {@link #OPEN}. */
+    static final int SHUT = -5;
   }
 
   /** Some entries of a child's clique have new times: those whose bits are set, in order. */

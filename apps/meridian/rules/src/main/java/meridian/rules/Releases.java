@@ -14,6 +14,7 @@ import java.util.Optional;
  * @param retired the maps that served until lately, oldest first. A repeated request needs their
  *     names for as long as its idempotency key lasts
  * @param originChanges rises whenever an origin changes
+ * @param turn the run at which the loader of the last map started
  */
 public record Releases(
     long key,
@@ -21,9 +22,10 @@ public record Releases(
     int nextCell,
     Optional<Next> next,
     List<Retired> retired,
-    long originChanges) {
+    long originChanges,
+    long turn) {
   public static final Releases NONE =
-      new Releases(Catalog.KEY, 0, 0, Optional.empty(), List.of(), 0);
+      new Releases(Catalog.KEY, 0, 0, Optional.empty(), List.of(), 0, 0);
 
   /**
    * A switch comes at least this many runs after its notice. So a service that has seen no notice
@@ -66,15 +68,23 @@ public record Releases(
     return safeUntil(run) - run < NOTICE_RUNS / 4;
   }
 
+  /**
+   * Whether a loader that started after this run has begun a map. A turn that lies ahead came with
+   * a backup from another cluster.
+   */
+  public boolean hasOvertaken(long started, long now) {
+    return turn > started && turn <= now;
+  }
+
   Releases with(Optional<Next> building) {
-    return new Releases(key, lastMap, nextCell, building, retired, originChanges);
+    return new Releases(key, lastMap, nextCell, building, retired, originChanges, turn);
   }
 
   Releases with(List<Retired> kept) {
-    return new Releases(key, lastMap, nextCell, next, kept, originChanges);
+    return new Releases(key, lastMap, nextCell, next, kept, originChanges, turn);
   }
 
   Releases withOriginChanged() {
-    return new Releases(key, lastMap, nextCell, next, retired, originChanges + 1);
+    return new Releases(key, lastMap, nextCell, next, retired, originChanges + 1, turn);
   }
 }

@@ -62,6 +62,7 @@ public final class Releasing {
   private final Index index;
   private final Table<Long, Releases> releases;
   private final Table<Long, Roster> rosters;
+  private final Table<Long, Unreported> unreported;
   private final Bag<Long, Later> timers;
   private final Bag<Long, Switch> switches;
   private final Bag<Long, Sweep> sweeps;
@@ -81,6 +82,7 @@ public final class Releasing {
     sweeps = rules.bag(Sweep.class, placing.maps(), Sweep::map);
     chores = rules.bag(Chore.class, cells, chore -> Names.key(chore.cell()));
     erasures = rules.bag(Erase.class, numbers, Erase::key);
+    unreported = rules.table(Unreported.class, numbers, _ -> Catalog.KEY, Unreported::map);
   }
 
   void define(Rules rules) {
@@ -89,8 +91,13 @@ public final class Releasing {
         .with(releases.slot())
         .with(index.catalogs().slot())
         .with(building.slot())
-        .fire((steer, state, served, sign, out) -> {
-          state.set(steer(steer.step(), state.orElse(Releases.NONE), served, out));
+        .with(unreported.rows())
+        .fire((steer, state, served, sign, owed, out) -> {
+          if (steer.step() instanceof Steer.Forget(long map) && owed.find(map).isPresent()) {
+            out.emit(timers, new Later(steer.step()));
+            return;
+          }
+          state.set(steer(steer, state.orElse(Releases.NONE), served, out));
           boolean stays =
               steer.step() instanceof Steer.Dealt(boolean inTiers)
                   ? !inTiers
@@ -108,6 +115,7 @@ public final class Releasing {
         .stage(_ -> LAST_STAGE)
         .with(releases.existing(_ -> Catalog.KEY))
         .with(index.catalogs().existing(_ -> Catalog.KEY))
+        .with(unreported.rows())
         .fire(this::switchMap);
     rules.rule("sweep map", sweeps).stage(_ -> LAST_STAGE).with(rosters.rows()).fire(this::sweep);
     rules
@@ -140,9 +148,9 @@ public final class Releasing {
         .fire((later, out) -> out.emit(steps, new Steer(later.step())));
   }
 
-  private Releases steer(Steer.Step step, Releases state, Slot<Catalog> served, Out out) {
-    return switch (step) {
-      case Steer.Begin begin -> begin(begin, state, served, out);
+  private Releases steer(Steer steer, Releases state, Slot<Catalog> served, Out out) {
+    return switch (steer.step()) {
+      case Steer.Begin begin -> begin(begin, steer.turn(), state, served, out);
       case Steer.Beat(long map) ->
           state
               .building(map)
@@ -167,8 +175,8 @@ public final class Releasing {
     };
   }
 
-  private Releases begin(Steer.Begin begin, Releases state, Slot<Catalog> served, Out out) {
-    if (begin.map() != state.lastMap() + 1) {
+  private Releases begin(Steer.Begin begin, long turn, Releases state, Slot<Catalog> served, Out out) {
+    if (begin.map() != state.lastMap() + 1 || state.hasOvertaken(turn, out.run())) {
       return state;
     }
     state.next().ifPresent(rival -> abandon(rival.map(), state, served, out));
@@ -179,7 +187,8 @@ public final class Releasing {
             begin.nextCell(),
             Optional.empty(),
             state.retired(),
-            state.originChanges());
+            state.originChanges(),
+            turn);
     return heardFrom(new Releases.Next(begin.map(), begin.loader(), 0, 0), 0, begun, out);
   }
 
@@ -199,7 +208,7 @@ public final class Releasing {
     return state.with(state.next().filter(next -> next.map() != map));
   }
 
-  private void switchMap(Switch order, Slot<Releases> slot, Slot<Catalog> served, Out out) {
+  private void switchMap(Switch order, Slot<Releases> slot, Slot<Catalog> served, Rows<Unreported> owed, Out out) {
     Releases state = slot.get();
     long earliest = state.building(order.built().map()).map(Releases.Next::earliestRun).orElse(0L);
     if (earliest == 0 || out.run() < earliest || state.originChanges() != order.originChanges()) {
@@ -209,6 +218,7 @@ public final class Releasing {
     List<Releases.Retired> retired = new ArrayList<>(state.retired());
     retired.add(new Releases.Retired(old, out.run()));
     slot.set(state.with(Optional.empty()).with(retired));
+    owed.put(new Unreported(old));
     out.emit(index.recounts(), new AddedEdges.Recount(true, 0));
     served.set(order.built().at(Catalog.KEY));
     out.emit(sweeps, new Sweep(old, 0, new Chore.Retire()));
@@ -256,7 +266,7 @@ public final class Releasing {
         && next.map() > successor
         && out.joint()) {
       slot.set(weights.handedTo(Optional.of(next)));
-      Forwarding.state(next, shape.get(), weights, change -> out.emit(index.changes(), change));
+      Forwarding.send(next, EdgeState.touched(shape.get(), weights), change -> out.emit(index.changes(), change));
     } else if (chore.duty() instanceof Chore.LetGo(long map) && map == successor) {
       slot.set(weights.handedTo(Optional.empty()));
     } else if (chore.duty() instanceof Chore.Retire) {

@@ -26,6 +26,7 @@ final class Repair {
   private final InPlace.Ints edges;
   private final Optional<Successors> successors;
   private final Closures closures;
+  private final Stated stated;
 
   /** The changes to children's entries, and the local ends of each edge that has changed. */
   private final List<Edit.Retimed> news = new ArrayList<>();
@@ -73,6 +74,7 @@ final class Repair {
     this.edges = this.weights.ints(Weights::edges);
     this.successors = this.weights.outline().successors().flatMap(_ -> weights.get().successors());
     this.closures = new Closures(this.weights.outline().closures());
+    this.stated = new Stated(this.weights.ints(Weights::stated));
   }
 
   private void run(List<Change> changes) {
@@ -82,7 +84,7 @@ final class Repair {
           for (int i = 0; i < rows.weights().length; i++) {
             applyRow(change, rows.from()[i], rows.to()[i], rows.weights()[i]);
           }
-          successors.ifPresent(next -> Forwarding.rows(next, rows, change.feed(), out));
+          successors.ifPresent(next -> Forwarding.send(next, statesAfter(rows), out));
         }
         case Edit.Retimed entries -> {
           cliques.retime(entries.child(), new Marks(entries.entries()).indexes(), entries.times());
@@ -101,8 +103,8 @@ final class Repair {
       rebuild(draft);
     } else if (retimed && !shape.open() && !eliminateInPlace()) {
       tellTimes(eliminate(shape, weightsSlot.get(), cliques.whole(shape.cell()), stale()));
-    } else if (closures.changed()) {
-      store(weightsSlot.get());
+    } else if (closures.changed() || stated.changed()) {
+      store(shape, weightsSlot.get());
     }
     cliques.store();
   }
@@ -114,33 +116,63 @@ final class Repair {
     return draft;
   }
 
-  private void store(Weights times) {
-    List<Closure> closed = closures.toList();
+  private void store(Shape of, Weights times) {
     weightsSlot.set(
         new Weights(
-            times.cell(), times.edges(), times.up(), times.down(), closed, successors, false));
+            times.cell(),
+            times.edges(),
+            times.up(),
+            times.down(),
+            closures.toList(),
+            successors,
+            false,
+            stated.toBits(shape, of)));
   }
 
   private void applyRow(Change change, long from, long to, int weight) {
-    if (from == to || (change.carried() && shape.loaded(from, to) < 0)) {
+    int slot = shape.slot(from, to);
+    int loaded = slot < 0 ? -1 : shape.edges().loaded()[slot];
+    if (from == to || (change.carried() && loaded < 0)) {
       return;
     }
+    boolean stops = change.feed() && weight == Edit.Traffic.CLOSED;
+    if (loaded >= 0 && (stops || weight == loaded || weight == Edit.Traffic.RESET)) {
+      stated.set(slot, weight != Edit.Traffic.RESET);
+    }
     if (change.feed()) {
-      if (!closures.cover(from, to, weight)) {
-        setEdge(from, to, weight);
+      int live = weight == Edit.Traffic.SHUT ? -1 : weight;
+      if (!closures.cover(from, to, live)) {
+        setEdge(from, to, live);
       }
     } else if (weight == Edit.Traffic.OPEN) {
-      setEdge(from, to, closures.lift(from, to, weightNow(from, to)));
+      EdgeState edge = state(from, to);
+      closures.lift(from, to);
+      setEdge(from, to, edge.isShut() ? loaded : edge.live());
     } else if (weight == Edit.Traffic.CLOSED) {
       int now = weightNow(from, to);
-      if (now >= 0 || shape.loaded(from, to) >= 0) {
+      if (now >= 0 || loaded >= 0) {
         closures.close(from, to, now);
       }
       setEdge(from, to, weight);
+    } else if (weight == Edit.Traffic.UNLOAD) {
+      draft().unload(from, to);
     } else {
-      closures.lift(from, to, weight);
+      closures.lift(from, to);
       setEdge(from, to, weight);
     }
+  }
+
+  private List<EdgeState> statesAfter(Edit.Traffic rows) {
+    List<EdgeState> states = new ArrayList<>();
+    for (int i = 0; i < rows.weights().length; i++) {
+      states.add(state(rows.from()[i], rows.to()[i]));
+    }
+    return states;
+  }
+
+  private EdgeState state(long from, long to) {
+    return closures.over(
+        from, to, shape.loaded(from, to), weightNow(from, to), stated.has(shape.slot(from, to)));
   }
 
   private int weightNow(long from, long to) {
@@ -227,7 +259,7 @@ final class Repair {
         next.open() == shape.open() && Arrays.equals(next.boundary(), shape.boundary());
     Times clique = sameOutside ? cliques.whole(shape.cell()) : Cell.blankClique(next);
     if (next.open()) {
-      store(built.weights());
+      store(next, built.weights());
     } else {
       Worksheet sheet = eliminate(next, built.weights(), clique, Cell.allStale(next));
       clique = sheet.clique;
@@ -302,7 +334,7 @@ final class Repair {
     long[] children = of.children().cells();
     var sheet = new Worksheet(of, before, clique, child -> cliques.toRead(children[child]));
     sheet.eliminate(staleRows, room);
-    store(sheet.weights());
+    store(of, sheet.weights());
     return sheet;
   }
 

@@ -129,6 +129,11 @@ public record Shape(
     return tail < 0 || head < 0 ? -1 : edges.slot(tail, head);
   }
 
+  /** The name of the vertex that an edge leaves, by its slot and the lower end of its pair. */
+  long tail(int low, int slot) {
+    return vertices[slot % 2 == 0 ? low : edges.heads()[slot / 2]];
+  }
+
   /** The weight with which an edge was loaded, or -1. */
   public int loaded(long from, long to) {
     int slot = slot(from, to);

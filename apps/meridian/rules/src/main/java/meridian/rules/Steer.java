@@ -1,14 +1,22 @@
 package meridian.rules;
 
-/** A change to the {@link Releases}. One for a map that is no longer being built does nothing. */
-public record Steer(Step step) {
+/**
+ * A change to the {@link Releases}. One for a map that is no longer being built does nothing.
+ *
+ * @param turn for a {@link Begin}, the run at which its loader started
+ */
+public record Steer(Step step, long turn) {
+  public Steer(Step step) {
+    this(step, 0);
+  }
+
   /** A write that only makes a run, and learns its number. */
   public static final Steer NOTHING = new Steer(new Nothing());
 
   /** What has happened. */
   public sealed interface Step {}
 
-  /** A load takes the next number, and supersedes any other load. */
+  /** A load takes the next number, and supersedes any other that started no later. */
   public record Begin(long map, long loader, int nextCell) implements Step {}
 
   /** The loader lives. */

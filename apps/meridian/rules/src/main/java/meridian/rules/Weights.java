@@ -9,8 +9,11 @@ import java.util.Optional;
  * @param edges each edge's weight now, by its slot in {@link Shape.Edges}
  * @param up for each arc, the least time from its lower end to its head over lower vertices
  * @param down the same in the other direction
- * @param successors where traffic also goes, while the next map is being built
+ * @param successors where traffic also goes, while the next map is being built; once retired,
+ *     where it went
  * @param retired whether its map has been replaced, so that nothing changes any more
+ * @param stated a bit for each slot whose edge traffic has given its loaded weight or a speed of 0
+ *     since it was last reset; empty if there is none
  */
 public record Weights(
     long cell,
@@ -19,17 +22,18 @@ public record Weights(
     Times down,
     List<Closure> closures,
     Optional<Successors> successors,
-    boolean retired) {
+    boolean retired,
+    int[] stated) {
   public Weights(long cell, int[] edges, Times up, Times down) {
-    this(cell, edges, up, down, List.of(), Optional.empty(), false);
+    this(cell, edges, up, down, List.of(), Optional.empty(), false, new int[0]);
   }
 
   Weights handedTo(Optional<Successors> next) {
-    return new Weights(cell, edges, up, down, closures, next, retired);
+    return new Weights(cell, edges, up, down, closures, next, retired, stated);
   }
 
   Weights inRetirement() {
     return new Weights(
-        cell, edges, Times.never(0), Times.never(0), closures, Optional.empty(), true);
+        cell, edges, Times.never(0), Times.never(0), closures, successors, true, stated);
   }
 }

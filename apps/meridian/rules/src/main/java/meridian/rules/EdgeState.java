@@ -1,0 +1,56 @@
+package meridian.rules;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * All that traffic has made of one edge. The list of traffic, a release's hand-over and its
+ * leftovers all read edges through this.
+ *
+ * @param loaded -1 for an edge that was not loaded
+ * @param live its weight apart from any closure, or -1
+ * @param stated whether traffic has set the live weight, where the number alone does not show it
+ */
+public record EdgeState(long from, long to, int loaded, int live, boolean stated, boolean closed) {
+  /** The edges of a cell that traffic has touched and not reset. */
+  public static List<EdgeState> touched(Shape shape, Weights weights) {
+    List<EdgeState> all = new ArrayList<>();
+    var closures = new Closures(weights.closures());
+    Shape.Edges edges = shape.edges();
+    for (int low = 0; low < shape.real(); low++) {
+      for (int slot = 2 * edges.start()[low]; slot < 2 * edges.start()[low + 1]; slot++) {
+        int weight = weights.edges()[slot];
+        int loaded = edges.loaded()[slot];
+        boolean stated = Stated.has(weights.stated(), slot);
+        if (weight != loaded || stated || weight < 0) {
+          long from = shape.tail(low, slot);
+          long to = shape.tail(low, slot ^ 1);
+          all.add(closures.over(from, to, loaded, weight, stated));
+        }
+      }
+    }
+    for (Closure closure : weights.closures()) {
+      // A closed added edge loses its slot when the edge in the other direction is reset.
+      if (shape.slot(closure.from(), closure.to()) < 0) {
+        all.add(closures.over(closure.from(), closure.to(), -1, -1, false));
+      }
+    }
+    all.removeIf(edge -> !edge.closed && !edge.hasLiveWeight());
+    return all;
+  }
+
+  /** Whether traffic, and not the map, says what it weighs when it has no closure. */
+  public boolean hasLiveWeight() {
+    return stated || live != loaded;
+  }
+
+  /** What routes use; -1 if they may not. */
+  public int weight() {
+    return closed ? -1 : live;
+  }
+
+  /** Up to 0.2.0 a closure was only a weight of -1, with nothing beneath. */
+  boolean isShut() {
+    return live < 0 && loaded >= 0 && !stated;
+  }
+}
