@@ -40,6 +40,10 @@ public final class MirrorView {
     }
   }
 
+  /** A {@link #shared} object that cannot be made again, and so stays when its view is released. */
+  @Internal
+  public interface Lasting {}
+
   final MirrorTable.Epoch[] epochs;
   private final Mirror mirror;
   private final Reply.Version version;
@@ -218,7 +222,7 @@ public final class MirrorView {
 
   void release() {
     for (int i = 0; i < epochs.length; i++) mirror.tables[i].release(epochs[i]);
-    if (!isHeld()) shared.clear();
+    if (!isHeld()) shared.values().removeIf(kept -> !(kept instanceof Lasting));
   }
 
   /** Roughly the heap that its rows which the next view has replaced take. */

@@ -27,7 +27,7 @@ public final class Overview {
    * @param hubs each vertex with many edges from it, and their count
    */
   private record Summary(
-      int x, int y, int edges, int hash, int[] leaving, int[] hubs, List<TrafficRow> sample) {}
+      int x, int y, int edges, long hash, int[] leaving, int[] hubs, List<TrafficRow> sample) {}
 
   private final GraphParts parts;
   private final int[] x;
@@ -49,7 +49,7 @@ public final class Overview {
     x = all.stream().mapToInt(Summary::x).toArray();
     y = all.stream().mapToInt(Summary::y).toArray();
     edgeCount = all.stream().mapToLong(Summary::edges).sum();
-    fingerprint = all.stream().mapToLong(Summary::hash).reduce(0, (sum, next) -> sum * 8191 + next);
+    fingerprint = new Fingerprint().add(all.stream().mapToLong(Summary::hash).toArray()).finish();
     sample = all.stream().flatMap(one -> one.sample().stream()).toList();
     List<IntArrayList> byHead = Stream.generate(IntArrayList::new).limit(all.size()).toList();
     for (Summary one : all) {
@@ -84,15 +84,14 @@ public final class Overview {
         }
       }
     }
-    Object[] all = {
-      block.ids(), block.x(), block.y(), block.firstEdge(), block.heads(), block.weights()
-    };
+    var hash = new Fingerprint().add(block.ids()).add(block.x()).add(block.y());
+    hash.add(block.firstEdge()).add(block.heads()).add(block.weights());
     pace.advance(block.size());
     return new Summary(
         mean(block.x()),
         mean(block.y()),
         block.heads().length,
-        Arrays.deepHashCode(all),
+        hash.finish(),
         leaving.toArray(),
         busy.toArray(),
         sampleOf(block));

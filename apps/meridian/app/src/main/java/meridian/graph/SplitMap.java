@@ -26,11 +26,6 @@ public record SplitMap(Graph graph, int[] firstVertex) {
     return firstVertex[node + 1] - firstVertex[node];
   }
 
-  /** All but certain to differ if a turn does. */
-  public int fingerprint() {
-    return Arrays.deepHashCode(new Object[] {graph.ids(), graph.firstEdge(), graph.heads()});
-  }
-
   /** Some nodes as a map of their own, with the edges that touch one of the first few. */
   public SplitMap of(int[] nodes, int few) {
     int[] first = new int[nodes.length + 1];

@@ -1,6 +1,6 @@
 package meridian.index;
 
-import blackboard.client.Blackboard;
+import meridian.graph.BadInputException;
 import blackboard.client.Match;
 import blackboard.client.Space;
 import java.util.Arrays;
@@ -27,14 +27,15 @@ final class FirstLoad implements Depot {
   private static final int LEAST_EDGES_TO_TRY = 200_000;
 
   private static final int TRIAL_RUNS = 300;
+  private static final int MOST_RETRIES = 3;
 
   private final Space space;
   private final Tenure tenure;
   private final Upload uploads;
 
-  FirstLoad(Blackboard cluster, Space space, Share share) {
+  FirstLoad(Space space, Tenure tenure) {
     this.space = space;
-    tenure = new Tenure(cluster, space, share);
+    this.tenure = tenure;
     uploads = new Upload(tenure::write);
   }
 
@@ -51,7 +52,20 @@ final class FirstLoad implements Depot {
       new TrialRuns(plan.overview(), rows -> TrafficBatch.of(rows, register), uploads, space)
           .run(TRIAL_RUNS);
     }
+    mendFailures();
     tenure.finish(catalog.get());
+  }
+
+  /** On a busy machine a task may fail for its time alone. While one is parked, no lookup works. */
+  private void mendFailures() {
+    for (int retries = 0; space.freshVersion().parked() > 0; retries++) {
+      tenure.check();
+      if (retries == MOST_RETRIES) {
+        throw new BadInputException(
+            "the graph is not served, because tasks keep failing; 'blackboard parked' says why");
+      }
+      space.retryAll();
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package meridian.index;
 
+import meridian.cut.Fingerprint;
 import meridian.rules.Steer;
 import org.jspecify.annotations.Nullable;
 import blackboard.api.Program;
@@ -13,7 +14,6 @@ import java.io.File;
 import java.io.IOException;
 import java.net.URISyntaxException;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -146,19 +146,21 @@ public final class Loader {
         new Overview(
             job.graph(), new Pace(progress, "surveying the graph", job.graph().vertexCount()));
     Optional<Space> loaded = loadedSpace(job.replace());
-    if (loaded.isPresent() && (turn == null || loaded.get().spec().id() != turn.space())) {
-      throw Release.superseded();
-    }
-    Space space =
-        loaded
-            .orElseGet(() -> spaceFor(fingerprint(overview, job), job.share(), rules(job, sizes)))
-            .within(PATIENCE);
-    SpaceInfo spec = loaded.isPresent() ? readyForRelease(space, job.tiers()) : space.spec();
-    var plan = new Assembly.Plan(overview, sizes, MeridianSpace.table(spec), job.share());
-    if (loaded.isPresent()) {
-      Release.run(space, new Headroom(cluster.client(), space.spec()), plan, job, Objects.requireNonNull(turn).run(), progress);
+    if (loaded.isEmpty()) {
+      long[] fingerprint = fingerprint(overview, job);
+      Space space = spaceFor(fingerprint, job, rules(job, sizes)).within(PATIENCE);
+      var plan = new Assembly.Plan(overview, sizes, MeridianSpace.table(space.spec()), job.share());
+      new FirstLoad(space, new Tenure(cluster, space, job.share(), fingerprint))
+          .run(plan, job.origins(), job.columns(), progress);
     } else {
-      new FirstLoad(cluster, space, job.share()).run(plan, job.origins(), job.columns(), progress);
+      Space space = loaded.get().within(PATIENCE);
+      if (turn == null || space.spec().id() != turn.space()) {
+        throw Release.superseded();
+      }
+      SpaceInfo spec = readyForRelease(space, job.tiers());
+      var plan = new Assembly.Plan(overview, sizes, MeridianSpace.table(spec), job.share());
+      var headroom = new Headroom(cluster.client(), space.spec());
+      Release.run(space, headroom, plan, job, turn.run(), progress);
     }
     return overview.edgeCount();
   }
@@ -172,8 +174,12 @@ public final class Loader {
     return ServedGraph.read(space.within(PATIENCE), progress);
   }
 
+  private static boolean hasTiers(SpaceInfo spec) {
+    return MeridianSpace.table(spec).shares().size() > 1;
+  }
+
   private void checkTiers(SpaceInfo spec, Optional<Boolean> wanted) {
-    boolean has = MeridianSpace.table(spec).shares().size() > 1;
+    boolean has = hasTiers(spec);
     if (has && !wanted.orElse(true)) {
       throw new BadInputException(
           "the space " + name + " has tiers, and keeps them; leave out --no-tiers");
@@ -187,8 +193,8 @@ public final class Loader {
 
   private SpaceInfo readyForRelease(Space space, Optional<Boolean> tiers) {
     SpaceInfo spec = space.spec();
-    MeridianSpace.deployRules(cluster, spec);
-    if (!tiers.orElse(false) || MeridianSpace.table(spec).shares().size() > 1) {
+    MeridianSpace.deployRules(cluster, spec, deployment.replicas());
+    if (!tiers.orElse(false) || hasTiers(spec)) {
       return spec;
     }
     progress.accept("dividing the partitions into tiers");
@@ -198,15 +204,16 @@ public final class Loader {
   /** Loads agree in this only if they make the same tuples. Another version may cut otherwise. */
   private static long[] fingerprint(Overview overview, Job job) {
     Graph map = job.graph().map();
+    var rest = new Fingerprint();
+    if (map != null) {
+      Graph turns = Objects.requireNonNull(map.split()).graph();
+      rest.add(turns.ids()).add(turns.firstEdge()).add(turns.heads()).add(turns.weights());
+    }
+    for (Origin one : job.origins()) {
+      rest.add(one.name().chars().toArray()).add(one.vertices()).add(one.limit().orElse(-1));
+    }
     return new long[] {
-      overview.fingerprint(),
-      map == null ? 0 : Objects.requireNonNull(map.split()).fingerprint(),
-      job.origins().stream()
-          .map(one -> List.of(one.name(), Arrays.hashCode(one.vertices()), one.limit()))
-          .toList()
-          .hashCode(),
-      checksum(Loader.class),
-      checksum(Meridian.class)
+      overview.fingerprint(), rest.finish(), checksum(Loader.class), checksum(Meridian.class)
     };
   }
 
@@ -228,13 +235,16 @@ public final class Loader {
     }
   }
 
-  private Space spaceFor(long[] fingerprint, Share share, Class<? extends Program> rules) {
-    if (!share.isFirst()) {
+  private Space spaceFor(long[] fingerprint, Job job, Class<? extends Program> rules) {
+    if (!job.share().isFirst()) {
       return awaitSpace(fingerprint);
     }
-    Optional<Space> begun = begunSpace(fingerprint);
+    Optional<Space> begun =
+        begunSpace(fingerprint)
+            .filter(space -> job.tiers().stream().allMatch(wish -> wish == hasTiers(space.spec())));
     if (begun.isPresent()) {
       progress.accept("going on with an unfinished load");
+      MeridianSpace.deployRules(cluster, begun.get().spec(), deployment.replicas());
       return begun.get();
     }
     Optional<SpaceInfo> unfinished = cluster.find(name);
@@ -245,7 +255,7 @@ public final class Loader {
       cluster.dropIfUnchanged(unfinished.get());
     }
     Space space = MeridianSpace.open(cluster, cluster.deploy(name, rules, deployment));
-    Tenure.label(space.within(PATIENCE), fingerprint);
+    Tenure.label(cluster, space.within(PATIENCE), fingerprint);
     return space;
   }
 

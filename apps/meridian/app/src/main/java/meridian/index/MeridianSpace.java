@@ -1,5 +1,6 @@
 package meridian.index;
 
+import java.util.OptionalInt;
 import meridian.rules.Unreported;
 import blackboard.api.Program;
 import blackboard.client.Blackboard;
@@ -77,11 +78,16 @@ public final class MeridianSpace {
     return cluster.deploy(space.spec().name(), MeridianInPlace.class, Deployment.DEFAULT);
   }
 
-  /** Deploys this build's rules unless they run already, since nodes compile new ones afresh. */
-  static void deployRules(Blackboard cluster, SpaceInfo spec) {
+  /**
+   * Deploys this build's rules unless they run already, since nodes compile new ones afresh.
+   *
+   * @param replicas empty to leave them as they are
+   */
+  static void deployRules(Blackboard cluster, SpaceInfo spec, OptionalInt replicas) {
     byte[] jar = ProgramJar.of(rules(spec).getClass());
-    if (!HexFormat.of().formatHex(Digests.sha256().digest(jar)).equals(spec.program())) {
-      cluster.deploy(spec.name(), jar, Deployment.DEFAULT);
+    if (replicas.isPresent()
+        || !HexFormat.of().formatHex(Digests.sha256().digest(jar)).equals(spec.program())) {
+      cluster.deploy(spec.name(), jar, new Deployment(OptionalInt.empty(), false, replicas));
     }
   }
 }

@@ -109,6 +109,9 @@ final class Release {
       int end = freeCells(before) + plan.cellCount();
       space.write(new Steer(new Steer.Begin(number, loader, end), turn));
       after = state();
+      if (after.releases().lastMap() < number) {
+        throw new BadInputException("this load could not begin; 'blackboard parked' says why");
+      }
     } while (!isBuilding(after) || after.served().map() != before.served().map());
     old = after.served();
     map = after.releases().lastMap();

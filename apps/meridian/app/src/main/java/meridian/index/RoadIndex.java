@@ -289,6 +289,7 @@ public final class RoadIndex {
    * @param start empty at first, then the last page's {@code next}
    */
   public ChangePage changes(OptionalLong start, int most) {
+    refuseIfDamaged();
     return ChangePage.read(tables, far(), catalog.root(), start.orElse(0), most);
   }
 
@@ -311,6 +312,7 @@ public final class RoadIndex {
     while (true) {
       long map = servedMap(space);
       List<Standing> all = space.readAll(Match.of(Standing.class));
+      refuseIfDamaged(space.freshVersion().parked());
       if (servedMap(space) == map) {
         return all.stream()
             .filter(standing -> isOf(map, standing))
@@ -374,12 +376,17 @@ public final class RoadIndex {
 
   /** Up to {@code most} edges with an end in a box, fastest first. */
   public List<Road> roads(Box box, int most) {
+    refuseIfDamaged();
     return atlas().map(atlas -> atlas.roads(box, most)).orElse(List.of());
   }
 
   /** A change that a failed task has not applied would make answers wrong without a sign. */
   private void refuseIfDamaged() {
-    if (tables.parkedCount() > 0) {
+    refuseIfDamaged(tables.parkedCount());
+  }
+
+  private static void refuseIfDamaged(long parked) {
+    if (parked > 0) {
       throw new BlackboardException.Refused(
           BlackboardException.Reason.UNAVAILABLE,
           "the index is not up to date, because tasks have failed; 'blackboard parked' says why, and 'meridian load --replace' builds it again");

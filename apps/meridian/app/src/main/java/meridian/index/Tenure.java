@@ -46,26 +46,38 @@ final class Tenure {
   private final Blackboard cluster;
   private final Space space;
   private final Share share;
+  private final long[] fingerprint;
   private final long loader = UUID.randomUUID().getLeastSignificantBits();
   private volatile int permittedRevision;
 
-  Tenure(Blackboard cluster, Space space, Share share) {
+  Tenure(Blackboard cluster, Space space, Share share, long[] fingerprint) {
     this.cluster = cluster;
     this.space = space;
     this.share = share;
+    this.fingerprint = fingerprint;
     if (share.isFirst()) {
       permittedRevision = revision();
       Label label = unfinishedLabel();
-      relabel(new Label(label.fingerprint, loader, label.closed));
+      relabel(new Label(fingerprint, loader, label.closed));
     } else {
       renew();
     }
   }
 
-  /** Marks a new space as being for loads with this fingerprint. */
-  static void label(Space space, long[] fingerprint) {
-    space.write(new Label(fingerprint, 0, false).row());
-    space.freshVersion();
+  /**
+   * Marks a new space as being for loads with this fingerprint. A deploy that was held up may have
+   * found another loader's space, so this leaves any label or graph alone.
+   */
+  static void label(Blackboard cluster, Space space, long[] fingerprint) {
+    int revision = revision(cluster, space);
+    if (Label.of(space).isEmpty() && !isServed(space)) {
+      try {
+        space.async().writeUpTo(revision, List.of(new Label(fingerprint, 0, false).row())).join();
+      } catch (CompletionException e) {
+        throw mayBeFenced(e) ? lost() : e.getCause() instanceof RuntimeException cause ? cause : e;
+      }
+      space.freshVersion();
+    }
   }
 
   static boolean isLabelled(Space space, long[] fingerprint) {
@@ -138,6 +150,10 @@ final class Tenure {
   }
 
   private int revision() {
+    return revision(cluster, space);
+  }
+
+  private static int revision(Blackboard cluster, Space space) {
     return cluster
         .find(space.spec().name())
         .filter(now -> now.id() == space.spec().id())
@@ -155,8 +171,12 @@ final class Tenure {
 
   private Label unfinishedLabel() {
     return Label.of(space)
-        .filter(_ -> space.read(Match.of(Catalog.class).at(Catalog.KEY)).isEmpty())
+        .filter(label -> Arrays.equals(label.fingerprint, fingerprint) && !isServed(space))
         .orElseThrow(Tenure::lost);
+  }
+
+  private static boolean isServed(Space space) {
+    return space.read(Match.of(Catalog.class).at(Catalog.KEY)).isPresent();
   }
 
   private static BadInputException lost() {

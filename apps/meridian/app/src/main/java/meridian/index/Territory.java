@@ -34,7 +34,7 @@ public final class Territory {
       List.of(Shape.class, Weights.class, Clique.class, Places.class);
 
   /** Stands in the views of a mirror that holds everything. */
-  private record Attached(Optional<Territory> territory) {}
+  private record Attached(Optional<Territory> territory) implements MirrorView.Lasting {}
 
   private record Charts(RegionPlan plan, Directory directory) {}
 

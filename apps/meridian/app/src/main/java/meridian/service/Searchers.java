@@ -60,7 +60,7 @@ final class Searchers implements AutoCloseable {
 
   /** Begins on one of these. */
   <T> CompletableFuture<T> runAside(MirrorView view, Lookup<T> lookup) {
-    return aside(CompletableFuture.completedFuture(view), lookup, MOST_RESTARTS);
+    return view.hold(aside(CompletableFuture.completedFuture(view), lookup, MOST_RESTARTS));
   }
 
   private <T> CompletableFuture<T> aside(

@@ -182,20 +182,37 @@ final class Writer {
         key.map(text -> space.once(attempt.map() == 0 ? text : text + "\n" + attempt.map()))
             .orElse(space);
     if (!attempt.served()) {
-      return saver.save(keyed, tuples);
+      return saveOnce(keyed, tuples, attempt.map());
     }
-    var edges = open.edgeBudget().take(batch.newEdges(), attempt.room(), attempt.run());
+    EdgeBudget.Taken edges;
+    try {
+      edges = open.edgeBudget().take(batch.newEdges(), attempt.room(), attempt.run());
+    } catch (HttpError refusal) {
+      if (key.isEmpty()) {
+        throw refusal;
+      }
+      // A repeat needs no room: its edges were added when there was some.
+      return new Recall(open, keyed).firstReply(tuples, refusal, () -> saver.save(keyed, tuples));
+    }
     Backlog.Entry entry = open.backlog().add(batch.tupleOfRow().length, attempt.run());
     if (entry == null) {
       edges.shownIn(0);
       throw HttpError.busy("the cluster is seconds behind the traffic that it has; retry soon");
     }
     return completedFuture(tuples)
-        .thenCompose(all -> saver.save(keyed, all))
+        .thenCompose(all -> saveOnce(keyed, all, attempt.map()))
         .whenComplete((saved, _) -> {
           entry.shownIn(saved == null ? 0 : saved.version());
           edges.shownIn(saved == null ? 0 : saved.version());
         });
+  }
+
+  private CompletableFuture<Saved> saveOnce(AsyncSpace keyed, List<Record> tuples, long map) {
+    CompletableFuture<Saved> saving = saver.save(keyed, tuples);
+    return key.isEmpty() || map != 0
+        ? saving
+        : saving.exceptionallyCompose(
+            error -> new Recall(open, keyed).fromEarlierRelease(tuples, error, saver));
   }
 
   /** The last run in which writes for a map count, or any such run that is at least this one. */

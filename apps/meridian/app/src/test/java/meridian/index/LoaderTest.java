@@ -1,5 +1,6 @@
 package meridian.index;
 
+import meridian.rules.Steer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -289,6 +290,38 @@ class LoaderTest {
     assertThatThrownBy(() -> loader("notes").load(road(1), List.of(), true))
         .hasMessageContaining("another program");
     assertThat(notes.count(Match.of(Note.class))).isEqualTo(1);
+  }
+
+  @Test
+  void aViewThatIsReleasedStillKnowsItsRegion() {
+    loader("regional").load(road(1), List.of(), false);
+    Space space = space("regional");
+    try (Mirror mirror = space.mirror(1 << 20, RoadIndex.TABLES)) {
+      mirror.releaseViewsAfter(Duration.ZERO);
+      var view = mirror.fresh(Duration.ofSeconds(30)).join();
+      var territory = new Territory(0, 2, nobody());
+      territory.attach(view);
+      Object kept = view.shared(Object.class, Object::new);
+      while (kept.equals(view.shared(Object.class, Object::new))) {
+        space.write(Steer.NOTHING);
+        mirror.fresh(Duration.ofSeconds(30)).join();
+      }
+      assertThat(Territory.of(view)).containsSame(territory);
+    }
+  }
+
+  private static Territory.Neighbours nobody() {
+    return new Territory.Neighbours() {
+      @Override
+      public boolean isServed(int region) {
+        return false;
+      }
+
+      @Override
+      public CompletableFuture<Optional<Errand.Finding>> ask(int region, long run, Errand errand) {
+        return CompletableFuture.completedFuture(Optional.empty());
+      }
+    };
   }
 
   @Test

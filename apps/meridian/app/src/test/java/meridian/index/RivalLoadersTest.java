@@ -1,5 +1,11 @@
 package meridian.index;
 
+import meridian.rules.Change;
+import meridian.rules.Edit;
+import meridian.cut.Overview;
+import meridian.graph.Columns;
+import meridian.graph.Pace;
+import meridian.graph.StoredParts;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -52,12 +58,13 @@ class RivalLoadersTest {
       Blackboard cluster = node.client();
       cluster.deploy(SPACE, Meridian.class, Deployment.withPartitions(3));
       Space space = cluster.space(SPACE, new Meridian());
-      Tenure.label(space, new long[] {1});
-      var suspended = new Tenure(cluster, space, new Share(1, 2));
-      var second = new Tenure(cluster, space, new Share(2, 2));
+      long[] graph = {1};
+      Tenure.label(cluster, space, graph);
+      var suspended = new Tenure(cluster, space, new Share(1, 2), graph);
+      var second = new Tenure(cluster, space, new Share(2, 2), graph);
       suspended.write(page(1)).join();
 
-      var successor = new Tenure(cluster, space, new Share(1, 2));
+      var successor = new Tenure(cluster, space, new Share(1, 2), graph);
       assertThatThrownBy(suspended.write(page(2))::join).hasMessageContaining("its work over");
       second.write(page(3)).join();
       successor.close();
@@ -91,6 +98,64 @@ class RivalLoadersTest {
       assertThatThrownBy(() -> loader(node, heldUp).load(road(2), List.of(), false))
           .hasMessageContaining("so it stays");
       assertThat(node.client().space(SPACE).count(Match.of(Catalog.class))).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aLoaderWhoseDeployCameLateLeavesTheOthersLoadAlone() {
+    try (Embedded node = Embedded.start()) {
+      Blackboard cluster = node.client();
+      long[] other = {1};
+      Consumer<String> rival =
+          step -> {
+            if (step.equals(Assembly.BUILDING)) {
+              Space space = cluster.space(SPACE, new Meridian());
+              Tenure.label(cluster, space, other);
+              assertThatThrownBy(() -> new Tenure(cluster, space, Share.ALL, other))
+                  .hasMessageContaining("its work over");
+            }
+          };
+      loader(node, rival).load(road(1), List.of(), false);
+      assertThat(cluster.space(SPACE).count(Match.of(Catalog.class))).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aFirstLoadDoesNotEndWithTasksParked() {
+    try (Embedded node = Embedded.start()) {
+      Consumer<String> failing =
+          step -> {
+            if (step.equals(Assembly.BUILDING)) {
+              node.client()
+                  .space(SPACE, new Meridian())
+                  .write(new Change(1L << 39, new Edit.Lift(0, 0)));
+            }
+          };
+      assertThatThrownBy(() -> loader(node, failing).load(road(1), List.of(), false))
+          .hasMessageContaining("tasks keep failing");
+    }
+  }
+
+  @Test
+  void editsThatCancelInAHashCodeMakeAnotherGraph() {
+    assertThat(fingerprint(90, 90)).isNotEqualTo(fingerprint(91, 59));
+  }
+
+  private static long fingerprint(int one, int other) {
+    EdgeList edges = new EdgeList(2);
+    edges.add(0, 1, one);
+    edges.add(0, 2, other);
+    var parts = StoredParts.of(edges.toGraph(3), StoredParts.BLOCK_SIZE, Columns.TEMPORARY);
+    return new Overview(parts, new Pace(_ -> {}, "", 3)).fingerprint();
+  }
+
+  @Test
+  void aReleaseAsksTheClusterForItsReplicas() {
+    try (Embedded node = Embedded.start()) {
+      loader(node, _ -> {}).load(road(1), List.of(), false);
+      var five = new Loader(node.client(), SPACE, Deployment.DEFAULT.withReplicas(5), _ -> {});
+      assertThatThrownBy(() -> five.load(road(1), List.of(), true))
+          .hasMessageContaining("5 replicas need 5 nodes");
     }
   }
 

@@ -1,5 +1,6 @@
 package meridian.service;
 
+import meridian.rules.AddedEdges;
 import java.util.Arrays;
 import meridian.graph.Columns;
 import meridian.graph.StoredParts;
@@ -567,7 +568,9 @@ class ReleaseTest {
                 row -> space.remove(Match.of(Clique.class).at(Names.key(row.cell())), row.of()));
     damage.run();
     post("traffic", "1,2,5");
-    assertThat(call("GET", "/v1/route?from=1&to=2", "", null).statusCode()).isEqualTo(503);
+    for (String target : List.of("route?from=1&to=2", "traffic", "origins", "roads?box=0,-1,1,1")) {
+      assertThat(call("GET", "/v1/" + target, "", null).statusCode()).as(target).isEqualTo(503);
+    }
     space.write(cliques);
     post("traffic", "1,2,6");
     space.freshVersion();
@@ -596,6 +599,35 @@ class ReleaseTest {
     post("traffic", "1,1300,1 2,1301,1");
     assertThat(time(1, 1300)).isEqualTo(1);
     assertThat(call("POST", "/v1/traffic", far, null).body()).contains("room for 9,998");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRepeatNeedsNoRoomForItsEdges(boolean doors) throws Exception {
+    if (doors) useDoors();
+    JsonNode first = json(call("POST", "/v1/traffic", "1,1300,1", "k"));
+    post("traffic", "1,1300,reset");
+    space.write(new AddedEdges.Recount(false, 10_000));
+    assertThat(time(1, 1300)).isEqualTo(12_990);
+    assertThat(json(call("POST", "/v1/traffic", "1,1300,1", "k"))).isEqualTo(first);
+    assertThat(call("POST", "/v1/traffic", "2,1300,1", "l").statusCode()).isEqualTo(413);
+    assertThat(time(1, 1300)).isEqualTo(12_990);
+    space.write(new AddedEdges.Recount(true, 0));
+    assertThat(time(2, 1300)).isEqualTo(12_980);
+    json(call("POST", "/v1/traffic", "2,1300,1", "l"));
+    assertThat(time(2, 1300)).isEqualTo(1);
+  }
+
+  @Test
+  void speedsThatAnEarlierReleaseSavedAsWeightsCanBeRepeated() {
+    JsonNode first = json(call("POST", "/v1/traffic", "1,2,10000", "k"));
+    space.once("none").write(List.of());
+    post("traffic", "1,2,7");
+    assertThat(json(call("POST", "/v1/speeds", "1,2,40.03", "k"))).isEqualTo(first);
+    assertThat(call("POST", "/v1/speeds", "1,2,50", "k").statusCode()).isEqualTo(400);
+    assertThat(json(call("POST", "/v1/speeds", "1,9,50", "none")).path("rejected")).hasSize(1);
+    assertThat(call("POST", "/v1/speeds", "1,9,50", "k").statusCode()).isEqualTo(400);
+    assertThat(time(1, 2)).isEqualTo(7);
   }
 
   /** Ways 1-2, 2-3, 2-4 and 5-2. A restriction splits node 2, and so its segments. */

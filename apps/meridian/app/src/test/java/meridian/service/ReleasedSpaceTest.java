@@ -91,7 +91,7 @@ class ReleasedSpaceTest {
     }
   }
 
-  /** Here the edge that traffic added stays, but as part of the map, so it is no longer listed. */
+  /** Here the edge that traffic added stays, as traffic. */
   @Test
   void itMovesToTiersWithoutItsFileAndKeepsEveryAnswer() throws Exception {
     Path zip = Path.of(getClass().getResource("/" + FIXTURE).toURI());
@@ -109,11 +109,9 @@ class ReleasedSpaceTest {
         assertThat(new String(load.getInputStream().readAllBytes(), UTF_8))
             .contains("into tiers", "that traffic added: 1", "Loaded 2,025 vertices");
         for (int i = 0; i < lines.size(); i += 2) {
-          if (!lines.get(i).startsWith("GET /v1/traffic")) {
-            assertThat(sorted(answer(service, lines.get(i)), lines.get(i)))
-                .as(lines.get(i))
-                .isEqualTo(sorted(lines.get(i + 1), lines.get(i)));
-          }
+          assertThat(sorted(answer(service, lines.get(i)), lines.get(i)))
+              .as(lines.get(i))
+              .isEqualTo(sorted(lines.get(i + 1), lines.get(i)));
         }
       }
     }
