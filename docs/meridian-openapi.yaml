@@ -93,7 +93,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
     get:
       operationId: listTraffic
-      summary: The edges whose weight is not the loaded one.
+      summary: The edges that are closed, or whose weight is not the loaded one.
       parameters:
         - $ref: "#/components/parameters/stale"
         - $ref: "#/components/parameters/min_run"

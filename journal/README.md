@@ -97,6 +97,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [The graph that a car sees](the-graph-a-car-sees.md)
 - [Zones behind zones](zones-behind-zones.md)
 - [Releasing a map without a pause](releasing-a-map.md)
+- [One reading of an edge, and leftovers that outlive their loader](one-reading-of-an-edge.md)
 - [Loading a graph that nobody holds](loading-in-regions.md)
 - [Two billion edges](two-billion-edges.md)
 - [The chain of top cells](the-chain-of-top-cells.md)

@@ -70,7 +70,8 @@ public final class LoadCommand implements Runnable {
   @Option(
       names = "--leftovers",
       paramLabel = "FILE.csv",
-      description = "Where to list the traffic that does not fit the new graph. Default: SPACE-leftovers.csv.")
+      description =
+          "Where to list the traffic that does not fit the new graph. Default: SPACE-leftovers.csv.")
   private @Nullable Path leftoversFile;
 
   @Option(
@@ -131,8 +132,7 @@ public final class LoadCommand implements Runnable {
       try (var leftovers = new LeftoverReport(leftoversFile, cluster.space)) {
         edges =
             loader.load(
-                new Loader.Job(
-                    graph, origins, replace, leftovers, share, columns, tiers, source));
+                new Loader.Job(graph, origins, replace, leftovers, share, columns, tiers, source));
       }
       if (share.number() > 1) {
         System.out.printf("Loaded part %s in %.1f s%n", part, progress.seconds());

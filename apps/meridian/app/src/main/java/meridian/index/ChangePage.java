@@ -1,17 +1,18 @@
 package meridian.index;
 
-import meridian.rules.EdgeState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import meridian.graph.TrafficRow;
+import meridian.rules.EdgeState;
 import meridian.rules.Shape;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Some of the edges that are closed or whose weight is not the loaded one, as the rows that would make it so.
+ * Some of the edges that are closed or whose weight is not the loaded one, as the rows that would
+ * make it so.
  *
  * @param next where the next page starts, if there may be one; a page can be empty and still go on
  */

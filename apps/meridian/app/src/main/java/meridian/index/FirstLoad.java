@@ -1,6 +1,5 @@
 package meridian.index;
 
-import meridian.graph.BadInputException;
 import blackboard.client.Match;
 import blackboard.client.Space;
 import java.util.Arrays;
@@ -9,6 +8,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import meridian.graph.BadInputException;
 import meridian.graph.Columns;
 import meridian.graph.Origin;
 import meridian.rules.Catalog;

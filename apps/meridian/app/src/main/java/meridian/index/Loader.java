@@ -1,8 +1,5 @@
 package meridian.index;
 
-import meridian.cut.Fingerprint;
-import meridian.rules.Steer;
-import org.jspecify.annotations.Nullable;
 import blackboard.api.Program;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
@@ -21,6 +18,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
+import meridian.cut.Fingerprint;
 import meridian.cut.Overview;
 import meridian.graph.BadInputException;
 import meridian.graph.Columns;
@@ -33,8 +31,10 @@ import meridian.rules.Catalog;
 import meridian.rules.Meridian;
 import meridian.rules.MeridianWithDoors;
 import meridian.rules.Names;
+import meridian.rules.Steer;
 import meridian.rules.TallMeridian;
 import meridian.rules.TieredMeridian;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deploys Meridian's rules and loads a graph: as a {@link FirstLoad} or, into a space that serves

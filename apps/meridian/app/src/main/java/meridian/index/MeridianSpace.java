@@ -1,7 +1,5 @@
 package meridian.index;
 
-import java.util.OptionalInt;
-import meridian.rules.Unreported;
 import blackboard.api.Program;
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
@@ -13,6 +11,7 @@ import blackboard.program.ProgramJar;
 import blackboard.wire.Digests;
 import blackboard.wire.space.PartitionTable;
 import java.util.HexFormat;
+import java.util.OptionalInt;
 import java.util.stream.Stream;
 import meridian.graph.BadInputException;
 import meridian.rules.Catalog;
@@ -25,6 +24,7 @@ import meridian.rules.Shape;
 import meridian.rules.Steer;
 import meridian.rules.TallMeridian;
 import meridian.rules.TieredMeridian;
+import meridian.rules.Unreported;
 
 /** Opens a space of Meridian's, whichever version loaded it. */
 public final class MeridianSpace {

@@ -1,6 +1,5 @@
 package meridian.index;
 
-import meridian.rules.Successors;
 import blackboard.client.BlackboardException;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
@@ -11,7 +10,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
@@ -20,24 +18,22 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import meridian.graph.BadInputException;
 import meridian.graph.Graph;
 import meridian.graph.Pace;
 import meridian.graph.SplitMap;
-import meridian.graph.TrafficRow;
 import meridian.rules.Catalog;
 import meridian.rules.Change;
 import meridian.rules.Chore;
 import meridian.rules.Define;
-import meridian.rules.Edit;
 import meridian.rules.Names;
 import meridian.rules.Places;
 import meridian.rules.Releases;
 import meridian.rules.Roster;
 import meridian.rules.Steer;
+import meridian.rules.Successors;
 import meridian.rules.Switch;
 
 /**
@@ -249,7 +245,8 @@ final class Release {
           }
         };
     Catalog catalog = new Assembly(plan, next, depot, progress).build(firstCell).orElseThrow();
-    job.source().ifPresent(source -> upload.all(TrafficBatch.of(source.unloading(), next).tuples()));
+    job.source()
+        .ifPresent(source -> upload.all(TrafficBatch.of(source.unloading(), next).tuples()));
     // The carried rows take other channels, so these must be in a finished run before them.
     own();
     space.write(catalog.at(Catalog.spareKey(next.map())));
@@ -269,7 +266,10 @@ final class Release {
           LongStream.of(cells)
               .skip(first)
               .limit(CELLS_PER_RUN)
-              .mapToObj(cell -> new Chore(cell, new Chore.HandOver(succession.of(cell, next, job.source().isPresent()))))
+              .mapToObj(cell ->
+                  new Chore(
+                      cell,
+                      new Chore.HandOver(succession.of(cell, next, job.source().isPresent()))))
               .toList());
       own();
     }

@@ -1,23 +1,23 @@
 package meridian.index;
 
-import java.util.ArrayList;
-import java.util.stream.IntStream;
-import meridian.graph.SplitMap;
-import meridian.graph.TrafficRow;
-import meridian.rules.EdgeState;
-import meridian.rules.Edit;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.Space;
 import com.carrotsearch.hppc.LongObjectHashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import meridian.graph.BadInputException;
 import meridian.graph.Copy;
 import meridian.graph.EdgeList;
 import meridian.graph.Graph;
+import meridian.graph.SplitMap;
+import meridian.graph.TrafficRow;
 import meridian.rules.Catalog;
+import meridian.rules.EdgeState;
+import meridian.rules.Edit;
 import meridian.rules.Names;
 import meridian.rules.Places;
 import meridian.rules.Shape;
@@ -88,7 +88,8 @@ public record ServedGraph(Source source, Graph graph) {
           }
         });
     if (!unloading.isEmpty()) {
-      progress.accept("making room for the edges that traffic added: %,d".formatted(unloading.size()));
+      progress.accept(
+          "making room for the edges that traffic added: %,d".formatted(unloading.size()));
     }
     boolean located = cells.stream().anyMatch(cell -> cell.longitudes().length > 0);
     Graph graph = edges.toGraph(ids).withCoordinates(located ? at : null);

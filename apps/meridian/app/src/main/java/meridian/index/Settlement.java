@@ -135,8 +135,8 @@ final class Settlement {
     return edges.stream()
         .flatMapToLong(edge ->
             LongStream.of(next.of(edge.from()))
-                .flatMap(tail ->
-                    LongStream.of(next.of(edge.to())).map(head -> Names.entry(tail, head))))
+                .flatMap(
+                    tail -> LongStream.of(next.of(edge.to())).map(head -> Names.entry(tail, head))))
         .map(Names::key)
         .distinct()
         .toArray();

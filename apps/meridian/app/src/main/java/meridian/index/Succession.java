@@ -156,6 +156,10 @@ final class Succession {
             counts.add(next.countOfId(ids.longAt(node)));
           }
         });
-    return new Successors(next.map(), vertices.toArray(), firsts.toArray(), sameGraph ? new int[0] : counts.toArray());
+    return new Successors(
+        next.map(),
+        vertices.toArray(),
+        firsts.toArray(),
+        sameGraph ? new int[0] : counts.toArray());
   }
 }

@@ -1,6 +1,5 @@
 package meridian.index;
 
-import meridian.rules.Steer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -44,6 +43,7 @@ import meridian.rules.Names;
 import meridian.rules.Places;
 import meridian.rules.Shape;
 import meridian.rules.Standing;
+import meridian.rules.Steer;
 import meridian.rules.Weights;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;

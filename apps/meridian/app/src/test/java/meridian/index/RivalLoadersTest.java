@@ -1,11 +1,5 @@
 package meridian.index;
 
-import meridian.rules.Change;
-import meridian.rules.Edit;
-import meridian.cut.Overview;
-import meridian.graph.Columns;
-import meridian.graph.Pace;
-import meridian.graph.StoredParts;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,9 +12,15 @@ import blackboard.node.Embedded;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import meridian.cut.Overview;
+import meridian.graph.Columns;
 import meridian.graph.EdgeList;
 import meridian.graph.Graph;
+import meridian.graph.Pace;
+import meridian.graph.StoredParts;
 import meridian.rules.Catalog;
+import meridian.rules.Change;
+import meridian.rules.Edit;
 import meridian.rules.IdPage;
 import meridian.rules.Meridian;
 import org.junit.jupiter.api.Test;

@@ -1,11 +1,5 @@
 package meridian.service;
 
-import meridian.rules.AddedEdges;
-import java.util.Arrays;
-import meridian.graph.Columns;
-import meridian.graph.StoredParts;
-import meridian.index.ServedGraph;
-import meridian.index.Share;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,15 +31,20 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import meridian.graph.Columns;
 import meridian.graph.EdgeList;
 import meridian.graph.Graph;
 import meridian.graph.Origin;
+import meridian.graph.StoredParts;
 import meridian.graph.TrafficRow;
 import meridian.index.Leftovers;
 import meridian.index.Loader;
 import meridian.index.MeridianSpace;
 import meridian.index.RoadIndex;
+import meridian.index.ServedGraph;
+import meridian.index.Share;
 import meridian.osm.OpenStreetMap;
+import meridian.rules.AddedEdges;
 import meridian.rules.Catalog;
 import meridian.rules.Clique;
 import meridian.rules.IdPage;
@@ -165,21 +165,21 @@ class ReleaseTest {
 
   private Leftovers leftovers() {
     return new Leftovers() {
-          @Override
-          public void traffic(TrafficRow row) {
-            leftOver.add(row.from() + "," + row.to() + "," + row.weight());
-          }
+      @Override
+      public void traffic(TrafficRow row) {
+        leftOver.add(row.from() + "," + row.to() + "," + row.weight());
+      }
 
-          @Override
-          public void failed(TrafficRow row) {
-            leftOver.add("failed " + row.from() + "," + row.to() + "," + row.weight());
-          }
+      @Override
+      public void failed(TrafficRow row) {
+        leftOver.add("failed " + row.from() + "," + row.to() + "," + row.weight());
+      }
 
-          @Override
-          public void members(String origin, List<Long> vertices, boolean removed) {
-            leftOver.add(origin + vertices + (removed ? " removed" : ""));
-          }
-        };
+      @Override
+      public void members(String origin, List<Long> vertices, boolean removed) {
+        leftOver.add(origin + vertices + (removed ? " removed" : ""));
+      }
+    };
   }
 
   private HttpResponse<String> call(

@@ -175,7 +175,8 @@ public final class Releasing {
     };
   }
 
-  private Releases begin(Steer.Begin begin, long turn, Releases state, Slot<Catalog> served, Out out) {
+  private Releases begin(
+      Steer.Begin begin, long turn, Releases state, Slot<Catalog> served, Out out) {
     if (begin.map() != state.lastMap() + 1 || state.hasOvertaken(turn, out.run())) {
       return state;
     }
@@ -208,7 +209,8 @@ public final class Releasing {
     return state.with(state.next().filter(next -> next.map() != map));
   }
 
-  private void switchMap(Switch order, Slot<Releases> slot, Slot<Catalog> served, Rows<Unreported> owed, Out out) {
+  private void switchMap(
+      Switch order, Slot<Releases> slot, Slot<Catalog> served, Rows<Unreported> owed, Out out) {
     Releases state = slot.get();
     long earliest = state.building(order.built().map()).map(Releases.Next::earliestRun).orElse(0L);
     if (earliest == 0 || out.run() < earliest || state.originChanges() != order.originChanges()) {
@@ -266,7 +268,10 @@ public final class Releasing {
         && next.map() > successor
         && out.joint()) {
       slot.set(weights.handedTo(Optional.of(next)));
-      Forwarding.send(next, EdgeState.touched(shape.get(), weights), change -> out.emit(index.changes(), change));
+      Forwarding.send(
+          next,
+          EdgeState.touched(shape.get(), weights),
+          change -> out.emit(index.changes(), change));
     } else if (chore.duty() instanceof Chore.LetGo(long map) && map == successor) {
       slot.set(weights.handedTo(Optional.empty()));
     } else if (chore.duty() instanceof Chore.Retire) {

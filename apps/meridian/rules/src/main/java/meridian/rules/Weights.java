@@ -9,8 +9,8 @@ import java.util.Optional;
  * @param edges each edge's weight now, by its slot in {@link Shape.Edges}
  * @param up for each arc, the least time from its lower end to its head over lower vertices
  * @param down the same in the other direction
- * @param successors where traffic also goes, while the next map is being built; once retired,
- *     where it went
+ * @param successors where traffic also goes, while the next map is being built; once retired, where
+ *     it went
  * @param retired whether its map has been replaced, so that nothing changes any more
  * @param stated a bit for each slot whose edge traffic has given its loaded weight or a speed of 0
  *     since it was last reset; empty if there is none
