@@ -55,7 +55,7 @@ final class LeftoverReport implements Leftovers, AutoCloseable {
         target = target.toRealPath();
       }
       if (Files.isRegularFile(target) || !Files.exists(target)) {
-        Path folder = target.toAbsolutePath().getParent();
+        Path folder = target.toAbsolutePath().resolveSibling(".");
         if (!Files.isWritable(folder)) {
           throw new AccessDeniedException(folder.toString());
         }
