@@ -3,6 +3,7 @@ package blackboard.client;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import blackboard.wire.space.Key;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.program.Schema;
@@ -41,6 +42,7 @@ public final class AsyncSpace {
   final ReplyRoom room;
   private final Typing typing;
   private final Optional<String> idempotencyKey;
+  private final Runnable beforeChange;
   private final Client client;
   private final Partitions partitions;
 
@@ -50,7 +52,8 @@ public final class AsyncSpace {
         new Typing(open, program),
         open.client.settings.timeoutMillis(),
         Optional.empty(),
-        ReplyRoom.UNBOUNDED);
+        ReplyRoom.UNBOUNDED,
+ () -> {});
   }
 
   private AsyncSpace(
@@ -58,7 +61,9 @@ public final class AsyncSpace {
       Typing typing,
       long timeoutMillis,
       Optional<String> idempotencyKey,
-      ReplyRoom room) {
+      ReplyRoom room,
+      Runnable beforeChange) {
+    this.beforeChange = beforeChange;
     this.room = room;
     this.open = open;
     this.typing = typing;
@@ -90,17 +95,31 @@ public final class AsyncSpace {
   }
 
   public AsyncSpace once(String idempotencyKey) {
-    return new AsyncSpace(open, typing, timeoutMillis, Optional.of(idempotencyKey), room);
+    return new AsyncSpace(open, typing, timeoutMillis, Optional.of(idempotencyKey), room, beforeChange);
   }
 
   public AsyncSpace within(Duration timeout) {
-    return new AsyncSpace(open, typing, Math.max(1, millis(timeout)), idempotencyKey, room);
+    return new AsyncSpace(open, typing, Math.max(1, millis(timeout)), idempotencyKey, room, beforeChange);
   }
 
   /** For a server: the space, with what its pages, polls and queries fetch charged to a room. */
   @Internal
   public AsyncSpace charging(ReplyRoom replyRoom) {
-    return new AsyncSpace(open, typing, timeoutMillis, idempotencyKey, replyRoom);
+    return new AsyncSpace(open, typing, timeoutMillis, idempotencyKey, replyRoom, beforeChange);
+  }
+
+  /** For a server: runs a check as each change sets out, which stops the change by throwing. */
+  @Internal
+  public AsyncSpace checking(Runnable check) {
+    return new AsyncSpace(open, typing, timeoutMillis, idempotencyKey, room, check);
+  }
+
+  /** Starts a change on the network's thread. */
+  <T> CompletableFuture<T> settingOut(Supplier<CompletableFuture<T>> change) {
+    return client.onLoop(() -> {
+      beforeChange.run();
+      return change.get();
+    });
   }
 
   Types types() {
@@ -110,11 +129,13 @@ public final class AsyncSpace {
   /** Runs a call on the network's thread, under the idempotency key if there is one. */
   <T> CompletableFuture<T> changing(
       Supplier<Replay.Content> content, Function<Optional<Replay>, CompletableFuture<T>> call) {
-    if (idempotencyKey.isEmpty()) return client.onLoop(() -> call.apply(Optional.empty()));
+    if (idempotencyKey.isEmpty()) return settingOut(() -> call.apply(Optional.empty()));
     String key = idempotencyKey.get();
-    var replay = new Replay(partitions, key, content.get().add(key).finish());
-    return client.onLoop(
-        () -> replay.check(timeoutMillis).thenCompose(_ -> call.apply(Optional.of(replay))));
+    Key session = content.get().add(key).finish();
+    return settingOut(() -> {
+      var replay = new Replay(partitions, key, session);
+      return replay.check(timeoutMillis).thenCompose(_ -> call.apply(Optional.of(replay)));
+    });
   }
 
   private <R extends Reply> CompletableFuture<R> changeOne(
@@ -126,7 +147,7 @@ public final class AsyncSpace {
         content,
         replay ->
             replay.isPresent()
-                ? replay.get().change(1, partition, change, reply, timeoutMillis)
+                ? replay.get().change(1, partition, change, reply, replay.get().left(timeoutMillis))
                 : partitions.change(partition, change, reply, timeoutMillis));
   }
 
@@ -166,7 +187,7 @@ public final class AsyncSpace {
             : encoded.thenCompose(batch ->
                 changing(
                     batch::content,
-                    replay -> open.writes.write(batch, replay.orElseThrow(), timeoutMillis)));
+                    replay -> open.writes.write(batch, replay.orElseThrow(), replay.orElseThrow().left(timeoutMillis))));
     return saved
         .whenComplete((_, _) ->
             Futures.when(encoded, it -> client.pendingBytes.addAndGet(-it.bytes()), _ -> {}))
@@ -185,7 +206,7 @@ public final class AsyncSpace {
   private <T> CompletableFuture<T> inOrder(CompletableFuture<CallOrder.Sender<T>> encoded) {
     return encoded.isCompletedExceptionally()
         ? failedFuture(encoded.exceptionNow())
-        : client.onLoop(() -> open.order.add(encoded, timeoutMillis));
+        : settingOut(() -> open.order.add(encoded, timeoutMillis));
   }
 
   public CompletableFuture<Long> remove(Match<?> key, long row) {
@@ -373,7 +394,7 @@ public final class AsyncSpace {
             all.stream().map(it -> new Completion(it.lease(), Types.copies(it.outputs()))).toList(),
         (types, all) -> {
           Settling settling = Settling.ofCompletions(partitions, types, all);
-          return client.onLoop(() -> settling.complete(timeoutMillis));
+          return settingOut(() -> settling.complete(timeoutMillis));
         });
   }
 
@@ -478,7 +499,10 @@ public final class AsyncSpace {
   public CompletableFuture<Long> unpark(Optional<String> task, boolean discard) {
     return typing
         .newestTypes()
-        .thenCompose(types -> new Inspection(this).unpark(types, task, discard));
+        .thenCompose(types -> {
+ beforeChange.run();
+ return new Inspection(this).unpark(types, task, discard);
+});
   }
 
   /** By partition. */

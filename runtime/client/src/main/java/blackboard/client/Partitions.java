@@ -204,8 +204,10 @@ final class Partitions {
       int partition,
       Function<RequestId, Request.Change> change,
       Class<R> reply,
+      long begunMillis,
       long timeoutMillis) {
-    LongFunction<Request> request = age -> change.apply(id(shared, sequence, 0, age, partition));
+    LongFunction<Request> request =
+        _ -> change.apply(id(shared, sequence, 0, millis() - begunMillis, partition));
     return convoy.send(() -> sendChange(partition, request, timeoutMillis)).thenApply(reply::cast);
   }
 

@@ -1,7 +1,10 @@
 package blackboard.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import blackboard.wire.space.Timings;
+import blackboard.client.BlackboardException.Unknown;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.wire.Digests;
@@ -22,9 +25,25 @@ import java.util.function.Function;
  * A call under an idempotency key. Its session comes from the key and from what the call asks, so
  * any client that repeats it sends the same request ids and gets the first replies.
  */
-record Replay(Partitions partitions, String key, Key session) {
-  /** How long the check for a reused key may hold up a call that does not need its partition. */
-  private static final long CHECK_MILLIS = 2000;
+final class Replay {
+  private final Partitions partitions;
+  private final String key;
+  private final Key session;
+
+  /** A partition tells a repeat from a new use of the key by when the call was made. */
+  private long begunMillis;
+
+  /** After this, all trace of another attempt may have been swept. */
+  private long endMillis;
+
+  /** On the loop thread, like all its methods. */
+  Replay(Partitions partitions, String key, Key session) {
+    this.partitions = partitions;
+    this.key = key;
+    this.session = session;
+    begunMillis = partitions.millis();
+    endMillis = begunMillis + Timings.RETRY_CHANGE_MILLIS;
+  }
 
   /** Hashes what a call asks. */
   static final class Content {
@@ -77,10 +96,11 @@ record Replay(Partitions partitions, String key, Key session) {
     return length;
   }
 
-  /**
-   * Refuses the call if its key was first used for another. If the partition that knows does not
-   * answer, the call goes on: another call has another session, so at worst both apply.
-   */
+  Key session() {
+    return session;
+  }
+
+  /** Refuses the call if its key was first used for another, or if that cannot be told. */
   CompletableFuture<Boolean> check(long timeoutMillis) {
     Key keyAlone = new Content("key").add(key).finish();
     byte[] mine = Codec.of(Key.class).encode(session);
@@ -91,14 +111,38 @@ record Replay(Partitions partitions, String key, Key session) {
             partitions.home(keyAlone),
             id -> new Request.Remember(id, mine),
             Reply.Remembered.class,
-            Math.min(timeoutMillis, CHECK_MILLIS))
-        .handle((first, failure) -> failure != null || Arrays.equals(first.value(), mine))
-        .thenApply(same -> {
-          if (same) return true;
+            begunMillis,
+            timeoutMillis)
+        .exceptionallyCompose(failure ->
+            failedFuture(
+                Futures.cause(failure) instanceof Unknown unknown
+                    ? new Refused(
+                        unknown.reason(), "cannot look up the key: " + unknown.getMessage())
+                    : failure))
+        .thenApply(first -> {
+          if (Arrays.equals(first.value(), mine)) return true;
           throw new Refused(
               Reason.INVALID,
               "the idempotency key '" + key + "' was used for a different request; use a new one");
         });
+  }
+
+  /** What the call has left of its time. */
+  long left(long timeoutMillis) {
+    return Math.max(1, begunMillis + timeoutMillis - partitions.millis());
+  }
+
+  /** Whatever another attempt at a take does comes after this one's step, and so is still known. */
+  void wonStep(long proposedMillis) {
+    begunMillis = proposedMillis;
+    endMillis = proposedMillis + Timings.IDEMPOTENCY_MILLIS + Timings.RETRY_CHANGE_MILLIS;
+  }
+
+  CompletableFuture<Reply.Step> advance(int home, long after, byte[] step, long timeoutMillis) {
+    long leftMillis = endMillis - partitions.millis();
+    if (leftMillis <= 0) return failedFuture(tooLate("the call was held up for minutes"));
+    var proposal = new Request.Advance(session, after, step);
+    return partitions.ask(home, proposal, Reply.Step.class, 0, Math.min(timeoutMillis, leftMillis));
   }
 
   <R extends Reply> CompletableFuture<R> change(
@@ -107,6 +151,16 @@ record Replay(Partitions partitions, String key, Key session) {
       Function<RequestId, Request.Change> change,
       Class<R> reply,
       long timeoutMillis) {
-    return partitions.changeAs(session, sequence, partition, change, reply, timeoutMillis);
+    return partitions
+        .changeAs(session, sequence, partition, change, reply, begunMillis, timeoutMillis)
+        .exceptionallyCompose(failure ->
+            failedFuture(
+                Futures.isRefusal(failure, Reason.EXPIRED)
+                    ? tooLate(String.valueOf(Futures.cause(failure).getMessage()))
+                    : failure));
+  }
+
+  private Unknown tooLate(String why) {
+    return new Unknown(Reason.UNAVAILABLE, "under the idempotency key '" + key + "', " + why);
   }
 }

@@ -113,6 +113,7 @@ final class Settling {
           piece.partition,
           id -> new Request.Complete(id, piece.completions),
           Reply.class,
+          partitions.millis(),
           timeoutMillis);
     });
   }

@@ -226,14 +226,16 @@ final class Taking {
       Search search = order.search();
       int home = search.inOnePartition() ? search.first() : partitions.home(replay.get().session());
       byte[] mine = Codec.of(Step.class).encode(new Step(tooEarly ? WAIT : choice, chooser));
-      var proposal = new Request.Advance(replay.get().session(), stepNumber, mine);
+      long proposedMillis = partitions.millis();
       Futures.then(
-          partitions.ask(home, proposal, Reply.Step.class, 0, order.timeoutMillis()),
+          replay.get().advance(home, stepNumber, mine, order.timeoutMillis()),
           result,
           latest -> {
             stepNumber = latest.number();
             steppedMillis = partitions.millis();
-            follow(Codec.of(Step.class).decode(latest.value()), choice);
+            Step step = Codec.of(Step.class).decode(latest.value());
+            if (step.chooser() == chooser) replay.get().wonStep(proposedMillis);
+            follow(step, choice);
           });
     }
   }
@@ -258,6 +260,7 @@ final class Taking {
 
   private void take(int partition, Runnable missed) {
     long patienceMillis = Partitions.patience(order.timeoutMillis());
+    long endMillis = partitions.millis() + patienceMillis;
     Function<RequestId, Request.Change> take =
         id -> {
           underWay = new Sent(partition, id);
@@ -268,7 +271,7 @@ final class Taking {
                   order.fit(),
                   order.mostBytes(),
                   replay.isEmpty(),
-                  patienceMillis - id.ageMillis());
+                  endMillis - partitions.millis());
           return new Request.Take(
               id, order.search().filter(), order.most(), order.leaseMillis(), taker);
         };

@@ -214,10 +214,13 @@ final class Writes {
           first.other() != null
               ? first.other()
               : id -> new Request.Write(id, tuples, first.lastRevision());
+      long timeoutMillis = millisLeft(turns.getLast());
+      long dueMillis = partitions.millis() + timeoutMillis;
       Futures.when(
-          partitions.changeInOrder(partition, change, millisLeft(turns.getLast())),
+          partitions.changeInOrder(partition, change, timeoutMillis),
           saved -> {
-            movedMillis = partitions.millis();
+            // An answer that lay unread while this process was paused gives the others no time.
+            movedMillis = Math.min(partitions.millis(), dueMillis);
             lastFailure = "";
             turns.forEach(turn -> turn.version().complete(saved.version()));
             sendNext();
@@ -242,6 +245,10 @@ final class Writes {
         Turn turn = waiting.getFirst();
         if (!lastFailure.isEmpty() && millisLeft(turn) <= 0) {
           turn.version().completeExceptionally(new Refused(Reason.UNAVAILABLE, lastFailure));
+        } else if (millisLeft(turn) < -SLACK_MILLIS) {
+          turn.version()
+              .completeExceptionally(
+                  new Refused(Reason.UNAVAILABLE, "this process was held up past the call's time"));
         }
         if (!turn.version().isDone()) {
           bytes += turn.bytes();

@@ -1,10 +1,10 @@
 package blackboard.web;
 
+import java.util.function.LongSupplier;
 import blackboard.wire.memory.Charge;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.nio.AbstractNioChannel;
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -23,7 +23,14 @@ public final class Call {
   private static final int MAX_KEY_LENGTH = 255;
   private static final int UNANSWERED_PROBES = 2;
 
-  /** The connection that a request came on, and the request's charge. */
+  /** No longer than a node goes on trying a change for its caller. */
+  private static final Duration MAX_PAUSE = Duration.ofSeconds(8);
+
+  /**
+   * The connection that a request came on, and the request's charge.
+   *
+   * @param pausedNanos for how long the process may have stood still since the request arrived
+   */
   record Caller(
       boolean secure,
       Channel channel,
@@ -31,7 +38,14 @@ public final class Call {
       CompletableFuture<Void> abandoned,
       CompletableFuture<Boolean> sent,
       Capacity capacity,
-      Charge charge) {}
+      Charge charge,
+      LongSupplier pausedNanos) {
+    void requireTimely() {
+      if (pausedNanos.getAsLong() > MAX_PAUSE.toNanos()) {
+        throw HttpError.unavailable("this server was paused while the request waited; retry");
+      }
+    }
+  }
 
   private final HttpRequest request;
   private final QueryStringDecoder target;
@@ -126,6 +140,15 @@ public final class Call {
     return key;
   }
 
+  /**
+   * Throws a 503 if the process has been paused for long since the request may have arrived. That
+   * is checked before any handler but a GET's starts, and must be again where a change sets out
+   * later.
+   */
+  public void requireTimely() {
+    caller.requireTimely();
+  }
+
   public byte[] body() {
     return body;
   }
@@ -158,11 +181,7 @@ public final class Call {
     onAbandoned(() -> caller.sent().complete(false));
     return CompletableFuture.supplyAsync(
         () -> {
-          if (caller.channel().isActive()
-              && caller.channel().config().isAutoRead()
-              && caller.channel().unsafe() instanceof AbstractNioChannel.NioUnsafe socket) {
-            socket.read();
-          }
+          var _ = Sockets.readNow(caller.channel());
           return reply;
         },
         caller.thread());

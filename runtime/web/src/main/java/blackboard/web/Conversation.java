@@ -2,6 +2,7 @@ package blackboard.web;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.function.LongSupplier;
 import blackboard.wire.memory.Charge;
 import blackboard.wire.memory.Use;
 import io.netty.buffer.ByteBuf;
@@ -92,6 +93,9 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   /** The request whose body is arriving; null while the rest of a refused one is skipped. */
   private @Nullable HttpRequest request;
 
+  /** For how long the process may have stood still since the latest request arrived. */
+  private LongSupplier pausedNanos = () -> 0;
+
   private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
 
   /** Whether the client holds its body back until it is told to go on. */
@@ -154,6 +158,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
 
   private void begin(ChannelHandlerContext context, HttpRequest head) {
     guest.busy();
+    pausedNanos = guest.pausedFromNow();
     requests++;
     HttpError fault = Protocol.fault(head);
     if (fault != null) {
@@ -204,7 +209,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     byte[] whole = takeBody();
     Call.Caller caller = caller(context);
     CompletableFuture<Response> reply =
-        exchanges.isEmpty() ? routes.answer(head, whole, caller) : inTurn(head, whole, caller);
+        exchanges.isEmpty() && !mayHaveHungUp(head, caller) ? routes.answer(head, whole, caller) : inTurn(head, whole, caller);
     int held = whole.length;
     if (held > 0) {
       var _ = reply.thenRun(() -> room.addAndGet(held));
@@ -220,7 +225,8 @@ final class Conversation extends ChannelInboundHandlerAdapter {
         new CompletableFuture<>(),
         new CompletableFuture<>(),
         capacity,
-        capacity.memory.open(Use.REPLIES));
+        capacity.memory.open(Use.REPLIES),
+ pausedNanos);
   }
 
   private CompletableFuture<Response> inTurn(HttpRequest head, byte[] whole, Call.Caller caller) {
@@ -229,14 +235,24 @@ final class Conversation extends ChannelInboundHandlerAdapter {
             .filter(other -> !(onlyReads(head) && onlyReads(other.request)))
             .map(other -> other.reply)
             .toArray(CompletableFuture<?>[]::new);
-    if (earlier.length == 0) return routes.answer(head, whole, caller);
-    return CompletableFuture.allOf(earlier)
+    CompletableFuture<Void> turn = CompletableFuture.allOf(earlier);
+    if (mayHaveHungUp(head, caller)) {
+      turn = turn.thenRunAsync(() -> Sockets.readNow(caller.channel()), caller.thread());
+    } else if (earlier.length == 0) {
+      return routes.answer(head, whole, caller);
+    }
+    return turn
         .thenComposeAsync(
             _ ->
-                caller.abandoned().isDone()
+                !caller.channel().isActive()
                     ? HttpError.badRequest("the client has hung up").response().now()
                     : routes.answer(head, whole, caller),
             caller.thread());
+  }
+
+  /** After a pause, the end of the stream may lie unread right behind a change. */
+  private static boolean mayHaveHungUp(HttpRequest head, Call.Caller caller) {
+    return !onlyReads(head) && caller.pausedNanos().getAsLong() > 0;
   }
 
   private static boolean onlyReads(HttpRequest head) {

@@ -2,6 +2,8 @@ package blackboard.web;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.function.LongSupplier;
+import java.util.List;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -30,6 +32,22 @@ final class Door extends ChannelInboundHandlerAdapter {
     private volatile long idleSinceNanos = System.nanoTime();
     private boolean used;
 
+    private final Pauses pauses;
+
+    /** The total of the pauses when its socket was last known to hold nothing. */
+    private volatile long emptyAtNanos;
+
+    Guest(Pauses pauses, long emptyAtNanos) {
+      this.pauses = pauses;
+      this.emptyAtNanos = emptyAtNanos;
+    }
+
+    /** Tells for how long the process has stood still since what is now read may have arrived. */
+    LongSupplier pausedFromNow() {
+      long from = emptyAtNanos;
+      return () -> pauses.totalNanos() - from;
+    }
+
     void busy() {
       used = true;
       idleSinceNanos = BUSY;
@@ -57,14 +75,59 @@ final class Door extends ChannelInboundHandlerAdapter {
   private final Set<Channel> open = ConcurrentHashMap.newKeySet();
   private boolean paused;
 
-  Door(Capacity capacity) {
+  private final Pauses pauses;
+
+  /** The total of the pauses when no connection was last known to wait in the queue. */
+  private long emptyAtNanos;
+
+  private long accepted;
+
+  /** Whether some connection may not have been read since the last pause. */
+  private boolean behind;
+
+  Door(Capacity capacity, LongSupplier clock) {
     this.capacity = capacity;
+    pauses = new Pauses(clock);
   }
 
   @Override
-  public void channelRead(ChannelHandlerContext context, Object accepted) {
-    Channel channel = (Channel) accepted;
-    channel.attr(GUEST).set(new Guest());
+  public void channelActive(ChannelHandlerContext context) {
+    context.fireChannelActive();
+    beat(context.channel());
+  }
+
+  /** After a pause, takes in all that has waited, so that what comes later counts as new. */
+  private void beat(Channel listener) {
+    long total = pauses.beat();
+    behind |= emptyAtNanos < total;
+    while (emptyAtNanos < total) {
+      long before = accepted;
+      if (!Sockets.readNow(listener)) break;
+      if (accepted == before && !paused) emptyAtNanos = total;
+    }
+    if (behind) {
+      List<Channel> unread =
+          open.stream().filter(it -> it.attr(GUEST).get().emptyAtNanos < total).toList();
+      unread.forEach(channel -> channel.eventLoop().execute(() -> catchUp(channel, total)));
+      behind = !unread.isEmpty();
+    }
+    if (listener.isOpen() || !open.isEmpty()) {
+      var _ = listener.eventLoop().schedule(() -> beat(listener), Pauses.BEAT_MILLIS, MILLISECONDS);
+    }
+  }
+
+  /** A connection that is moving between threads, or is pushed back, is tried at the next beat. */
+  private static void catchUp(Channel channel, long total) {
+    if (channel.isRegistered() && channel.eventLoop().inEventLoop() && Sockets.readNow(channel)) {
+      channel.attr(GUEST).get().emptyAtNanos = total;
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object connection) {
+    Channel channel = (Channel) connection;
+    accepted++;
+    channel.attr(GUEST).set(new Guest(pauses, emptyAtNanos));
     open.add(channel);
     capacity.connections.incrementAndGet();
     context.fireChannelRead(channel);

@@ -91,6 +91,7 @@ public final class Routes {
     Handler checked =
         call -> {
           takes.check(call);
+          if (!method.equals(HttpMethod.GET)) call.requireTimely();
           return handler.handle(call);
         };
     if (method.equals(HttpMethod.GET) && !pattern.contains("{")) plainGets.put(pattern, checked);

@@ -1,5 +1,6 @@
 package blackboard.web;
 
+import java.util.function.LongSupplier;
 import blackboard.net.Credentials;
 import blackboard.net.Fatal;
 import io.netty.bootstrap.ServerBootstrap;
@@ -57,6 +58,7 @@ public final class WebServer implements AutoCloseable {
   /** The threads of one or more servers, and what those may use together. */
   public static final class Threads implements AutoCloseable {
     private final Capacity capacity;
+    private final LongSupplier clock;
     private final EventLoopGroup workers;
 
     /**
@@ -69,6 +71,11 @@ public final class WebServer implements AutoCloseable {
     private volatile boolean closed;
 
     public Threads(int workerCount, Capacity capacity) {
+      this(workerCount, capacity, System::nanoTime);
+    }
+
+    Threads(int workerCount, Capacity capacity, LongSupplier clock) {
+      this.clock = clock;
       this.capacity = capacity;
       workers = group(workerCount, "http");
       greeters = group(Math.max(1, workerCount / 2), "http-accept");
@@ -152,7 +159,7 @@ public final class WebServer implements AutoCloseable {
             .option(
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(1))
-            .handler(new Door(threads.capacity))
+            .handler(new Door(threads.capacity, threads.clock))
             .childHandler(pipeline(options, routes, threads))
             .bind(address)
             .awaitUninterruptibly();

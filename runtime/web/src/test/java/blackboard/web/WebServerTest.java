@@ -283,7 +283,7 @@ class WebServerTest {
                 options,
                 room,
                 Capacity.alone(),
-                new Door.Guest(),
+                new Door.Guest(new Pauses(() -> 0), 0),
                 new EmbeddedChannel()::eventLoop));
     String cut = request("POST /write", "xxx?").replace("?", "");
     channel.writeInbound(Unpooled.copiedBuffer(cut, UTF_8));

@@ -67,7 +67,6 @@ record Depot(boolean inRuns) implements Program {
     script.finish();
   }
 
-  /** Old replies are swept only in entries that are written anyway. */
   static void keepBusy(Script script, int minutes) {
     for (int second = 0; second < 60 * minutes; second++) {
       script.await(script.space.write(new Rate(-1, second)));

@@ -1,9 +1,12 @@
 package blackboard.sim;
 
 import static blackboard.sim.Depot.JOBS;
+import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.wire.control.NodeStatus;
+import java.util.concurrent.CompletableFuture;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Match;
 import blackboard.core.limits.Limits;
@@ -81,6 +84,132 @@ class RepeatsTest {
     assertThat(script.readAll(Job.class)).containsExactly(new Job(1, 2), new Job(1, 3));
     script.await(space.write(new Job(1, 4)));
     assertThat(script.readAll(Job.class)).hasSize(3);
+  }
+
+  private static Runnable cutOffClients(Script script) {
+    List<String> nodes = script.cluster.nodes().stream().map(SimNode::address).toList();
+    return script.world.network().cut(List.of(script.clients.process.address()), nodes);
+  }
+
+  private static AsyncSpace anotherClient(Script script) {
+    var other = new SimClients("other", script.world, script.cluster);
+    return script.await(other.operator().space("test"));
+  }
+
+  private static void keepBusy(Script script, AsyncSpace space, int seconds) {
+    for (int second = 0; second < seconds; second += 2) {
+      script.await(space.write(new Depot.Rate(-1, second)));
+      script.runFor(2 * SECONDS);
+    }
+  }
+
+  @Test
+  void aRepeatThatIsRetriedPastTheEleventhMinuteGetsTheFirstResult() {
+    Script script = new Script(3, 1, new Depot(false));
+    AsyncSpace other = anotherClient(script);
+    AsyncSpace patient = script.space.within(Duration.ofMinutes(5));
+    script.await(patient.once("write").write(new Job(1, 1), new Job(1, 2)));
+    assertThat(script.await(patient.once("take").take(JOBS))).contains(new Job(1, 1));
+    script.runFor(590 * SECONDS);
+
+    Runnable mend = cutOffClients(script);
+    var write = patient.once("write").write(new Job(1, 1), new Job(1, 2));
+    var take = patient.once("take").take(JOBS);
+    keepBusy(script, other, 200);
+    mend.run();
+
+    script.await(write);
+    assertThat(script.await(take)).contains(new Job(1, 1));
+    assertThat(script.readAll(Job.class)).containsExactly(new Job(1, 2));
+  }
+
+  @Test
+  void aClientThatIsPausedAtAnyPointOfACallDoesNotApplyItLongAfterItsRepeat() {
+    for (long pauseAt = 0; pauseAt < 12; pauseAt++) {
+      Script script = new Script(3, 1, new Depot(false));
+      AsyncSpace other = anotherClient(script);
+      script.await(script.space.write(new Job(1, 1), new Job(1, 2)));
+      var write = script.space.once("write").write(new Job(2, 1));
+      var take = script.space.once("take").take(JOBS);
+      script.runFor(1 + pauseAt * pauseAt * MILLIS / 8);
+      script.clients.process.pause();
+      script.await(other.once("write").write(new Job(2, 1)));
+      script.await(other.once("take").take(JOBS));
+      for (int minute = 0; minute < 25; minute++) {
+        keepBusy(script, other, 2);
+        script.runFor(58 * SECONDS);
+      }
+      script.clients.process.resume();
+      script.await(CompletableFuture.allOf(write, take).handle((_, _) -> true));
+
+      assertThat(script.readAll(Job.class)).containsExactlyInAnyOrder(new Job(1, 2), new Job(2, 1));
+    }
+  }
+
+  @Test
+  void aWriteThatQueuedInAPausedClientIsNotSentAfterItsTime() {
+    Script script = new Script(3, 1, new Depot(false));
+    AsyncSpace other = anotherClient(script);
+    script.await(script.space.write(new Depot.Rate(1, 0)));
+    Runnable hurry = script.world.network().delay(script.clients.process.address(), 50 * MILLIS);
+    var sent = script.space.write(new Depot.Rate(2, 1));
+    script.runFor(10 * MILLIS);
+    var queued = script.space.write(new Depot.Rate(1, 1));
+    script.runFor(10 * MILLIS);
+    script.clients.process.pause();
+    hurry.run();
+    script.runFor(120 * SECONDS);
+    script.await(other.write(new Depot.Rate(1, 2)));
+    script.clients.process.resume();
+    script.await(CompletableFuture.allOf(sent, queued).handle((_, _) -> true));
+
+    assertThat(script.readAll(Depot.Rate.class)).contains(new Depot.Rate(1, 2));
+  }
+
+  @Test
+  void aDifferentCallIsRefusedHoweverLongItsCheckTakes() {
+    Script script = new Script(3, 1, new Depot(false));
+    script.await(script.space.once("k").write(new Job(1, 1)));
+    Runnable mend = cutOffClients(script);
+    var different = script.space.once("k").write(new Job(1, 2));
+    script.runFor(5 * SECONDS);
+    mend.run();
+
+    assertThat(Depot.failureOf(script, different)).hasMessageContaining("a different request");
+    assertThat(script.readAll(Job.class)).containsExactly(new Job(1, 1));
+  }
+
+  @Test
+  void aQuietSpaceForgetsAKeyAndThenRemembersItsNewUse() {
+    Script script = new Script(3, 2, new Depot(false));
+    script.await(script.space.once("k").write(new Job(1, 1)));
+    script.runFor(12 * 60 * SECONDS);
+    script.await(script.space.once("k").write(new Job(1, 1)));
+    script.runFor(9 * 60 * SECONDS);
+    script.await(script.space.once("k").write(new Job(1, 1)));
+
+    assertThat(script.readAll(Job.class)).hasSize(2);
+  }
+
+  @Test
+  void aQuietSpaceGivesUpLargeRepliesAndTheEventsOfAnUnreadWatch() {
+    Script script = new Script(3, 1, new TreeSum(false));
+    Match<TreeSum.Note> notes = Match.of(TreeSum.Note.class);
+    script.await(script.space.watch(notes));
+    script.await(script.space.write(new TreeSum.Note(1, new long[20_000])));
+    script.await(script.space.once("k").take(notes));
+    script.runFor(5 * SECONDS);
+    assertThat(stateBytes(script)).isGreaterThan(300_000);
+
+    script.runFor(12 * 60 * SECONDS);
+    assertThat(stateBytes(script)).isLessThan(100_000);
+  }
+
+  private static long stateBytes(Script script) {
+    return script.leader(script.partition(0)).status().orElseThrow().replicas().stream()
+        .filter(replica -> replica.group().equals(script.partition(0)))
+        .mapToLong(NodeStatus.Replica::sizeBytes)
+        .sum();
   }
 
   /** Keeps a way to deliver each call to a partition again. */

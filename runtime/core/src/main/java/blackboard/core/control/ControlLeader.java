@@ -170,6 +170,10 @@ final class ControlLeader {
         Changes.spec(latest.map(), space);
         confirm(caller, new ControlReply.History(latest.historyOf(space)));
       }
+      case ControlRequest.GetReceipt(long token) ->
+          confirm(
+              caller,
+              latest.replyTo(token).orElseThrow(() -> new Refusal(Why.NOT_FOUND, "no such change")));
       case ControlRequest.GetJar(String program) -> {
         Jar jar =
             latest

@@ -514,6 +514,9 @@ final class Leader {
     // A tuple grows older also while it has no task: while it is parked, or its rule is paused.
     boolean timersRun = nextTimerMillis() != Long.MAX_VALUE || Tuples.anyIsAging(context.store);
     boolean housekeeping = timersRun || senders.canTrim();
+    if (calls.sweepDueMillis() <= context.clockMillis) {
+      calls.sweep();
+    }
     if (phaseMustBeLogged
         || !context.store.isUntouchedSince(log.newest())
         || (housekeeping && context.clockMillis - loggedMillis >= HOUSEKEEPING_MILLIS)) {
@@ -524,7 +527,8 @@ final class Leader {
       loggedMillis = context.clockMillis;
       housekeeping = timersRun;
     }
-    return housekeeping ? loggedMillis + HOUSEKEEPING_MILLIS : Long.MAX_VALUE;
+    return Math.min(
+ calls.sweepDueMillis(), housekeeping ? loggedMillis + HOUSEKEEPING_MILLIS : Long.MAX_VALUE);
   }
 
   private long nextTimerMillis() {

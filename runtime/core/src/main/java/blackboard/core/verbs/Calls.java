@@ -190,7 +190,7 @@ public final class Calls implements Audience {
         .filter(sent ->
             sent.term() != term
                 || context.clockMillis - sent.millis()
-                    > Timings.IDEMPOTENCY_MILLIS - id.ageMillis())
+                    > id.mostAgeMillis() - id.ageMillis())
         .isPresent();
   }
 
@@ -390,6 +390,10 @@ public final class Calls implements Audience {
     return leases.nextEndMillis();
   }
 
+  public long sweepDueMillis() {
+    return sessions.sweepDueMillis();
+  }
+
   public void sweep() {
     sessions.sweep();
   }
@@ -419,6 +423,8 @@ public final class Calls implements Audience {
       }
     } catch (Refusal refusal) {
       outgoing.answerIfLeading(call.caller, refusal.reply);
+    } catch (Sessions.MustRedate _) {
+      outgoing.answer(call.caller, redate());
     } catch (Turn.MustQueue must) {
       queue(call, turn.engine(), must.spots);
       return;

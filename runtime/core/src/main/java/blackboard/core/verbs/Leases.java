@@ -43,7 +43,8 @@ public final class Leases {
   /** The end of a lease that reached nobody, and so counts as no delivery. */
   private static final long UNDELIVERED = -1;
 
-  private static final long MAX_MILLIS = 365L * 24 * 60 * 60 * 1000;
+  /** Only so that no sum overflows. */
+  private static final long MAX_MILLIS = Long.MAX_VALUE / 4;
 
   /** A lease may lose one part in so many to its batch, which spares most a second write. */
   private static final int SLACK_PARTS = 20;

@@ -1,5 +1,7 @@
 package blackboard.core.verbs;
 
+import java.util.Arrays;
+import blackboard.core.store.Row;
 import blackboard.core.engine.Trees;
 import blackboard.core.progress.Balance;
 import blackboard.core.store.Store;
@@ -24,6 +26,9 @@ final class ReplyLog {
   private static final int LEAST_SLOTS = 16;
   private static final long HASH_BITS = 0xffff_ffff_0000_0000L;
 
+  /** A reply, which is empty if it has been dropped, and when it was given. */
+  record Entry(long millis, byte[] reply) {}
+
   private final Store store;
 
   /**
@@ -40,9 +45,11 @@ final class ReplyLog {
     this.store = store;
   }
 
-  byte @Nullable [] find(RequestId id) {
+  /** The latest, since an id is used again once its key has been forgotten. */
+  @Nullable Entry find(RequestId id) {
     prepare();
     long hash = hash(id.session(), id.sequence());
+    Entry latest = null;
     for (int at = home(hash); slots[at] != 0; at = next(at)) {
       byte[] row =
           ((slots[at] ^ hash) & HASH_BITS) == 0
@@ -51,11 +58,24 @@ final class ReplyLog {
       if (row != null) {
         var in = new Input(row);
         if (readSession(in).equals(id.session()) && in.varLong() == id.sequence()) {
-          return in.raw(in.remaining());
+          latest = new Entry(new Input(row).varLong(), in.raw(in.remaining()));
         }
       }
     }
-    return null;
+    return latest;
+  }
+
+  static boolean holds(Row row) {
+    return row.high() == KEY && row.low() == KEY && row.row() < Sessions.FLOOR;
+  }
+
+  /** Leaves a row only its time and id. */
+  void dropReply(Row row) {
+    var in = new Input(row.bytes());
+    var _ = readSession(in);
+    long _ = in.varLong();
+    int length = row.bytes().length - in.remaining();
+    store.put(Trees.SESSIONS, KEY, KEY, row.row(), Arrays.copyOf(row.bytes(), length));
   }
 
   /** Completes a row that holds its time so far, and stores it. */

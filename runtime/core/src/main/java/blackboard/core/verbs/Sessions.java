@@ -29,8 +29,15 @@ final class Sessions {
 
   private static final long LATEST_STEP = Long.MAX_VALUE;
 
-  /** A step must outlast the reply to the request that it leads to, which is retried this long. */
-  private static final long STEP_HEAD_START_MILLIS = Timings.RETRY_CHANGE_MILLIS;
+  /** A step must outlast the id of the request that it leads to, which may be retried first. */
+  private static final long STEP_HEAD_START_MILLIS =
+      Timings.RETRY_CHANGE_MILLIS + Timings.KEEP_SHARED_ID_MILLIS - Timings.KEEP_REPLY_MILLIS;
+
+  /** A row of the log with no more bytes keeps its reply for as long as its id. */
+  private static final int SMALL_ROW_BYTES = 256;
+
+  /** Sweeping alone is worth an entry only this often. */
+  private static final long IDLE_SWEEP_MILLIS = 1000;
 
   private static final long SWEEP_MILLIS = 100;
 
@@ -44,6 +51,21 @@ final class Sessions {
   private final ReplyLog replyLog;
   private @Nullable Row sweepFrom;
   private long sweptMillis;
+
+  /** No row needs sweeping before this, as far as the last whole pass has shown. */
+  private long restEndMillis = Timings.KEEP_REPLY_MILLIS;
+
+  /** The same, for the pass that is under way. */
+  private long nextRestEndMillis;
+
+  /** Whether a copy is a repeat or a new use of its key depends on how long it was on its way. */
+  static final class MustRedate extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    MustRedate() {
+      super(null, null, false, false);
+    }
+  }
 
   Sessions(Context context) {
     this.context = context;
@@ -61,11 +83,21 @@ final class Sessions {
     if (stored != null) {
       return stored.raw(stored.remaining());
     }
-    byte[] logged = replyLog.find(id);
+    ReplyLog.Entry logged = replyLog.find(id);
     if (logged != null) {
-      return logged;
+      long ageAtCall = context.clockMillis - id.ageMillis() - logged.millis();
+      if (ageAtCall <= Timings.KEEP_REPLY_MILLIS) {
+        if (logged.reply().length == 0) {
+          throw new Refusal(Reply.Why.EXPIRED, "the request was applied, and its reply is gone");
+        }
+        return logged.reply();
+      }
+      long delayMillis = id.sentAfter().map(it -> context.clockMillis - it.millis()).orElse(0L);
+      if (ageAtCall - delayMillis <= Timings.KEEP_REPLY_MILLIS - Timings.CALL_MILLIS) {
+        throw new MustRedate();
+      }
     }
-    if (id.sequence() < floor(id.session()) || id.ageMillis() > Timings.IDEMPOTENCY_MILLIS) {
+    if (id.sequence() < floor(id.session()) || id.ageMillis() > id.mostAgeMillis()) {
       throw new Refusal(
           Reply.Why.EXPIRED, "the request is too old to tell whether it was applied before");
     }
@@ -75,7 +107,7 @@ final class Sessions {
   void record(RequestId id, byte[] reply) {
     Key session = id.session();
     Output row = stamped();
-    if (id.doneBelow() <= 0) {
+    if (id.isShared()) {
       replyLog.add(row, id, reply);
       return;
     }
@@ -123,14 +155,24 @@ final class Sessions {
     return last;
   }
 
-  /** Removes some old rows. It waits for an entry that is being written anyway. */
+  /** When to sweep even if no entry is being written. */
+  long sweepDueMillis() {
+    return store.isEmpty(Trees.SESSIONS)
+        ? Long.MAX_VALUE
+        : Math.max(restEndMillis, sweptMillis + IDLE_SWEEP_MILLIS);
+  }
+
+  /** Removes some old rows. */
   void sweep() {
     long sweeps =
         Math.min(SWEEPS_PER_PASS / 60, (context.clockMillis - sweptMillis) / SWEEP_MILLIS);
-    if (sweeps <= 0 || context.clockMillis < Timings.KEEP_REPLY_MILLIS) {
+    if (sweeps <= 0 || context.clockMillis < restEndMillis) {
       return;
     }
     sweptMillis = context.clockMillis;
+    if (sweepFrom == null) {
+      nextRestEndMillis = context.clockMillis + Timings.KEEP_REPLY_MILLIS;
+    }
     long most = sweeps * (MIN_ROWS_PER_SWEEP + store.rowCount(Trees.SESSIONS) / SWEEPS_PER_PASS);
     var rows = new ArrayList<Row>();
     Store.Visitor collect = row -> rows.add(row) && rows.size() < most;
@@ -140,12 +182,30 @@ final class Sessions {
             : store.scan(
                 Trees.SESSIONS, sweepFrom.high(), sweepFrom.low(), sweepFrom.row(), collect);
     sweepFrom = ended ? null : rows.getLast();
-    for (Row row : rows) {
-      if (new Input(row.bytes()).varLong() + Timings.KEEP_REPLY_MILLIS < context.clockMillis) {
-        store.remove(Trees.SESSIONS, row.high(), row.low(), row.row());
-      }
+    rows.forEach(this::sweep);
+    if (ended) {
+      restEndMillis = nextRestEndMillis;
     }
     replyLog.swept();
+  }
+
+  private void sweep(Row row) {
+    long writtenMillis = new Input(row.bytes()).varLong();
+    boolean shared = ReplyLog.holds(row);
+    long endMillis =
+        writtenMillis + (shared ? Timings.KEEP_SHARED_ID_MILLIS : Timings.KEEP_REPLY_MILLIS);
+    if (endMillis < context.clockMillis) {
+      store.remove(Trees.SESSIONS, row.high(), row.low(), row.row());
+      return;
+    }
+    if (shared && row.bytes().length > SMALL_ROW_BYTES) {
+      if (writtenMillis + Timings.KEEP_REPLY_MILLIS < context.clockMillis) {
+        replyLog.dropReply(row);
+      } else {
+        endMillis = writtenMillis + Timings.KEEP_REPLY_MILLIS;
+      }
+    }
+    nextRestEndMillis = Math.min(nextRestEndMillis, endMillis);
   }
 
   private long floor(Key session) {

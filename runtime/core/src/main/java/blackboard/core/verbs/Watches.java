@@ -1,5 +1,6 @@
 package blackboard.core.verbs;
 
+import java.util.stream.LongStream;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.engine.Context;
 import blackboard.core.engine.Parcel;
@@ -79,6 +80,10 @@ final class Watches {
       next = stored.next;
       polledMillis = stored.polledMillis;
       attendedMillis = stored.polledMillis;
+    }
+
+    long idleEndMillis() {
+      return polledMillis + Timings.WATCH_IDLE_MILLIS + NOTE_POLL_MILLIS;
     }
   }
 
@@ -167,7 +172,7 @@ final class Watches {
     polls.add(new Poll(caller, watch, poll.from(), deadlineMillis));
   }
 
-  /** Stores the watches and answers their polls; returns when a poll's wait next ends. */
+  /** Stores the watches and answers their polls; returns when a wait or a watch next ends. */
   long endBatch() {
     if (watches.isEmpty() && polls.isEmpty()) {
       return Long.MAX_VALUE;
@@ -177,7 +182,7 @@ final class Watches {
     }
     makeRoom();
     for (Watch watch : List.copyOf(watches.values())) {
-      if (context.clockMillis - watch.polledMillis > Timings.WATCH_IDLE_MILLIS + NOTE_POLL_MILLIS
+      if (context.clockMillis >= watch.idleEndMillis()
           && polls.stream().noneMatch(poll -> poll.watch == watch)) {
         stop(watch.id);
       } else if (watch.changed) {
@@ -187,7 +192,11 @@ final class Watches {
       }
     }
     polls.removeIf(this::answer);
-    return polls.stream().mapToLong(Poll::deadlineMillis).min().orElse(Long.MAX_VALUE);
+    return LongStream.concat(
+            polls.stream().mapToLong(Poll::deadlineMillis),
+            watches.values().stream().mapToLong(Watch::idleEndMillis))
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /**

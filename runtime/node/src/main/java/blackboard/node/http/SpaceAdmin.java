@@ -48,7 +48,8 @@ record SpaceAdmin(Blackboard cluster, Executor mayBlock) {
             .mapToInt(Math::toIntExact)
             .findFirst();
     var options = new Deployment(partitions, call.flag("traced"), replicas);
-    return revise(() -> cluster.deploy(call.path("space"), jar(call), options));
+    return CompletableFuture.supplyAsync(() -> jar(call), mayBlock)
+        .thenCompose(jar -> revise(call, () -> cluster.deploy(call.path("space"), jar, options)));
   }
 
   private static byte[] jar(Call call) {
@@ -82,20 +83,26 @@ record SpaceAdmin(Blackboard cluster, Executor mayBlock) {
         call.number("revision", 1, Integer.MAX_VALUE).stream()
             .mapToInt(Math::toIntExact)
             .findFirst();
-    return revise(() -> cluster.rollback(call.path("space"), revision));
+    return revise(call, () -> cluster.rollback(call.path("space"), revision));
   }
 
   CompletableFuture<Response> pause(Call call, boolean paused) {
-    return revise(() -> cluster.pauseRule(call.path("space"), call.path("rule"), paused));
+    return revise(call, () -> cluster.pauseRule(call.path("space"), call.path("rule"), paused));
   }
 
   CompletableFuture<Response> drop(Call call) {
-    return CompletableFuture.runAsync(() -> cluster.drop(call.path("space")), mayBlock)
+    return CompletableFuture.runAsync(() -> {
+ call.requireTimely();
+ cluster.drop(call.path("space"));
+}, mayBlock)
         .thenApply(_ -> Response.json(Map.of()));
   }
 
-  private CompletableFuture<Response> revise(Supplier<SpaceInfo> change) {
-    return CompletableFuture.supplyAsync(change, mayBlock)
+  private CompletableFuture<Response> revise(Call call, Supplier<SpaceInfo> change) {
+    return CompletableFuture.supplyAsync(() -> {
+ call.requireTimely();
+ return change.get();
+}, mayBlock)
         .thenApply(spec -> Response.json(Documents.spec(spec)));
   }
 }

@@ -186,4 +186,7 @@ public sealed interface ControlRequest {
    * only on an operator's word. Gets {@link ControlReply.Done}.
    */
   record GivenUp(int node, GroupEpoch by) implements ControlRequest {}
+
+  /** Gets the reply to a recent change, or a {@code NOT_FOUND} if none had this token. */
+  record GetReceipt(long token) implements ControlRequest {}
 }

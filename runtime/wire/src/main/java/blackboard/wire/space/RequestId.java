@@ -8,7 +8,8 @@ import java.util.Optional;
  * @param session random, or derived from an idempotency key
  * @param doneBelow the client will never again ask about lower sequence numbers of this session, so
  *     their replies can go
- * @param ageMillis how long before this copy the request was first sent
+ * @param ageMillis how long before this copy the request was first sent; under an idempotency
+ *     key, its call was made
  * @param sentAfter what the leader's clock had passed when this copy was sent, which bounds how
  *     long it was on its way. Only a caller that hands it over directly may leave that out.
  * @param revision the newest revision of the program that the client knows of, or 0
@@ -27,6 +28,16 @@ public record RequestId(
   public record Moment(long term, long millis) {
     /** From a client that has not heard from the partition yet. */
     public static final Moment UNKNOWN = new Moment(-1, 0);
+  }
+
+  /** Whether any client may repeat it, so that none can say that it is done with its reply. */
+  public boolean isShared() {
+    return doneBelow <= 0;
+  }
+
+  /** Past this age, a request whose id is not known may have applied and been forgotten. */
+  public long mostAgeMillis() {
+    return isShared() ? Timings.RETRY_CHANGE_MILLIS : Timings.IDEMPOTENCY_MILLIS;
   }
 
   public RequestId(Key session, long sequence, long doneBelow, long ageMillis) {

@@ -14,6 +14,12 @@ public final class Timings {
   /** The longest that a change is retried. "Expired" is then never about its id. */
   public static final long RETRY_CHANGE_MILLIS = IDEMPOTENCY_MILLIS / 2;
 
+  /**
+   * A repeat may begin at the end of its key's time, and then be retried. So the id of a request
+   * that any client may repeat is kept this long, with its reply if that is small.
+   */
+  public static final long KEEP_SHARED_ID_MILLIS = KEEP_REPLY_MILLIS + RETRY_CHANGE_MILLIS;
+
   /** A waiting take logs a step this often, to learn of another's success before that is swept. */
   public static final long TAKE_STEP_MILLIS = 60_000;
 
@@ -76,7 +82,11 @@ public final class Timings {
   static {
     ascending("a retry outlives its id", CALL_MILLIS, RETRY_CHANGE_MILLIS, IDEMPOTENCY_MILLIS);
     ascending("a copy finds its reply gone", IDEMPOTENCY_MILLIS + CALL_MILLIS, KEEP_REPLY_MILLIS);
-    ascending("a take misses its own success", TAKE_STEP_MILLIS + CALL_MILLIS, IDEMPOTENCY_MILLIS);
+    ascending(
+        "a late repeat applies again",
+        IDEMPOTENCY_MILLIS + RETRY_CHANGE_MILLIS,
+        KEEP_SHARED_ID_MILLIS);
+    ascending("a take misses its own success", TAKE_STEP_MILLIS + CALL_MILLIS, RETRY_CHANGE_MILLIS);
     ascending("a held call is taken for lost", HOLD_MILLIS, ANSWER_MILLIS, CALL_MILLIS);
     ascending("a taker is silent between two signs", 2 * SIGN_OF_LIFE_MILLIS, SILENT_TAKER_MILLIS);
     ascending("a take gives up behind a dead taker", HANDOVER_MILLIS, HOLD_MILLIS);

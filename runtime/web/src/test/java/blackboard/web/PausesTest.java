@@ -1,0 +1,115 @@
+package blackboard.web;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A pause is a jump of the clock while the server's only worker is held. */
+@Timeout(60)
+class PausesTest {
+  private volatile long nanos;
+  private final WebServer.Threads threads = new WebServer.Threads(1, Capacity.alone(), () -> nanos);
+  private final CompletableFuture<Call> held = new CompletableFuture<>();
+  private final CompletableFuture<Void> resumed = new CompletableFuture<>();
+  private final List<String> applied = new CopyOnWriteArrayList<>();
+  private WebServer server;
+
+  @BeforeEach
+  void start() throws IOException {
+    Routes routes =
+        new Routes()
+            .get("/read", _ -> Response.json("read").now())
+            .post(
+                "/hold",
+                call -> {
+                  held.complete(call);
+                  resumed.join();
+                  call.requireTimely();
+                  return Response.json("applied").now();
+                })
+            .post(
+                "/write/{name}",
+                call -> {
+                  applied.add(call.path("name"));
+                  return Response.json("applied").now();
+                });
+    var options = new WebServer.Options("127.0.0.1", 0, 1, 1000, Optional.empty());
+    server = WebServer.start(options, routes, threads);
+  }
+
+  @AfterEach
+  void stop() {
+    resumed.complete(null);
+    threads.close();
+  }
+
+  private Socket send(String line) throws IOException {
+    return send(new Socket(InetAddress.getLoopbackAddress(), server.port()), line);
+  }
+
+  private static Socket send(Socket socket, String line) throws IOException {
+    socket
+        .getOutputStream()
+        .write((line + " HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n").getBytes(US_ASCII));
+    return socket;
+  }
+
+  private static String status(Socket socket) throws IOException {
+    return new String(socket.getInputStream().readNBytes(12), US_ASCII).substring(9);
+  }
+
+  private void resumeAfter(Duration pause) {
+    nanos += pause.toNanos();
+    resumed.complete(null);
+  }
+
+  @Test
+  void whatLayThroughALongPauseIsRefusedAndLaterChangesApply() throws IOException {
+    try (var kept = new Socket(InetAddress.getLoopbackAddress(), server.port());
+        var begun = send("POST /hold")) {
+      held.join();
+      try (var write = send("POST /write/old");
+          var read = send("GET /read")) {
+        send(kept, "POST /write/older");
+        resumeAfter(Duration.ofMinutes(12));
+
+        assertThat(List.of(status(begun), status(kept), status(write))).containsOnly("503");
+        assertThat(status(read)).isEqualTo("200");
+      }
+    }
+    while (applied.isEmpty()) {
+      try (var retry = send("POST /write/new")) {
+        assertThat(status(retry)).isIn("200", "503");
+      }
+    }
+    assertThat(applied).containsExactly("new");
+  }
+
+  @Test
+  void afterAShortPauseOnlyThoseWhoStillWaitAreServed() throws IOException {
+    try (var begun = send("POST /hold")) {
+      held.join();
+      try (var gone = send("POST /write/gone");
+          var waiting = send("POST /write/waiting")) {
+        gone.shutdownOutput();
+        resumeAfter(Duration.ofSeconds(3));
+
+        assertThat(List.of(status(begun), status(waiting))).containsOnly("200");
+        gone.getInputStream().readAllBytes();
+        assertThat(applied).containsExactly("waiting");
+      }
+    }
+  }
+}
