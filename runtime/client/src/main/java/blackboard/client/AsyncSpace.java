@@ -3,6 +3,8 @@ package blackboard.client;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import java.util.concurrent.TimeUnit;
+import blackboard.wire.space.Timings;
 import blackboard.wire.space.Key;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
@@ -116,8 +118,10 @@ public final class AsyncSpace {
 
   /** Starts a change on the network's thread. */
   <T> CompletableFuture<T> settingOut(Supplier<CompletableFuture<T>> change) {
+    long endMillis = partitions.millis() + Math.max(timeoutMillis, Timings.CALL_MILLIS);
     return client.onLoop(() -> {
       beforeChange.run();
+      if (partitions.millis() > endMillis) throw Writes.heldUp();
       return change.get();
     });
   }
@@ -126,16 +130,17 @@ public final class AsyncSpace {
     return typing.types();
   }
 
+  /** A call that begins now, if there is an idempotency key. */
+  Optional<KeyedCall> keyed() {
+    return idempotencyKey.map(key -> new KeyedCall(this, key, partitions.millis()));
+  }
+
   /** Runs a call on the network's thread, under the idempotency key if there is one. */
-  <T> CompletableFuture<T> changing(
+  private <T> CompletableFuture<T> changing(
       Supplier<Replay.Content> content, Function<Optional<Replay>, CompletableFuture<T>> call) {
-    if (idempotencyKey.isEmpty()) return settingOut(() -> call.apply(Optional.empty()));
-    String key = idempotencyKey.get();
-    Key session = content.get().add(key).finish();
-    return settingOut(() -> {
-      var replay = new Replay(partitions, key, session);
-      return replay.check(timeoutMillis).thenCompose(_ -> call.apply(Optional.of(replay)));
-    });
+    return keyed()
+        .map(it -> it.run(content.get(), replay -> call.apply(Optional.of(replay))))
+        .orElseGet(() -> settingOut(() -> call.apply(Optional.empty())));
   }
 
   private <R extends Reply> CompletableFuture<R> changeOne(
@@ -172,6 +177,7 @@ public final class AsyncSpace {
   }
 
   private CompletableFuture<Saved> write(int lastRevision, List<? extends Record> tuples) {
+    Optional<KeyedCall> keyed = keyed();
     CompletableFuture<Batch> encoded =
         typing
             .<List<? extends Record>, Batch>typed(
@@ -182,12 +188,9 @@ public final class AsyncSpace {
               return batch;
             });
     CompletableFuture<Saved> saved =
-        idempotencyKey.isEmpty()
+        keyed.isEmpty()
             ? inOrder(encoded.thenApply(batch -> millis -> open.writes.write(batch, millis)))
-            : encoded.thenCompose(batch ->
-                changing(
-                    batch::content,
-                    replay -> open.writes.write(batch, replay.orElseThrow(), replay.orElseThrow().left(timeoutMillis))));
+            : encoded.thenCompose(batch -> KeyedWrite.of(keyed.get(), batch));
     return saved
         .whenComplete((_, _) ->
             Futures.when(encoded, it -> client.pendingBytes.addAndGet(-it.bytes()), _ -> {}))
@@ -405,7 +408,7 @@ public final class AsyncSpace {
   public CompletableFuture<List<String>> renew(List<String> leases, Duration more) {
     return Futures.guarded(() -> {
       Settling settling = Settling.ofLeases(partitions, leases);
-      long millis = millis(more);
+      long millis = leaseMillis(more);
       return changing(
           () -> {
             var content = new Replay.Content("renew");
@@ -536,6 +539,11 @@ public final class AsyncSpace {
       throw new Refused(
           Reason.INVALID, "ask for 1 to " + MAX_PAGE + " tuples at a time, not " + most);
     }
+  }
+
+  /** Only partitions add this to a clock, so it may be millions of years. */
+  static long leaseMillis(Duration lease) {
+    return Math.clamp(TimeUnit.MILLISECONDS.convert(lease), 0, Timings.MAX_LEASE_MILLIS);
   }
 
   /** Clamped so that sums of times cannot overflow, even in nanoseconds. */

@@ -1,5 +1,7 @@
 package blackboard.client;
 
+import java.util.Iterator;
+import java.util.HashMap;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.Tuple;
 import java.util.ArrayList;
@@ -34,14 +36,18 @@ final class Batch {
   /** Each partition's pieces, in order. */
   final Map<Integer, List<Piece>> pieces = new TreeMap<>();
 
+  /** The program that placed the tuples. */
+  final Types types;
+
   int lastRevision = Request.Write.UNFENCED;
 
   private final @Nullable Piece[] filling;
   private final List<Piece> pieceOfTuple = new ArrayList<>();
   private long bytes;
 
-  Batch(int partitions) {
-    filling = new Piece[partitions];
+  Batch(Types types) {
+    this.types = types;
+    filling = new Piece[types.spec.partitions()];
   }
 
   void add(int partition, Tuple tuple) {
@@ -66,6 +72,14 @@ final class Batch {
 
   long bytes() {
     return bytes;
+  }
+
+  /** In the caller's order. */
+  List<Tuple> tuples() {
+    Map<Piece, Iterator<Tuple>> rest = new HashMap<>();
+    return pieceOfTuple.stream()
+        .map(piece -> rest.computeIfAbsent(piece, _ -> piece.tuples.iterator()).next())
+        .toList();
   }
 
   Replay.Content content() {

@@ -1,5 +1,8 @@
 package blackboard.client;
 
+import blackboard.client.BlackboardException.Unknown;
+import java.util.concurrent.CompletableFuture;
+import java.util.OptionalLong;
 import blackboard.api.Program;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
@@ -204,27 +207,27 @@ public final class Blackboard implements AutoCloseable {
     if (options.traced() && !old.traced()) {
       throw new Refused(Reason.INVALID, name + " exists, and only a new space can be traced");
     }
-    if (options.replicas().isEmpty()) return upgrade(old, jar);
+    if (options.replicas().isEmpty()) return upgrade(old, jar, OptionalLong.empty());
     // The number is judged first and changed last, so that either refusal leaves both as they were.
     int replicas = options.replicas().getAsInt();
     Optional<String> objection = currentMap().objectionToReplicas(replicas);
     if (objection.isPresent()) throw new Refused(Reason.INVALID, objection.get());
-    SpaceInfo upgraded = upgrade(old, jar);
+    SpaceInfo upgraded = upgrade(old, jar, OptionalLong.empty());
     try {
       Futures.await(
           client.change(token -> new ControlRequest.Replicate(token, old.id(), replicas)));
     } catch (Refused refused) {
-      throw new BlackboardException.Unknown(
+      throw new Unknown(
           refused.reason(),
           "the program is deployed, but the replicas are as they were: " + refused.getMessage());
     }
     return upgraded;
   }
 
-  private SpaceInfo upgrade(SpaceSpec old, byte[] jar) {
+  private SpaceInfo upgrade(SpaceSpec old, byte[] jar, OptionalLong token) {
     Schema next = check(jar, Layout.decode(old.layout()));
     return SpaceInfo.of(
-        Futures.await(Upgrade.to(client, old, jar, next).thenCompose(client::awaitRevision)));
+        Futures.await(Upgrade.to(client, old, jar, next, token).thenCompose(client::awaitRevision)));
   }
 
   private static Schema check(byte[] jar, @Nullable Layout previous) {
@@ -254,8 +257,28 @@ public final class Blackboard implements AutoCloseable {
 
   /** Goes back to the program before the present one, or to that of a revision in the history. */
   public SpaceInfo rollback(String name, OptionalInt revision) {
+    return rollback(name, revision, Optional.empty());
+  }
+
+  /** A repeat under the same idempotency key gets the first result, and goes back no further. */
+  @Internal
+  public SpaceInfo rollback(String name, OptionalInt revision, Optional<String> key) {
     SpaceSpec now = Client.specIn(currentMap(), name);
     List<SpaceInfo> history = history(name);
+    OptionalLong token =
+        key.stream()
+            .mapToLong(it -> new Replay.Content("rollback").add(now.id()).add(it).finish().high())
+            .findFirst();
+    // Asked last: a first attempt that it misses has not changed the history that was read either.
+    Optional<SpaceSpec> done = token.isEmpty() ? Optional.empty() : receipt(token.getAsLong());
+    if (done.isPresent()) {
+      if (history.stream()
+          .filter(it -> revision.equals(OptionalInt.of(it.revision())))
+          .anyMatch(it -> !it.program().equals(done.get().program()))) {
+        throw KeyedCall.different(key.orElseThrow());
+      }
+      return SpaceInfo.of(Futures.await(client.awaitRevision(done.get())));
+    }
     List<Integer> revisions = history.stream().map(SpaceInfo::revision).toList();
     int index =
         revision.isPresent() ? revisions.indexOf(revision.getAsInt()) : revisions.size() - 2;
@@ -268,7 +291,26 @@ public final class Blackboard implements AutoCloseable {
     var jar =
         (ControlReply.Jar)
             Futures.await(client.control(new ControlRequest.GetJar(history.get(index).program())));
-    return upgrade(now, jar.bytes());
+    try {
+      return upgrade(now, jar.bytes(), token);
+    } catch (Unknown unknown) {
+      if (revision.isPresent() || key.isPresent()) throw unknown;
+      throw new Unknown(
+          unknown.reason(),
+          "%s; to try again name revision %d, since a second rollback would undo this one"
+              .formatted(unknown.getMessage(), revisions.get(index)));
+    }
+  }
+
+  private Optional<SpaceSpec> receipt(long token) {
+    return Futures.await(
+        client
+            .control(new ControlRequest.GetReceipt(token))
+            .thenApply(reply -> Optional.of(((ControlReply.Deployed) reply).spec()))
+            .exceptionallyCompose(failure ->
+                Futures.isRefusal(failure, Reason.NOT_FOUND)
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : CompletableFuture.failedFuture(failure)));
   }
 
   /** Stops a rule from firing, or lets it go on. Its triggers wait meanwhile. */

@@ -1,5 +1,8 @@
 package blackboard.client;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
+import blackboard.wire.space.SpaceSpec;
 /** What one client keeps about one space, whichever classes its callers use for the tuples. */
 final class OpenSpace {
   final Client client;
@@ -13,6 +16,10 @@ final class OpenSpace {
   /** The deployed program, once somebody has asked for it. */
   final ProgramCopy downloaded;
 
+  private record Earlier(int revision, ProgramCopy program) {}
+
+  private @Nullable Earlier earlier;
+
   OpenSpace(Client client, Partitions partitions) {
     this.client = client;
     this.partitions = partitions;
@@ -22,5 +29,13 @@ final class OpenSpace {
     this.hints = new Hints(partitions, reads);
     this.watches = new Watches(partitions);
     this.downloaded = new ProgramCopy(client::download);
+  }
+
+  /** The program of just this revision. The last is kept, since repeats come in crowds. */
+  synchronized CompletableFuture<Types> earlier(SpaceSpec spec) {
+    if (earlier == null || earlier.revision() != spec.revision()) {
+      earlier = new Earlier(spec.revision(), new ProgramCopy(client::download));
+    }
+    return earlier.program().at(spec);
   }
 }

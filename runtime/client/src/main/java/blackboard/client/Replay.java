@@ -23,7 +23,8 @@ import java.util.function.Function;
 
 /**
  * A call under an idempotency key. Its session comes from the key and from what the call asks, so
- * any client that repeats it sends the same request ids and gets the first replies.
+ * any client that repeats it sends the same request ids and gets the first replies. On the loop
+ * thread.
  */
 final class Replay {
   private final Partitions partitions;
@@ -36,12 +37,15 @@ final class Replay {
   /** After this, all trace of another attempt may have been swept. */
   private long endMillis;
 
-  /** On the loop thread, like all its methods. */
-  Replay(Partitions partitions, String key, Key session) {
+  /** Where a take's steps are logged. */
+  private int home;
+
+  Replay(Partitions partitions, String key, Key session, long begunMillis) {
     this.partitions = partitions;
     this.key = key;
     this.session = session;
-    begunMillis = partitions.millis();
+    home = partitions.home(session);
+    this.begunMillis = begunMillis;
     endMillis = begunMillis + Timings.RETRY_CHANGE_MILLIS;
   }
 
@@ -96,35 +100,8 @@ final class Replay {
     return length;
   }
 
-  Key session() {
-    return session;
-  }
-
-  /** Refuses the call if its key was first used for another, or if that cannot be told. */
-  CompletableFuture<Boolean> check(long timeoutMillis) {
-    Key keyAlone = new Content("key").add(key).finish();
-    byte[] mine = Codec.of(Key.class).encode(session);
-    return partitions
-        .changeAs(
-            keyAlone,
-            1,
-            partitions.home(keyAlone),
-            id -> new Request.Remember(id, mine),
-            Reply.Remembered.class,
-            begunMillis,
-            timeoutMillis)
-        .exceptionallyCompose(failure ->
-            failedFuture(
-                Futures.cause(failure) instanceof Unknown unknown
-                    ? new Refused(
-                        unknown.reason(), "cannot look up the key: " + unknown.getMessage())
-                    : failure))
-        .thenApply(first -> {
-          if (Arrays.equals(first.value(), mine)) return true;
-          throw new Refused(
-              Reason.INVALID,
-              "the idempotency key '" + key + "' was used for a different request; use a new one");
-        });
+  void keepStepsAt(int partition) {
+    home = partition;
   }
 
   /** What the call has left of its time. */
@@ -138,7 +115,7 @@ final class Replay {
     endMillis = proposedMillis + Timings.IDEMPOTENCY_MILLIS + Timings.RETRY_CHANGE_MILLIS;
   }
 
-  CompletableFuture<Reply.Step> advance(int home, long after, byte[] step, long timeoutMillis) {
+  CompletableFuture<Reply.Step> advance(long after, byte[] step, long timeoutMillis) {
     long leftMillis = endMillis - partitions.millis();
     if (leftMillis <= 0) return failedFuture(tooLate("the call was held up for minutes"));
     var proposal = new Request.Advance(session, after, step);

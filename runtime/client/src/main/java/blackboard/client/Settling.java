@@ -2,6 +2,7 @@ package blackboard.client;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import blackboard.wire.space.PartitionTable;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.wire.Envelope;
@@ -55,10 +56,22 @@ final class Settling {
     var settling = new Settling(partitions);
     var scratch = new Output();
     for (Completion each : completions) {
-      settling.add(
-          each.lease(), each.outputs().stream().map(it -> types.encode(it, scratch)).toList());
+      List<Tuple> outputs = each.outputs().stream().map(it -> types.encode(it, scratch)).toList();
+      int from = settling.add(each.lease(), outputs);
+      if (completions.size() > 1) outputs.forEach(it -> check(types, it, each.lease(), from));
     }
     return settling;
+  }
+
+  /** A partition would refuse all its completions for one output, while the others' counted. */
+  private static void check(Types types, Tuple output, String lease, int from) {
+    PartitionTable table = types.table;
+    boolean toEarlierTier = table.tierOf(types.partitionOf(output)) < table.tierOf(from);
+    Optional<String> why = types.bind(output.type()).type().whyNoOutput(toEarlierTier);
+    if (why.isPresent()) {
+      throw new Refused(
+          Reason.INVALID, "nothing was completed, because of '%s': %s".formatted(lease, why.get()));
+    }
   }
 
   static Settling ofLeases(Partitions partitions, List<String> leases) {
@@ -67,7 +80,8 @@ final class Settling {
     return settling;
   }
 
-  private void add(String name, List<Tuple> outputs) {
+  /** Gives the lease's partition. */
+  private int add(String name, List<Tuple> outputs) {
     Lease lease = Tokens.read(name, Tokens.Leasehold.class, "a lease", partitions).lease();
     if (!named.add(name)) {
       throw new Refused(Reason.INVALID, "the lease '" + name + "' is named twice");
@@ -98,6 +112,7 @@ final class Settling {
     piece.items += 1 + outputs.size();
     piece.content.add(name);
     outputs.forEach(piece.content::add);
+    return lease.partition();
   }
 
   /**

@@ -68,7 +68,7 @@ record Takes<T extends Record>(AsyncSpace space, Typing typing, boolean keyed, M
     space.open.client.takes.start(
         caller,
         () -> {
-          long leaseMillis = lease.map(AsyncSpace::millis).orElse(0L);
+          long leaseMillis = lease.map(AsyncSpace::leaseMillis).orElse(0L);
           if (lease.isPresent() && leaseMillis < 1) {
             throw new Refused(Reason.INVALID, "a lease lasts at least a millisecond");
           }
@@ -113,17 +113,7 @@ record Takes<T extends Record>(AsyncSpace space, Typing typing, boolean keyed, M
     }
 
     CompletableFuture<Boolean> take(Taking.Order order) {
-      return space
-          .changing(
-              () ->
-                  new Replay.Content("take")
-                      .add(order.search().identity())
-                      .add(order.most())
-                      .add(order.leaseMillis()),
-              replay -> {
-                orderedMillis = space.open.partitions.millis();
-                return new Taking(space.open, order, replay, caller).run();
-              })
+      return begin(order)
           .thenCompose(outcome -> {
             var handover =
                 new Handover<T>(space.open, order.search().filter().type(), outcome, keyed);
@@ -134,6 +124,31 @@ record Takes<T extends Record>(AsyncSpace space, Typing typing, boolean keyed, M
                         ? handOver(handover, decoded.resultNow(), order, outcome)
                         : fail(handover, decoded.exceptionNow()));
           });
+    }
+
+    private CompletableFuture<Taking.Outcome> begin(Taking.Order order) {
+      Search search = order.search();
+      Optional<KeyedCall> call = space.keyed();
+      if (call.isEmpty()) return space.settingOut(() -> run(order, Optional.empty()));
+      return call.get()
+          .run(
+              types,
+              search,
+              asked ->
+                  new Replay.Content("take")
+                      .add(asked.identity())
+                      .add(order.most())
+                      .add(order.leaseMillis()),
+              List.of(first -> first.search(first.bind(search.filter().type()).type(), match)),
+              (replay, asFirst) -> {
+                if (asFirst.inOnePartition()) replay.keepStepsAt(asFirst.first());
+                return run(order, Optional.of(replay));
+              });
+    }
+
+    private CompletableFuture<Taking.Outcome> run(Taking.Order order, Optional<Replay> replay) {
+      orderedMillis = space.open.partitions.millis();
+      return new Taking(space.open, order, replay, caller).run();
     }
 
     private CompletableFuture<Decoding.Decoded<T>> decode(Taking.Order order, List<byte[]> tuples) {

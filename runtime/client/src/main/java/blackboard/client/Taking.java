@@ -223,12 +223,10 @@ final class Taking {
     } else if (replay.isEmpty()) {
       follow(new Step(choice, chooser), choice);
     } else {
-      Search search = order.search();
-      int home = search.inOnePartition() ? search.first() : partitions.home(replay.get().session());
       byte[] mine = Codec.of(Step.class).encode(new Step(tooEarly ? WAIT : choice, chooser));
       long proposedMillis = partitions.millis();
       Futures.then(
-          replay.get().advance(home, stepNumber, mine, order.timeoutMillis()),
+          replay.get().advance(stepNumber, mine, order.timeoutMillis()),
           result,
           latest -> {
             stepNumber = latest.number();

@@ -1,5 +1,7 @@
 package blackboard.client;
 
+import blackboard.wire.space.PartitionTable;
+import java.util.HashMap;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.program.AddedFields;
@@ -39,12 +41,14 @@ final class Types {
 
   final SpaceSpec spec;
   final Schema schema;
+  final PartitionTable table;
   private final Layout deployed;
   private final Map<Class<?>, Binding> bindings = new ConcurrentHashMap<>();
 
   Types(SpaceSpec spec, Schema schema) {
     this.spec = spec;
     this.schema = schema;
+    this.table = Layout.tableOf(spec);
     this.deployed = Layout.decode(spec.layout());
   }
 
@@ -147,7 +151,7 @@ final class Types {
   }
 
   Batch batch(List<? extends Record> tuples) {
-    var batch = new Batch(spec.partitions());
+    var batch = new Batch(this);
     var scratch = new Output();
     for (Record each : tuples) {
       Tuple tuple = encode(each, scratch);
@@ -165,7 +169,41 @@ final class Types {
     return batch;
   }
 
-  private static Key programCode(TupleType type, Supplier<Key> key) {
+  /** For tuples that another revision has encoded. */
+  Batch place(List<Tuple> tuples, int lastRevision) {
+    var batch = new Batch(this);
+    batch.lastRevision = lastRevision;
+    tuples.forEach(tuple -> batch.add(partitionOf(tuple), tuple));
+    return batch;
+  }
+
+  int partitionOf(Tuple tuple) {
+    TupleType type = bind(tuple.type()).type();
+    return partitionOf(
+        type, programCode(type, () -> type.keyOf(type.codec().decode(tuple.bytes()))));
+  }
+
+  /** Another revision's tuples as this one would have encoded them, if it could have. */
+  List<Tuple> encodeAgain(List<Tuple> tuples, Types other) {
+    var scratch = new Output();
+    Map<Integer, AddedFields> theirs = new HashMap<>();
+    return tuples.stream()
+        .map(tuple -> {
+          TupleType type = bind(tuple.type()).type();
+          Layout.Type stored = other.deployed.types().get(type.id());
+          if (theirs
+              .computeIfAbsent(type.id(), _ -> new AddedFields(stored))
+              .hasDataAfter(
+                  Math.min(type.fields().size(), stored.fields().size()), tuple.bytes())) {
+            throw new Refused(Reason.INVALID, "this " + type + " has a field that was added later");
+          }
+          return encode(
+              programCode(type, () -> (Record) type.codec().decode(tuple.bytes())), scratch);
+        })
+        .toList();
+  }
+
+  private static <T> T programCode(TupleType type, Supplier<T> key) {
     Budget budget = Budget.current();
     budget.begin();
     try {
@@ -199,7 +237,10 @@ final class Types {
   }
 
   Search search(Match<?> match) {
-    TupleType type = bind(match).type();
+    return search(bind(match).type(), match);
+  }
+
+  Search search(TupleType type, Match<?> match) {
     Optional<Key> key = Optional.ofNullable(match.key).map(given -> key(type, given));
     List<Filter.Equal> fields = new ArrayList<>();
     for (Match.Equal equal : match.fields) {

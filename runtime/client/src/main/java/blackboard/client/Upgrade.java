@@ -3,6 +3,7 @@ package blackboard.client;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import java.util.OptionalLong;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.program.Layout;
@@ -51,6 +52,7 @@ public final class Upgrade {
   private final SpaceSpec old;
   private final byte[] jar;
   private final Schema next;
+  private final OptionalLong givenToken;
   private final @Nullable Schema present;
   private final List<Layout.Type> stored;
   private final List<Integer> doubted;
@@ -61,7 +63,8 @@ public final class Upgrade {
 
   private volatile boolean overtaken;
 
-  private Upgrade(Client client, SpaceSpec old, byte[] jar, Schema next, @Nullable Schema present) {
+  private Upgrade(Client client, SpaceSpec old, byte[] jar, Schema next, @Nullable Schema present, OptionalLong givenToken) {
+    this.givenToken = givenToken;
     revision = old.revision();
     this.client = client;
     this.old = old;
@@ -89,12 +92,18 @@ public final class Upgrade {
    */
   public static CompletableFuture<SpaceSpec> to(
       Client client, SpaceSpec old, byte[] jar, Schema next) {
+    return to(client, old, jar, next, OptionalLong.empty());
+  }
+
+  /** With a token under which the control group remembers the change. */
+  static CompletableFuture<SpaceSpec> to(
+      Client client, SpaceSpec old, byte[] jar, Schema next, OptionalLong token) {
     return client
         .download(old)
-        .thenApply(present -> new Upgrade(client, old, jar, next, present))
+        .thenApply(present -> new Upgrade(client, old, jar, next, present, token))
         .exceptionallyCompose(failure ->
             Futures.isRefusal(failure, Reason.INVALID)
-                ? completedFuture(new Upgrade(client, old, jar, next, null))
+                ? completedFuture(new Upgrade(client, old, jar, next, null, token))
                 : failedFuture(failure))
         .thenCompose(upgrade -> upgrade.attempt(MOST_ATTEMPTS));
   }
@@ -110,7 +119,7 @@ public final class Upgrade {
                 if (now == null || (now.revision() == revision && !overtaken))
                   return failedFuture(failure);
                 if (attemptsLeft == 1 || !hasSameProgram(now)) throw changed();
-                return new Upgrade(client, now, jar, next, present).attempt(attemptsLeft - 1);
+                return new Upgrade(client, now, jar, next, present, givenToken).attempt(attemptsLeft - 1);
               });
         });
   }
@@ -234,7 +243,7 @@ public final class Upgrade {
     byte[] layout = next.layout().encode();
     return client
         .change(token ->
-            new ControlRequest.UpgradeSpace(token, from.id(), from.revision(), jar, layout))
+            new ControlRequest.UpgradeSpace(givenToken.orElse(token), from.id(), from.revision(), jar, layout))
         .thenApply(reply -> ((ControlReply.Deployed) reply).spec());
   }
 

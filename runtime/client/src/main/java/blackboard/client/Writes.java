@@ -72,30 +72,6 @@ final class Writes {
     return outcome(batch, sent);
   }
 
-  /** A write under an idempotency key keeps its own order, and shares no request with another. */
-  CompletableFuture<Saved> write(Batch batch, Replay replay, long timeoutMillis) {
-    List<CompletableFuture<Long>> sent = new ArrayList<>();
-    for (List<Batch.Piece> pieces : batch.pieces.values()) {
-      CompletableFuture<Long> previous = completedFuture(0L);
-      for (int i = 0; i < pieces.size(); i++) {
-        Batch.Piece piece = pieces.get(i);
-        long sequence = i + 1L;
-        previous =
-            previous
-                .thenCompose(_ ->
-                    replay.change(
-                        sequence,
-                        piece.partition,
-                        id -> new Request.Write(id, piece.tuples, batch.lastRevision),
-                        Reply.Saved.class,
-                        timeoutMillis))
-                .thenApply(saved -> piece.version = saved.version());
-        sent.add(previous);
-      }
-    }
-    return outcome(batch, sent);
-  }
-
   /** Makes some other change after the writes that came before it. */
   CompletableFuture<Long> inTurn(
       int partition, Function<RequestId, Request.Change> change, long timeoutMillis) {
@@ -117,10 +93,14 @@ final class Writes {
     return lanes.computeIfAbsent(partition, Lane::new);
   }
 
-  private static CompletableFuture<Saved> outcome(Batch batch, List<CompletableFuture<Long>> sent) {
+  static CompletableFuture<Saved> outcome(Batch batch, List<CompletableFuture<Long>> sent) {
     return Futures.ended(sent)
         .thenCompose(allSaved ->
             allSaved ? completedFuture(batch.saved()) : failedFuture(failure(sent, "the write")));
+  }
+
+  static Refused heldUp() {
+    return new Refused(Reason.UNAVAILABLE, "this process was held up past the call's time");
   }
 
   /** The outcome of a call whose requests have ended, and not all well. */
@@ -246,9 +226,7 @@ final class Writes {
         if (!lastFailure.isEmpty() && millisLeft(turn) <= 0) {
           turn.version().completeExceptionally(new Refused(Reason.UNAVAILABLE, lastFailure));
         } else if (millisLeft(turn) < -SLACK_MILLIS) {
-          turn.version()
-              .completeExceptionally(
-                  new Refused(Reason.UNAVAILABLE, "this process was held up past the call's time"));
+turn.version().completeExceptionally(heldUp());
         }
         if (!turn.version().isDone()) {
           bytes += turn.bytes();

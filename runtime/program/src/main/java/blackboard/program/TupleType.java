@@ -110,6 +110,24 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
     return guarded;
   }
 
+  /**
+   * Why a completed lease cannot emit such a tuple, if it cannot.
+   *
+   * @param toEarlierTier whether the tuple belongs in an earlier tier than the leased one
+   */
+  public Optional<String> whyNoOutput(boolean toEarlierTier) {
+    if (!bag || guarded) {
+      return Optional.of(
+          ("a lease's outputs must go to bags that no rule reads with all(), unlike %s; emit to"
+                  + " another bag, and let a rule pass them on")
+              .formatted(name));
+    }
+    return toEarlierTier
+        ? Optional.of(
+            "a lease's outputs must go to its tuple's tier or a later one, unlike this " + name)
+        : Optional.empty();
+  }
+
   public Codec<Object> codec() {
     return codec;
   }

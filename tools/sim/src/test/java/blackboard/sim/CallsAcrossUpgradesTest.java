@@ -167,6 +167,24 @@ class CallsAcrossUpgradesTest {
   }
 
   @Test
+  void aCompletionThatWaitsForTheProgramEmitsWhatItWasGiven() {
+    script = new Script(3, 3, new Old(false));
+    script.await(script.space.write(new Visit(1)));
+    var held =
+        script.await(script.space.lease(Match.of(Visit.class), Duration.ofHours(1), Duration.ZERO));
+    var other = new SimClients("deployer", script.world, script.cluster);
+    var spec = script.await(other.upgrade(script.spec, new New(false)));
+    script.await(other.operator().awaitRevision(spec));
+
+    var outputs = new ArrayList<>(List.of(new Sample(1, new long[1])));
+    var completed = script.space.complete(held.orElseThrow().lease(), outputs);
+    outputs.clear();
+    script.await(completed);
+
+    assertThat(script.readAll(Sample.class)).hasSize(1);
+  }
+
+  @Test
   void theFirstPageAfterAnUpgradeHasTheAddedField() {
     var row = new New.Account(1, 0, "ann");
     AsyncSpace newer = upgradeElsewhere();

@@ -4,6 +4,7 @@ import static blackboard.sim.Depot.JOBS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.client.BlackboardException;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.BlackboardException.Reason;
@@ -28,6 +29,24 @@ import org.junit.jupiter.api.Test;
 
 class LeasesTest {
   private static final Duration TERM = Duration.ofSeconds(10);
+
+  @Test
+  void aBatchWithABadOutputCompletesNothingAndNamesItsLease() {
+    Script script = new Script(3, 4, new Depot(false));
+    var all = new ArrayList<Completion>();
+    for (long queue = 0; queue < 8; queue++) {
+      script.await(script.space.write(new Job(queue, 0)));
+      var held = script.await(script.space.lease(Match.of(Job.class), TERM, Duration.ZERO));
+      Record output = queue == 0 ? new Depot.Rate(0, 0) : new Done(queue);
+      all.add(new Completion(held.orElseThrow().lease(), List.of(output)));
+    }
+
+    assertThat(Depot.failureOf(script, script.space.complete(all)))
+        .isInstanceOf(BlackboardException.Refused.class)
+        .hasMessageContaining(all.getFirst().lease());
+    assertThat(script.readAll(Done.class)).isEmpty();
+    assertThat(script.await(script.space.complete(all.subList(1, 8)))).isEmpty();
+  }
 
   @Test
   void whatAWorkerDoesInTimeCountsThroughALongRunAndAFailover() {

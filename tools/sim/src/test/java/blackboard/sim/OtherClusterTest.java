@@ -25,9 +25,16 @@ class OtherClusterTest {
   static final class Rows implements Program {
     record Row(long id, String owner) {}
 
+    record Faulty(long id) {}
+
     @Override
     public void define(Rules rules) {
       rules.table(Rows.Row.class, rules.hashed(Long.class), Rows.Row::id);
+      rules
+          .rule("fail", rules.bag(Rows.Faulty.class, rules.hashed(Long.class), Rows.Faulty::id))
+          .fire((_, _) -> {
+            throw new IllegalStateException("it is parked");
+          });
     }
   }
 
@@ -112,6 +119,24 @@ class OtherClusterTest {
     assertThatThrownBy(mirror::latest).hasMessageContaining("another cluster");
     assertRefused(mirror.fresh(BRIEF), Reason.UNAVAILABLE);
     assertRefused(mirror.atLeast(0, BRIEF), Reason.UNAVAILABLE);
+  }
+
+  @Test
+  void aParkedTasksIdDiscardsNothingThere() {
+    ours.await(ours.space.write(rows("ours")));
+    String id = parkOne(ours.space);
+    ours.cluster.nodes().forEach(SimNode::destroy);
+    AsyncSpace theirs = startTheirs();
+    parkOne(theirs);
+
+    assertRefused(theirs.unpark(Optional.of(id), true), Reason.EXPIRED);
+    assertThat(ours.await(theirs.parked(1)).total()).isOne();
+  }
+
+  private String parkOne(AsyncSpace space) {
+    ours.await(space.write(new Rows.Faulty(1)));
+    ours.await(space.await(BRIEF));
+    return ours.await(space.parked(1)).tasks().getFirst().id();
   }
 
   @Test

@@ -335,19 +335,12 @@ record Changes(
 
   private Edit.Output output(Engine engine, Tuple tuple) {
     TupleType type = Search.type(engine.schema(), tuple.type());
-    if (isSeenWhole(type)) {
-      throw Refusal.invalid(
-          ("a lease's outputs must go to bags that no rule reads with all(), unlike %s; emit to"
-                  + " another bag, and let a rule pass them on")
-              .formatted(type.name()));
-    }
     Parcel parcel = parcel(engine, tuple);
     int partition = partitionOf(engine, parcel);
-    if (context.isInEarlierTier(partition)) {
-      throw Refusal.invalid(
-          "a lease's outputs must go to its tuple's tier or a later one, unlike this %s"
-              .formatted(type.name()));
-    }
+    type.whyNoOutput(context.isInEarlierTier(partition))
+        .ifPresent(why -> {
+          throw Refusal.invalid(why);
+        });
     return new Edit.Output(parcel, partition);
   }
 

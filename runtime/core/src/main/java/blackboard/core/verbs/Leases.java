@@ -43,8 +43,6 @@ public final class Leases {
   /** The end of a lease that reached nobody, and so counts as no delivery. */
   private static final long UNDELIVERED = -1;
 
-  /** Only so that no sum overflows. */
-  private static final long MAX_MILLIS = Long.MAX_VALUE / 4;
 
   /** A lease may lose one part in so many to its batch, which spares most a second write. */
   private static final int SLACK_PARTS = 20;
@@ -186,7 +184,7 @@ public final class Leases {
   }
 
   private long endAfter(long millis) {
-    return context.clockMillis + 1 + Math.min(millis, MAX_MILLIS);
+    return context.clockMillis + 1 + Math.min(millis, Timings.MAX_LEASE_MILLIS);
   }
 
   private Held moveEnd(Held held, long endMillis) {

@@ -1,5 +1,7 @@
 package blackboard.core.verbs;
 
+import blackboard.wire.space.Reply;
+import blackboard.core.channel.Outgoing;
 import java.util.Arrays;
 import blackboard.core.store.Row;
 import blackboard.core.engine.Trees;
@@ -26,7 +28,11 @@ final class ReplyLog {
   private static final int LEAST_SLOTS = 16;
   private static final long HASH_BITS = 0xffff_ffff_0000_0000L;
 
-  /** A reply, which is empty if it has been dropped, and when it was given. */
+  private static final byte[] DROPPED =
+      Outgoing.REPLIES.encode(
+          new Reply.Refused(Reply.Why.EXPIRED, "it was applied, and its reply is gone"));
+
+  /** A reply, and when it was given. */
   record Entry(long millis, byte[] reply) {}
 
   private final Store store;
@@ -69,13 +75,15 @@ final class ReplyLog {
     return row.high() == KEY && row.low() == KEY && row.row() < Sessions.FLOOR;
   }
 
-  /** Leaves a row only its time and id. */
+  /** Leaves a row only its time, its id and a refusal. */
   void dropReply(Row row) {
     var in = new Input(row.bytes());
     var _ = readSession(in);
     long _ = in.varLong();
-    int length = row.bytes().length - in.remaining();
-    store.put(Trees.SESSIONS, KEY, KEY, row.row(), Arrays.copyOf(row.bytes(), length));
+    var out = new Output();
+    out.raw(Arrays.copyOf(row.bytes(), row.bytes().length - in.remaining()));
+    out.raw(DROPPED);
+    store.put(Trees.SESSIONS, KEY, KEY, row.row(), out.toArray());
   }
 
   /** Completes a row that holds its time so far, and stores it. */

@@ -87,9 +87,6 @@ final class Sessions {
     if (logged != null) {
       long ageAtCall = context.clockMillis - id.ageMillis() - logged.millis();
       if (ageAtCall <= Timings.KEEP_REPLY_MILLIS) {
-        if (logged.reply().length == 0) {
-          throw new Refusal(Reply.Why.EXPIRED, "the request was applied, and its reply is gone");
-        }
         return logged.reply();
       }
       long delayMillis = id.sentAfter().map(it -> context.clockMillis - it.millis()).orElse(0L);

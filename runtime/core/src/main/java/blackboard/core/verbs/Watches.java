@@ -1,5 +1,7 @@
 package blackboard.core.verbs;
 
+import blackboard.program.TupleType;
+import java.util.Arrays;
 import java.util.stream.LongStream;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.engine.Context;
@@ -36,6 +38,10 @@ final class Watches {
   private record Poll(Caller caller, Watch watch, long from, long deadlineMillis) {}
 
   private static final Codec<Stored> STORED = Codec.of(Stored.class);
+
+  /** Beside a watch whose key came from one of its template's fields, with that field's index. */
+  private static final long KEY_FIELD_ROW = 1;
+
   private static final int MAX_WATCHES = 1000;
   private static final int MAX_POLLS = 10 * MAX_WATCHES;
 
@@ -95,7 +101,10 @@ final class Watches {
     this.mostBytes = mostBytes;
     store.scan(
         Trees.WATCHES,
-        row -> watches.put(row.high(), new Watch(row.high(), STORED.decode(row.bytes()))) == null);
+        row ->
+            row.row() == KEY_FIELD_ROW
+                || watches.put(row.high(), new Watch(row.high(), STORED.decode(row.bytes())))
+                    == null);
     watches.values().forEach(watch -> watch.attendedMillis = context.clockMillis);
   }
 
@@ -104,11 +113,27 @@ final class Watches {
     for (Watch watch : List.copyOf(watches.values())) {
       try {
         watch.search = new Search(schema, watch.filter, false);
+        if (!keepsKey(watch, watch.search.type)) {
+          stop(watch.id);
+        }
         watch.firstOfRevision = watch.next;
       } catch (Refusal refusal) {
         stop(watch.id);
       }
     }
+  }
+
+  /** Once such a field is no longer the key, its matches arrive at other keys and partitions. */
+  private boolean keepsKey(Watch watch, TupleType type) {
+    int field = type.keyField().orElse(-1);
+    byte[] now = Codec.of(Integer.class).encode(field);
+    byte[] before = store.get(Trees.WATCHES, watch.id, 0, KEY_FIELD_ROW);
+    if (before == null
+        && watch.filter.key().isPresent()
+        && watch.filter.fields().stream().anyMatch(equal -> equal.field() == field)) {
+      store.put(Trees.WATCHES, watch.id, 0, KEY_FIELD_ROW, now);
+    }
+    return before == null || Arrays.equals(before, now);
   }
 
   void start(long id, Filter filter, Schema schema) {
@@ -124,6 +149,7 @@ final class Watches {
     watch.search = search;
     watch.changed = true;
     watches.put(id, watch);
+    var _ = keepsKey(watch, search.type);
   }
 
   void stop(long id) {
@@ -131,6 +157,7 @@ final class Watches {
     if (watch != null) {
       dropBelow(watch, watch.next);
       store.remove(Trees.WATCHES, id, 0, 0);
+      store.remove(Trees.WATCHES, id, 0, KEY_FIELD_ROW);
     }
   }
 
@@ -284,7 +311,7 @@ final class Watches {
   private static Refusal gone() {
     return new Refusal(
         Reply.Why.EXPIRED,
-        "the watch was closed, fell too far behind, went unread for ten minutes, or was already read"
-            + " past this point; start a new one");
+        "the watch was closed, fell too far behind, went unread for ten minutes, lost its key to a"
+            + " deploy, or was already read past this point; start a new one");
   }
 }

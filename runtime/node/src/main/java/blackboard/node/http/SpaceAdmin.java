@@ -83,7 +83,7 @@ record SpaceAdmin(Blackboard cluster, Executor mayBlock) {
         call.number("revision", 1, Integer.MAX_VALUE).stream()
             .mapToInt(Math::toIntExact)
             .findFirst();
-    return revise(call, () -> cluster.rollback(call.path("space"), revision));
+    return revise(call, () -> cluster.rollback(call.path("space"), revision, call.idempotencyKey()));
   }
 
   CompletableFuture<Response> pause(Call call, boolean paused) {

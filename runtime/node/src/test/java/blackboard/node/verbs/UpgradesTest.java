@@ -3,6 +3,7 @@ package blackboard.node.verbs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Optional;
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
 import blackboard.client.Match;
@@ -65,6 +66,19 @@ class UpgradesTest {
     assertThat(deploy("int other() { return 1; }", "User::mail").revision())
         .as("a plain field needs no hold")
         .isEqualTo(2);
+  }
+
+  @Test
+  void aRollbackThatIsRepeatedUnderItsKeyGoesBackOnce() throws IOException {
+    SpaceInfo good = deploy("", "User::mail");
+    SpaceInfo bad = deploy("static final int BAD = 1;", "User::mail");
+    Optional<String> key = Optional.of("undo");
+    SpaceInfo first = cluster.rollback("users", OptionalInt.empty(), key);
+
+    assertThat(cluster.rollback("users", OptionalInt.empty(), key)).isEqualTo(first);
+    assertThatThrownBy(() -> cluster.rollback("users", OptionalInt.of(bad.revision()), key))
+        .hasMessageContaining("a different request");
+    assertThat(cluster.find("users").orElseThrow().program()).isEqualTo(good.program());
   }
 
   @Test

@@ -50,6 +50,9 @@ public final class Timings {
   /** A lease whose settling has to be sent again lasts at least this long. */
   public static final long LEASE_GRACE_MILLIS = 15_000;
 
+  /** As good as for ever, and short enough that no sum overflows. */
+  public static final long MAX_LEASE_MILLIS = Long.MAX_VALUE / 4;
+
   /** How long one poll of a watch waits at a partition. */
   public static final long WATCH_POLL_MILLIS = 5000;
 

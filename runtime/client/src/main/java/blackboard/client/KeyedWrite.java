@@ -1,0 +1,99 @@
+package blackboard.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import blackboard.client.BlackboardException.Reason;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.RequestId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * A write under an idempotency key. It keeps its own order, and shares no request with another.
+ *
+ * <p>Each piece goes where the first attempt sent it, since only that partition knows if it
+ * applied. If it did not, and a deploy has moved its tuples since, it is withdrawn there for good
+ * and becomes a keyed write of its own.
+ */
+final class KeyedWrite {
+  private final KeyedCall call;
+  private final Replay replay;
+  private final Batch batch;
+  private final long timeoutMillis;
+
+  private KeyedWrite(KeyedCall call, Replay replay, Batch batch) {
+    this.call = call;
+    this.replay = replay;
+    this.batch = batch;
+    timeoutMillis = replay.left(call.space().timeoutMillis);
+  }
+
+  static CompletableFuture<Saved> of(KeyedCall call, Batch batch) {
+    int lastRevision = batch.lastRevision;
+    return call.run(
+        batch.types,
+        batch,
+        Batch::content,
+        List.of(
+            first -> first.place(batch.tuples(), lastRevision),
+            first -> first.place(first.encodeAgain(batch.tuples(), batch.types), lastRevision)),
+        (replay, asFirst) -> new KeyedWrite(call, replay, asFirst).send());
+  }
+
+  private CompletableFuture<Saved> send() {
+    List<CompletableFuture<Long>> sent = new ArrayList<>();
+    for (List<Batch.Piece> pieces : batch.pieces.values()) {
+      CompletableFuture<Long> previous = completedFuture(0L);
+      for (int i = 0; i < pieces.size(); i++) {
+        Batch.Piece piece = pieces.get(i);
+        long sequence = i + 1L;
+        previous =
+            previous
+                .thenCompose(_ -> send(piece, sequence))
+                .thenApply(version -> piece.version = version);
+        sent.add(previous);
+      }
+    }
+    return Writes.outcome(batch, sent);
+  }
+
+  private CompletableFuture<Long> send(Batch.Piece piece, long sequence) {
+    return change(piece, sequence, id -> new Request.Write(id, piece.tuples, batch.lastRevision))
+        .exceptionallyCompose(failure ->
+            Futures.isRefusal(failure, Reason.INVALID) && hasOtherProgram()
+                ? change(piece, sequence, Request.Withdraw::new)
+                : failedFuture(failure))
+        .thenCompose(reply ->
+            reply instanceof Reply.Saved(long version)
+                ? completedFuture(version)
+                : move(piece, sequence));
+  }
+
+  private CompletableFuture<Reply> change(
+      Batch.Piece piece, long sequence, Function<RequestId, Request.Change> change) {
+    return replay.change(sequence, piece.partition, change, Reply.class, timeoutMillis);
+  }
+
+  private boolean hasOtherProgram() {
+    return !call.space().types().spec.program().equals(batch.types.spec.program());
+  }
+
+  private CompletableFuture<Long> move(Batch.Piece piece, long sequence) {
+    Client client = call.space().open.client;
+    KeyedCall part = call.part("piece %d of partition %d".formatted(sequence, piece.partition));
+    return CompletableFuture.supplyAsync(
+            () -> call.space().types().place(piece.tuples, batch.lastRevision), client.background)
+        .thenCompose(moved -> of(part, moved))
+        .handleAsync(
+            (saved, failure) ->
+                failure == null
+                    ? completedFuture(saved.version())
+                    : CompletableFuture.<Long>failedFuture(Futures.cause(failure)),
+            client.network)
+        .thenCompose(Function.identity());
+  }
+}

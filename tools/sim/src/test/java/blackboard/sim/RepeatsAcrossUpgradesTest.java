@@ -1,0 +1,144 @@
+package blackboard.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.api.Packed;
+import blackboard.api.Program;
+import blackboard.api.Rules;
+import blackboard.client.AsyncSpace;
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.Match;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** What clients have left at a key, when a deploy changes the key or the encoding. */
+class RepeatsAcrossUpgradesTest {
+  record Payment(long id, long account) {}
+
+  record Paid(long id) {}
+
+  record Job(long id, long account) {}
+
+  record Bank(boolean spread) implements Program {
+    @Override
+    public void define(Rules rules) {
+      var ids = rules.hashed(Long.class);
+      var paid = rules.bag(Paid.class, ids, Paid::id);
+      rules.bag(Job.class, ids, spread ? it -> spread(it.id(), it.account()) : Job::account);
+      rules
+          .rule("pay", rules.bag(Payment.class, ids, spread ? it -> spread(it.id(), it.account()) : Payment::account))
+          .fire((payment, out) -> out.emit(paid, new Paid(payment.id())));
+    }
+
+    private static long spread(long id, long account) {
+      return account == 4711 ? id : account;
+    }
+  }
+
+  static final class Plain implements Program {
+    record Reading(long id, int[] values) {}
+
+    @Override
+    public void define(Rules rules) {
+      rules.bag(Plain.Reading.class, rules.hashed(Long.class), Plain.Reading::id);
+    }
+  }
+
+  static final class Small implements Program {
+    record Reading(long id, @Packed int[] values, long note) {}
+
+    @Override
+    public void define(Rules rules) {
+      rules.bag(Small.Reading.class, rules.hashed(Long.class), Small.Reading::id);
+    }
+  }
+
+  private static final List<Payment> PAYMENTS =
+      LongStream.range(0, 8).mapToObj(id -> new Payment(id, 4711 + id % 2)).toList();
+
+  private Script script = new Script(3, 8, new Bank(false));
+
+  /** Gives the space as a client with the new program has it. */
+  private AsyncSpace deploy(Program program) {
+    script.finish();
+    var spec = script.await(script.clients.upgrade(script.spec, program));
+    var other = new SimClients("other", script.world, script.cluster).operator();
+    script.await(other.awaitRevision(spec));
+    return script.await(other.space("test"));
+  }
+
+  private void assertEachPaidOnce() {
+    script.finish();
+    assertThat(script.readAll(Paid.class))
+        .map(Paid::id)
+        .containsExactlyInAnyOrderElementsOf(PAYMENTS.stream().map(Payment::id).toList());
+  }
+
+  @Test
+  void aRepeatedWriteFindsItsFirstReplyAtTheOldKey() {
+    PAYMENTS.forEach(it -> script.await(script.space.once("k" + it.id()).write(it)));
+    AsyncSpace space = deploy(new Bank(true));
+
+    PAYMENTS.forEach(it -> script.await(space.once("k" + it.id()).write(it)));
+    assertEachPaidOnce();
+    assertThat(Depot.failureOf(script, space.once("k1").write(new Payment(9, 4711))))
+        .hasMessageContaining("a different request");
+  }
+
+  @Test
+  void aWriteThatHadNotAppliedIsFinishedAtTheNewKeysOnce() {
+    // The fence lets the first attempt take its key, and stops it there.
+    script.await(script.clients.pause(script.spec, "pay", true));
+    var spec = script.await(script.clients.pause(script.spec, "pay", false));
+    script.await(script.clients.operator().awaitRevision(spec));
+    Depot.failureOf(script, script.space.once("k").writeUpTo(1, PAYMENTS));
+    script.await(script.clients.upgrade(spec, new Bank(true)));
+    script.finish();
+    var other = new SimClients("other", script.world, script.cluster).operator();
+    AsyncSpace space = script.await(other.space("test"));
+
+    var first = script.await(space.once("k").write(PAYMENTS));
+    assertThat(script.await(space.once("k").write(PAYMENTS)).versions()).isEqualTo(first.versions());
+    assertEachPaidOnce();
+  }
+
+  @Test
+  void aRepeatedTakeGetsItsFirstTuple() {
+    Match<Job> jobs = Match.of(Job.class).where(Job::account, 4711L);
+    script.await(script.space.write(new Job(1, 4711)));
+    script.await(script.space.once("k").take(jobs));
+    AsyncSpace space = deploy(new Bank(true));
+    script.await(space.write(new Job(2, 4711)));
+
+    assertThat(script.await(space.once("k").take(jobs))).contains(new Job(1, 4711));
+    assertThat(script.await(space.readAll(jobs))).containsExactly(new Job(2, 4711));
+  }
+
+  @Test
+  void aRepeatIsTheSameCallOnceItsArraysArePacked() {
+    script = new Script(3, 4, new Plain());
+    int[] values = {1, 2, 3, 400};
+    script.await(script.space.once("k").write(new Plain.Reading(1, values)));
+    AsyncSpace space = deploy(new Small());
+
+    script.await(space.once("k").write(new Small.Reading(1, values, 0)));
+    assertThat(script.await(space.count(Match.of(Small.Reading.class)))).isOne();
+    assertThat(Depot.failureOf(script, space.once("k").write(new Small.Reading(1, values, 7))))
+        .hasMessageContaining("a different request");
+  }
+
+  @Test
+  void aWatchByAFieldEndsOnceThatIsNoLongerTheKeyAndOthersGoOn() {
+    Match<Payment> all = Match.of(Payment.class);
+    String byKey = script.await(script.space.watch(all.where(Payment::account, 4711L)));
+    String whole = script.await(script.space.watch(all));
+    AsyncSpace space = deploy(new Bank(true));
+    script.await(space.write(PAYMENTS));
+
+    assertThat(Depot.failureOf(script, space.poll(byKey, Payment.class, Duration.ZERO)).reason())
+        .isEqualTo(Reason.EXPIRED);
+    assertThat(script.await(space.poll(whole, Payment.class, Duration.ZERO)).tuples()).isNotEmpty();
+  }
+}
