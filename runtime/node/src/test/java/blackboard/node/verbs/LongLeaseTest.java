@@ -29,7 +29,8 @@ class LongLeaseTest {
       space.lease(jobs, Duration.ofDays(5000), Duration.ZERO).orElseThrow();
       String other = space.lease(jobs, Duration.ofHours(1), Duration.ZERO).orElseThrow().lease();
       space.renew(other, Duration.ofSeconds(Long.MAX_VALUE));
-      node.advance(Duration.ofDays(4000));
+      node.advance(Duration.ofDays(2000));
+      node.advance(Duration.ofDays(2000));
 
       assertThat(space.lease(jobs, Duration.ofHours(1), Duration.ZERO)).isEmpty();
     }

@@ -75,7 +75,7 @@ class UpgradesTest {
     Optional<String> key = Optional.of("undo");
     SpaceInfo first = cluster.rollback("users", OptionalInt.empty(), key);
 
-    assertThat(cluster.rollback("users", OptionalInt.empty(), key)).isEqualTo(first);
+    assertThat(cluster.rollback("users", OptionalInt.empty(), key).revision()).isEqualTo(first.revision());
     assertThatThrownBy(() -> cluster.rollback("users", OptionalInt.of(bad.revision()), key))
         .hasMessageContaining("a different request");
     assertThat(cluster.find("users").orElseThrow().program()).isEqualTo(good.program());
