@@ -17,6 +17,7 @@ Whether a call is a repeat no longer depends on the sweep. It is one if the repl
 on how long the copy travelled, it is sent back to be dated again.
 
 A take may wait for hours. Each step that it wins restarts its age, because whatever another attempt does must come after that step.
+Every 30 s it also renews that step and its key's row, which before ran out under it and let a different call in.
 
 *Rejected:* to keep only the key's own row for longer, and let it tell the repeat how old the first call is. It saves memory, but each partition's
 clock stops while it has no leader, so one partition cannot say what another has swept. To retry for only a minute would break `within`.
@@ -58,4 +59,3 @@ None was measured.
 
 - A request that a proxy or TCP itself holds for minutes, outside the server's machine, looks new. So does one in a machine whose monotonic clock stood still.
 - `complete` has no key, and so no row to name its program. Repeated across a change of `@Packed` in its outputs it changes nothing, but says `EXPIRED`.
-- A key's row counts from the start of its call. After a take has waited for over 11 minutes, a different call under its key is not refused.

@@ -3,9 +3,6 @@ package blackboard.client;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import java.util.concurrent.TimeUnit;
-import blackboard.wire.space.Timings;
-import blackboard.wire.space.Key;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.program.Schema;
@@ -17,6 +14,7 @@ import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
 import blackboard.wire.space.SpaceSpec;
+import blackboard.wire.space.Timings;
 import blackboard.wire.space.TraceEvent;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -55,7 +54,7 @@ public final class AsyncSpace {
         open.client.settings.timeoutMillis(),
         Optional.empty(),
         ReplyRoom.UNBOUNDED,
- () -> {});
+        () -> {});
   }
 
   private AsyncSpace(
@@ -97,11 +96,13 @@ public final class AsyncSpace {
   }
 
   public AsyncSpace once(String idempotencyKey) {
-    return new AsyncSpace(open, typing, timeoutMillis, Optional.of(idempotencyKey), room, beforeChange);
+    return new AsyncSpace(
+        open, typing, timeoutMillis, Optional.of(idempotencyKey), room, beforeChange);
   }
 
   public AsyncSpace within(Duration timeout) {
-    return new AsyncSpace(open, typing, Math.max(1, millis(timeout)), idempotencyKey, room, beforeChange);
+    return new AsyncSpace(
+        open, typing, Math.max(1, millis(timeout)), idempotencyKey, room, beforeChange);
   }
 
   /** For a server: the space, with what its pages, polls and queries fetch charged to a room. */
@@ -503,9 +504,9 @@ public final class AsyncSpace {
     return typing
         .newestTypes()
         .thenCompose(types -> {
- beforeChange.run();
- return new Inspection(this).unpark(types, task, discard);
-});
+          beforeChange.run();
+          return new Inspection(this).unpark(types, task, discard);
+        });
   }
 
   /** By partition. */

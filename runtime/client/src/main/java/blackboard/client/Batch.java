@@ -1,11 +1,11 @@
 package blackboard.client;
 
-import java.util.Iterator;
-import java.util.HashMap;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.Tuple;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -1,11 +1,9 @@
 package blackboard.client;
 
-import blackboard.client.BlackboardException.Unknown;
-import java.util.concurrent.CompletableFuture;
-import java.util.OptionalLong;
 import blackboard.api.Program;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
+import blackboard.client.BlackboardException.Unknown;
 import blackboard.net.Address;
 import blackboard.net.Credentials;
 import blackboard.net.Fatal;
@@ -27,7 +25,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -227,7 +227,8 @@ public final class Blackboard implements AutoCloseable {
   private SpaceInfo upgrade(SpaceSpec old, byte[] jar, OptionalLong token) {
     Schema next = check(jar, Layout.decode(old.layout()));
     return SpaceInfo.of(
-        Futures.await(Upgrade.to(client, old, jar, next, token).thenCompose(client::awaitRevision)));
+        Futures.await(
+            Upgrade.to(client, old, jar, next, token).thenCompose(client::awaitRevision)));
   }
 
   private static Schema check(byte[] jar, @Nullable Layout previous) {

@@ -123,7 +123,14 @@ record KeyedCall(AsyncSpace space, String key, long begunMillis) {
 
   private Replay replay(FirstUse first, Key session) {
     if (!first.session().equals(session)) throw different(key);
-    return new Replay(space.open.partitions, key, session, begunMillis);
+    return new Replay(
+        space.open.partitions,
+        key,
+        session,
+        begunMillis,
+        () -> {
+          var _ = new KeyedCall(space, key, space.open.partitions.millis()).firstUse(first);
+        });
   }
 
   private CompletableFuture<Types> programOf(FirstUse first) {

@@ -1,8 +1,9 @@
 package blackboard.client;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.CompletableFuture;
 import blackboard.wire.space.SpaceSpec;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /** What one client keeps about one space, whichever classes its callers use for the tuples. */
 final class OpenSpace {
   final Client client;

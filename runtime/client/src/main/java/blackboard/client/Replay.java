@@ -3,23 +3,22 @@ package blackboard.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import blackboard.wire.space.Timings;
-import blackboard.client.BlackboardException.Unknown;
 import blackboard.client.BlackboardException.Reason;
-import blackboard.client.BlackboardException.Refused;
+import blackboard.client.BlackboardException.Unknown;
 import blackboard.wire.Digests;
-import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Output;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
+import blackboard.wire.space.Timings;
 import blackboard.wire.space.Tuple;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A call under an idempotency key. Its session comes from the key and from what the call asks, so
@@ -27,9 +26,13 @@ import java.util.function.Function;
  * thread.
  */
 final class Replay {
+  /** A proposal after this one only renews the latest. */
+  private static final long NO_STEP = -1;
+
   private final Partitions partitions;
   private final String key;
   private final Key session;
+  private final Runnable renewKey;
 
   /** A partition tells a repeat from a new use of the key by when the call was made. */
   private long begunMillis;
@@ -40,7 +43,10 @@ final class Replay {
   /** Where a take's steps are logged. */
   private int home;
 
-  Replay(Partitions partitions, String key, Key session, long begunMillis) {
+  private byte @Nullable [] lastProposed;
+
+  Replay(Partitions partitions, String key, Key session, long begunMillis, Runnable renewKey) {
+    this.renewKey = renewKey;
     this.partitions = partitions;
     this.key = key;
     this.session = session;
@@ -109,17 +115,44 @@ final class Replay {
     return Math.max(1, begunMillis + timeoutMillis - partitions.millis());
   }
 
-  /** Whatever another attempt at a take does comes after this one's step, and so is still known. */
-  void wonStep(long proposedMillis) {
-    begunMillis = proposedMillis;
-    endMillis = proposedMillis + Timings.IDEMPOTENCY_MILLIS + Timings.RETRY_CHANGE_MILLIS;
+  /** Proposes a take's next step, and gives the latest. */
+  CompletableFuture<Reply.Step> advance(long after, byte[] step, long timeoutMillis) {
+    long proposedMillis = partitions.millis();
+    if (proposedMillis >= endMillis)
+      return failedFuture(tooLate("the call was held up for minutes"));
+    lastProposed = step;
+    var proposal = new Request.Advance(session, after, step);
+    return partitions
+        .ask(
+            home,
+            proposal,
+            Reply.Step.class,
+            0,
+            Math.min(timeoutMillis, endMillis - proposedMillis))
+        .thenApply(latest -> {
+          // Whatever another attempt does comes after this one's own step, and so is still known.
+          if (Arrays.equals(latest.value(), step) && proposedMillis > begunMillis) {
+            begunMillis = proposedMillis;
+            endMillis = proposedMillis + Timings.IDEMPOTENCY_MILLIS + Timings.RETRY_CHANGE_MILLIS;
+          }
+          return latest;
+        });
   }
 
-  CompletableFuture<Reply.Step> advance(long after, byte[] step, long timeoutMillis) {
-    long leftMillis = endMillis - partitions.millis();
-    if (leftMillis <= 0) return failedFuture(tooLate("the call was held up for minutes"));
-    var proposal = new Request.Advance(session, after, step);
-    return partitions.ask(home, proposal, Reply.Step.class, 0, Math.min(timeoutMillis, leftMillis));
+  /** A take may wait for longer than its key and its latest step are kept. */
+  void keepAliveDuring(CompletableFuture<?> take) {
+    // The timer cannot be cancelled, and must not keep the tuples.
+    var ended = take.handle((_, _) -> true);
+    partitions.network.schedule(Timings.CALL_MILLIS, () -> keepAlive(ended));
+  }
+
+  private void keepAlive(CompletableFuture<?> take) {
+    if (take.isDone() || partitions.millis() >= endMillis) return;
+    renewKey.run();
+    if (lastProposed != null) {
+      var _ = advance(NO_STEP, lastProposed, Timings.CALL_MILLIS);
+    }
+    keepAliveDuring(take);
   }
 
   <R extends Reply> CompletableFuture<R> change(

@@ -2,13 +2,13 @@ package blackboard.client;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import blackboard.wire.space.PartitionTable;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.wire.Envelope;
 import blackboard.wire.codec.Output;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Lease;
+import blackboard.wire.space.PartitionTable;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;

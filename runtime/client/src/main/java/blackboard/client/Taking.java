@@ -144,6 +144,7 @@ final class Taking {
         caller.whenComplete((_, _) -> {
           if (!result.isDone()) partitions.network.execute(this::withdraw);
         });
+    replay.ifPresent(it -> it.keepAliveDuring(result));
     look();
     return result;
   }
@@ -224,16 +225,13 @@ final class Taking {
       follow(new Step(choice, chooser), choice);
     } else {
       byte[] mine = Codec.of(Step.class).encode(new Step(tooEarly ? WAIT : choice, chooser));
-      long proposedMillis = partitions.millis();
       Futures.then(
           replay.get().advance(stepNumber, mine, order.timeoutMillis()),
           result,
           latest -> {
             stepNumber = latest.number();
             steppedMillis = partitions.millis();
-            Step step = Codec.of(Step.class).decode(latest.value());
-            if (step.chooser() == chooser) replay.get().wonStep(proposedMillis);
-            follow(step, choice);
+            follow(Codec.of(Step.class).decode(latest.value()), choice);
           });
     }
   }

@@ -1,7 +1,5 @@
 package blackboard.client;
 
-import blackboard.wire.space.PartitionTable;
-import java.util.HashMap;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.program.AddedFields;
@@ -13,12 +11,14 @@ import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Output;
 import blackboard.wire.space.Filter;
 import blackboard.wire.space.Key;
+import blackboard.wire.space.PartitionTable;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.SpaceSpec;
 import blackboard.wire.space.Tuple;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

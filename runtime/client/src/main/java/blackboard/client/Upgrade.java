@@ -3,7 +3,6 @@ package blackboard.client;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import java.util.OptionalLong;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.program.Layout;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +63,13 @@ public final class Upgrade {
 
   private volatile boolean overtaken;
 
-  private Upgrade(Client client, SpaceSpec old, byte[] jar, Schema next, @Nullable Schema present, OptionalLong givenToken) {
+  private Upgrade(
+      Client client,
+      SpaceSpec old,
+      byte[] jar,
+      Schema next,
+      @Nullable Schema present,
+      OptionalLong givenToken) {
     this.givenToken = givenToken;
     revision = old.revision();
     this.client = client;
@@ -119,7 +125,8 @@ public final class Upgrade {
                 if (now == null || (now.revision() == revision && !overtaken))
                   return failedFuture(failure);
                 if (attemptsLeft == 1 || !hasSameProgram(now)) throw changed();
-                return new Upgrade(client, now, jar, next, present, givenToken).attempt(attemptsLeft - 1);
+                return new Upgrade(client, now, jar, next, present, givenToken)
+                    .attempt(attemptsLeft - 1);
               });
         });
   }
@@ -243,7 +250,8 @@ public final class Upgrade {
     byte[] layout = next.layout().encode();
     return client
         .change(token ->
-            new ControlRequest.UpgradeSpace(givenToken.orElse(token), from.id(), from.revision(), jar, layout))
+            new ControlRequest.UpgradeSpace(
+                givenToken.orElse(token), from.id(), from.revision(), jar, layout))
         .thenApply(reply -> ((ControlReply.Deployed) reply).spec());
   }
 

@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
-import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
 import blackboard.wire.space.Tuple;
@@ -226,7 +225,7 @@ final class Writes {
         if (!lastFailure.isEmpty() && millisLeft(turn) <= 0) {
           turn.version().completeExceptionally(new Refused(Reason.UNAVAILABLE, lastFailure));
         } else if (millisLeft(turn) < -SLACK_MILLIS) {
-turn.version().completeExceptionally(heldUp());
+          turn.version().completeExceptionally(heldUp());
         }
         if (!turn.version().isDone()) {
           bytes += turn.bytes();

@@ -1,6 +1,5 @@
 package blackboard.web;
 
-import java.util.function.LongSupplier;
 import blackboard.wire.memory.Charge;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
@@ -16,6 +15,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import jdk.net.ExtendedSocketOptions;
 
 /** One request, with its whole body. Accessors throw {@link HttpError} for a malformed value. */

@@ -2,7 +2,6 @@ package blackboard.web;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.function.LongSupplier;
 import blackboard.wire.memory.Charge;
 import blackboard.wire.memory.Use;
 import io.netty.buffer.ByteBuf;
@@ -30,6 +29,7 @@ import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -209,7 +209,9 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     byte[] whole = takeBody();
     Call.Caller caller = caller(context);
     CompletableFuture<Response> reply =
-        exchanges.isEmpty() && !mayHaveHungUp(head, caller) ? routes.answer(head, whole, caller) : inTurn(head, whole, caller);
+        exchanges.isEmpty() && !mayHaveHungUp(head, caller)
+            ? routes.answer(head, whole, caller)
+            : inTurn(head, whole, caller);
     int held = whole.length;
     if (held > 0) {
       var _ = reply.thenRun(() -> room.addAndGet(held));
@@ -226,7 +228,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
         new CompletableFuture<>(),
         capacity,
         capacity.memory.open(Use.REPLIES),
- pausedNanos);
+        pausedNanos);
   }
 
   private CompletableFuture<Response> inTurn(HttpRequest head, byte[] whole, Call.Caller caller) {
@@ -241,13 +243,12 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     } else if (earlier.length == 0) {
       return routes.answer(head, whole, caller);
     }
-    return turn
-        .thenComposeAsync(
-            _ ->
-                !caller.channel().isActive()
-                    ? HttpError.badRequest("the client has hung up").response().now()
-                    : routes.answer(head, whole, caller),
-            caller.thread());
+    return turn.thenComposeAsync(
+        _ ->
+            !caller.channel().isActive()
+                ? HttpError.badRequest("the client has hung up").response().now()
+                : routes.answer(head, whole, caller),
+        caller.thread());
   }
 
   /** After a pause, the end of the stream may lie unread right behind a change. */

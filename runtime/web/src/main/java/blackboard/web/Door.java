@@ -2,16 +2,16 @@ package blackboard.web;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.function.LongSupplier;
-import java.util.List;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.AttributeKey;
 import java.io.IOException;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 
 /**
  * Bounds a port's connections. When it is full, newcomers wait in the operating system's queue

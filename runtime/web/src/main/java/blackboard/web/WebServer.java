@@ -1,6 +1,5 @@
 package blackboard.web;
 
-import java.util.function.LongSupplier;
 import blackboard.net.Credentials;
 import blackboard.net.Fatal;
 import io.netty.bootstrap.ServerBootstrap;
@@ -27,6 +26,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 

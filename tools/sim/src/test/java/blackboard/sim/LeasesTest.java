@@ -4,9 +4,9 @@ import static blackboard.sim.Depot.JOBS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import blackboard.client.BlackboardException;
 import blackboard.api.Program;
 import blackboard.api.Rules;
+import blackboard.client.BlackboardException;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.Client;
 import blackboard.client.Completion;

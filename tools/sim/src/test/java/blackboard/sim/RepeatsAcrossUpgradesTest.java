@@ -28,7 +28,12 @@ class RepeatsAcrossUpgradesTest {
       var paid = rules.bag(Paid.class, ids, Paid::id);
       rules.bag(Job.class, ids, spread ? it -> spread(it.id(), it.account()) : Job::account);
       rules
-          .rule("pay", rules.bag(Payment.class, ids, spread ? it -> spread(it.id(), it.account()) : Payment::account))
+          .rule(
+              "pay",
+              rules.bag(
+                  Payment.class,
+                  ids,
+                  spread ? it -> spread(it.id(), it.account()) : Payment::account))
           .fire((payment, out) -> out.emit(paid, new Paid(payment.id())));
     }
 
@@ -100,7 +105,8 @@ class RepeatsAcrossUpgradesTest {
     AsyncSpace space = script.await(other.space("test"));
 
     var first = script.await(space.once("k").write(PAYMENTS));
-    assertThat(script.await(space.once("k").write(PAYMENTS)).versions()).isEqualTo(first.versions());
+    assertThat(script.await(space.once("k").write(PAYMENTS)).versions())
+        .isEqualTo(first.versions());
     assertEachPaidOnce();
   }
 

@@ -5,17 +5,17 @@ import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import blackboard.wire.control.NodeStatus;
-import java.util.concurrent.CompletableFuture;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Match;
 import blackboard.core.limits.Limits;
 import blackboard.core.machine.Machine;
 import blackboard.sim.Depot.Job;
+import blackboard.wire.control.NodeStatus;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Calls that are repeated, or whose copies arrive, after old replies have been swept. */
@@ -177,6 +177,21 @@ class RepeatsTest {
 
     assertThat(Depot.failureOf(script, different)).hasMessageContaining("a different request");
     assertThat(script.readAll(Job.class)).containsExactly(new Job(1, 1));
+  }
+
+  @Test
+  void aTakeKeepsItsKeyThroughAVeryLongRun() {
+    Script script = new Script(3, 1, new Depot(true));
+    script.await(script.space.write(new Job(1, 1)));
+    Depot.beginLongRun(script);
+    var take = script.space.once("k").take(JOBS, LONG);
+    script.runFor(25 * 60 * SECONDS);
+    Depot.endLongRun(script);
+    assertThat(script.await(take)).contains(new Job(1, 1));
+    script.runFor(590 * SECONDS);
+
+    assertThat(Depot.failureOf(script, script.space.once("k").write(new Job(1, 2))))
+        .hasMessageContaining("a different request");
   }
 
   @Test

@@ -297,7 +297,8 @@ final class Link implements AutoCloseable {
             return large ? longJobs.run(call, view, body) : view.compute(body);
           }
         };
-    Writer.Saver timely = (space, tuples) -> saver.save(space.checking(call::requireTimely), tuples);
+    Writer.Saver timely =
+        (space, tuples) -> saver.save(space.checking(call::requireTimely), tuples);
     return new Writer(opened(), call.idempotencyKey(), translator, runner, timely).write();
   }
 

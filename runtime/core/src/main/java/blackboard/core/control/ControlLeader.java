@@ -173,7 +173,9 @@ final class ControlLeader {
       case ControlRequest.GetReceipt(long token) ->
           confirm(
               caller,
-              latest.replyTo(token).orElseThrow(() -> new Refusal(Why.NOT_FOUND, "no such change")));
+              latest
+                  .replyTo(token)
+                  .orElseThrow(() -> new Refusal(Why.NOT_FOUND, "no such change")));
       case ControlRequest.GetJar(String program) -> {
         Jar jar =
             latest

@@ -528,7 +528,7 @@ final class Leader {
       housekeeping = timersRun;
     }
     return Math.min(
- calls.sweepDueMillis(), housekeeping ? loggedMillis + HOUSEKEEPING_MILLIS : Long.MAX_VALUE);
+        calls.sweepDueMillis(), housekeeping ? loggedMillis + HOUSEKEEPING_MILLIS : Long.MAX_VALUE);
   }
 
   private long nextTimerMillis() {

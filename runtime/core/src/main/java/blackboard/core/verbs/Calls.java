@@ -18,6 +18,7 @@ import blackboard.wire.space.RequestId;
 import blackboard.wire.space.Timings;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -189,8 +190,7 @@ public final class Calls implements Audience {
     return id.sentAfter()
         .filter(sent ->
             sent.term() != term
-                || context.clockMillis - sent.millis()
-                    > id.mostAgeMillis() - id.ageMillis())
+                || context.clockMillis - sent.millis() > id.mostAgeMillis() - id.ageMillis())
         .isPresent();
   }
 
@@ -459,6 +459,10 @@ public final class Calls implements Audience {
   private boolean change(Call call, Request.Change change, Turn turn) {
     byte @Nullable [] known = sessions.replyTo(change.id());
     if (known != null) {
+      if (change instanceof Request.Remember(RequestId id, byte[] value)
+          && Arrays.equals(known, Outgoing.REPLIES.encode(new Reply.Remembered(value)))) {
+        sessions.record(id, known);
+      }
       outgoing.answer(call.caller, known);
     } else if (mayBeStale(change.id())) {
       outgoing.answer(call.caller, redate());

@@ -43,7 +43,6 @@ public final class Leases {
   /** The end of a lease that reached nobody, and so counts as no delivery. */
   private static final long UNDELIVERED = -1;
 
-
   /** A lease may lose one part in so many to its batch, which spares most a second write. */
   private static final int SLACK_PARTS = 20;
 

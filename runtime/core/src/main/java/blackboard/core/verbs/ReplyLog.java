@@ -1,16 +1,16 @@
 package blackboard.core.verbs;
 
-import blackboard.wire.space.Reply;
 import blackboard.core.channel.Outgoing;
-import java.util.Arrays;
-import blackboard.core.store.Row;
 import blackboard.core.engine.Trees;
 import blackboard.core.progress.Balance;
+import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.Output;
 import blackboard.wire.space.Key;
+import blackboard.wire.space.Reply;
 import blackboard.wire.space.RequestId;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,8 +1,5 @@
 package blackboard.core.verbs;
 
-import blackboard.program.TupleType;
-import java.util.Arrays;
-import java.util.stream.LongStream;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.engine.Context;
 import blackboard.core.engine.Parcel;
@@ -10,6 +7,7 @@ import blackboard.core.engine.Trees;
 import blackboard.core.machine.Caller;
 import blackboard.core.store.Store;
 import blackboard.program.Schema;
+import blackboard.program.TupleType;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.memory.Account;
 import blackboard.wire.memory.Use;
@@ -18,6 +16,7 @@ import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.Timings;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +24,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**

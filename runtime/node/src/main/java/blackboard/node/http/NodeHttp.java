@@ -179,7 +179,10 @@ public final class NodeHttp implements AutoCloseable {
                     open ->
                         verb.apply(
                             new SpaceCall(
-                                call, open.space().charging(room).checking(call::requireTimely), open.json(), workers))));
+                                call,
+                                open.space().charging(room).checking(call::requireTimely),
+                                open.json(),
+                                workers))));
   }
 
   private static @Nullable HttpError translate(Throwable failure) {

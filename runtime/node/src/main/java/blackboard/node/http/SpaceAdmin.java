@@ -83,7 +83,8 @@ record SpaceAdmin(Blackboard cluster, Executor mayBlock) {
         call.number("revision", 1, Integer.MAX_VALUE).stream()
             .mapToInt(Math::toIntExact)
             .findFirst();
-    return revise(call, () -> cluster.rollback(call.path("space"), revision, call.idempotencyKey()));
+    return revise(
+        call, () -> cluster.rollback(call.path("space"), revision, call.idempotencyKey()));
   }
 
   CompletableFuture<Response> pause(Call call, boolean paused) {
@@ -91,18 +92,22 @@ record SpaceAdmin(Blackboard cluster, Executor mayBlock) {
   }
 
   CompletableFuture<Response> drop(Call call) {
-    return CompletableFuture.runAsync(() -> {
- call.requireTimely();
- cluster.drop(call.path("space"));
-}, mayBlock)
+    return CompletableFuture.runAsync(
+            () -> {
+              call.requireTimely();
+              cluster.drop(call.path("space"));
+            },
+            mayBlock)
         .thenApply(_ -> Response.json(Map.of()));
   }
 
   private CompletableFuture<Response> revise(Call call, Supplier<SpaceInfo> change) {
-    return CompletableFuture.supplyAsync(() -> {
- call.requireTimely();
- return change.get();
-}, mayBlock)
+    return CompletableFuture.supplyAsync(
+            () -> {
+              call.requireTimely();
+              return change.get();
+            },
+            mayBlock)
         .thenApply(spec -> Response.json(Documents.spec(spec)));
   }
 }

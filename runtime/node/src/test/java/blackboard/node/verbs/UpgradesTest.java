@@ -3,7 +3,6 @@ package blackboard.node.verbs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.Optional;
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
 import blackboard.client.Match;
@@ -14,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -75,7 +75,8 @@ class UpgradesTest {
     Optional<String> key = Optional.of("undo");
     SpaceInfo first = cluster.rollback("users", OptionalInt.empty(), key);
 
-    assertThat(cluster.rollback("users", OptionalInt.empty(), key).revision()).isEqualTo(first.revision());
+    assertThat(cluster.rollback("users", OptionalInt.empty(), key).revision())
+        .isEqualTo(first.revision());
     assertThatThrownBy(() -> cluster.rollback("users", OptionalInt.of(bad.revision()), key))
         .hasMessageContaining("a different request");
     assertThat(cluster.find("users").orElseThrow().program()).isEqualTo(good.program());

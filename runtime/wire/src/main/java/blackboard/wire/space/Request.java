@@ -93,7 +93,10 @@ public sealed interface Request {
   /** Adds part of a backup to a space that is being restored. Gets {@link Reply.Saved}. */
   record Import(RequestId id, List<Content> contents) implements Change {}
 
-  /** Gets {@link Reply.Remembered}, with the first value that was sent under this id. */
+  /**
+   * Gets {@link Reply.Remembered}, with the first value that was sent under this id. The same value
+   * again renews it.
+   */
   record Remember(RequestId id, byte[] value) implements Change {}
 
   /**

@@ -8,8 +8,8 @@ import java.util.Optional;
  * @param session random, or derived from an idempotency key
  * @param doneBelow the client will never again ask about lower sequence numbers of this session, so
  *     their replies can go
- * @param ageMillis how long before this copy the request was first sent; under an idempotency
- *     key, its call was made
+ * @param ageMillis how long before this copy the request was first sent; under an idempotency key,
+ *     its call was made
  * @param sentAfter what the leader's clock had passed when this copy was sent, which bounds how
  *     long it was on its way. Only a caller that hands it over directly may leave that out.
  * @param revision the newest revision of the program that the client knows of, or 0
