@@ -88,12 +88,7 @@ final class KeyedWrite {
     return CompletableFuture.supplyAsync(
             () -> call.space().types().place(piece.tuples, batch.lastRevision), client.background)
         .thenCompose(moved -> of(part, moved))
-        .handleAsync(
-            (saved, failure) ->
-                failure == null
-                    ? completedFuture(saved.version())
-                    : CompletableFuture.<Long>failedFuture(Futures.cause(failure)),
-            client.network)
-        .thenCompose(Function.identity());
+        .thenApply(Saved::version)
+        .whenCompleteAsync((_, _) -> {}, client.network);
   }
 }

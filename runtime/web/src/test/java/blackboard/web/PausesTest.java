@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -19,8 +20,8 @@ import org.junit.jupiter.api.Timeout;
 /** A pause is a jump of the clock while the server's only worker is held. */
 @Timeout(60)
 class PausesTest {
-  private volatile long nanos;
-  private final WebServer.Threads threads = new WebServer.Threads(1, Capacity.alone(), () -> nanos);
+  private final AtomicLong nanos = new AtomicLong();
+  private final WebServer.Threads threads = new WebServer.Threads(1, Capacity.alone(), nanos::get);
   private final CompletableFuture<Call> held = new CompletableFuture<>();
   private final CompletableFuture<Void> resumed = new CompletableFuture<>();
   private final List<String> applied = new CopyOnWriteArrayList<>();
@@ -71,7 +72,7 @@ class PausesTest {
   }
 
   private void resumeAfter(Duration pause) {
-    nanos += pause.toNanos();
+    nanos.addAndGet(pause.toNanos());
     resumed.complete(null);
   }
 

@@ -26,7 +26,7 @@ class LongLeaseTest {
       Space space = node.deploy(new Jobs());
       Match<Job> jobs = Match.of(Job.class);
       space.write(new Job(1), new Job(2));
-      space.lease(jobs, Duration.ofDays(5000), Duration.ZERO).orElseThrow();
+      assertThat(space.lease(jobs, Duration.ofDays(5000), Duration.ZERO)).isPresent();
       String other = space.lease(jobs, Duration.ofHours(1), Duration.ZERO).orElseThrow().lease();
       space.renew(other, Duration.ofSeconds(Long.MAX_VALUE));
       node.advance(Duration.ofDays(2000));
