@@ -328,6 +328,11 @@ final class Auditor {
       }
 
       @Override
+      public void redirectCalls() {
+        leadership.redirectCalls();
+      }
+
+      @Override
       public void sendNow(Group to, byte[] body) {
         world.coverage().count(TREE_POSTS);
         leadership.sendNow(to, body);

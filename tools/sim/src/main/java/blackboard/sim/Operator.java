@@ -170,7 +170,7 @@ final class Operator {
               + lost
               + " is gone from "
               + removal.waitingGroups());
-      var abandon = new NodeRequest.Abandon(List.of(lost), removal.waiting());
+      var abandon = new NodeRequest.Abandon(List.of(lost), removal.waiting(), removal.risky());
       var _ = clients.operator().node(cluster.node(node).address(), abandon);
     }
   }

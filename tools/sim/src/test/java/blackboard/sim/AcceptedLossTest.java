@@ -3,6 +3,7 @@ package blackboard.sim;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.api.Program;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Match;
 import blackboard.core.health.Health;
@@ -130,9 +131,13 @@ class AcceptedLossTest {
     assertThat(script.await(next.count(Match.of(Note.class)))).isZero();
   }
 
-  /** A group that goes back has two histories, which is what the operator has accepted. */
   private static Script unaudited(int nodes, int partitions) {
-    Script script = new Script(nodes, partitions, new TreeSum(false));
+    return unaudited(nodes, partitions, new TreeSum(false));
+  }
+
+  /** A group that goes back has two histories, which is what the operator has accepted. */
+  static Script unaudited(int nodes, int partitions, Program program) {
+    Script script = new Script(nodes, partitions, program);
     for (SimNode node : script.cluster.nodes()) {
       node.isAudited = false;
       node.kill();
@@ -143,14 +148,15 @@ class AcceptedLossTest {
   }
 
   /** As the command does. */
-  private static void remove(Script script, List<Integer> gone) {
+  static void remove(Script script, List<Integer> gone) {
     gone.forEach(script.cluster::markDrained);
     List<SimNode> rest = script.cluster.staying();
     Health health =
         Health.of(
             rest.getLast().map().orElseThrow(),
             rest.stream().flatMap(node -> node.status().stream()).toList());
-    var abandon = new NodeRequest.Abandon(gone, Removal.plan(health, gone).waiting());
+    Removal removal = Removal.plan(health, gone);
+    var abandon = new NodeRequest.Abandon(gone, removal.waiting(), removal.risky());
     rest.forEach(node -> script.await(script.clients.operator().node(node.address(), abandon)));
     script.await(script.clients.change(new ControlRequest.Remove(1, gone, true)));
   }

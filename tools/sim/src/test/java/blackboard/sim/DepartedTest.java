@@ -129,7 +129,8 @@ class DepartedTest {
     SimNode first = script.cluster.node(1);
     script.runFor(3 * SECONDS);
     Health health = Health.of(first.map().orElseThrow(), first.status().stream().toList());
-    var abandon = new NodeRequest.Abandon(gone, Removal.plan(health, gone).waiting());
+    Removal removal = Removal.plan(health, gone);
+    var abandon = new NodeRequest.Abandon(gone, removal.waiting(), removal.risky());
     script.await(script.clients.operator().node(first.address(), abandon));
     script.await(script.clients.change(new ControlRequest.Remove(1, gone, true)));
     script.runFor(15 * SECONDS);

@@ -336,7 +336,7 @@ final class Replicas {
         .anyMatch(follower -> follower.node() == node && follower.lagEntries() <= CLOSE_ENTRIES);
   }
 
-  void abandon(List<Integer> nodes, List<NodeRequest.BestLog> groups) {
+  void abandon(List<Integer> nodes, List<NodeRequest.BestLog> groups, List<Group> risky) {
     loneVoters.giveUp(nodes);
     for (NodeRequest.BestLog best : groups) {
       Runnable goOn =
@@ -347,6 +347,9 @@ final class Replicas {
         // Its log may lack entries whose maps the nodes have, and it must go on from those.
         feed.catchUp(nodes, goOn);
       } else {
+        if (risky.contains(best.group())) {
+          host.beginEraAfter(best.group(), best.lastTerm());
+        }
         goOn.run();
       }
     }

@@ -37,8 +37,18 @@ public final class Chunk {
   final Input parcels;
 
   public Chunk(byte[] bytes) {
+    this(bytes, 0);
+  }
+
+  /** One that was sent before its life's first version counts as sent in that, and not deferred. */
+  Chunk(byte[] bytes, long firstVersion) {
     parcels = new Input(bytes);
-    header = HEADERS.read(parcels);
+    Header sent = HEADERS.read(parcels);
+    header =
+        sent.version >= firstVersion
+            ? sent
+            : new Header(
+                firstVersion, sent.logicalTime, sent.isDeferred() ? List.of() : sent.letters);
   }
 
   public static byte[] encode(Header header, Output parcels) {

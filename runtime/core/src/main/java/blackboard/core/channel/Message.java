@@ -1,13 +1,14 @@
 package blackboard.core.channel;
 
+import java.util.Optional;
 import blackboard.core.progress.Phase;
 import blackboard.core.progress.Signal;
 import blackboard.core.room.Pressure;
 
 /** What the leaders of a space's partitions tell each other. Any may be lost, late or repeated. */
 public sealed interface Message {
-  /** A message as it travels, with its sender's phase. */
-  record Mail(Phase phase, Message message) {}
+  /** A message as it travels, with the number of its sender's life, and its phase. */
+  record Mail(long life, Phase phase, Message message) {}
 
   /**
    * A channel's encoded {@link Chunk}, numbered from 0.
@@ -30,4 +31,19 @@ public sealed interface Message {
 
   /** Asks for a {@link Poke}, which shows whether an owed chunk is lost or only slow. */
   record Claim() implements Message {}
+
+  /**
+   * Asks for a {@link Stand}, after a partition has gone back.
+   *
+   * @param compares whether its receiver must first stop, and take up the mail's life
+   */
+  record Inquiry(boolean compares) implements Message {}
+
+  /**
+   * Where its sender stands. The mail's phase is its bid for the life's first.
+   *
+   * @param compares as in the inquiry
+   * @param tiers its stored row of tiers that were gained in place
+   */
+  record Stand(boolean compares, Splice.Ends ends, Optional<byte[]> tiers) implements Message {}
 }

@@ -27,6 +27,7 @@ public final class Outgoing implements Peers {
 
   private final Leadership leadership;
   private final int space;
+  private final long life;
   private final List<Addressed> messages = new ArrayList<>();
   private final List<Answer> answers = new ArrayList<>();
 
@@ -34,9 +35,10 @@ public final class Outgoing implements Peers {
   private long keptBytes;
   private boolean keeps;
 
-  public Outgoing(Leadership leadership, int space) {
+  public Outgoing(Leadership leadership, int space, long life) {
     this.leadership = leadership;
     this.space = space;
+    this.life = life;
   }
 
   void send(int partition, Message message) {
@@ -103,7 +105,7 @@ public final class Outgoing implements Peers {
   public void probeNow(int partition, Phase phase, Signal.Probe probe) {
     leadership.sendNow(
         new Group(space, partition),
-        MAIL.encode(new Message.Mail(phase, new Message.Progress(probe))));
+        MAIL.encode(new Message.Mail(life, phase, new Message.Progress(probe))));
   }
 
   @Override
@@ -117,12 +119,12 @@ public final class Outgoing implements Peers {
       boolean prompt =
           switch (addressed.message) {
             case Message.Data _, Message.Ack _, Message.Poke _ -> false;
-            case Message.Progress _, Message.Claim _ -> true;
+            case Message.Progress _, Message.Claim _, Message.Inquiry _, Message.Stand _ -> true;
           };
       leadership.sendAfterCommit(
           new Group(space, addressed.partition),
           MAIL.encode(
-              new Message.Mail(
+              new Message.Mail(life, 
                   addressed.phase == null ? phase : addressed.phase, addressed.message)),
           prompt ? Leadership.DIRECT : lingerMillis);
     }

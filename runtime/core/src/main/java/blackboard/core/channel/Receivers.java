@@ -123,7 +123,8 @@ public final class Receivers {
   public boolean arrived(int from, Message.Data data) {
     Receiver receiver = receiver(from);
     if (data.sequence() == receiver.held) {
-      var arrival = new Arrival(receiver, receiver.held++, data.chunk(), new Chunk(data.chunk()));
+      var chunk = new Chunk(data.chunk(), ledger.life().start().version());
+      var arrival = new Arrival(receiver, receiver.held++, data.chunk(), chunk);
       receiver.heardMillis = context.clockMillis;
       if (arrival.chunk.header.isDeferred()) {
         rest(arrival);

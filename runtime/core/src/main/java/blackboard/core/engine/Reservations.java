@@ -33,9 +33,9 @@ final class Reservations {
   private static final int ROW_OVERHEAD_BYTES = 16;
 
   /** The second part of the key of a reservation's row, its mark of a grant, and its spans. */
-  private static final long KEYS = 0;
+  static final long KEYS = 0;
 
-  private static final long GRANTED = 1;
+  static final long GRANTED = 1;
   private static final long SPANS = 2;
 
   /** A table's key with no more rows than this, in no more bytes, is lent whole. */
@@ -146,9 +146,13 @@ final class Reservations {
 
   private void free(Name name) {
     locks.release(Objects.requireNonNull(claims.remove(name), "a release of nothing"));
-    store.remove(Trees.RESERVATIONS, name.partition(), KEYS, name.round());
-    store.remove(Trees.RESERVATIONS, name.partition(), GRANTED, name.round());
-    store.remove(Trees.RESERVATIONS, name.partition(), SPANS, name.round());
+    remove(store, name.partition(), name.round());
+  }
+
+  static void remove(Store store, long partition, long round) {
+    store.remove(Trees.RESERVATIONS, partition, KEYS, round);
+    store.remove(Trees.RESERVATIONS, partition, GRANTED, round);
+    store.remove(Trees.RESERVATIONS, partition, SPANS, round);
   }
 
   private void grant(Name name, List<Wanted> keys, List<Spot> held) {

@@ -20,6 +20,9 @@ public final class Trees {
   /** Also in {@link #META}, at (this, 0, 0): the newest version that it has torn. */
   public static final long META_TORN = 9;
 
+  /** Also in {@link #META}, at (this, 0, 0): the space's life, if a partition has gone back. */
+  public static final long META_LIFE = 16;
+
   /** (partition, 0, sequence): chunks that were sent and are not yet acknowledged. */
   public static final int OUTBOX = 1;
 

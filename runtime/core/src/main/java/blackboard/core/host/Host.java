@@ -222,6 +222,11 @@ public final class Host implements Network.Receiver {
     withReplica(group, replica -> replica.raft.declareGone(goneNode, bestTerm, bestIndex));
   }
 
+  /** See {@link Raft#beginEraAfter}. */
+  public void beginEraAfter(Group group, long term) {
+    withReplica(group, replica -> replica.raft.beginEraAfter(term));
+  }
+
   public Optional<GroupStatus> status(Group group) {
     return Optional.ofNullable(replica(group)).map(Replica::status);
   }

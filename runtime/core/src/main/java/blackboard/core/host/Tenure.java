@@ -121,6 +121,11 @@ final class Tenure implements Leadership {
   }
 
   @Override
+  public void redirectCalls() {
+    gathered.add(new AfterCommit(replica.gate::deposed));
+  }
+
+  @Override
   public void whenConfirmed(Runnable job) {
     gathered.add(new Confirmed(() -> replica.actor.tell(job)));
   }

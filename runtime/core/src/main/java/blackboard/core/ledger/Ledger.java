@@ -37,6 +37,7 @@ public final class Ledger {
 
   private final Context context;
   private final long firstVersion;
+  private final Life life;
   private Phase phase;
   private long admittedMillis;
   private long admitBelow;
@@ -61,6 +62,7 @@ public final class Ledger {
     Meta meta = Meta.of(context.store, firstVersion);
     this.firstVersion = firstVersion;
     this.context = context;
+    life = Life.of(context.store);
     savedPast = Past.of(context.store);
     phase = meta.place().phase(savedPast.joint());
     phases = new ArrayList<>(List.of(phase));
@@ -140,6 +142,39 @@ public final class Ledger {
   }
 
   /**
+   * Enters the first phase of a new life, in which no chunk is counted and no version can be read.
+   * A run takes in all that waits, and is joint, since only such a run waits for every chunk.
+   */
+  public void restart(Phase start) {
+    int tiers = context.table.tiers();
+    phase = start.isAdmitted() && tiers > 1 ? start.joined() : start;
+    phases = Collections.nCopies(context.partition == 0 ? tiers : 1, phase);
+    endings = List.of();
+    context.joint = phase.joint() || tiers == 1;
+    context.logicalTime = Math.max(context.logicalTime, earliestTime(phase));
+    context.store.clear(Trees.LATE);
+    admittedMillis = context.clockMillis;
+    admitBelow = context.nextNumber;
+    parkedBefore = Tuples.parkedCount(context.store);
+    unsettled = Balance.ZERO;
+    late = Balance.ZERO;
+    crossing = Balance.ZERO;
+    deferred = Balance.ZERO;
+    deferredStage = Report.NO_STAGE;
+    dues.clear();
+  }
+
+  /** Raises the counts of chunks to and from a partition, without counting those in between. */
+  public void skipTo(int other, long sent, long accepted) {
+    if (sent > sent(other)) {
+      context.store.put(Trees.POSITIONS, other, 0, SENT, COUNTS.encode(sent));
+    }
+    if (accepted > accepted(other)) {
+      context.store.put(Trees.POSITIONS, other, 0, ACCEPTED, COUNTS.encode(accepted));
+    }
+  }
+
+  /**
    * Takes up tiers, with nothing in flight anywhere. A run that is under way goes on as a joint
    * one. Earlier chunks cancel only over the whole space, so they all count as crossing.
    */
@@ -176,6 +211,10 @@ public final class Ledger {
             + (next.joint() || !next.isAdmitted() ? 0 : context.tier);
     long revision = next.revision() % (1 << (TIME_BITS - TURN_STEP_BITS));
     return (turn << TIME_BITS) + (revision << TURN_STEP_BITS);
+  }
+
+  public Life life() {
+    return life;
   }
 
   public Phase phase() {

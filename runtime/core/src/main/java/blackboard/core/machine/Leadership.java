@@ -55,6 +55,12 @@ public interface Leadership {
    */
   void answerConfirmed(Caller caller, byte[] body);
 
+  /**
+   * Has the unanswered calls made again, as if the term had ended, once every entry proposed so far
+   * has committed.
+   */
+  default void redirectCalls() {}
+
   /** Runs a job as one of the machine's events, when {@link #answerConfirmed} would answer. */
   void whenConfirmed(Runnable job);
 }

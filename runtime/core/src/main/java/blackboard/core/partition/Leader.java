@@ -101,7 +101,7 @@ final class Leader {
     zeroNanos = surroundings.nanos() - context.clockMillis * 1_000_000;
     context.runningClock = () -> millisAt(surroundings.nanos());
     loggedMillis = context.clockMillis;
-    outgoing = new Outgoing(leadership, group.space());
+    outgoing = new Outgoing(leadership, group.space(), ledger.life().number());
     long channelBytes = surroundings.limits().channelBytes();
     pace = new Pace(surroundings.limits().unpacedChannels());
     admission = new Admission(context, ledger);
@@ -128,7 +128,7 @@ final class Leader {
       case Message.Poke poke -> receivers.poked(from, poke);
       case Message.Ack ack -> senders.acknowledged(from, ack);
       case Message.Claim _ -> senders.claimed(from);
-      case Message.Progress _ -> {}
+      case Message.Progress _, Message.Inquiry _, Message.Stand _ -> {}
     }
     tracker.receive(from, mail, bringsWork);
   }
@@ -240,6 +240,10 @@ final class Leader {
   /** Later tiers work on older runs than the first, and the coordinator is on every run's path. */
   boolean isUrgent() {
     return isInRuns() && (context.tier > 0 || context.partition == 0);
+  }
+
+  long clockMillis() {
+    return context.nowMillis();
   }
 
   long busyNanos() {

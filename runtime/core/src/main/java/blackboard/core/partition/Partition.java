@@ -62,7 +62,7 @@ public final class Partition implements Machine {
   public record Load(
       long busyNanos, long backlog, long parked, long sizeBytes, Optional<String> stall) {}
 
-  private record Term(Leader leader, Log log) {}
+  private record Term(Leadership leadership, Log log, Revival revival) {}
 
   private final Group group;
   private final SpaceSpec spec;
@@ -74,6 +74,10 @@ public final class Partition implements Machine {
 
   private EntryHeader position;
   private @Nullable Term term;
+
+  /** Absent while the term's revival is under way. */
+  private @Nullable Leader leader;
+
   private @Nullable Schema weighed;
   private @Nullable Weights weights;
   private volatile boolean practiceWanted;
@@ -142,11 +146,24 @@ public final class Partition implements Machine {
     practiceWanted = false;
     practice = null;
     var log = new Log(leadership, committed.store());
-    var room = new LeadersRoom(surroundings, leadership, footprint);
-    term =
-        new Term(
-            new Leader(group, spec, new LeadersSurroundings(surroundings, room), leadership, log),
-            log);
+    term = new Term(leadership, log, new Revival(group, spec, surroundings, leadership, log));
+    startLeaderIfRevived(term);
+  }
+
+  private void startLeaderIfRevived(Term term) {
+    if (term.revival.isOver()) {
+      var room = new LeadersRoom(surroundings, term.leadership, footprint);
+      var around = new LeadersSurroundings(surroundings, room);
+      leader = new Leader(group, spec, around, term.leadership, term.log);
+    }
+  }
+
+  private void dropLeader() {
+    if (leader != null) {
+      earlierBusyNanos += leader.busyNanos();
+    }
+    leader = null;
+    subscriptions.clear();
   }
 
   @Override
@@ -158,11 +175,8 @@ public final class Partition implements Machine {
 
   @Override
   public void follow() {
-    if (term != null) {
-      earlierBusyNanos += term.leader.busyNanos();
-    }
+    dropLeader();
     term = null;
-    subscriptions.clear();
     committed.replace(committed.store().fork());
   }
 
@@ -170,14 +184,16 @@ public final class Partition implements Machine {
   public void call(Caller caller, byte[] body) {
     try {
       Request request = request(body);
-      if (request instanceof Request.ExportHeld export) {
+      if (leader == null) {
+        throw Objects.requireNonNull(term).revival.refusal();
+      } else if (request instanceof Request.ExportHeld export) {
         var program = surroundings.program().orElseThrow(Refusal::noProgram);
         Reply page = Exports.page(committed.store(), snapshots, program, export);
         caller.answer(Outgoing.REPLIES.encode(page));
       } else if (request instanceof Request.Follow follow) {
         subscriptions.call(caller, follow);
       } else {
-        Objects.requireNonNull(term).leader.call(caller, request, body.length);
+        leader.call(caller, request, body.length);
       }
     } catch (Refusal refusal) {
       caller.answer(Outgoing.REPLIES.encode(refusal.reply));
@@ -194,10 +210,18 @@ public final class Partition implements Machine {
     }
     try {
       Message.Mail mail = Outgoing.MAIL.decode(body);
-      if (term.leader.isFinalIn(mail)) {
+      if (leader == null || !term.revival.passesOn(mail)) {
+        term.revival.receive(from.partition(), mail, leader == null ? 0 : leader.clockMillis());
+        if (leader != null && !term.revival.isOver()) {
+          dropLeader();
+          term.leadership.redirectCalls();
+        }
+        return;
+      }
+      if (leader.isFinalIn(mail)) {
         subscriptions.foresee(mail.phase().closed(), term.log.newest().fork());
       }
-      term.leader.receive(from.partition(), mail);
+      leader.receive(from.partition(), mail);
     } catch (MalformedException _) {
       // It counts as lost, and its sender repeats it.
     }
@@ -205,8 +229,8 @@ public final class Partition implements Machine {
 
   @Override
   public long step() {
-    long dueMillis = term == null ? stepPractice() : term.leader.step();
-    urgent = term != null && term.leader.isUrgent();
+    long dueMillis = term == null ? stepPractice() : stepTerm(term);
+    urgent = leader != null && leader.isUrgent();
     long now = surroundings.nanos();
     if (now - trimNanos >= 0) {
       trimNanos = now + TRIM_MILLIS * 1_000_000;
@@ -218,15 +242,24 @@ public final class Partition implements Machine {
     }
     charge();
     load =
-        term == null
+        term == null || leader == null
             ? new Load(earlierBusyNanos, 0, 0, footprint.sizeBytes(), Optional.empty())
             : new Load(
-                earlierBusyNanos + term.leader.busyNanos(),
-                term.leader.backlog(),
+                earlierBusyNanos + leader.busyNanos(),
+                leader.backlog(),
                 Tuples.parkedCount(term.log.newest()),
                 footprint.sizeBytes(),
-                term.leader.stall());
+                leader.stall());
     return mayTrimLater || committed.isBehind() ? Math.min(dueMillis, TRIM_MILLIS) : dueMillis;
+  }
+
+  private long stepTerm(Term term) {
+    if (leader != null) {
+      return leader.step();
+    }
+    long dueMillis = term.revival.step();
+    startLeaderIfRevived(term);
+    return dueMillis;
   }
 
   @Override
@@ -240,7 +273,7 @@ public final class Partition implements Machine {
     shedVersions(applied);
     long versionBytes = snapshots.recentBytesNotIn(applied);
     footprint.setEvents((term == null ? applied : term.log.newest()).sizeBytes(Trees.EVENTS));
-    if (term == null) {
+    if (term == null || leader == null) {
       footprint.setSize(committed.unappliedBytes() + heapBytes(applied));
       footprint.setRest(versionBytes, 0, 0);
     } else {
@@ -251,8 +284,8 @@ public final class Partition implements Machine {
       long aheadBytes = Math.max(0, sizeBytes - heapBytes(applied));
       footprint.setRest(
           versionBytes,
-          term.log.bytesInFlight() + term.leader.arrivalBytes(),
-          term.leader.comingBytes() + 2 * aheadBytes);
+          term.log.bytesInFlight() + leader.arrivalBytes(),
+          leader.comingBytes() + 2 * aheadBytes);
     }
   }
 

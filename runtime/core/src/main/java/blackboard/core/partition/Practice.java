@@ -89,7 +89,7 @@ final class Practice {
       var opening =
           new Message.Progress(new Signal.Probe(Signal.NO_QUESTION, false, Optional.of(List.of())));
       leader.receive(
-          0, new Message.Mail(phase.closing(phase.version()).nextVersion(LAST_STAGE), opening));
+          0, new Message.Mail(0, phase.closing(phase.version()).nextVersion(LAST_STAGE), opening));
     }
 
     /** Says whether there is more to do. */

@@ -37,7 +37,7 @@ final class Tiering {
   Tiering(Store store, SpaceSpec spec) {
     this.store = store;
     table = Layout.tableOf(spec);
-    byte[] stored = store.get(Trees.META, Trees.META_TIERS, 0, 0);
+    byte[] stored = stored(store).orElse(null);
     if (stored != null) {
       gained = CODEC.decode(stored);
       table = new PartitionTable(gained.shares(), spec.partitions(), true);
@@ -46,6 +46,15 @@ final class Tiering {
     } else if (table.inPlace()) {
       table = new PartitionTable(PartitionTable.ONE_TIER, spec.partitions());
     }
+  }
+
+  static Optional<byte[]> stored(Store store) {
+    return Optional.ofNullable(store.get(Trees.META, Trees.META_TIERS, 0, 0));
+  }
+
+  /** Takes up the tiers that another partition has {@link #stored}. */
+  static void adopt(Store store, byte[] gained) {
+    store.put(Trees.META, Trees.META_TIERS, 0, 0, gained);
   }
 
   PartitionTable table() {
@@ -85,6 +94,6 @@ final class Tiering {
 
   private void save(Gained now) {
     gained = now;
-    store.put(Trees.META, Trees.META_TIERS, 0, 0, CODEC.encode(now));
+    adopt(store, CODEC.encode(now));
   }
 }

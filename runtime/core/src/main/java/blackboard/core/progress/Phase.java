@@ -90,7 +90,7 @@ public record Phase(
   }
 
   /** The first stage of this run, as a joint one. */
-  Phase joined() {
+  public Phase joined() {
     return new Phase(version, 0, closed, revision, paused, true);
   }
 

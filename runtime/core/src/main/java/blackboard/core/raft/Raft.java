@@ -1,5 +1,6 @@
 package blackboard.core.raft;
 
+import blackboard.core.limits.Eras;
 import blackboard.core.limits.HostTimings;
 import blackboard.core.log.Entry;
 import blackboard.core.raft.Message.Accepted;
@@ -234,11 +235,16 @@ public final class Raft {
   public void goOnAlone(long epoch) {
     boolean isCutBack = lacksCommitted() && (memory.hasFloor() || log.lastIndex() > 0);
     if (isCutBack && leader() == 0 && members().epoch() <= epoch) {
-      observe(term() + 1);
+      beginEraAfter(term());
       memory.dropFloor();
       var only = new Members.Member(self, true, 0);
       propose(new Members(List.of(only), epoch, List.of(self), epoch, commitIndex));
     }
+  }
+
+  /** Makes sure that every later leader knows that commits may have been lost; see {@link Eras}. */
+  public void beginEraAfter(long term) {
+    observe(Eras.firstTermAfter(term));
   }
 
   public boolean handOver(int node) {

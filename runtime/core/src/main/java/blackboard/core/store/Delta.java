@@ -159,6 +159,16 @@ public final class Delta {
     walk(in, patcher, reader);
   }
 
+  /** The same for a delta whose base is lost. */
+  public static void readAllButPatches(Input in, Reader reader) {
+    Patcher skipper =
+        (_, _, _, _) -> {
+          var _ = Patch.read(in, Integer.MAX_VALUE);
+          return true;
+        };
+    walk(in, skipper, reader);
+  }
+
   /** Takes the patch that comes next in the input, and returns whether its row exists. */
   private interface Patcher {
     boolean patch(int tree, long high, long low, long row);

@@ -248,7 +248,7 @@ record Changes(
       var _ = edit(back, engine);
       return;
     }
-    if (open.get().version() < ledger.version()) {
+    if (Math.max(open.get().version(), ledger.life().start().version()) < ledger.version()) {
       // That version has not closed, and its snapshot must not lack them.
       context.store.put(
           Trees.LATE, Trees.LATE_RETURNS, 0, context.newNumber(), Edit.CODEC.encode(back));

@@ -91,14 +91,14 @@ class PartitionBytesTest {
     byte[] chunk = Chunk.encode(new Chunk.Header(1, 2, List.of()), parcels);
     Damage.assertSurvives(chunk, bytes -> new Chunk(bytes).readParcels(_ -> {}));
     byte[] mail =
-        Outgoing.MAIL.encode(new Message.Mail(Phase.first(0), new Message.Data(0, chunk, 0)));
+        Outgoing.MAIL.encode(new Message.Mail(0, Phase.first(0), new Message.Data(0, chunk, 0)));
     Damage.assertSurvives(mail, Outgoing.MAIL::decode);
   }
 
   @Test
   void aMessageThatMakesNoSenseCountsAsLost() {
     partition.lead(alone);
-    byte[] poke = Outgoing.MAIL.encode(new Message.Mail(Phase.first(0), new Message.Poke(1)));
+    byte[] poke = Outgoing.MAIL.encode(new Message.Mail(0, Phase.first(0), new Message.Poke(1)));
     partition.receive(GROUP, new byte[] {-1, -1});
     partition.receive(new Group(1, 5), poke);
     partition.receive(new Group(1, -1), poke);

@@ -62,7 +62,7 @@ class PublishingTest implements Caller {
             Signal.NO_QUESTION, false, Optional.of(List.of()), finalTerm, Signal.NO_CUT);
     partition.receive(
         new Group(1, 0),
-        Outgoing.MAIL.encode(new Message.Mail(phase, new Message.Progress(probe))));
+        Outgoing.MAIL.encode(new Message.Mail(0, phase, new Message.Progress(probe))));
     partition.step();
   }
 

@@ -233,7 +233,7 @@ final class Moves {
 
   private void tell(Health health, List<Integer> nodes, Removal removal) {
     told.addAll(removal.waitingGroups());
-    var abandon = new NodeRequest.Abandon(nodes, removal.waiting());
+    var abandon = new NodeRequest.Abandon(nodes, removal.waiting(), removal.risky());
     for (int node : removal.survivors()) {
       String address = health.map().member(node).orElseThrow().address();
       if (!(probe.node(address, abandon, 10_000).join().orElse(null) instanceof NodeReply.Status)) {

@@ -55,8 +55,10 @@ public sealed interface NodeRequest {
   /**
    * The operator's word that some nodes are gone for good: this node's replicas of these groups
    * stop waiting for them. Gets {@link NodeReply.Status}.
+   *
+   * @param risky those of the groups that may lose commits
    */
-  record Abandon(List<Integer> nodes, List<BestLog> groups) implements NodeRequest {}
+  record Abandon(List<Integer> nodes, List<BestLog> groups, List<Group> risky) implements NodeRequest {}
 
   /** Where the latest log among a group's survivors ends. */
   record BestLog(Group group, long lastTerm, long lastIndex) {}

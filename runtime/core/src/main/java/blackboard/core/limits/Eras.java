@@ -1,0 +1,19 @@
+package blackboard.core.limits;
+
+/**
+ * A term's high bits are its <i>era</i>. A group that may have lost commits goes on in the next
+ * one, so each later leader can tell from its term alone that its state may have gone back.
+ */
+public final class Eras {
+  private static final int TERM_BITS = 20;
+
+  private Eras() {}
+
+  public static long of(long term) {
+    return term >> TERM_BITS;
+  }
+
+  public static long firstTermAfter(long term) {
+    return (of(term) + 1) << TERM_BITS;
+  }
+}
