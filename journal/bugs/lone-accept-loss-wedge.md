@@ -9,6 +9,5 @@
   treated so. The control group [goes on from the saved map](control-goes-back.md).
 - **Cost.** None outside that case.
 - **Test.** `AcceptedLossTest.aLoneNodeGoesOnWithWhatIsLeftOfALostCheckpoint`, for either partition and the control group.
-- **Not mended.** If rules had sent tuples to or from the partition that went back, its channels' counts no longer agree with its neighbours'. Snapshots and runs
-  of that space then never end, as after any accepted loss. Skipping a channel forward is not enough. The partition would reuse numbers before it had heard from every neighbour, and nobody
-  remembers which chunks were deferred, so that sum cannot be made to cancel. It needs a reset that the whole space agrees on.
+- **Mended later.** If rules had sent tuples to or from the partition that went back, its channels' counts no longer agreed with its neighbours', and snapshots and runs
+  never ended. Skipping a channel forward is not enough; the space now begins [a new life](../a-new-life.md).
