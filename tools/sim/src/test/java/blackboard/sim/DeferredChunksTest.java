@@ -94,7 +94,8 @@ class DeferredChunksTest {
               Signal.NO_TERM,
               probe.passed());
       machine.receive(
-          from, Outgoing.MAIL.encode(new Message.Mail(0, mail.phase(), new Message.Progress(empty))));
+          from,
+          Outgoing.MAIL.encode(new Message.Mail(0, mail.phase(), new Message.Progress(empty))));
     } else if (!(losing && from.partition() == 1 && mail.message() instanceof Message.Data)) {
       machine.receive(from, body);
     }

@@ -109,7 +109,8 @@ class DepartedTest {
     script.runFor(5 * SECONDS);
     List<Integer> gone = List.of(3);
     script.cluster.markDrained(3);
-    var abandon = new NodeRequest.Abandon(gone, Removal.plan(health(script), gone).waiting());
+    var abandon =
+        new NodeRequest.Abandon(gone, Removal.plan(health(script), gone).waiting(), List.of());
     for (SimNode node : script.cluster.staying()) {
       script.await(script.clients.operator().node(node.address(), abandon));
     }

@@ -170,7 +170,12 @@ class NewLifeTest {
   }
 
   private void suspect(Group group) {
-    long term = script.leader(group).status().orElseThrow().replicas().stream().filter(it -> it.group().equals(group)).findFirst().orElseThrow().term();
+    long term =
+        script.leader(group).status().orElseThrow().replicas().stream()
+            .filter(it -> it.group().equals(group))
+            .findFirst()
+            .orElseThrow()
+            .term();
     var abandon =
         new NodeRequest.Abandon(
             List.of(), List.of(new NodeRequest.BestLog(group, term, 0)), List.of(group));

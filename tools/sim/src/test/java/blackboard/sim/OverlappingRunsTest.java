@@ -162,7 +162,8 @@ class OverlappingRunsTest {
     script.runFor(SECONDS);
     long next = script.await(script.space.latestVersion(0, Duration.ZERO)).version() + 1;
     var stale =
-        new Message.Mail(0, 
+        new Message.Mail(
+            0,
             new Phase(next, 0, next - 1, 1, false, false),
             new Message.Progress(
                 new Signal.Probe(Signal.NO_QUESTION, false, Optional.of(List.of()))));

@@ -1,9 +1,9 @@
 package blackboard.core.channel;
 
-import java.util.Optional;
 import blackboard.core.progress.Phase;
 import blackboard.core.progress.Signal;
 import blackboard.core.room.Pressure;
+import java.util.Optional;
 
 /** What the leaders of a space's partitions tell each other. Any may be lost, late or repeated. */
 public sealed interface Message {

@@ -124,8 +124,8 @@ public final class Outgoing implements Peers {
       leadership.sendAfterCommit(
           new Group(space, addressed.partition),
           MAIL.encode(
-              new Message.Mail(life, 
-                  addressed.phase == null ? phase : addressed.phase, addressed.message)),
+              new Message.Mail(
+                  life, addressed.phase == null ? phase : addressed.phase, addressed.message)),
           prompt ? Leadership.DIRECT : lingerMillis);
     }
     messages.clear();

@@ -145,7 +145,10 @@ final class Revival {
 
   private void takeNumber() {
     long number =
-        1 + answers.values().stream().mapToLong(Message.Mail::life).reduce(life.number(), Math::max);
+        1
+            + answers.values().stream()
+                .mapToLong(Message.Mail::life)
+                .reduce(life.number(), Math::max);
     State state = open(log.newest().fork());
     // The lost history may have skipped some too.
     state.context.nextNumber += (number - life.number()) * SKIPPED_NUMBERS;

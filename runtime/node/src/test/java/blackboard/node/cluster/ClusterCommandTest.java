@@ -391,7 +391,10 @@ class ClusterCommandTest {
     try (var probe = new Probe(cluster::addresses, Optional.empty())) {
       assertThat(
               probe
-                  .node(cluster.address(1), new NodeRequest.Abandon(List.of(3), logs, List.of()), 10_000)
+                  .node(
+                      cluster.address(1),
+                      new NodeRequest.Abandon(List.of(3), logs, List.of()),
+                      10_000)
                   .join())
           .isPresent();
     }

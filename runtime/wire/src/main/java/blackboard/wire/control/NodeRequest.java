@@ -58,7 +58,8 @@ public sealed interface NodeRequest {
    *
    * @param risky those of the groups that may lose commits
    */
-  record Abandon(List<Integer> nodes, List<BestLog> groups, List<Group> risky) implements NodeRequest {}
+  record Abandon(List<Integer> nodes, List<BestLog> groups, List<Group> risky)
+      implements NodeRequest {}
 
   /** Where the latest log among a group's survivors ends. */
   record BestLog(Group group, long lastTerm, long lastIndex) {}
