@@ -1,10 +1,8 @@
 package blackboard.client;
 
 import blackboard.client.BlackboardException.Reason;
-import blackboard.client.BlackboardException.Refused;
 import blackboard.net.UsersFiles;
 import blackboard.program.Layout;
-import blackboard.wire.control.ClusterMap;
 import blackboard.wire.space.Content;
 import blackboard.wire.space.SpaceSpec;
 import java.io.IOException;
@@ -81,40 +79,30 @@ public final class Backup {
   @Internal
   public static CompletableFuture<Summary> save(Client client, String name, OutputStream out) {
     return client
-        .currentMap()
-        .thenCompose(map -> client.awaitRevision(Client.specIn(map, name)))
+        .spec(name)
+        .thenCompose(client::awaitSwitch)
         .thenCompose(spec ->
             client.onLoop(() -> {
               OpenSpace open = client.open(spec);
               return open.reads
                   .fresh(client.settings.timeoutMillis())
-                  .thenCompose(fresh -> new Backup(open, spec, fresh.version(), out).run());
+                  .thenCompose(fresh ->
+                      // The snapshot must be of the program that is saved with it.
+                      fresh.revision() == spec.revision()
+                          ? new Backup(open, spec, fresh.version(), out).run()
+                          : save(client, name, out));
             }));
   }
 
-  /** Starts afresh if the snapshot or its revision has gone before anything was written. */
+  /** Starts afresh if the snapshot has gone before anything was written. */
   private CompletableFuture<Summary> run() {
     Client client = open.client;
     return Export.pinning(
-            open,
-            version,
-            () ->
-                client
-                    .currentMap()
-                    .thenAccept(this::checkRevision)
-                    .thenCompose(_ -> client.jar(spec))
-                    .thenComposeAsync(this::write, client.background))
+            open, version, () -> client.jar(spec).thenComposeAsync(this::write, client.background))
         .exceptionallyCompose(failure ->
             !begun && Futures.isRefusal(failure, Reason.EXPIRED)
                 ? save(client, spec.name(), out)
                 : CompletableFuture.failedFuture(failure));
-  }
-
-  /** The snapshot must be of the program that is saved with it. */
-  private void checkRevision(ClusterMap map) {
-    if (map.space(spec.id()).filter(now -> now.spec().revision() == spec.revision()).isEmpty()) {
-      throw new Refused(Reason.EXPIRED, "the space has changed");
-    }
   }
 
   private CompletableFuture<Summary> write(byte[] jar) {

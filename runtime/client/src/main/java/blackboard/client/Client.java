@@ -339,10 +339,14 @@ public final class Client implements AutoCloseable {
 
   /** Waits until every partition runs a revision or a later one. */
   public CompletableFuture<SpaceSpec> awaitRevision(SpaceSpec spec) {
+    return currentMap().thenCompose(_ -> awaitSwitch(spec));
+  }
+
+  /** The same for a revision of a map that this client has. */
+  CompletableFuture<SpaceSpec> awaitSwitch(SpaceSpec spec) {
     // Every node loads the program, and a space with many partitions may have many on one machine.
     long millis = settings.timeoutMillis() + 200L * spec.partitions();
-    return currentMap()
-        .thenCompose(_ -> onLoop(() -> Revisions.await(open(spec).partitions, spec, millis)));
+    return onLoop(() -> Revisions.await(open(spec).partitions, spec, millis));
   }
 
   /**

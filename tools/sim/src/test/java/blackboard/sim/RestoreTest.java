@@ -3,6 +3,8 @@ package blackboard.sim;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Comparator;
+import blackboard.wire.Group;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.AsyncSpace;
@@ -86,6 +88,23 @@ class RestoreTest {
   private void start(boolean inRuns) {
     script = new Script(3, 3, new Shop(inRuns, true));
     client = script.clients.operator();
+  }
+
+  @Test
+  void aBackupNeedsNoControlGroup() {
+    Script six = new Script(6, 1, new TreeSum(false));
+    six.await(six.space.write(six.onePerPartition()));
+    List<Integer> holders = six.placement(six.partition(0)).replicas();
+    List<Integer> lost =
+        six.placement(Group.CONTROL).replicas().stream()
+            .sorted(Comparator.comparing(holders::contains))
+            .limit(2)
+            .toList();
+    assertThat(holders.containsAll(lost)).isFalse();
+    lost.forEach(node -> six.cluster.node(node).kill());
+
+    var file = new ByteArrayOutputStream();
+    assertThat(six.await(Backup.save(six.clients.operator(), "test", file)).tuples()).isOne();
   }
 
   private byte[] backUp() {
