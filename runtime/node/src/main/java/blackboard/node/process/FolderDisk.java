@@ -83,7 +83,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
 
   /** Says that a node now runs on this folder, so that no other of its folders is trusted again. */
   public void claim(Identity identity) {
-    witness.ifPresent(file -> file.claim(identity));
+    WitnessFile.claim(witness, identity);
   }
 
   /** Whether a restart can be told from a restore. If not, each is treated as a restore. */

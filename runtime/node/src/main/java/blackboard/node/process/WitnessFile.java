@@ -2,7 +2,6 @@ package blackboard.node.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -40,28 +39,51 @@ final class WitnessFile implements AutoCloseable {
   private final FileChannel channel;
   private final long folderKey;
 
-  private WitnessFile(Path path, long folderKey) throws IOException {
+  private WitnessFile(Path path, FileChannel channel, long folderKey) {
     this.path = path;
-    this.channel = FileChannel.open(path, CREATE, READ, WRITE);
+    this.channel = channel;
     this.folderKey = folderKey;
   }
 
-  /** Empty where there is no such memory, or none that is this user's own. */
+  /** Empty where there is no such memory, none that is this user's own, or none left. */
   static Optional<WitnessFile> open(Path lockFile) throws IOException {
+    Optional<Path> folder = usersFolder();
+    if (folder.isEmpty()) {
+      return Optional.empty();
+    }
+    BasicFileAttributes lock = Files.readAttributes(lockFile, BasicFileAttributes.class);
+    Path path = folder.get().resolve(HexFormat.of().toHexDigits(hash(lockFile.toString())));
+    return open(path, hash(lock.fileKey() + " " + lock.creationTime()));
+  }
+
+  private static Optional<Path> usersFolder() throws IOException {
     if (!Files.isWritable(MEMORY) || !Files.getFileStore(MEMORY).type().equals("tmpfs")) {
       return Optional.empty();
     }
     UserPrincipal user = Files.getOwner(Path.of("/proc/self"));
     Path folder = MEMORY.resolve("blackboard-" + user.getName());
-    Files.createDirectories(
-        folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-    if (!Files.getOwner(folder, NOFOLLOW_LINKS).equals(user)) {
+    try {
+      Files.createDirectories(
+          folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    } catch (IOException _) {
       return Optional.empty();
     }
-    BasicFileAttributes lock = Files.readAttributes(lockFile, BasicFileAttributes.class);
-    Path path = folder.resolve(HexFormat.of().toHexDigits(hash(lockFile.toString())));
-    long folderKey = hash(lock.fileKey() + " " + lock.creationTime());
-    return Optional.of(new WitnessFile(path, folderKey));
+    return Files.getOwner(folder, NOFOLLOW_LINKS).equals(user) ? Optional.of(folder) : Optional.empty();
+  }
+
+  /**
+   * A new file takes its one page at once, so that no later write can find the memory full. If it
+   * gets none, there is no old witness that the node would leave behind by going on without one.
+   */
+  static Optional<WitnessFile> open(Path path, long folderKey) throws IOException {
+    if (Files.notExists(path) || Files.size(path) == 0) {
+      try {
+        Files.write(path, new byte[1]);
+      } catch (IOException _) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(new WitnessFile(path, FileChannel.open(path, READ, WRITE), folderKey));
   }
 
   byte[] read() {
@@ -92,15 +114,24 @@ final class WitnessFile implements AutoCloseable {
 
   /**
    * Notes whose folder this is, and voids the witness of any other folder that has been that node's
-   * on this machine. From now on such a folder lacks what the node acknowledges.
+   * on this machine, even if this one has none. From now on such a folder lacks what the node
+   * acknowledges.
    */
-  void claim(Identity identity) {
+  static void claim(Optional<WitnessFile> own, Identity identity) {
     long owner = hash(identity.cluster() + " " + identity.node());
-    try (DirectoryStream<Path> all = Files.newDirectoryStream(path.getParent())) {
-      channel.write(ByteBuffer.allocate(Long.BYTES).putLong(0, owner), BYTES);
-      for (Path other : all) {
-        if (!other.equals(path)) {
-          voidIfOwnedBy(other, owner);
+    try {
+      if (own.isPresent()) {
+        own.get().channel.write(ByteBuffer.allocate(Long.BYTES).putLong(0, owner), BYTES);
+      }
+      Optional<Path> folder = usersFolder();
+      if (folder.isEmpty()) {
+        return;
+      }
+      try (DirectoryStream<Path> all = Files.newDirectoryStream(folder.get())) {
+        for (Path other : all) {
+          if (own.filter(it -> it.path.equals(other)).isEmpty()) {
+            voidIfOwnedBy(other, owner);
+          }
         }
       }
     } catch (IOException e) {

@@ -3,6 +3,8 @@ package blackboard.node.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
+import java.util.Optional;
+import java.nio.file.Files;
 import blackboard.core.log.Identity;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -30,6 +32,23 @@ class WitnessTest {
     for (String name : names) {
       FolderDisk.erase(folder.resolve(name));
     }
+  }
+
+  @Test
+  void aNodeGoesWithoutAWitnessIfTheMemoryIsFull() throws IOException {
+    Path full = Path.of("/dev/full");
+    assumeThat(full).exists();
+    assertThat(WitnessFile.open(Files.createSymbolicLink(folder.resolve("witness"), full), 1))
+        .isEmpty();
+  }
+
+  @Test
+  void aNodeThatHasNoWitnessStillVoidsThoseOfItsOtherFolders() throws IOException {
+    runOn("first", 1);
+    WitnessFile.claim(Optional.empty(), new Identity(cluster, 1));
+
+    assertThat(witnessOf("first")).isEmpty();
+    FolderDisk.erase(folder.resolve("first"));
   }
 
   private void runOn(String name, int node) throws IOException {
