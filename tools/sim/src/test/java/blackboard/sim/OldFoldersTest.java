@@ -189,6 +189,29 @@ class OldFoldersTest {
     return SavedMap.showsLoneNode(new Recovery(node.disk.mount(() -> {}, () -> {})), true);
   }
 
+  /** A replica that a group has dropped is not told so, and goes on naming the old voters. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 6, 10, 15, 20})
+  void aPowerCutWhileTheClusterShrinksToOneNodeCostsNoGroupItsLeader(int groupsMoved) {
+    Script script = new Script(2, 20, new TreeSum(false));
+    script.await(script.space.write(script.onePerPartition()));
+    SimNode last = script.cluster.node(1);
+    script.operator.drain(script.cluster.node(2));
+    script
+        .world
+        .timeline()
+        .runUntil(
+            () -> replicas(last).stream().filter(it -> it.voters().size() == 1).count() >= groupsMoved,
+            60 * SECONDS);
+    script.runFor(5 * MILLIS);
+    script.cluster.nodes().forEach(SimNode::cutPower);
+    script.cluster.nodes().forEach(SimNode::start);
+
+    script.runFor(20 * SECONDS);
+    assertThat(replicas(last)).hasSize(21).allMatch(it -> it.leader() == 1);
+    assertThat(script.readAll(Note.class)).hasSize(20);
+  }
+
   private static void growTo(Script script, int nodes) {
     while (script.cluster.nodes().size() < nodes) {
       script.cluster.add();

@@ -25,7 +25,7 @@ import java.util.TreeSet;
  * <p>An unsure replica needs every voter's consent to lead, which proves nothing if its disk says
  * that it is the only voter: the group may have grown since. Such a replica waits long enough for
  * running peers to dial it, and then until those and the nodes that it was told to join have
- * answered, and for good if one of them knows of other voters. Those nodes may hold nothing of the
+ * answered, and for good if one of them knows of later voters. Those nodes may hold nothing of the
  * group, so it also fetches a map as new as theirs, and hears the holders which that names.
  */
 final class LoneVoters {
@@ -40,7 +40,10 @@ final class LoneVoters {
   private final long callMillis;
   private final Set<String> unheard = new TreeSet<>();
   private final Set<String> beingAsked = new TreeSet<>();
-  private final Map<Group, Set<Integer>> votersHeardOf = new TreeMap<>();
+
+  /** For each group's voters, the latest epoch in which some replica had them. */
+  private final Map<Group, Map<Integer, Long>> votersHeardOf = new TreeMap<>();
+
   private final Set<Group> held = new TreeSet<>();
   private final Set<String> callers = new TreeSet<>();
   private final Set<String> answered = new TreeSet<>();
@@ -159,9 +162,9 @@ final class LoneVoters {
         newestMapAddress = address;
       }
       for (NodeStatus.Replica replica : status.replicas()) {
-        votersHeardOf
-            .computeIfAbsent(replica.group(), _ -> new TreeSet<>())
-            .addAll(replica.voters());
+        Map<Integer, Long> epochs =
+            votersHeardOf.computeIfAbsent(replica.group(), _ -> new TreeMap<>());
+        replica.voters().forEach(voter -> epochs.merge(voter, replica.targetEpoch(), Math::max));
       }
     }
     if (reply.isPresent()) {
@@ -173,11 +176,18 @@ final class LoneVoters {
     }
   }
 
-  /** A learner that it knows of is asked in its election, which tells whose log is the later. */
+  /**
+   * Whether some voter may have joined after this log ends. A replica that was dropped never hears
+   * of that, and names earlier ones. A learner that this log knows of is asked in the election,
+   * which tells whose log is the later.
+   */
   private boolean isOutgrown(Group group) {
-    List<Integer> learners = host.status(group).orElseThrow().learners();
-    return votersHeardOf.getOrDefault(group, Set.of()).stream()
-        .anyMatch(voter -> voter != self && !learners.contains(voter));
+    GroupStatus own = host.status(group).orElseThrow();
+    return votersHeardOf.getOrDefault(group, Map.of()).entrySet().stream()
+        .filter(heard -> heard.getKey() != self && !own.learners().contains(heard.getKey()))
+        .anyMatch(heard ->
+            heard.getValue() > own.targetEpoch()
+                || (heard.getValue() == own.targetEpoch() && own.target().contains(heard.getKey())));
   }
 
   private boolean isLone(Group group) {

@@ -369,6 +369,7 @@ final class Replicas {
               status.lastIndex(),
               status.voters(),
               status.learners(),
+              status.targetEpoch(),
               status.current(),
               status.reason(),
               isReady(status.group()),

@@ -10,6 +10,8 @@ import java.util.List;
  * @param serving whether this replica leads and its machine is taking calls
  * @param sure whether this replica's disk counts towards a majority
  * @param voters the newest voters that this replica knows of; none before it has heard of any
+ * @param target the voters that those members are moving towards
+ * @param targetEpoch the epoch of the placement that the target came from
  * @param placementEpoch the epoch of the last placement that the group has fully reached, as a
  *     committed fact, or -1 during a move; a new group's is 0
  * @param followers how far the others have got; only a leader knows
@@ -29,6 +31,8 @@ public record GroupStatus(
     long appliedIndex,
     List<Integer> voters,
     List<Integer> learners,
+    List<Integer> target,
+    long targetEpoch,
     long placementEpoch,
     List<Follower> followers,
     List<Integer> current,

@@ -243,6 +243,8 @@ final class Replica implements Environment {
         feed.isRestoring() ? 0 : feed.index(),
         raft.members().voters(),
         raft.members().learners(),
+        raft.members().target(),
+        raft.members().epoch(),
         committed.atRest() && raft.members().atRest() ? committed.epoch() : -1,
         followers,
         isServing() ? raft.current() : List.of(),

@@ -129,6 +129,6 @@ class RemovalTest {
 
   private static NodeStatus.Replica replica(boolean sure, long lastIndex, List<Integer> voters) {
     return new NodeStatus.Replica(
-        Group.CONTROL, 4, 0, sure, 4, lastIndex, voters, List.of(), List.of(), "", true, 0, 0);
+        Group.CONTROL, 4, 0, sure, 4, lastIndex, voters, List.of(), 0, List.of(), "", true, 0, 0);
   }
 }

@@ -55,6 +55,7 @@ public record NodeStatus(
    * @param leader the node that it takes for the leader, or 0
    * @param sure false until it has caught up after starting on a disk that it cannot vouch for
    * @param lastTerm the term of the last entry in its log
+   * @param targetEpoch the epoch of the placement that those members are moving towards
    * @param current from a leader: the voters that are in touch, sure, and hold on disk all that was
    *     committed two seconds ago
    * @param reason what the group waits for, in words for a user; empty if it has a leader
@@ -70,6 +71,7 @@ public record NodeStatus(
       long lastIndex,
       List<Integer> voters,
       List<Integer> learners,
+      long targetEpoch,
       List<Integer> current,
       String reason,
       boolean ready,
