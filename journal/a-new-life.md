@@ -5,12 +5,14 @@ What the lost nodes alone held is gone, but everything that is written afterward
 
 ## Knowing that it happened
 
-The command tells the survivors which groups are at risk. They move to the next *era*, which is the high bits of the term; so does a lone node whose
-log was cut back. A partition stores the era of its last leader, and a leader of a later one knows, before it does anything, that its state may have gone back.
+The command tells the survivors which groups are at risk. They move to the next *era*, which is the high bits of the term; so do all partitions of a lone node that
+starts on a damaged folder, in the write that gives up the damage. A partition stores the era of its last leader, and a leader of a later one knows, before it does anything, that its state may have gone back.
 
 - A flag in the first leader's memory would be lost by a failover before its first entry. The term is saved and inherited already.
 - A number from the control group comes too late: the groups are freed first, since the control group may be one of them, and would reuse chunk numbers meanwhile.
 - Seeing it in a neighbour's counts comes too late as well, and new chunks soon hide it.
+- On a lone node it was at first enough to be below a known commit. But that floor rises only with changes of members, so a lost segment cut each partition back to its own
+  checkpoint unnoticed.
 
 ## The steps
 
@@ -46,5 +48,5 @@ A loss of more than 65,536 versions at every partition at once gives some versio
 
 ## Tests
 
-`NewLifeTest`, free-running, in runs and in tiers, with reservations, patched rows and a mirror. Without the revival, all 18 cases that lose data never finish.
+`NewLifeTest`, free-running, in runs and in tiers, with reservations, patched rows and a mirror. Without the revival, none of the 21 cases that lose data finishes. Three more go back to before the space gained tiers.
 Its other cases raise false alarms under load and kills, and demand that nothing at all is lost or repeated. It passed with 24 moments for each kind; five are kept.

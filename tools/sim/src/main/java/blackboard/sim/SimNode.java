@@ -1,5 +1,7 @@
 package blackboard.sim;
 
+import blackboard.core.agent.SavedMap;
+import blackboard.core.log.Recovery;
 import blackboard.core.Node;
 import blackboard.core.agent.NodeConfig;
 import blackboard.core.agent.NodeEvents;
@@ -67,6 +69,10 @@ final class SimNode {
   private int workerSlowdown = 1;
   private int processorStretch = 1;
   private int stepsToLive;
+
+  /** Whether it starts as with {@code --accept-data-loss}. */
+  boolean acceptsLoss;
+
   private Runnable whenStepsRunOut = () -> {};
 
   SimNode(int number, SimCluster cluster, World world) {
@@ -169,9 +175,13 @@ final class SimNode {
     crowding = memory.open(Use.TUPLES);
     Dice dice = world.dice().fork();
     Executor background = self.thread(() -> diskSlowdown * weather.syncNanos());
+    var found = new Recovery(disk.mount(() -> step(self), this::requireOffLoop));
+    if (acceptsLoss) {
+      var _ = SavedMap.noteFinalLoss(found, false);
+    }
     Storage storage =
         Storage.open(
-            disk.mount(() -> step(self), this::requireOffLoop),
+            found,
             self,
             self.thread(() -> diskSlowdown * weather.syncNanos()),
             background,

@@ -4,6 +4,10 @@ import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import blackboard.sim.GainedTiersTest.Visits;
+import blackboard.sim.GainedTiersTest.Walker;
+import blackboard.sim.GainedTiersTest.Road;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.Mirror;
@@ -167,6 +171,59 @@ class NewLifeTest {
       settle();
       assertLaterTransfersAreExact(balances(), mirror());
     }
+  }
+
+  /** Each group is cut back to its own checkpoint, and knows of no commit that it lacks. */
+  @ParameterizedTest
+  @EnumSource
+  void aLoneNodeLosesASegmentOfItsLog(Kind kind) {
+    script = AcceptedLossTest.unaudited(1, 4, new Bank(kind));
+    SimNode only = script.cluster.node(1);
+    only.acceptsLoss = true;
+    for (int loss = 0; loss < 3; loss++) {
+      transfer(700);
+      settle();
+      only.kill();
+      Map<String, byte[]> files = only.disk.copy();
+      List<String> log = files.keySet().stream().filter(it -> it.startsWith("log-")).sorted().toList();
+      files.remove(log.get(log.size() - 2));
+      only.disk.restore(files);
+      only.start();
+      settle();
+      assertLaterTransfersAreExact(balances(), mirror());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 7})
+  void aPartitionGoesBackToBeforeItsSpaceGainedTiers(int partition) {
+    script = AcceptedLossTest.unaudited(5, PARTITIONS, new Road());
+    Walker[] walkers =
+        LongStream.range(0, 10).mapToObj(key -> new Walker(key, 3, 5)).toArray(Walker[]::new);
+    List<Integer> holders = script.placement(script.partition(partition)).replicas();
+    SimNode behind = script.cluster.node(holders.getLast());
+    script.await(script.space.write(walkers));
+    behind.kill();
+    var tiered = script.await(script.clients.upgradeJudged(script.spec.id(), new Road(2, 1, 1)));
+    script.await(script.clients.operator().awaitRevision(tiered));
+    script.await(script.space.write(walkers));
+    holders.subList(0, 2).forEach(id -> script.cluster.node(id).destroy());
+    behind.start();
+    script.runFor(5 * SECONDS);
+    AcceptedLossTest.remove(script, holders.subList(0, 2));
+    script.finish();
+
+    for (int run = 0; run < 3; run++) {
+      long before = visits();
+      script.await(script.space.write(walkers));
+      script.finish();
+      assertThat(visits()).isEqualTo(before + 50);
+    }
+    assertThat(script.readAll(Visits.class)).noneMatch(Visits::joint);
+  }
+
+  private long visits() {
+    return script.readAll(Visits.class).stream().mapToLong(Visits::count).sum();
   }
 
   private void suspect(Group group) {

@@ -1,5 +1,6 @@
 package blackboard.core.agent;
 
+import blackboard.core.raft.Saved;
 import blackboard.core.control.StoredMap;
 import blackboard.core.log.Identity;
 import blackboard.core.log.Recovery;
@@ -58,6 +59,16 @@ public final class SavedMap {
             .map(SavedMap::decode)
             .map(map -> map.members().size() == 1 || placesAlone(map, self))
             .orElse(self != 0 && !hasSeeds);
+  }
+
+  /**
+   * What the folder has lost that no peer can give back. If the node starts all the same, its
+   * partitions go on in their next era.
+   */
+  public static Optional<String> noteFinalLoss(Recovery folder, boolean hasSeeds) {
+    Optional<String> loss = folder.loss().filter(_ -> showsLoneNode(folder, hasSeeds));
+    loss.ifPresent(_ -> folder.changeStates(Saved::inNextEra));
+    return loss;
   }
 
   /** The others may be gone from the group long before they are gone from the map. */

@@ -1,5 +1,6 @@
 package blackboard.core.log;
 
+import java.util.function.UnaryOperator;
 import blackboard.wire.Group;
 import blackboard.wire.codec.MalformedException;
 import java.util.ArrayList;
@@ -103,6 +104,21 @@ public final class Recovery {
   /** As {@link Storage#readBlob}. */
   public Optional<byte[]> readBlob(String name) {
     return names.contains(Blobs.fileName(name)) ? Blobs.read(disk, name) : Optional.empty();
+  }
+
+  /** Changes each partition's saved state, in the write that gives up what the folder has lost. */
+  public void changeStates(UnaryOperator<byte[]> change) {
+    for (Found found : groups.tailMap(Group.CONTROL, false).values()) {
+      LogRecord.Replica old = found.replica;
+      found.replica =
+          new LogRecord.Replica(
+              old.group(),
+              old.bootId(),
+              old.sure(),
+              change.apply(old.state()),
+              old.checkpoint(),
+              old.lastIndex());
+    }
   }
 
   Disk disk() {

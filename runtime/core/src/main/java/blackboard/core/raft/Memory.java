@@ -1,6 +1,5 @@
 package blackboard.core.raft;
 
-import blackboard.wire.codec.Codec;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -9,7 +8,6 @@ import java.util.stream.Stream;
  * electing, or being, a replica from the past.
  */
 final class Memory {
-  private static final Codec<Saved> CODEC = Codec.of(Saved.class);
 
   private final Log log;
   private Saved saved;
@@ -23,7 +21,7 @@ final class Memory {
       saved = new Saved(0, 0, 0, 0, -1, founders, List.of());
       save(saved);
     } else {
-      saved = CODEC.decode(log.state());
+      saved = Saved.CODEC.decode(log.state());
     }
   }
 
@@ -116,6 +114,6 @@ final class Memory {
 
   private void save(Saved state) {
     saved = state;
-    log.saveState(CODEC.encode(state));
+    log.saveState(Saved.CODEC.encode(state));
   }
 }

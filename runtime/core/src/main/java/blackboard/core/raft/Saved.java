@@ -1,5 +1,7 @@
 package blackboard.core.raft;
 
+import blackboard.wire.codec.Codec;
+import blackboard.core.limits.Eras;
 import java.util.List;
 
 /**
@@ -12,7 +14,7 @@ import java.util.List;
  * @param founders the members before the first entry
  * @param gone the voters that an operator has declared gone for good
  */
-record Saved(
+public record Saved(
     long term,
     int votedFor,
     long votedForBootId,
@@ -20,6 +22,17 @@ record Saved(
     long bornEpoch,
     Members founders,
     List<Integer> gone) {
+
+  static final Codec<Saved> CODEC = Codec.of(Saved.class);
+
+  /** As {@link Raft#beginEraAfter}, for the stored state of a replica that is not open yet. */
+  public static byte[] inNextEra(byte[] state) {
+    if (state.length == 0) {
+      return state;
+    }
+    Saved saved = CODEC.decode(state);
+    return CODEC.encode(saved.withVote(Eras.firstTermAfter(saved.term), 0, 0));
+  }
 
   Saved withVote(long newTerm, int node, long bootId) {
     return new Saved(newTerm, node, bootId, floorIndex, bornEpoch, founders, gone);

@@ -251,13 +251,12 @@ public final class RunningNode implements AutoCloseable {
     Recovery found = new Recovery(disk);
     Address own = settings.advertise().orElse(settings.listen());
     boolean hasSeeds = !settings.join().stream().allMatch(own::equals);
-    if (found.loss().isPresent()
-        && !settings.acceptLoss()
-        && SavedMap.showsLoneNode(found, hasSeeds)) {
+    Optional<String> loss = SavedMap.noteFinalLoss(found, hasSeeds);
+    if (loss.isPresent() && !settings.acceptLoss()) {
       throw new StoppedException(
           settings.data()
               + " has lost data, and there is no other node to repair it from: "
-              + found.loss().get()
+              + loss.get()
               + "; put back a good copy of the folder, or run 'blackboard node' with"
               + " --accept-data-loss to go on with what is left");
     }
