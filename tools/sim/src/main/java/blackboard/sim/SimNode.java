@@ -1,12 +1,12 @@
 package blackboard.sim;
 
-import blackboard.core.agent.SavedMap;
-import blackboard.core.log.Recovery;
 import blackboard.core.Node;
 import blackboard.core.agent.NodeConfig;
 import blackboard.core.agent.NodeEvents;
 import blackboard.core.agent.NodeParts;
+import blackboard.core.agent.SavedMap;
 import blackboard.core.host.Processor;
+import blackboard.core.log.Recovery;
 import blackboard.core.log.Storage;
 import blackboard.core.machine.Machine;
 import blackboard.wire.Group;

@@ -4,14 +4,13 @@ import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import blackboard.sim.GainedTiersTest.Visits;
-import blackboard.sim.GainedTiersTest.Walker;
-import blackboard.sim.GainedTiersTest.Road;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
+import blackboard.sim.GainedTiersTest.Road;
+import blackboard.sim.GainedTiersTest.Visits;
+import blackboard.sim.GainedTiersTest.Walker;
 import blackboard.wire.Group;
 import blackboard.wire.control.NodeRequest;
 import java.time.Duration;
@@ -27,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** After a partition has gone back, every write has its full effect, and the space can be read. */
 class NewLifeTest {
@@ -185,7 +185,8 @@ class NewLifeTest {
       settle();
       only.kill();
       Map<String, byte[]> files = only.disk.copy();
-      List<String> log = files.keySet().stream().filter(it -> it.startsWith("log-")).sorted().toList();
+      List<String> log =
+          files.keySet().stream().filter(it -> it.startsWith("log-")).sorted().toList();
       files.remove(log.get(log.size() - 2));
       only.disk.restore(files);
       only.start();

@@ -201,7 +201,9 @@ class OldFoldersTest {
         .world
         .timeline()
         .runUntil(
-            () -> replicas(last).stream().filter(it -> it.voters().size() == 1).count() >= groupsMoved,
+            () ->
+                replicas(last).stream().filter(it -> it.voters().size() == 1).count()
+                    >= groupsMoved,
             60 * SECONDS);
     script.runFor(5 * MILLIS);
     script.cluster.nodes().forEach(SimNode::cutPower);

@@ -187,7 +187,8 @@ final class LoneVoters {
         .filter(heard -> heard.getKey() != self && !own.learners().contains(heard.getKey()))
         .anyMatch(heard ->
             heard.getValue() > own.targetEpoch()
-                || (heard.getValue() == own.targetEpoch() && own.target().contains(heard.getKey())));
+                || (heard.getValue() == own.targetEpoch()
+                    && own.target().contains(heard.getKey())));
   }
 
   private boolean isLone(Group group) {

@@ -1,10 +1,10 @@
 package blackboard.core.agent;
 
-import blackboard.core.raft.Saved;
 import blackboard.core.control.StoredMap;
 import blackboard.core.log.Identity;
 import blackboard.core.log.Recovery;
 import blackboard.core.log.Storage;
+import blackboard.core.raft.Saved;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Input;
 import blackboard.wire.control.ClusterMap;

@@ -1,6 +1,5 @@
 package blackboard.core.log;
 
-import java.util.function.UnaryOperator;
 import blackboard.wire.Group;
 import blackboard.wire.codec.MalformedException;
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**

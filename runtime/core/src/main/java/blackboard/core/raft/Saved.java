@@ -1,7 +1,7 @@
 package blackboard.core.raft;
 
-import blackboard.wire.codec.Codec;
 import blackboard.core.limits.Eras;
+import blackboard.wire.codec.Codec;
 import java.util.List;
 
 /**

@@ -64,11 +64,14 @@ final class WitnessFile implements AutoCloseable {
     Path folder = MEMORY.resolve("blackboard-" + user.getName());
     try {
       Files.createDirectories(
-          folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+          folder,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     } catch (IOException _) {
       return Optional.empty();
     }
-    return Files.getOwner(folder, NOFOLLOW_LINKS).equals(user) ? Optional.of(folder) : Optional.empty();
+    return Files.getOwner(folder, NOFOLLOW_LINKS).equals(user)
+        ? Optional.of(folder)
+        : Optional.empty();
   }
 
   /**
