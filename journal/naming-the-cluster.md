@@ -22,7 +22,7 @@ a cluster was a list of ports, and a space was a number that starts at 1 in ever
   just like a stranger on one address while the real members are out of reach. Following it would bring back the first bug.
 - **Being displaced is not final.** Two local clusters often take turns on port 7100. The first answer of the client's own cluster ends it.
 - **A copied folder has the same id,** so a folder also stands for nothing while none of its own processes runs and another folder's has its ports.
-  Simply demanding one of its own processes was rejected: the manual has operators start a lone node by hand, with `--accept-data-loss`.
+  It [starts no node](bugs/failed-up-makes-copy-the-original.md) then either. Simply demanding one of its own processes was rejected: the manual has operators start a lone node by hand, with `--accept-data-loss`.
 - **A folder of 0.3.0 has no id.** It stands for nothing until `up`, which an upgrade needs anyway.
 
 ## What it does not cover

@@ -99,9 +99,8 @@ public final class Blackboard implements AutoCloseable {
       String cluster, Optional<Credentials> credentials, Client.Settings settings) {
     var folder = new LocalFolder(Path.of(cluster));
     if (!folder.exists()) return new Blackboard(addresses(cluster), credentials, settings);
-    long id = folder.cluster();
     var connection = new Blackboard(folder.addresses(), credentials, settings);
-    connection.client.keepTo(id);
+    connection.client.keepTo(folder::clusterIfReadable);
     return connection;
   }
 

@@ -33,6 +33,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -120,7 +121,7 @@ public final class Client implements AutoCloseable {
   }
 
   /** Holds the client to one cluster. Otherwise it keeps to the one that gives it its first map. */
-  void keepTo(long cluster) {
+  void keepTo(LongSupplier cluster) {
     network.execute(() -> links.keepTo(cluster));
   }
 

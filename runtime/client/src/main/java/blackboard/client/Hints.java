@@ -95,10 +95,10 @@ final class Hints {
         } else if (left <= 0) {
           Futures.pipe(reads.one(search, needsSnapshot, timeoutMillis), result);
         } else if (needsSnapshot) {
-          Futures.then(reads.one(search, true, timeoutMillis), result, this::settle);
+          Futures.then(reads.one(search, true, left + timeoutMillis), result, this::settle);
         } else if (hint.isPresent()) {
           Futures.then(
-              reads.peek(hint.getAsInt(), search, 1, false, 0, timeoutMillis),
+              reads.peek(hint.getAsInt(), search, 1, false, 0, left + timeoutMillis),
               result,
               this::settle);
         } else {

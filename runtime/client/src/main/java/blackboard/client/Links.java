@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -112,6 +113,7 @@ final class Links {
   private final Map<Long, Consumer<byte[]>> listeners = new HashMap<>();
   private List<Member> members = List.of();
   private long cluster = Envelope.ANY_CLUSTER;
+  private LongSupplier meant = () -> Envelope.ANY_CLUSTER;
   private volatile boolean displaced;
   private long lastCall = PING;
   private int pingTicks = PING_TICKS;
@@ -133,8 +135,12 @@ final class Links {
     return cluster;
   }
 
-  void keepTo(long id) {
-    cluster = id;
+  /**
+   * Until there is a map, each stranger makes it ask again: the cluster may just have been made.
+   */
+  void keepTo(LongSupplier id) {
+    meant = id;
+    cluster = id.getAsLong();
   }
 
   boolean isDisplaced() {
@@ -348,6 +354,7 @@ final class Links {
       if (!(envelope instanceof Envelope.Stranger)) heard(from);
       switch (envelope) {
         case Envelope.Stranger() -> {
+          if (members.isEmpty()) cluster = meant.getAsLong();
           fail(new Lost(false, "a node of another cluster has its address"));
           displaced |= members.stream().allMatch(Links.this::isGivenUp);
         }

@@ -31,6 +31,7 @@ public record LocalFolder(Path path) {
   private static final long NO_CLUSTER = 2;
 
   private static final String MARK = "-Dblackboard.node=";
+  private static final String ADDRESS_MARK = "-Dblackboard.node.address=";
 
   boolean exists() {
     return Files.exists(path.resolve(ADDRESSES));
@@ -59,6 +60,15 @@ public record LocalFolder(Path path) {
     return anotherFolderHasItsPorts() ? NO_CLUSTER : id().orElse(NO_CLUSTER);
   }
 
+  /** The same for a client that outlives the folder. */
+  long clusterIfReadable() {
+    try {
+      return cluster();
+    } catch (Refused _) {
+      return NO_CLUSTER;
+    }
+  }
+
   private boolean runsANode() {
     try (Stream<Path> files = Files.list(path)) {
       return files
@@ -70,17 +80,21 @@ public record LocalFolder(Path path) {
     }
   }
 
-  private boolean anotherFolderHasItsPorts() {
-    List<String> flags = addresses().stream().map(each -> "--listen " + each + " ").toList();
+  /** Whether a node of another folder, which may be a copy of this one, has one of its ports. */
+  public boolean anotherFolderHasItsPorts() {
+    List<String> flags = addresses().stream().map(each -> ADDRESS_MARK + each + " ").toList();
     return ProcessHandle.allProcesses()
         .flatMap(process -> process.info().commandLine().stream())
         .filter(line -> line.contains(MARK) && !line.contains(marks()))
         .anyMatch(line -> flags.stream().anyMatch(line::contains));
   }
 
-  /** Marks a node's command line, so that a reused process id is never taken for the node. */
-  public String mark(int node) {
-    return marks() + node;
+  /**
+   * The first flags of a node's JVM, so that a reused process id is never taken for the node. Of
+   * another process's command line the JDK shows only the beginning.
+   */
+  public List<String> flags(int node, String address) {
+    return List.of(marks() + node, ADDRESS_MARK + address);
   }
 
   private String marks() {
@@ -106,7 +120,7 @@ public record LocalFolder(Path path) {
   }
 
   public boolean isNode(ProcessHandle process, int node) {
-    return process.info().commandLine().orElse("").contains(mark(node) + " ");
+    return process.info().commandLine().orElse("").contains(marks() + node + " ");
   }
 
   /** The running nodes of this folder by id, whatever the pid files say. */

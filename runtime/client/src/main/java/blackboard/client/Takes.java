@@ -128,7 +128,8 @@ record Takes<T extends Record>(AsyncSpace space, Typing typing, boolean keyed, M
 
     private CompletableFuture<Taking.Outcome> begin(Taking.Order order) {
       Search search = order.search();
-      Optional<KeyedCall> call = space.keyed();
+      Optional<KeyedCall> call =
+          space.within(Duration.ofMillis(order.waitMillis() + order.timeoutMillis())).keyed();
       if (call.isEmpty()) return space.settingOut(() -> run(order, Optional.empty()));
       return call.get()
           .run(

@@ -16,6 +16,7 @@ import blackboard.wire.space.Timings;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -40,6 +41,7 @@ final class Taking {
   private static final Outcome NOTHING = new Outcome(NONE, new Reply.Handed(0, List.of()));
   private static final int EAGER_MISSES = 4;
   private static final long MAX_PAUSE_MILLIS = 50;
+  private static final long WAITING_LOOK_MILLIS = 1000;
 
   /**
    * What to take.
@@ -157,9 +159,26 @@ final class Taking {
     }
   }
 
+  /** How long a step may be retried: for what is left of the wait, and the timeout on top. */
+  private long patience() {
+    return Math.max(0, waitEndMillis - partitions.millis()) + order.timeoutMillis();
+  }
+
+  /** While the call may wait, a partition that is down must not hide what the others get. */
+  private CompletableFuture<OptionalInt> hint() {
+    long left = waitEndMillis - partitions.millis();
+    if (left <= 0) return hints.look(order.search(), order.timeoutMillis());
+    return hints
+        .look(order.search(), Math.min(left, WAITING_LOOK_MILLIS))
+        .exceptionallyCompose(failure ->
+            Futures.isRefusal(failure, Reason.UNAVAILABLE)
+                ? CompletableFuture.completedFuture(OptionalInt.empty())
+                : CompletableFuture.failedFuture(failure));
+  }
+
   private void look() {
     Futures.then(
-        hints.look(order.search(), order.timeoutMillis()),
+        hint(),
         result,
         hint -> {
           // A repeat must not wait before it has learnt how far the first attempt got.
@@ -219,14 +238,13 @@ final class Taking {
     if (caller.isDone()) {
       result.complete(NOTHING);
     } else if (tooEarly && isUpToDate) {
-      long waitMillis = Math.max(0, waitEndMillis - partitions.millis());
-      Futures.then(reads.fresh(waitMillis + order.timeoutMillis()), result, _ -> afterRun(choice));
+      Futures.then(reads.fresh(patience()), result, _ -> afterRun(choice));
     } else if (replay.isEmpty()) {
       follow(new Step(choice, chooser), choice);
     } else {
       byte[] mine = Codec.of(Step.class).encode(new Step(tooEarly ? WAIT : choice, chooser));
       Futures.then(
-          replay.get().advance(stepNumber, mine, order.timeoutMillis()),
+          replay.get().advance(stepNumber, mine, patience()),
           result,
           latest -> {
             stepNumber = latest.number();
@@ -255,7 +273,7 @@ final class Taking {
   }
 
   private void take(int partition, Runnable missed) {
-    long patienceMillis = Partitions.patience(order.timeoutMillis());
+    long patienceMillis = Partitions.patience(patience());
     long endMillis = partitions.millis() + patienceMillis;
     Function<RequestId, Request.Change> take =
         id -> {

@@ -1,5 +1,6 @@
 package blackboard.client;
 
+import blackboard.client.BlackboardException.Reason;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
@@ -103,10 +104,11 @@ final class Watches {
                 (events, failure) -> {
                   Set<Poll> polls = Objects.requireNonNull(polling.remove(bookmark));
                   polls.removeIf(poll -> poll.result.isDone());
-                  if (failure != null) {
+                  // Each poll meets an outage itself, once its own wait is over.
+                  if (failure != null && !Futures.isRefusal(failure, Reason.UNAVAILABLE)) {
                     polls.forEach(
                         poll -> poll.result.completeExceptionally(Futures.cause(failure)));
-                  } else if (!events.tuples().isEmpty()) {
+                  } else if (failure == null && !events.tuples().isEmpty()) {
                     polls.forEach(poll -> poll.add(bookmark, events));
                   } else if (!polls.isEmpty()) {
                     polling.put(bookmark, polls);

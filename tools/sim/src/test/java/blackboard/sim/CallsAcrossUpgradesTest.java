@@ -125,6 +125,20 @@ class CallsAcrossUpgradesTest {
     assertThat(script.readAll(Sample.class)).hasSize(1);
   }
 
+  @Test
+  void aMatchOnAnAddedFieldWaitsForTheUpgradeAndIsNotCalledInvalid() {
+    long id = upgradeThatMustWait(false);
+    AsyncSpace newer = anotherClient();
+    script.await(newer.write(new New.Account(id, 0, "")));
+
+    var match = Match.of(New.Account.class).at(id).where("email", "");
+    var found = newer.read(match, Duration.ZERO);
+    script.runFor(3 * SECONDS);
+    stopped.forEach(SimNode::start);
+
+    assertThat(script.await(found)).contains(new New.Account(id, 0, ""));
+  }
+
   /** The script's own client has not heard of it. */
   private AsyncSpace upgradeElsewhere() {
     script = new Script(3, 3, new Old(false));

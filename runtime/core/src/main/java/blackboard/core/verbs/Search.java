@@ -65,6 +65,11 @@ public final class Search {
     key = filter.key();
     added = schema.addedFields(type.id());
     this.takeable = takeable;
+    int known = storedType(schema, type.id()).fields().size();
+    if (filter.fields().stream().anyMatch(equal -> equal.field() >= known)) {
+      throw new Refusal(
+          Reply.Why.NOT_YET, "this partition does not know that field of " + type.name() + " yet");
+    }
     if (filter.fields().isEmpty()) {
       fields = _ -> true;
     } else {

@@ -208,6 +208,12 @@ public final class LocalCluster implements AutoCloseable {
     int window = 3 * Runtime.getRuntime().availableProcessors() + 12;
     Settings settings = folder.read();
     processes.search();
+    // A copy's node would join the original, and its folder would then stand for that.
+    if (folder.local().anotherFolderHasItsPorts()) {
+      throw new CommandException(
+          "the ports of %s are in use by another folder's cluster; stop that one first"
+              .formatted(path()));
+    }
     // Those with data go first: the others have nobody to join until then.
     ArrayDeque<Integer> waiting = new ArrayDeque<>(nodes.stream().filter(folder::hasData).toList());
     if (waiting.size() < nodes.size() && settings.created()) checkNoStranger(settings);

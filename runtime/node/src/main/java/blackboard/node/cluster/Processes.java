@@ -130,7 +130,7 @@ final class Processes {
     command.add(Files.isExecutable(SETSID) ? SETSID.toString() : "nohup");
     command.addAll(isCrowded(settings) ? List.of("nice", "-n", LOW_PRIORITY) : List.of());
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.add(folder.local().mark(node));
+    command.addAll(folder.local().flags(node, settings.address(node)));
     String usersOptions = System.getenv().getOrDefault(JAVA_OPTIONS, "");
     command.addAll(JvmFlags.forNode(memoryBytes(settings), cores(settings), usersOptions));
     command.addAll(

@@ -2,7 +2,9 @@ package blackboard.node.command;
 
 import blackboard.cli.CredentialsOption;
 import blackboard.client.Blackboard;
+import blackboard.client.Client;
 import blackboard.net.Credentials;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -11,6 +13,9 @@ import picocli.CommandLine.Option;
 
 /** A mixin for every command that is a client of a cluster. */
 public final class ClusterOption {
+  /** A JVM that has just started may need this to open a space of a healthy cluster. */
+  private static final long LEAST_MILLIS = 2000;
+
   @Option(
       names = "--cluster",
       required = true,
@@ -24,6 +29,16 @@ public final class ClusterOption {
 
   public Blackboard connect() {
     return Blackboard.connect(cluster, credentials());
+  }
+
+  /** A connection that retries for so long, also while it first looks for the cluster. */
+  public Blackboard open(Duration timeout) {
+    Client.Settings usual = Client.Settings.DEFAULT;
+    long millis = Math.max(LEAST_MILLIS, timeout.toMillis());
+    return Blackboard.open(
+        cluster,
+        credentials(),
+        new Client.Settings(millis, usual.silenceMillis(), usual.pendingBytes()));
   }
 
   public Optional<Credentials> credentials() {

@@ -131,7 +131,7 @@ abstract class SpaceCommand implements Callable<Integer> {
 
   @Override
   public final Integer call() throws IOException {
-    try (Blackboard opened = cluster.connect()) {
+    try (Blackboard opened = cluster.open(timeout)) {
       connection = opened;
       Space space = connection.space(spaceOption.name()).within(timeout);
       json = new TupleJson(space.async());

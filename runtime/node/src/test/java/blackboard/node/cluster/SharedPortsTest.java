@@ -86,13 +86,58 @@ class SharedPortsTest {
 
   @Test
   void aCopyOfAFolderIsNotTakenForTheOriginal() throws IOException {
-    Path original = up("a", 1).path();
+    assertReachesNothing(copyOf(up("a", 1)).path());
+  }
+
+  @Test
+  void aCopyStartsNoNodeBesideTheOriginal() throws IOException {
+    LocalCluster original = up("a", 2);
+    original.kill(1);
+    LocalCluster copy = copyOf(original);
+    Files.createDirectory(copy.data(1));
+    try (Stream<Path> files = Files.walk(original.data(1))) {
+      for (Path file : files.skip(1).toList()) {
+        Files.copy(file, copy.data(1).resolve(original.data(1).relativize(file)));
+      }
+    }
+
+    assertThat(exit(copy.path(), "up", "--only", "1")).isNotZero();
+    assertThat(copy.pid(1)).isEmpty();
+    assertReachesNothing(copy.path());
+  }
+
+  /** The JDK shows only the first 4,096 bytes of another process's command line. */
+  @Test
+  void aLongClassPathDoesNotHideTheOriginal() throws IOException {
+    String jars = System.getProperty("java.class.path") + ":/absent.jar".repeat(400);
+    System.setProperty("blackboard.node.jars", jars);
+    try {
+      assertReachesNothing(copyOf(up("a", 1)).path());
+    } finally {
+      System.clearProperty("blackboard.node.jars");
+    }
+  }
+
+  @Test
+  void aClientThatIsOpenedBeforeTheFirstNodeReachesIt() {
+    var options = new LocalCluster.Options(1, port, 480L << 20, 2);
+    made.add(LocalCluster.create(folder.resolve("a"), options, _ -> {}));
+    String path = made.getLast().path().toString();
+    try (var early = Blackboard.open(path, Optional.empty(), Client.Settings.DEFAULT)) {
+      assertThat(early.client().map(Duration.ZERO)).failsWithin(Duration.ofMinutes(1));
+      made.getLast().up();
+
+      assertThat(early.client().map()).succeedsWithin(Duration.ofMinutes(1));
+    }
+  }
+
+  private LocalCluster copyOf(LocalCluster original) throws IOException {
     Path copy = Files.createDirectory(folder.resolve("copy"));
     for (String file :
         List.of("cluster.json", "node-1.pid", LocalFolder.ADDRESSES, LocalFolder.ID)) {
-      Files.copy(original.resolve(file), copy.resolve(file));
+      Files.copy(original.path().resolve(file), copy.resolve(file));
     }
-
-    assertReachesNothing(copy);
+    made.add(LocalCluster.open(copy, _ -> {}));
+    return made.getLast();
   }
 }
