@@ -28,6 +28,15 @@ name them. The test now waits until each node has dropped its first segment, aft
 | Metrics summed over three nodes count a partition twice if its lead moves between scrapes. | Scraping again until the terms stand still is a retry in disguise; it was written and thrown away. | The test runs first, on a cluster at rest. |
 | The dashboard's test skipped itself on a machine with no browser. | | `./test` installs one where it can. |
 
+## Two tests that leaned on one history
+
+The fixes of correctness changed what each seed does, and two scripted tests failed on every run. Both were wrong, and were replaced.
+
+| Test | What it leaned on | Now |
+|---|---|---|
+| `OverloadTest`, the slow follower | It asked at one instant, 20 s in, whether the space says that it stalls. The follower applies an entry every few seconds, each frees a little room, and for a second there is progress. | After those 20 s it asks at the end of each of ten stretches of 2 s in which the leader did not grow, and needs at least one. |
+| `PlantedBugsTest`, the early chunk | The first seed that hung had to hang in `await`. Counts that never cancel hang whichever call first needs a version, which was now a read of the trace. | It goes on to a seed that hangs in `await`, and each seed that hangs must pass without the planted bug. |
+
 ## Dead code
 
 Searching the text for names that occur once found four unused members. Scanning the class files for methods that nothing

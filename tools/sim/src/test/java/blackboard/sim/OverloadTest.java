@@ -182,7 +182,19 @@ class OverloadTest {
     script.runFor(SECONDS);
     small.slowDownWorkers(1000);
     script.await(script.space.write(jobs(2000)));
-    assertStalls(script, "node " + small.id() + " holds a replica");
+    script.runFor(20 * SECONDS);
+
+    // Each entry that the follower gets through frees a little room, and is progress for a moment.
+    int stillTimes = 0;
+    for (int i = 0; i < 10; i++) {
+      long before = leader.memory().heldBytes(Use.TUPLES);
+      script.runFor(2 * SECONDS);
+      if (leader.memory().heldBytes(Use.TUPLES) == before) {
+        assertSaysItStalls(script, "node " + small.id() + " holds a replica");
+        stillTimes++;
+      }
+    }
+    assertThat(stillTimes).isPositive();
   }
 
   @Test
@@ -210,6 +222,10 @@ class OverloadTest {
 
   private static void assertStalls(Script script, String words) {
     script.runFor(20 * SECONDS);
+    assertSaysItStalls(script, words);
+  }
+
+  private static void assertSaysItStalls(Script script, String words) {
     assertThat(script.cluster.nodes())
         .flatMap(node -> node.status().orElseThrow().problems())
         .anyMatch(problem ->

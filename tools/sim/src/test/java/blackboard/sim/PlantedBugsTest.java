@@ -2,7 +2,7 @@ package blackboard.sim;
 
 import static blackboard.sim.Timeline.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import blackboard.check.Promise;
 import blackboard.check.Verdict;
@@ -57,9 +57,18 @@ class PlantedBugsTest {
                           post -> real.sendNow((Group) post[0], (byte[]) post[1])));
                 });
 
-    assertThatThrownBy(() ->
-            LongStream.rangeClosed(1, MAX_SEEDS).forEach(seed -> run(seed, Fault.ISOLATE, bug)))
-        .hasMessageContaining("tuples are on their way between partitions");
+    // Counts that never cancel hang whichever call first needs a version, and only `await` says
+    // why.
+    for (long seed = 1; seed <= MAX_SEEDS; seed++) {
+      long each = seed;
+      Throwable hang = catchThrowable(() -> run(each, Fault.ISOLATE, bug));
+      if (hang != null) {
+        assertThat(hang).isInstanceOf(Failure.class).hasMessageContaining("no progress");
+        assertThat(run(seed, Fault.ISOLATE, (_, machine) -> machine).passed()).isTrue();
+        if (hang.getMessage().contains("tuples are on their way between partitions")) return;
+      }
+    }
+    throw new AssertionError("no seed showed a tuple that never arrives");
   }
 
   @Test
