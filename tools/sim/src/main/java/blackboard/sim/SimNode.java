@@ -45,6 +45,9 @@ final class SimNode {
   /** Whether its replicas are held to their groups' one history. */
   boolean isAudited = true;
 
+  /** Whether it is a second machine under some member's id, and so not one of the cluster's own. */
+  boolean isSpare;
+
   /** The nodes that its --join leaves out. */
   List<SimNode> notInJoin = List.of();
 
@@ -391,7 +394,9 @@ final class SimNode {
       if (given != id && !cluster.picksIds()) {
         throw new Failure(SimNode.this + " was given the id " + given);
       }
-      cluster.assign(given, SimNode.this);
+      if (!isSpare) {
+        cluster.assign(given, SimNode.this);
+      }
       served = true;
       serving = true;
       askingForId = false;

@@ -15,6 +15,11 @@ import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.NodeRequest;
 import blackboard.wire.space.SpaceSpec;
+import java.util.Arrays;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -108,6 +113,68 @@ class AcceptedLossTest {
   void aLoneNodeGoesOnWithWhatIsLeftOfALostCheckpoint(String lost) {
     Script script = unaudited(1, 2);
     SimNode only = script.cluster.node(1);
+    fill(script);
+    restartWithout(only, lost);
+    assertWorks(script);
+  }
+
+  enum Newcomer {
+    RETURNS,
+    RETURNS_EMPTY,
+    IS_REMOVED
+  }
+
+  static Stream<Arguments> losses() {
+    return Stream.of("checkpoint-1-0-", "checkpoint-0-0-", "log-")
+        .flatMap(lost -> Stream.of(Newcomer.values()).map(fate -> Arguments.of(lost, fate)));
+  }
+
+  /** The newcomer has entries that the first node loses, but has yet to vote. */
+  @ParameterizedTest
+  @MethodSource("losses")
+  void soDoesOneWhoseClusterWasGrowing(String lost, Newcomer fate) {
+    Script script = unaudited(1, 2);
+    SimNode first = script.cluster.node(1);
+    fill(script);
+    SimNode newcomer = script.cluster.add();
+    newcomer.isAudited = false;
+    Group filled = lost.contains("-0-0-") ? Group.CONTROL : script.partition(0);
+    script.world.timeline().runUntil(() -> holdsEntries(newcomer, filled), 30 * SECONDS);
+    Runnable mend = script.isolate(newcomer);
+    script.runFor(SECONDS);
+    newcomer.kill();
+    mend.run();
+    assertThat(script.placement(filled).settled()).isFalse();
+
+    restartWithout(first, lost);
+    script.runFor(5 * SECONDS);
+    first.kill();
+    first.start();
+    script.runFor(5 * SECONDS);
+    if (fate == Newcomer.IS_REMOVED) {
+      newcomer.destroy();
+      remove(script, List.of(2));
+    } else {
+      if (fate == Newcomer.RETURNS_EMPTY) {
+        newcomer.disk.restore(Map.of());
+      }
+      newcomer.start();
+    }
+    script.runFor(15 * SECONDS);
+    assertThat(script.moves()).isEmpty();
+    assertThat(script.cluster.staying())
+        .flatMap(node -> node.status().orElseThrow().replicas())
+        .allMatch(it -> it.sure() && it.voters().size() == script.cluster.staying().size());
+    assertWorks(script);
+  }
+
+  private static boolean holdsEntries(SimNode node, Group group) {
+    return node.status().stream()
+        .flatMap(status -> status.replicas().stream())
+        .anyMatch(it -> it.group().equals(group) && it.lastIndex() > 0);
+  }
+
+  private static void fill(Script script) {
     for (long key = 0; key < 400; key++) {
       long[] words =
           LongStream.range(key, key + 1000).map(it -> it * 0x9E3779B97F4A7C15L).toArray();
@@ -117,12 +184,24 @@ class AcceptedLossTest {
       }
     }
     script.runFor(5 * SECONDS);
-    only.kill();
-    Map<String, byte[]> files = only.disk.copy();
-    assertThat(files.keySet().removeIf(name -> name.startsWith(lost))).isTrue();
-    only.disk.restore(files);
-    only.start();
+  }
 
+  /** Of the log, only the end of the last file is lost. */
+  private static void restartWithout(SimNode node, String lost) {
+    node.kill();
+    var files = new TreeMap<>(node.disk.copy());
+    if (lost.equals("log-")) {
+      byte[] last = files.lowerEntry("log.").getValue();
+      Arrays.fill(last, 200, last.length, (byte) 7);
+    } else {
+      assertThat(files.keySet().removeIf(name -> name.startsWith(lost))).isTrue();
+    }
+    node.disk.restore(files);
+    node.acceptsLoss = true;
+    node.start();
+  }
+
+  private static void assertWorks(Script script) {
     List<Note> everywhere = script.onePerPartition();
     script.await(script.space.write(everywhere));
     assertThat(script.readAll(Note.class).size()).isBetween(150, 400);

@@ -185,6 +185,41 @@ class OldFoldersTest {
     assertThat(script.readAll(Note.class)).hasSize(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMemberThatReturnsTakesItsPlaceBackFromAMachineThatTheMapNeverNamed(boolean wasPaused) {
+    Script script = new Script(3, 2, new TreeSum(false));
+    script.await(script.space.write(script.onePerPartition()));
+    SimNode third = script.cluster.node(3);
+    script.cluster.node(2).kill();
+    if (wasPaused) {
+      third.process().pause();
+    } else {
+      third.kill();
+    }
+    SimNode spare = new SimNode(4, script.cluster, script.world);
+    spare.isSpare = true;
+    spare.isAudited = false;
+    spare.noteId(3);
+    spare.start();
+    script.runFor(40 * SECONDS);
+    assertThat(spare.status()).isPresent();
+
+    if (wasPaused) {
+      third.process().resume();
+    } else {
+      third.start();
+    }
+    script.runFor(5 * SECONDS);
+    assertThat(replicas(third)).hasSize(3).allMatch(it -> it.leader() != 0);
+    script.cluster.node(2).start();
+    script.rest();
+    script.runFor(20 * SECONDS);
+    assertThat(third.map().orElseThrow().member(3).orElseThrow().address())
+        .isEqualTo(third.address());
+    assertThat(script.readAll(Note.class)).hasSize(2);
+  }
+
   private static boolean showsLoneNode(SimNode node) {
     return SavedMap.showsLoneNode(new Recovery(node.disk.mount(() -> {}, () -> {})), true);
   }

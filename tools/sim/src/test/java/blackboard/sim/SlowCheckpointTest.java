@@ -24,6 +24,23 @@ class SlowCheckpointTest {
 
   @Test
   void aFollowerReplacesNoMoreOfACheckpointsStateThanItHasRoomFor() {
+    Script script = withStalledFollowers();
+    assertThat(mostReplacedBytes).isBetween(ROOM_BYTES / 2, 2 * ROOM_BYTES);
+
+    isSlow = false;
+    script.rest();
+    script.cluster.checkReplicasAgree();
+  }
+
+  @Test
+  void aFollowerThatComesToLeadDoesNotWaitForItsCheckpoint() {
+    Script script = withStalledFollowers();
+    script.leader(script.partition(0)).kill();
+    script.runFor(SECONDS);
+    assertThat(script.cluster.leader(script.partition(0))).isPresent();
+  }
+
+  private Script withStalledFollowers() {
     var script =
         new Script(3, 1, new TreeSum(false), Limits.forHeap(64 << 20), (_, it) -> watched(it));
     write(script, 1);
@@ -39,11 +56,7 @@ class SlowCheckpointTest {
     for (int round = 2; round < 5; round++) {
       write(script, round);
     }
-    assertThat(mostReplacedBytes).isBetween(ROOM_BYTES / 2, 2 * ROOM_BYTES);
-
-    isSlow = false;
-    script.rest();
-    script.cluster.checkReplicasAgree();
+    return script;
   }
 
   private static void write(Script script, long seed) {

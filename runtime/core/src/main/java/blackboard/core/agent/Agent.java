@@ -251,6 +251,12 @@ public final class Agent implements Owner {
     return isCopy;
   }
 
+  @Override
+  public void startAfresh(Group group) {
+    replicas.drop(group);
+    replicas.match(saved);
+  }
+
   private void stop(Standing standing) {
     if (dismissed) {
       return;
@@ -348,6 +354,11 @@ public final class Agent implements Owner {
   public Optional<String> address(int node) {
     return Optional.ofNullable(announced.get(node))
         .or(() -> map().member(node).map(Member::address));
+  }
+
+  @Override
+  public boolean isListed(Incarnation peer) {
+    return map().member(peer.node()).filter(it -> it.address().equals(peer.address())).isPresent();
   }
 
   @Override
@@ -459,7 +470,7 @@ public final class Agent implements Owner {
       answer(caller, verdict);
       return;
     }
-    if (map().member(follow.node()).filter(m -> m.address().equals(follow.address())).isPresent()) {
+    if (isListed(follow.from())) {
       announced.remove(follow.node());
     } else if (map().member(follow.node()).isPresent()) {
       announced.put(follow.node(), follow.address());

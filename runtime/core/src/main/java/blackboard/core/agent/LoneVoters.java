@@ -92,6 +92,7 @@ final class LoneVoters {
 
   void giveUp(List<Integer> nodes) {
     settled.addAll(nodes);
+    nodes.forEach(node -> feed.map().member(node).map(Member::address).ifPresent(unheard::remove));
   }
 
   void beat() {
@@ -124,9 +125,9 @@ final class LoneVoters {
             && placement.isPresent()
             && unheardHolders(group).isEmpty()
             && !isOutgrown(group);
-    if (safe && isSettledAlone(group)) {
-      // A node starts on a log that it alone holds, and that is damaged, only if told to.
-      host.goOnAlone(group, placement.orElseThrow().epoch());
+    if (safe && (isSettledAlone(group) || host.hasAcceptedLoss(group))) {
+      Placement at = placement.orElseThrow();
+      host.goOnAlone(group, at.epoch(), at.replicas(), at.settledEpoch());
     }
     host.allowLeadingAlone(group, safe);
     return safe;
@@ -144,7 +145,11 @@ final class LoneVoters {
   /** A move that the map has yet to see finished may already have made them voters. */
   private List<String> unheardHolders(Group group) {
     ClusterMap map = feed.map();
-    List<Integer> learners = host.status(group).map(GroupStatus::learners).orElse(List.of());
+    // A replica that goes on alone drops its learners, so no election would ask them.
+    List<Integer> learners =
+        host.hasAcceptedLoss(group)
+            ? List.of()
+            : host.status(group).map(GroupStatus::learners).orElse(List.of());
     return map.placement(group).map(Placement::holders).orElse(List.of()).stream()
         .filter(node -> node != self && !settled.contains(node) && !learners.contains(node))
         .flatMap(node -> map.member(node).map(Member::address).stream())
@@ -182,9 +187,17 @@ final class LoneVoters {
    * which tells whose log is the later.
    */
   private boolean isOutgrown(Group group) {
+    var others =
+        votersHeardOf.getOrDefault(group, Map.of()).entrySet().stream()
+            .filter(heard -> heard.getKey() != self);
+    if (host.hasAcceptedLoss(group)) {
+      // What is left of this log may show any earlier members, so the map is the measure.
+      Placement at = feed.map().placement(group).orElseThrow();
+      return others.anyMatch(heard -> at.holds(heard.getKey()) && heard.getValue() >= at.settledEpoch());
+    }
     GroupStatus own = host.status(group).orElseThrow();
-    return votersHeardOf.getOrDefault(group, Map.of()).entrySet().stream()
-        .filter(heard -> heard.getKey() != self && !own.learners().contains(heard.getKey()))
+    return others
+        .filter(heard -> !own.learners().contains(heard.getKey()))
         .anyMatch(heard ->
             heard.getValue() > own.targetEpoch()
                 || (heard.getValue() == own.targetEpoch()
@@ -195,7 +208,7 @@ final class LoneVoters {
     Optional<GroupStatus> status = host.status(group);
     return status.isPresent()
         && !status.get().sure()
-        && (status.get().voters().equals(List.of(self)) || isSettledAlone(group));
+        && (status.get().voters().equals(List.of(self)) || isSettledAlone(group) || host.hasAcceptedLoss(group));
   }
 
   private boolean isSettledAlone(Group group) {

@@ -173,13 +173,17 @@ final class Replicas {
     groups.addAll(strays);
     for (Group group : groups) {
       if (map.version() > 0 && isSpare(group, map)) {
-        host.drop(group);
-        open.remove(group);
-        strays.remove(group);
-        meter.remove(group);
+        drop(group);
       }
     }
     spaces.keySet().removeIf(space -> groupsOf(space).isEmpty());
+  }
+
+  void drop(Group group) {
+    host.drop(group);
+    open.remove(group);
+    strays.remove(group);
+    meter.remove(group);
   }
 
   private boolean isSpare(Group group, ClusterMap map) {

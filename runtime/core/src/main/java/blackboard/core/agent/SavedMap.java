@@ -63,7 +63,7 @@ public final class SavedMap {
 
   /**
    * What the folder has lost that no peer can give back. If the node starts all the same, its
-   * partitions go on in their next era.
+   * groups go on in their next era.
    */
   public static Optional<String> noteFinalLoss(Recovery folder, boolean hasSeeds) {
     Optional<String> loss = folder.loss().filter(_ -> showsLoneNode(folder, hasSeeds));

@@ -236,7 +236,14 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
     List<Integer> missing = voters.stream().filter(n -> !answering.contains(n)).sorted().toList();
     List<Integer> behind = voters.stream().filter(n -> !current.contains(n)).sorted().toList();
     List<Integer> learners = best == null ? List.of() : best.learners();
-    List<Integer> consulted = voters.size() > 2 || sure.containsAll(voters) ? List.of() : learners;
+    // An only voter's log may be older than its group, so it also hears those that the map names.
+    List<Integer> consulted =
+        voters.size() > 2 || sure.containsAll(voters)
+            ? List.of()
+            : Stream.concat(learners.stream(), placement.holders().stream())
+                .filter(n -> learners.contains(n) || (voters.size() == 1 && !voters.contains(n)))
+                .distinct()
+                .toList();
     String problem = "";
     if (leader == 0 || 2 * missing.size() >= voters.size()) {
       leader = 0;

@@ -72,8 +72,7 @@ final class Feed {
     if (index < log.checkpointIndex()) {
       restore();
     }
-    // A replay is far faster than a checkpoint. What would not fit beside one waits in the log.
-    while (index < commitIndex && portionsInMailbox < 2 && replacedBytes <= roomBytes()) {
+    while (index < commitIndex && portionsInMailbox < 2 && findRoom()) {
       if (!replica.isAtHand(index + 1)) {
         return;
       }
@@ -105,6 +104,23 @@ final class Feed {
     saving = image;
     replacedBytes = 0;
     replica.flushSoon();
+  }
+
+  /**
+   * A replay is far faster than a checkpoint, and what would not fit beside one waits in the log.
+   * But the whole group would wait for a leader, so its checkpoint gives way.
+   */
+  private boolean findRoom() {
+    if (replacedBytes <= roomBytes()) {
+      return true;
+    }
+    if (replica.leads()) {
+      log.log().abandonCheckpoints();
+      noteSaving(null);
+      return true;
+    }
+    log.log().hurryCheckpoints();
+    return false;
   }
 
   /** How much of a checkpoint's state there is room to replace while the checkpoint holds it. */

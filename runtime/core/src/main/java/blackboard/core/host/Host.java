@@ -203,8 +203,14 @@ public final class Host implements Network.Receiver {
   }
 
   /** See {@link Raft#goOnAlone}. */
-  public void goOnAlone(Group group, long epoch) {
-    withReplica(group, replica -> replica.raft.goOnAlone(epoch));
+  public void goOnAlone(Group group, long epoch, List<Integer> target, long reachedEpoch) {
+    withReplica(group, replica -> replica.raft.goOnAlone(epoch, target, reachedEpoch));
+  }
+
+  /** See {@link Raft#hasAcceptedLoss}. */
+  public boolean hasAcceptedLoss(Group group) {
+    Replica replica = replica(group);
+    return replica != null && replica.raft.hasAcceptedLoss();
   }
 
   /** Starts to hand a group's leadership over. False unless this node leads and that one can. */
@@ -310,7 +316,9 @@ public final class Host implements Network.Receiver {
         if (replica != null && replica.raft.isContestedBy(from, said) && owner.yieldsTo(from)) {
           return;
         }
-        if (replica != null) {
+        if (replica != null && replica.raft.isOutlivedBy(said)) {
+          owner.startAfresh(group);
+        } else if (replica != null) {
           replica.receive(from, said);
         } else if (said instanceof Message.ImagePiece piece) {
           links.send(from, new ForReplica(group, new Message.ImageEnded(piece.stream(), false)));

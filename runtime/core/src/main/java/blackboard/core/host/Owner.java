@@ -42,6 +42,9 @@ public interface Owner extends Peers {
     return false;
   }
 
+  /** Asks that a replica be dropped and opened again empty. */
+  default void startAfresh(Group group) {}
+
   /** A call to the node itself, from a client or another node. */
   void call(Caller caller, byte[] body);
 

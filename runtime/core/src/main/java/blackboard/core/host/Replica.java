@@ -99,6 +99,10 @@ final class Replica implements Environment {
     return tenure != null && !raft.isHandingOver();
   }
 
+  boolean leads() {
+    return raft.leader() == self;
+  }
+
   boolean mayAnswer() {
     return log.sure() && !feed.isRestoring();
   }
@@ -106,7 +110,7 @@ final class Replica implements Environment {
   /** Whether this replica leads, or takes part in an election that can succeed. */
   boolean expectsToKnowLeader() {
     if (raft.leader() != 0) {
-      return raft.leader() == self;
+      return leads();
     }
     List<Integer> voters = raft.members().voters();
     return voters.contains(self)

@@ -182,6 +182,15 @@ public final class GroupLog {
     abandonBefore(checkpointIndex());
   }
 
+  /** Writes the rest of its own checkpoints as fast as the disk allows. */
+  public void hurryCheckpoints() {
+    underWay.forEach(each -> each.copy.hurry());
+  }
+
+  public void abandonCheckpoints() {
+    abandonBefore(Long.MAX_VALUE);
+  }
+
   /** Such a checkpoint can never count, and its frozen state may be as large as the live one. */
   private void abandonBefore(long index) {
     underWay.stream().filter(each -> each.index < index).forEach(each -> each.copy.abandon());
@@ -222,7 +231,7 @@ public final class GroupLog {
 
   void markRemoved() {
     removed = true;
-    abandonBefore(Long.MAX_VALUE);
+    abandonCheckpoints();
   }
 
   long checkpointIndex() {

@@ -68,6 +68,7 @@ final class ImageWriter {
     private final Consumer<Boolean> done;
     private int pieceBytes;
     private boolean more;
+    private boolean hurried;
 
     Copy(Image image, CheckpointWriter target, Consumer<Boolean> done) {
       pieces = image.pieces();
@@ -79,6 +80,10 @@ final class ImageWriter {
     void abandon() {
       pieces = null;
       target.abandon();
+    }
+
+    void hurry() {
+      hurried = true;
     }
 
     private void step() {
@@ -103,6 +108,10 @@ final class ImageWriter {
       }
       if (!hadRoom || !more) {
         target.finish(done);
+        return;
+      }
+      if (hurried) {
+        step();
         return;
       }
       long now = loop.nanos();

@@ -106,9 +106,9 @@ public final class Recovery {
     return names.contains(Blobs.fileName(name)) ? Blobs.read(disk, name) : Optional.empty();
   }
 
-  /** Changes each partition's saved state, in the write that gives up what the folder has lost. */
+  /** Changes each group's saved state, in the write that gives up what the folder has lost. */
   public void changeStates(UnaryOperator<byte[]> change) {
-    for (Found found : groups.tailMap(Group.CONTROL, false).values()) {
+    for (Found found : groups.tailMap(Group.CONTROL, true).values()) {
       LogRecord.Replica old = found.replica;
       found.replica =
           new LogRecord.Replica(

@@ -370,7 +370,9 @@ public final class Links implements Detours.Direct {
         refuse(from, "the node at " + address + " is another incarnation of node " + self);
       } else if (hello.from().node() == self || hello.from().node() <= 0) {
         refuse(from, "no other node can have id " + hello.from().node());
-      } else if (link(hello.from().node()).answersElsewhere(hello)) {
+      } else if (link(hello.from().node()).answersElsewhere(hello)
+          // Only the control group can give a member's place away for good.
+          && !peers.isListed(hello.from())) {
         refuse(from, link(hello.from().node()) + " still answers, so no other can have its id");
       } else {
         Link link = link(hello.from().node());

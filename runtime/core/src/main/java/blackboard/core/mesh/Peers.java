@@ -26,6 +26,11 @@ public interface Peers {
   /** A peer says that this node is no member. */
   default void heed(Verdict verdict) {}
 
+  /** Whether the map has a member at the address that it gives. */
+  default boolean isListed(Incarnation peer) {
+    return false;
+  }
+
   /** Where a node listens, as {@code host:port}. */
   Optional<String> address(int node);
 

@@ -56,6 +56,7 @@ public final class Raft {
   private @Nullable Follower follower;
 
   private long commitIndex;
+  private long followedEra;
   private long wantedEpoch = -1;
   private List<Integer> wantedVoters = List.of();
   private boolean reviewDue = true;
@@ -82,6 +83,7 @@ public final class Raft {
       }
     }
     commitIndex = Math.max(baseIndex, history.latest().commitIndex());
+    followedEra = Eras.of(log.term(log.lastIndex()));
   }
 
   public void start() {
@@ -227,19 +229,39 @@ public final class Raft {
     elections.allowLeadingAlone(allowed);
   }
 
+  /** An empty disk is not: its node has accepted no loss, since it could see none. */
+  private boolean isCutBack() {
+    return lacksCommitted() && (memory.hasFloor() || log.lastIndex() > 0);
+  }
+
+  /** Whether its log has been cut back, and an operator has accepted that since it last grew. */
+  public boolean hasAcceptedLoss() {
+    return isCutBack() && Eras.of(term()) > Eras.of(log.term(log.lastIndex()));
+  }
+
   /**
-   * Makes this replica the only voter if its log has been cut back, given that the group has
-   * settled on it alone at an epoch. Nobody could give it what it lacks. An empty disk stays as it
-   * is: its node has accepted no loss, since it could see none.
+   * Makes this replica the only voter if its log has been cut back, given that no other votes and
+   * so nobody could give it what it lacks. The group then grows to its target again.
    */
-  public void goOnAlone(long epoch) {
-    boolean isCutBack = lacksCommitted() && (memory.hasFloor() || log.lastIndex() > 0);
-    if (isCutBack && leader() == 0 && members().epoch() <= epoch) {
+  public void goOnAlone(long epoch, List<Integer> target, long reachedEpoch) {
+    if (isCutBack() && leader() == 0 && members().epoch() <= epoch) {
       beginEraAfter(term());
       memory.dropFloor();
-      var only = new Members.Member(self, true, 0);
-      propose(new Members(List.of(only), epoch, List.of(self), epoch, commitIndex));
+      var only = List.of(new Members.Member(self, true, 0));
+      propose(new Members(only, epoch, target, reachedEpoch, commitIndex));
     }
+  }
+
+  /**
+   * Whether a message shows that this replica must start again empty. It had no vote when its group
+   * went back, so it may hold commits that the leader has lost.
+   */
+  public boolean isOutlivedBy(Message message) {
+    return message instanceof Append append
+        && Eras.of(append.term()) > followedEra
+        && append.term() >= term()
+        && log.lastIndex() > 0
+        && !members().voters().contains(self);
   }
 
   /** Makes sure that every later leader knows that commits may have been lost; see {@link Eras}. */
@@ -424,6 +446,7 @@ public final class Raft {
 
   void lead(List<? extends Seat> electors) {
     elections.leaderFound();
+    followedEra = Eras.of(term());
     leader = new Leader(this, environment, windowBytes, electors);
     // A term's first entry repeats the members, so a replica that joins empty learns them.
     propose(new Steering(this, leader).named());
@@ -462,6 +485,7 @@ public final class Raft {
   void doubtUnlessNamed(long namedBootId) {
     if (log.sure() && Seat.isSupplanted(log.bootId(), namedBootId)) {
       log.doubt();
+      resign();
     }
   }
 
@@ -522,6 +546,7 @@ public final class Raft {
     if (leader() != node) {
       check(leader() == 0, "node " + node + " leads too");
       follower = new Follower(this, node);
+      followedEra = Eras.of(leaderTerm);
       elections.leaderFound();
       if (!environment.reachable(node)) {
         environment.schedule(HostTimings.LATE_WORD_MILLIS, this::audit);

@@ -370,6 +370,23 @@ class RestartRuleTest {
         .containsOnly(List.of(1));
   }
 
+  @Test
+  void aLeaderResignsWhenATrialShowsThatAnotherFolderHasItsSeat() {
+    Stage stage = ledByFirst(3);
+    Stage.Node original = stage.node(1);
+    stage.wipe(1);
+    stage.campaign(2, 3);
+    stage.pass(1, 2, 3);
+    stage.loseAll();
+    stage.bringBack(original);
+
+    stage.node(3).raft.peerLost(2);
+    stage.node(3).fireTimers();
+    stage.take(letter -> letter.to() == 1).forEach(stage::deliver);
+    assertThat(original.sure()).isFalse();
+    assertThat(original.raft.leader()).isZero();
+  }
+
   private static void moveAwayBehindTheBackOf(Stage stage, int stale, int leader, int other) {
     List.of(4, 5, 6).forEach(stage::join);
     stage.node(leader).raft.place(1, List.of(4, 5, 6));

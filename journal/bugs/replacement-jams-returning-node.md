@@ -1,0 +1,9 @@
+# A machine that had tried to replace a member kept the real one out
+
+- **Found by** an outside test of this round's fixes, by a model.
+- **How it showed.** Two of three nodes were down, and an empty machine was started with the id of one. When the real one returned, with all its data, the survivor refused it, and no group had a majority.
+- **Cause.** Without a control group, [a newcomer takes a silent member's place by itself](replaced-machine-cannot-join.md). Of two processes with one id, peers kept whichever came first.
+- **Fix.** The one at the address in the map displaces any other. So a place is only lent until the control group has given it away. That is safe whatever the newcomer has acknowledged
+  meanwhile, since [only one folder counts](../one-seat-many-folders.md).
+- **Cost.** If groups have already counted on the newcomer, the member's return is like the loss of one disk, and it catches up.
+- **Test.** `OldFoldersTest.aMemberThatReturnsTakesItsPlaceBackFromAMachineThatTheMapNeverNamed`.
