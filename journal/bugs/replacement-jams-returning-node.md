@@ -5,5 +5,6 @@
 - **Cause.** Without a control group, [a newcomer takes a silent member's place by itself](replaced-machine-cannot-join.md). Of two processes with one id, peers kept whichever came first.
 - **Fix.** The one at the address in the map displaces any other. So a place is only lent until the control group has given it away. That is safe whatever the newcomer has acknowledged
   meanwhile, since [only one folder counts](../one-seat-many-folders.md).
+- **What failed on the way.** The first fix passed in the simulator. On real processes the two displaced each other without end, since a link counted only once its first beat had come.
 - **Cost.** If groups have already counted on the newcomer, the member's return is like the loss of one disk, and it catches up.
 - **Test.** `OldFoldersTest.aMemberThatReturnsTakesItsPlaceBackFromAMachineThatTheMapNeverNamed`.

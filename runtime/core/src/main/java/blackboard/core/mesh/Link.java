@@ -181,10 +181,16 @@ final class Link implements Network.Receiver {
     return peer == null ? Peers.UNKNOWN : peer.since();
   }
 
-  /** Whether the hello is from a second process, such as one on a copy of the peer's folder. */
+  /**
+   * Whether the hello is from a second process, such as one on a copy of the peer's folder. The one
+   * at the map's address prevails, since only the control group can give a place away for good.
+   */
   boolean answersElsewhere(Hello hello) {
+    // The one that was displaced dials again sooner than the other can answer.
+    boolean isListed = peer != null && inbound != null && links.isListed(peer);
     return outbound != null
-        && welcomed
+        && !links.isListed(hello.from())
+        && (welcomed || isListed)
         && !down
         && session != hello.session()
         && !dialled.equals(hello.from().address());

@@ -196,6 +196,10 @@ public final class Links implements Detours.Direct {
     return peers.judge(peer).standing();
   }
 
+  boolean isListed(Incarnation peer) {
+    return peers.isListed(peer);
+  }
+
   void heed(Verdict verdict) {
     peers.heed(verdict);
   }
@@ -370,9 +374,7 @@ public final class Links implements Detours.Direct {
         refuse(from, "the node at " + address + " is another incarnation of node " + self);
       } else if (hello.from().node() == self || hello.from().node() <= 0) {
         refuse(from, "no other node can have id " + hello.from().node());
-      } else if (link(hello.from().node()).answersElsewhere(hello)
-          // Only the control group can give a member's place away for good.
-          && !peers.isListed(hello.from())) {
+      } else if (link(hello.from().node()).answersElsewhere(hello)) {
         refuse(from, link(hello.from().node()) + " still answers, so no other can have its id");
       } else {
         Link link = link(hello.from().node());
