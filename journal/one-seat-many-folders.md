@@ -18,7 +18,7 @@ The log already names the boot id that it makes sure. Now that name also exclude
 Why this is safe: a new folder becomes sure only by an entry that committed without relying on it. Every majority with the old folder therefore has
 a voter that holds the entry. That voter refuses a candidate that lacks it, and a candidate that has it does not count the old folder.
 
-A group's only voter has nobody to tell it. So a node that starts on a folder also voids the witness of its other folders on that machine.
+A group's only voter has nobody to tell it. So a node that starts as one also voids the witness of its other folders on that machine.
 
 ## What was considered
 

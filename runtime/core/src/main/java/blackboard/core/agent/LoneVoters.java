@@ -193,7 +193,8 @@ final class LoneVoters {
     if (host.hasAcceptedLoss(group)) {
       // What is left of this log may show any earlier members, so the map is the measure.
       Placement at = feed.map().placement(group).orElseThrow();
-      return others.anyMatch(heard -> at.holds(heard.getKey()) && heard.getValue() >= at.settledEpoch());
+      return others.anyMatch(
+          heard -> at.holds(heard.getKey()) && heard.getValue() >= at.settledEpoch());
     }
     GroupStatus own = host.status(group).orElseThrow();
     return others
@@ -208,7 +209,9 @@ final class LoneVoters {
     Optional<GroupStatus> status = host.status(group);
     return status.isPresent()
         && !status.get().sure()
-        && (status.get().voters().equals(List.of(self)) || isSettledAlone(group) || host.hasAcceptedLoss(group));
+        && (status.get().voters().equals(List.of(self))
+            || isSettledAlone(group)
+            || host.hasAcceptedLoss(group));
   }
 
   private boolean isSettledAlone(Group group) {

@@ -81,9 +81,14 @@ public final class FolderDisk implements Disk, AutoCloseable {
     Files.delete(path);
   }
 
-  /** Says that a node now runs on this folder, so that no other of its folders is trusted again. */
+  /** Says which node now runs on this folder. */
   public void claim(Identity identity) {
-    WitnessFile.claim(witness, identity);
+    witness.ifPresent(file -> file.claim(identity));
+  }
+
+  /** Makes sure that no other folder of a node on this machine is trusted again. */
+  public void voidOthers(Identity identity) {
+    WitnessFile.voidOthers(witness, identity);
   }
 
   /** Whether a restart can be told from a restore. If not, each is treated as a restore. */

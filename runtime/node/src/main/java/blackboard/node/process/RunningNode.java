@@ -260,6 +260,10 @@ public final class RunningNode implements AutoCloseable {
               + "; put back a good copy of the folder, or run 'blackboard node' with"
               + " --accept-data-loss to go on with what is left");
     }
+    // Any other folder is found out by its groups, and only if this one has counted in its place.
+    if (SavedMap.showsLoneNode(found, hasSeeds)) {
+      found.identity().ifPresent(disk::voidOthers);
+    }
     return found;
   }
 

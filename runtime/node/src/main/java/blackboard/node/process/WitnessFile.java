@@ -115,17 +115,21 @@ final class WitnessFile implements AutoCloseable {
     }
   }
 
-  /**
-   * Notes whose folder this is, and voids the witness of any other folder that has been that node's
-   * on this machine, even if this one has none. From now on such a folder lacks what the node
-   * acknowledges.
-   */
-  static void claim(Optional<WitnessFile> own, Identity identity) {
-    long owner = hash(identity.cluster() + " " + identity.node());
+  /** Notes whose folder this is. */
+  void claim(Identity identity) {
     try {
-      if (own.isPresent()) {
-        own.get().channel.write(ByteBuffer.allocate(Long.BYTES).putLong(0, owner), BYTES);
-      }
+      channel.write(ByteBuffer.allocate(Long.BYTES).putLong(0, ownerOf(identity)), BYTES);
+    } catch (IOException e) {
+      throw cannotWrite(e);
+    }
+  }
+
+  /**
+   * Voids the witness of any other folder that has been a node's on this machine, even if this one
+   * has none. From now on such a folder lacks what the node acknowledges.
+   */
+  static void voidOthers(Optional<WitnessFile> own, Identity identity) {
+    try {
       Optional<Path> folder = usersFolder();
       if (folder.isEmpty()) {
         return;
@@ -133,14 +137,22 @@ final class WitnessFile implements AutoCloseable {
       try (DirectoryStream<Path> all = Files.newDirectoryStream(folder.get())) {
         for (Path other : all) {
           if (own.filter(it -> it.path.equals(other)).isEmpty()) {
-            voidIfOwnedBy(other, owner);
+            voidIfOwnedBy(other, ownerOf(identity));
           }
         }
       }
     } catch (IOException e) {
-      throw new UncheckedIOException(
-          new IOException("cannot write the witness in " + MEMORY + ": " + e.getMessage(), e));
+      throw cannotWrite(e);
     }
+  }
+
+  private static long ownerOf(Identity identity) {
+    return hash(identity.cluster() + " " + identity.node());
+  }
+
+  private static UncheckedIOException cannotWrite(IOException e) {
+    return new UncheckedIOException(
+        new IOException("cannot write the witness in " + MEMORY + ": " + e.getMessage(), e));
   }
 
   private static void voidIfOwnedBy(Path witness, long owner) throws IOException {

@@ -81,6 +81,43 @@ class ReturningMachinesTest {
   }
 
   @Test
+  void aMachineThatHasOnlyTriedToReplaceAMemberLeavesItsFolderTrusted() throws IOException {
+    List<RunningNode> lost = List.of(serve("second", 0), serve("old", 0));
+    moves.await();
+    for (RunningNode node : lost) {
+      node.close();
+    }
+    serve("replacement", 3).close();
+
+    assertThat(isTrustedAtItsNextStart("old")).isEqualTo(hasWitnesses());
+  }
+
+  @Test
+  void aLoneNodeThatRunsOnACopyLeavesItsFirstFolderInDoubt() throws IOException {
+    first.close();
+    Path copy = Files.createDirectory(folder.resolve("copy"));
+    try (Stream<Path> files = Files.list(folder.resolve("first"))) {
+      for (Path file : files.toList()) {
+        Files.copy(file, copy.resolve(file.getFileName()));
+      }
+    }
+    seeds.clear();
+    serve("copy", 0).close();
+
+    assertThat(isTrustedAtItsNextStart("first")).isFalse();
+  }
+
+  private boolean isTrustedAtItsNextStart(String name) throws IOException {
+    logged.clear();
+    serve(name, 0);
+    return logged.stream().anyMatch(line -> line.endsWith("all intact"));
+  }
+
+  private boolean hasWitnesses() {
+    return logged.stream().noneMatch(line -> line.contains("no /dev/shm"));
+  }
+
+  @Test
   void aRemovalThatIsStillWaitingSparesASuccessorUnderTheSameId() throws IOException {
     serve("second", 0);
     RunningNode old = serve("old", 0);

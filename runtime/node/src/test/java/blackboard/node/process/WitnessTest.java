@@ -45,7 +45,7 @@ class WitnessTest {
   @Test
   void aNodeThatHasNoWitnessStillVoidsThoseOfItsOtherFolders() throws IOException {
     runOn("first", 1);
-    WitnessFile.claim(Optional.empty(), new Identity(cluster, 1));
+    WitnessFile.voidOthers(Optional.empty(), new Identity(cluster, 1));
 
     assertThat(witnessOf("first")).isEmpty();
     FolderDisk.erase(folder.resolve("first"));
@@ -54,6 +54,7 @@ class WitnessTest {
   private void runOn(String name, int node) throws IOException {
     try (FolderDisk disk = FolderDisk.lock(folder.resolve(name))) {
       assumeThat(disk.hasWitness()).isTrue();
+      disk.voidOthers(new Identity(cluster, node));
       disk.claim(new Identity(cluster, node));
       disk.writeWitness(MARK);
     }
