@@ -96,6 +96,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [A contraction hierarchy, computed cell by cell, in place of an overlay](hierarchy-or-overlay.md)
 - [Cutting 17 million vertices in under a minute](finding-cuts.md)
 - [An index that absorbs new edges, and heals](healing-the-index.md)
+- [Pricing growth and searches in bytes](pricing-in-bytes.md)
 - [The graph that a car sees](the-graph-a-car-sees.md)
 - [Zones behind zones](zones-behind-zones.md)
 - [Releasing a map without a pause](releasing-a-map.md)

@@ -11,4 +11,4 @@ anything else. If only some remember it, the rest is saved. A marker of admitted
 
 **Cost.** A round trip for such a refusal, after which the key belongs to that request.
 
-**Test.** `ReleaseTest.aRepeatNeedsNoRoomForItsEdges`.
+**Test.** `RoomTest.aRepeatNeedsNoRoomForItsEdges`.

@@ -52,6 +52,7 @@ public final class Mirror implements AutoCloseable {
   final MirrorTable[] tables;
   private final OpenSpace open;
   final long maxBytes;
+  final LateRows lateRows = new LateRows();
   private final long startNanos;
   private final Deadlines deadlines;
   private final Executor waking;
@@ -155,11 +156,13 @@ public final class Mirror implements AutoCloseable {
   /**
    * From now on a view keeps the rows that have changed since only for this long after the next is
    * published, or while it is {@link MirrorView#hold held} and all such rows take under a third of
-   * the cache's size. Later reads of them are misses. Where many rows change and views are used
-   * briefly, this spares the collector most of its work.
+   * the cache's size. Later reads of them are misses, and what old views fetch takes at most a
+   * sixth more. Where many rows change and views are used briefly, this spares the collector most
+   * of its work.
    */
   public void releaseViewsAfter(Duration grace) {
     oldViews.releaseAfter(grace);
+    lateRows.limitTo(Math.ceilDiv(maxBytes, 6));
   }
 
   /**

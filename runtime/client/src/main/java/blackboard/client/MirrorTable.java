@@ -291,6 +291,7 @@ final class MirrorTable {
     if (last.changes != null || last.released) {
       rows.throughVersion = last.version;
       last.replaced.put(key, rows);
+      mirror.lateRows.added(last.replaced, key, rows.weightBytes);
       // Outdated rows still mark the key as one to keep warm, but must not displace newer ones.
       if (held != null) return;
     }

@@ -189,6 +189,23 @@ class PushedChangesTest {
     assertThat(old.shared(Object.class, Object::new)).isSameAs(kept);
   }
 
+  @Test
+  void whatOldViewsFetchTakesASixthOfTheCacheAtMost() {
+    var scene = new Scene(3, true, 2L * SHELVES * SLOTS * Integer.BYTES);
+    scene.mirror.releaseViewsAfter(Duration.ZERO);
+    MirrorView old = scene.mirror.latest();
+    List<Put> puts = IntStream.range(0, SHELVES).mapToObj(id -> new Put(id, 0, 7)).toList();
+    scene.script.await(scene.script.space.write(puts));
+    scene.reader.await(scene.mirror.fresh(LONG));
+
+    for (int id = 0; id < SHELVES; id++) {
+      var rows = scene.reader.await(old.load(Shelf.class, id));
+      assertThat(rows.iterator().next().slots()).containsOnly(0);
+    }
+    assertThat(IntStream.range(0, SHELVES).filter(id -> old.load(Shelf.class, id).isDone()).count())
+        .isBetween(1L, SHELVES / 3L);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aMirrorReadsNothingToFollowItsKeysAlsoPastItsLease(boolean inRuns) {

@@ -80,18 +80,33 @@ public final class ServeCommand implements Callable<Integer> {
         .map(text -> Region.parse(text, Optional.ofNullable(advertise), checked));
   }
 
+  private long cacheBytes(Progress log) {
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    long mostBytes = Service.Options.mostCacheBytes();
+    if (cacheMib == null) {
+      // A region's cache keeps room for other regions' rows, which it seldom uses.
+      return region == null
+          ? Service.Options.usualCacheBytes()
+          : Math.min(heapBytes * 11 / 20, mostBytes);
+    }
+    long bytes = (long) Flags.within("--cache-mib", cacheMib, 1, (int) (heapBytes >> 20)) << 20;
+    if (bytes > mostBytes) {
+      log.accept(
+          "Warning: the cache is cut to %d MiB, the most that a heap of %d MiB has room for"
+              .formatted(mostBytes >> 20, heapBytes >> 20));
+    }
+    return Math.min(bytes, mostBytes);
+  }
+
   @Override
   public Integer call() throws IOException, InterruptedException {
-    int heapMib = (int) (Runtime.getRuntime().maxMemory() >> 20);
-    // A region's cache keeps room for other regions' rows, which it seldom uses.
-    long usualMib = region == null ? Service.Options.usualCacheBytes() >> 20 : heapMib * 11L / 20;
+    var log = new Progress();
     var options =
         new Service.Options(
             host,
             Flags.within("--port", port, 0, 65_535),
             Flags.within("--threads", threads, 1, 1024),
-            (long) Flags.within("--cache-mib", cacheMib == null ? usualMib : cacheMib, 1, heapMib)
-                << 20,
+            cacheBytes(log),
             true,
             Duration.ofSeconds(Flags.within("--warm-up", warmUp, 0, 3600)),
             Duration.ofSeconds(Flags.within("--max-lag", maxLag, 1, 60)),
@@ -100,7 +115,7 @@ public final class ServeCommand implements Callable<Integer> {
     Fatal.arm("meridian");
     var memory = new Service.Memory(Heap::follow, Heap::prepare);
     try (Blackboard connected = cluster.connect();
-        var service = new Service(connected, cluster.space, options, new Progress(), memory)) {
+        var service = new Service(connected, cluster.space, options, log, memory)) {
       System.out.println("Serving on " + service.url());
       Thread.currentThread().join();
       return 0;

@@ -3,7 +3,6 @@ package meridian.index;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import meridian.rules.Names;
 import meridian.rules.Shape;
 import meridian.rules.Times;
@@ -17,7 +16,8 @@ final class Climb {
   /**
    * The times between the climb's vertex and the vertices of one cell, over lower vertices only.
    *
-   * @param labels may go on past the cell's vertices
+   * @param labels may go on past the cell's vertices; an open cell is large and is not swept, so
+   *     there they are only those of the vertices at which the climb came in
    * @param entry the lowest vertex at which the climb came in
    * @param child which of the cell's children the climb came through; if there is one but no step
    *     {@code below}, it is in another region
@@ -30,14 +30,36 @@ final class Climb {
     int size() {
       return rows.size;
     }
+
+    int labelCount() {
+      return rows.open ? labels.length : rows.size;
+    }
+
+    /** The vertex that one of the labels is for. */
+    int vertexOf(int label) {
+      if (!rows.open) {
+        return label;
+      }
+      return child < 0 ? entry : rows.childVertices[rows.childStart[child] + label];
+    }
+
+    /** Of a vertex that has one. */
+    long labelOf(int vertex) {
+      return labels[!rows.open ? vertex : child < 0 ? 0 : shape().positionIn(child, vertex)];
+    }
+
+    /** Begins at one vertex of an open cell. */
+    static Step openAt(CellRows rows, int vertex) {
+      return new Step(rows, new long[1], vertex, null, -1);
+    }
   }
 
   private final Tables tables;
   private final boolean forward;
   private final Scratch scratch;
 
-  /** The steps that an origin's earlier lookups have settled, by level; else null. */
-  private final @Nullable AtomicReferenceArray<Step> kept;
+  /** The steps that an origin's earlier lookups have settled; else null. */
+  private final KeptClimbs.@Nullable Kept kept;
 
   private final long keptBound;
 
@@ -69,12 +91,12 @@ final class Climb {
     this.tables = tables;
     this.forward = true;
     this.scratch = scratch;
-    this.kept = origin.steps();
+    this.kept = origin;
     this.keptBound = bound;
     long vertex = origin.origin().members()[0];
     long cell = far == null ? Names.home(vertex) : far.entranceCell(vertex);
-    Step known = origin.steps().get(Names.level(cell));
-    top = known != null ? known : keep(first(vertex, far), origin.steps());
+    Step known = origin.stepIn(cell);
+    top = known != null ? known : keep(first(vertex, far), origin);
   }
 
   private Step first(long vertex, @Nullable Far far) {
@@ -84,8 +106,11 @@ final class Climb {
       return entered(parent, entrance.child(), entrance.labels(), 0, null);
     }
     CellRows home = touched(Names.home(vertex));
-    long[] labels = labelsFor(home);
     int entry = home.natives[Names.index(vertex)];
+    if (home.open) {
+      return Step.openAt(home, entry);
+    }
+    long[] labels = labelsFor(home);
     labels[entry] = 0;
     scratch.touched += Touch.forSweep(home, forward, entry);
     return new Step(home, labels, entry, null, -1);
@@ -115,10 +140,15 @@ final class Climb {
   /** A cell with the labels of one child's boundary, which begin at an offset. */
   private Step entered(
       CellRows parent, int child, long[] boundary, int offset, @Nullable Step below) {
-    long[] labels = labelsFor(parent);
     int entry = Integer.MAX_VALUE;
     int first = parent.childStart[child];
-    for (int i = 0, size = parent.childStart[child + 1] - first; i < size; i++) {
+    int size = parent.childStart[child + 1] - first;
+    if (parent.open) {
+      long[] few = Arrays.copyOfRange(boundary, offset, offset + size);
+      return new Step(parent, few, entry, below, child);
+    }
+    long[] labels = labelsFor(parent);
+    for (int i = 0; i < size; i++) {
       int vertex = parent.childVertices[first + i];
       labels[vertex] = boundary[offset + i];
       entry = Math.min(entry, vertex);
@@ -131,11 +161,11 @@ final class Climb {
     return kept == null ? scratch.unreached(rows) : unreached(rows.shape);
   }
 
-  private Step keep(Step step, AtomicReferenceArray<Step> steps) {
+  private Step keep(Step step, KeptClimbs.Kept origin) {
     if (!step.rows.open) {
       Sweep.run(step.rows, forward, step.labels, step.entry, keptBound, scratch);
     }
-    steps.set(Names.level(step.rows.cell), step);
+    origin.offer(step);
     return step;
   }
 
@@ -192,7 +222,7 @@ final class Climb {
     if (kept == null) {
       top = above(top);
     } else {
-      Step known = kept.get(Names.level(rows.parent));
+      Step known = kept.stepIn(rows.parent);
       top = known != null ? known : keep(above(top), kept);
     }
     return true;
@@ -219,7 +249,7 @@ final class Climb {
       int position = below == null ? -1 : step.shape().positionIn(step.child, vertex);
       if (below != null
           && position >= 0
-          && below.labels[below.rows.own + position] == step.labels[vertex]) {
+          && below.labels[below.rows.own + position] == step.labelOf(vertex)) {
         vertex = below.rows.own + position;
         step = below;
       } else {
@@ -240,7 +270,7 @@ final class Climb {
   }
 
   private static Hop entranceTo(Step step, int vertex) {
-    long label = step.labels[vertex];
+    long label = step.labelOf(vertex);
     if (step.below != null || step.child < 0) {
       throw new IllegalStateException(
           "no arc gives vertex "

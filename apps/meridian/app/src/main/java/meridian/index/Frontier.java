@@ -21,6 +21,11 @@ final class Frontier {
 
   private static final int EDGE_WORK = 50;
 
+  /** A label with its edge and its place in the queue, and a crossing for each of its vertices. */
+  private static final int LABEL_BYTES = 80;
+
+  private static final int CROSSING_BYTES = 24;
+
   /** About a quarter of a millisecond. */
   static final long BRIEF_WORK = 400_000;
 
@@ -67,7 +72,12 @@ final class Frontier {
 
     private final int[] nextPlace;
 
-    private Frame(Shape shape, int[] weights) {
+    private Frame(Shape shape, int[] weights, SearchRoom.Loan room) {
+      long size = shape.vertices().length;
+      long places = shape.children().vertices().length;
+      for (long bytes : new long[] {8 * size, 8 * size, size, 4 * size, 4 * places}) {
+        room.take(HeapArrays.bytes(bytes));
+      }
       this.shape = shape;
       this.weights = weights;
       times = Climb.unreached(shape);
@@ -87,12 +97,14 @@ final class Frontier {
   private final Tables tables;
   private final boolean forward;
   private final Meeting meeting;
+  private final SearchRoom.Loan room;
   private final LongObjectHashMap<Frame> frames = new LongObjectHashMap<>();
   private final PriorityQueue<Label> queue = new PriorityQueue<>();
   private @Nullable Frontier opposite;
   private long work;
 
-  Frontier(Tables tables, boolean forward, Meeting meeting) {
+  Frontier(Tables tables, boolean forward, Meeting meeting, SearchRoom.Loan room) {
+    this.room = room;
     this.tables = tables;
     this.forward = forward;
     this.meeting = meeting;
@@ -101,9 +113,9 @@ final class Frontier {
   /** Begins from the labels that a climb brought to an open cell. */
   Frontier seed(Climb.Step step) {
     Frame frame = frame(step.shape().cell());
-    for (int local = 0; local < step.size(); local++) {
-      if (step.labels()[local] < meeting.time) {
-        offer(new Label(step.labels()[local], frame, local, null));
+    for (int i = 0; i < step.labelCount(); i++) {
+      if (step.labels()[i] < meeting.time) {
+        offer(new Label(step.labels()[i], frame, step.vertexOf(i), null));
       }
     }
     return this;
@@ -134,8 +146,8 @@ final class Frontier {
   }
 
   /** The times of an open cell's vertices. */
-  long[] times(Shape shape) {
-    return frame(shape.cell()).times;
+  long[] times(long cell) {
+    return frame(cell).times;
   }
 
   /**
@@ -249,6 +261,7 @@ final class Frontier {
   }
 
   private void offer(Label label) {
+    room.take(LABEL_BYTES);
     label.frame.times[label.local] = label.time;
     label.frame.labels[label.local] = label;
     queue.add(label);
@@ -258,6 +271,7 @@ final class Frontier {
     Crossing crossing = frame.crossings[child];
     if (crossing == null) {
       Times clique = tables.clique(frame.shape.cell(), frame.shape.children().cells()[child]);
+      room.take((long) CROSSING_BYTES * frame.shape.children().size(child));
       crossing = new Crossing(frame, child, clique, forward);
       frame.crossings[child] = crossing;
     }
@@ -271,7 +285,7 @@ final class Frontier {
   private Frame frame(long cell) {
     Frame frame = frames.get(cell);
     if (frame == null) {
-      frame = new Frame(tables.shape(cell), tables.weights(cell).edges());
+      frame = new Frame(tables.shape(cell), tables.weights(cell).edges(), room);
       frames.put(cell, frame);
     }
     return frame;

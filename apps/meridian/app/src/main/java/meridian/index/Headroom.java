@@ -4,8 +4,6 @@ import blackboard.client.Client;
 import blackboard.client.SpaceInfo;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeLoad;
-import blackboard.wire.control.NodeReply;
-import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.NodeStatus;
 import java.time.Duration;
 import java.util.List;
@@ -70,12 +68,8 @@ final class Headroom {
         client.map().join().members().stream()
             .filter(Member::up)
             .map(member ->
-                client
-                    .node(member.address(), new NodeRequest.GetStatus())
-                    .thenApply(reply ->
-                        reply instanceof NodeReply.Status(NodeStatus status)
-                            ? shortage(status, bytes)
-                            : Optional.<String>empty())
+                NodeRooms.status(client, member)
+                    .thenApply(status -> status.flatMap(node -> shortage(node, bytes)))
                     .orTimeout(INTERVAL_NANOS, TimeUnit.NANOSECONDS)
                     .exceptionally(_ -> Optional.empty()))
             .toList();

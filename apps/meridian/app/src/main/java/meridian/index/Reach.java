@@ -31,15 +31,15 @@ final class Reach {
   private long resumeAt = FROM_THE_START;
   private OptionalLong next = OptionalLong.empty();
 
-  Reach(Tables tables, Standing origin, long root, long bound, int most) {
+  Reach(Tables tables, Standing origin, long root, long bound, int most, SearchRoom.Loan room) {
     this.tables = tables;
     this.bound = bound;
     this.most = most;
     this.originCell = origin.isSet() ? root : Names.home(origin.members()[0]);
     this.spread =
         origin.isSet()
-            ? Spread.fromSet(tables, origin.source(), root, bound)
-            : Spread.from(tables, origin.members()[0], bound);
+            ? Spread.fromSet(tables, origin.source(), root, bound, room)
+            : Spread.from(tables, origin.members()[0], bound, room);
   }
 
   ReachPage page(long root, OptionalLong firstVertex) {
@@ -77,7 +77,7 @@ final class Reach {
   }
 
   private long[] settle(Shape shape, long[] boundary) {
-    long[] climbed = spread.labels(shape);
+    long[] climbed = spread.labels(shape.cell(), shape.open());
     long[] labels = climbed == null ? Climb.unreached(shape) : climbed;
     if (shape.open()) {
       return labels;

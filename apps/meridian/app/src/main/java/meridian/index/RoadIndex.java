@@ -266,8 +266,10 @@ public final class RoadIndex {
   public ReachPage reach(String origin, OptionalLong start, int most) {
     refuseIfDamaged();
     Standing standing = standing(origin);
-    return new Reach(tables, standing, catalog.root(), bound(standing), most)
-        .page(catalog.root(), start.stream().map(nodes::end).findFirst());
+    try (SearchRoom.Loan room = SearchRoom.OF_PROCESS.lend(true)) {
+      return new Reach(tables, standing, catalog.root(), bound(standing), most, room)
+          .page(catalog.root(), start.stream().map(nodes::end).findFirst());
+    }
   }
 
   public TrafficBatch traffic(List<TrafficRow> rows) {
@@ -277,6 +279,11 @@ public final class RoadIndex {
   /** Turns those of a request's rows that are wanted, by their numbers from 0, into tuples. */
   public TrafficRows rows(IntPredicate wanted) {
     return new TrafficRows(nodes, wanted);
+  }
+
+  /** How the index will widen for a batch's new edges and origins. */
+  public Growth growth(TrafficBatch batch) {
+    return Growth.of(tables, batch);
   }
 
   public boolean hasVertex(long id) {

@@ -67,10 +67,9 @@ final class Search {
         boundByBoundaries(out.top().below(), back.top().below());
       }
     }
-    if (promising) {
-      searchOpenCells(out.top(), local -> out.hops(out.top(), local), back);
-    }
-    return answer(from, path);
+    return promising
+        ? acrossOpenCells(out.top(), local -> out.hops(out.top(), local), back, from, path)
+        : answer(from, path);
   }
 
   /** The route from the nearest member of a set, which is the route from the set's source. */
@@ -90,8 +89,7 @@ final class Search {
         return answer(source, path);
       }
     }
-    searchOpenCells(atSource(tables.cell(root), source), _ -> List.of(), back);
-    return answer(source, path);
+    return acrossOpenCells(atSource(tables.cell(root), source), _ -> List.of(), back, source, path);
   }
 
   /** With no route known yet, nothing cuts the sweep of a wide cell short. */
@@ -103,8 +101,11 @@ final class Search {
 
   /** The root's labels for a search that starts from a source. */
   static Climb.Step atSource(CellRows root, long source) {
-    long[] labels = Climb.unreached(root.shape);
     int local = root.shape.local(source);
+    if (root.open) {
+      return Climb.Step.openAt(root, local);
+    }
+    long[] labels = Climb.unreached(root.shape);
     labels[local] = 0;
     return new Climb.Step(root, labels, local, null, -1);
   }
@@ -160,10 +161,20 @@ final class Search {
     List<Hop> hopsTo(int local);
   }
 
-  private void searchOpenCells(Climb.Step start, Approach approach, Climb back) {
+  /** A brief search is on a thread that must not wait for room. */
+  private Route acrossOpenCells(
+      Climb.Step start, Approach approach, Climb back, long from, boolean path) {
+    try (SearchRoom.Loan room = SearchRoom.OF_PROCESS.lend(mostWork == Long.MAX_VALUE)) {
+      searchOpenCells(start, approach, back, room);
+      return answer(from, path);
+    }
+  }
+
+  private void searchOpenCells(
+      Climb.Step start, Approach approach, Climb back, SearchRoom.Loan room) {
     Frontier.Meeting meeting = new Frontier.Meeting(best);
-    Frontier forward = new Frontier(tables, true, meeting).seed(start);
-    Frontier backward = new Frontier(tables, false, meeting).seed(back.top());
+    Frontier forward = new Frontier(tables, true, meeting, room).seed(start);
+    Frontier backward = new Frontier(tables, false, meeting, room).seed(back.top());
     forward.meet(backward, mostWork);
     Frontier.Label first = meeting.forward;
     Frontier.Label second = meeting.backward;

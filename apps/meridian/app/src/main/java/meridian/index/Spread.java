@@ -1,7 +1,6 @@
 package meridian.index;
 
 import com.carrotsearch.hppc.LongObjectHashMap;
-import meridian.rules.Shape;
 import org.jspecify.annotations.Nullable;
 
 /** The upward half of every route from one place: its whole climb, and all the open cells. */
@@ -9,8 +8,8 @@ final class Spread {
   private final LongObjectHashMap<long[]> climbed = new LongObjectHashMap<>();
   private final Frontier frontier;
 
-  private Spread(Tables tables, Climb.Step top, long bound) {
-    frontier = new Frontier(tables, true, new Frontier.Meeting(bound));
+  private Spread(Tables tables, Climb.Step top, long bound, SearchRoom.Loan room) {
+    frontier = new Frontier(tables, true, new Frontier.Meeting(bound), room);
     if (top.shape().open()) {
       frontier.seed(top).exhaust();
     }
@@ -19,17 +18,17 @@ final class Spread {
     }
   }
 
-  static Spread from(Tables tables, long vertex, long bound) {
+  static Spread from(Tables tables, long vertex, long bound, SearchRoom.Loan room) {
     Climb climb = new Climb(tables, vertex, true, new Scratch());
-    return new Spread(tables, climb.finish(bound).top(), bound);
+    return new Spread(tables, climb.finish(bound).top(), bound, room);
   }
 
-  static Spread fromSet(Tables tables, long source, long root, long bound) {
-    return new Spread(tables, Search.atSource(tables.cell(root), source), bound);
+  static Spread fromSet(Tables tables, long source, long root, long bound, SearchRoom.Loan room) {
+    return new Spread(tables, Search.atSource(tables.cell(root), source), bound, room);
   }
 
   /** A cell's labels, which are final in an open cell; null for a closed one off the climb. */
-  long @Nullable [] labels(Shape shape) {
-    return shape.open() ? frontier.times(shape) : climbed.get(shape.cell());
+  long @Nullable [] labels(long cell, boolean open) {
+    return open ? frontier.times(cell) : climbed.get(cell);
   }
 }

@@ -18,16 +18,22 @@ import meridian.rules.Edit;
  * and warnings, whatever traffic it has had, so a repeated request gets the first one's reply.
  *
  * @param tupleOfRow for each row, the index of the tuple that holds it, or -1 if it is left out
- * @param newEdges how many edges between cells the rows would add to the map as it is now
+ * @param newEnds the two ends of each edge that the rows would add to the map as it is now
  */
 public record TrafficBatch(
     List<Record> tuples,
     int[] tupleOfRow,
     List<Remark> rejections,
     List<Remark> warnings,
-    int newEdges) {
+    long[] newEnds) {
+  static final long[] NO_ENDS = {};
+
   /** Something to tell the sender about a row. They count from 1, and the header is row 0. */
   public record Remark(int row, String reason) {}
+
+  public int newEdges() {
+    return newEnds.length / 2;
+  }
 
   /** The same, with some warnings about the request as a whole. */
   public TrafficBatch warnedOf(List<String> general) {
@@ -35,7 +41,7 @@ public record TrafficBatch(
       return this;
     }
     var all = Stream.concat(general.stream().map(text -> new Remark(0, text)), warnings.stream());
-    return new TrafficBatch(tuples, tupleOfRow, rejections, all.toList(), newEdges);
+    return new TrafficBatch(tuples, tupleOfRow, rejections, all.toList(), newEnds);
   }
 
   /** Rows that are a tuple each, of which some are wanted. */
@@ -48,7 +54,7 @@ public record TrafficBatch(
         tuples.add(tuple.apply(row));
       }
     }
-    return new TrafficBatch(tuples, tupleOfRow, List.of(), List.of(), 0);
+    return new TrafficBatch(tuples, tupleOfRow, List.of(), List.of(), NO_ENDS);
   }
 
   /** Sorts rows of loaded edges by cell. */
@@ -61,7 +67,7 @@ public record TrafficBatch(
         sorter.add(i, segment, row.weight());
       }
     }
-    return sorter.finish(0);
+    return sorter.finish(NO_ENDS);
   }
 
   /** Makes one tuple for each cell that rows enter. It numbers rows from 0. */
@@ -103,9 +109,9 @@ public record TrafficBatch(
       warnings.add(new Remark(row + 1, reason));
     }
 
-    TrafficBatch finish(int newEdges) {
+    TrafficBatch finish(long[] newEnds) {
       List<Record> tuples = byCell.stream().map(this::toTuple).toList();
-      return new TrafficBatch(tuples, tupleOfRow, rejections, warnings, newEdges);
+      return new TrafficBatch(tuples, tupleOfRow, rejections, warnings, newEnds);
     }
 
     private Record toTuple(Rows rows) {

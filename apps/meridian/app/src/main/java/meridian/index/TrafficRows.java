@@ -1,11 +1,13 @@
 package meridian.index;
 
+import com.carrotsearch.hppc.LongArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
+import java.util.stream.LongStream;
 import meridian.graph.Earth;
 import meridian.graph.TrafficCsv.Speed;
 import meridian.graph.TrafficRow;
@@ -58,7 +60,8 @@ public final class TrafficRows {
         }
       }
     }
-    return sorter.finish(newEdges.size());
+    return sorter.finish(
+        newEdges.stream().flatMapToLong(ends -> LongStream.of(ends.from(), ends.to())).toArray());
   }
 
   /**
@@ -67,16 +70,18 @@ public final class TrafficRows {
    */
   public TrafficBatch draft(List<TrafficRow> rows) {
     var sorter = new TrafficBatch.Sorter(rows.size(), false);
-    int betweenCells = 0;
+    var betweenCells = new LongArrayList();
     for (int i = 0; i < rows.size(); i++) {
       TrafficRow row = rows.get(i);
       Segment segment = wanted.test(i) ? nodes.segment(row.from(), row.to()) : null;
       if (segment != null) {
         sorter.add(i, segment, row.weight());
-        betweenCells += Names.home(segment.tails()[0]) == Names.home(segment.heads()[0]) ? 0 : 1;
+        if (Names.home(segment.tails()[0]) != Names.home(segment.heads()[0])) {
+          betweenCells.add(segment.tails()[0], segment.heads()[0]);
+        }
       }
     }
-    return sorter.finish(betweenCells);
+    return sorter.finish(betweenCells.toArray());
   }
 
   private static void warn(TrafficBatch.Sorter sorter, int number, TrafficRow row) {
@@ -95,7 +100,7 @@ public final class TrafficRows {
     for (int edge = 0; edge < segment.tails().length; edge++) {
       long tail = segment.tails()[edge];
       long head = segment.heads()[edge];
-      if (Names.home(tail) != Names.home(head) && shape.slot(tail, head) < 0) {
+      if (tail != head && shape.slot(tail, head) < 0) {
         newEdges.add(new Ends(Math.min(tail, head), Math.max(tail, head)));
       }
     }
@@ -124,7 +129,7 @@ public final class TrafficRows {
         sorter.add(i, verdict.segment(), Earth.millis(verdict.metres(), rate));
       }
     }
-    return sorter.finish(0);
+    return sorter.finish(TrafficBatch.NO_ENDS);
   }
 
   /** Null for a row with an unknown vertex. Other regions judge their own rows. */

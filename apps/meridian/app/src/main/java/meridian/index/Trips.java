@@ -66,7 +66,8 @@ record Trips(Tables tables, Nodes nodes) {
   long[][] table(List<Snap> from, List<Snap> to) {
     List<Stop> starts = from.stream().map(this::start).toList();
     List<Stop> finishes = to.stream().map(this::finish).toList();
-    long[][] inner = ManyToMany.times(tables, vertices(starts), vertices(finishes));
+    long[][] inner =
+        ManyToMany.times(tables, vertices(starts), vertices(finishes), ManyToMany.BLOCK_BYTES);
     long[][] times = new long[starts.size()][];
     int row = 0;
     for (int i = 0; i < times.length; i++) {

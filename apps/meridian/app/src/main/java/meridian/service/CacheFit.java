@@ -9,6 +9,14 @@ record CacheFit(long cacheBytes, int regions) {
   /** Measured on generated roads. Real maps take more, so this warns early only if it is sure. */
   private static final long BYTES_PER_EDGE = 48;
 
+  /** What a service holds with an empty cache, and what the collector needs to work in. */
+  private static final long FLOOR_BYTES = 64 << 20;
+
+  /** Old runs hold up to half as much again as the cache, and records an eighth. */
+  static long mostCacheBytes(long heapBytes) {
+    return Math.max(heapBytes / 16, (heapBytes - FLOOR_BYTES) / 5 * 3);
+  }
+
   /** Before anything is fetched. */
   Optional<String> expect(Catalog map) {
     return share(map) > usableBytes() / 4 * 5 ? Optional.of(remedy(map)) : Optional.empty();
@@ -38,7 +46,7 @@ record CacheFit(long cacheBytes, int regions) {
         .formatted(
             cacheBytes >> 20,
             regions == 1 ? "the index" : "this region of the index",
-            Math.max(256, 2 * wantedMib),
+            Math.max(256, Math.max(2 * wantedMib, (FLOOR_BYTES >> 20) + wantedMib * 5 / 3 + 1)),
             wantedMib,
             Math.ceilDiv(wanted * regions, cacheBytes));
   }

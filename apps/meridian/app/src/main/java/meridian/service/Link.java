@@ -31,6 +31,7 @@ import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import meridian.graph.BadInputException;
 import meridian.index.MeridianSpace;
+import meridian.index.NodeRooms;
 import meridian.index.NotLoadedException;
 import meridian.index.RoadIndex;
 import meridian.rules.Catalog;
@@ -51,8 +52,7 @@ final class Link implements AutoCloseable {
   private static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
 
   /** All that belongs to one space. A write keeps to the one whose names it has used. */
-  record Open(
-      Space space, Mirror mirror, Backlog backlog, EdgeBudget edgeBudget, boolean hasDoors) {}
+  record Open(Space space, Mirror mirror, Backlog backlog, GrowthBudget budget, boolean hasDoors) {}
 
   /**
    * What else makes a service ready, each time that a cache is filled.
@@ -151,7 +151,7 @@ final class Link implements AutoCloseable {
                 space,
                 mirror,
                 new Backlog(System::nanoTime, options.maxLag()),
-                new EdgeBudget(),
+                new GrowthBudget(new NodeRooms(cluster.client(), space.spec())),
                 MeridianSpace.hasDoors(space.spec()));
       }
     } catch (BlackboardException | BadInputException e) {

@@ -4,17 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import blackboard.client.AsyncSpace;
 import blackboard.client.Mirror;
-import blackboard.client.MirrorView;
 import blackboard.client.Space;
 import blackboard.web.Call;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
-import blackboard.wire.memory.Charge;
 import blackboard.wire.memory.Use;
 import java.io.ByteArrayInputStream;
 import java.net.URLEncoder;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,7 +21,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import meridian.graph.Columns;
 import meridian.graph.Origin;
 import meridian.graph.OriginsCsv;
 import meridian.index.ReachPage;
@@ -32,7 +29,7 @@ import meridian.index.RoadIndex;
 import meridian.index.TrafficBatch;
 
 /** Adds, removes and lists origins, and pages through what one reaches. */
-final class Origins {
+final class Origins implements AutoCloseable {
   private static final int USUAL_PAGE = 10_000;
   private static final int LARGEST_PAGE = 100_000;
 
@@ -46,19 +43,13 @@ final class Origins {
   private static final Executor AFTER_A_PAUSE =
       CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS);
 
-  private record Slab(int space, String origin, long run, ReachPage reach) {
-    long bytes() {
-      return 1024 + 2L * Long.BYTES * reach.vertices().length;
-    }
-  }
-
   private final Link link;
-  private final Charge charge;
-  private final ArrayDeque<Slab> slabs = new ArrayDeque<>();
+  private final KeptSets kept;
 
   Origins(Link link) {
     this.link = link;
-    charge = link.memory().open(Use.PINS);
+    long bytes = Math.min(KEPT_BYTES, link.memory().readersLimitBytes() / 4);
+    kept = new KeptSets(link.memory().open(Use.PINS), bytes, Columns.TEMPORARY.folder());
   }
 
   CompletableFuture<Response> list(Call call) {
@@ -131,54 +122,39 @@ final class Origins {
     int size = (int) call.number("page_size", 1, LARGEST_PAGE).orElse(USUAL_PAGE);
     OptionalLong start = call.number("start", 0, Long.MAX_VALUE);
     long run = call.number("run", 0, Long.MAX_VALUE).orElse(-1);
-    long place = call.number("place", 0, SLAB_VERTICES).orElse(0);
+    int place = (int) call.number("place", 0, SLAB_VERTICES).orElse(0);
     int space = link.space().spec().id();
-    Optional<Slab> kept = find(space, origin, run, (int) place, start.orElse(-1));
-    if (kept.isPresent()) {
-      return page(kept.get(), (int) place, size).now();
+    var asked = new KeptSets.Name(space, origin, run);
+    Optional<ReachPage> later = kept.page(asked, place, start.orElse(-1), size);
+    if (later.isPresent()) {
+      return reply(asked, later.get(), place, size).now();
     }
-    Function<MirrorView, Slab> read =
-        view ->
-            new Slab(
-                space,
-                origin,
-                view.version(),
-                RoadIndex.of(view).reach(origin, start, SLAB_VERTICES));
-    return link.longJob(call, read).thenApply(slab -> page(keep(slab), 0, size));
+    return link.longJob(
+        call,
+        view -> {
+          var set = new KeptSets.Name(space, origin, view.version());
+          ReachPage whole = RoadIndex.of(view).reach(origin, start, SLAB_VERTICES);
+          return reply(set, kept.begin(set, whole, size), 0, size);
+        });
   }
 
-  private synchronized Optional<Slab> find(
-      int space, String origin, long run, int place, long vertex) {
-    return slabs.stream()
-        .filter(slab -> slab.space() == space && slab.run() == run && slab.origin().equals(origin))
-        .filter(slab -> place < slab.reach().vertices().length)
-        .filter(slab -> slab.reach().vertices()[place] == vertex)
-        .findAny();
-  }
-
-  private synchronized Slab keep(Slab slab) {
-    long most = Math.min(KEPT_BYTES, link.memory().readersRoomBytes() / 4);
-    while (!slabs.isEmpty() && charge.bytes() + slab.bytes() > most) {
-      charge.add(-slabs.removeFirst().bytes());
-    }
-    charge.add(slab.bytes());
-    slabs.add(slab);
-    return slab;
-  }
-
-  private static Response page(Slab slab, int from, int size) {
-    long[] vertices = slab.reach().vertices();
-    int to = Math.min(vertices.length, from + size);
+  private static Response reply(KeptSets.Name set, ReachPage page, int place, int size) {
     Map<String, Object> reply = new LinkedHashMap<>();
-    reply.put("run", slab.run());
-    reply.put("vertices", Arrays.copyOfRange(vertices, from, to));
-    reply.put("times", Arrays.copyOfRange(slab.reach().times(), from, to));
-    OptionalLong next = to < vertices.length ? OptionalLong.of(vertices[to]) : slab.reach().next();
-    next.ifPresent(vertex ->
-        reply.put(
-            "next",
-            "/v1/reach?origin=%s&page_size=%d&start=%d&run=%d&place=%d"
-                .formatted(URLEncoder.encode(slab.origin(), UTF_8), size, vertex, slab.run(), to)));
+    reply.put("run", set.run());
+    reply.put("vertices", page.vertices());
+    reply.put("times", page.times());
+    String origin = URLEncoder.encode(set.origin(), UTF_8);
+    page.next()
+        .ifPresent(vertex ->
+            reply.put(
+                "next",
+                "/v1/reach?origin=%s&page_size=%d&start=%d&run=%d&place=%d"
+                    .formatted(origin, size, vertex, set.run(), place + page.vertices().length)));
     return Response.json(reply);
+  }
+
+  @Override
+  public void close() {
+    kept.close();
   }
 }

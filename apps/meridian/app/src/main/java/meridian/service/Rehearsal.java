@@ -165,6 +165,8 @@ final class Rehearsal {
             : index.randomCell(new SplittableRandom(0), FIRST_LEVEL);
     List<String> requests = new ArrayList<>();
     var rows = new StringBuilder();
+    // A weight for such a pair adds an edge, which few real requests do.
+    int closures = random.nextInt(8) == 0 ? 1 : LOOKUPS_PER_ROUND;
     for (int i = 0; i < LOOKUPS_PER_ROUND; i++) {
       long[] pair = index.randomPair(random, stage, i == 0 ? Integer.MAX_VALUE : random.nextInt(4));
       String from =
@@ -172,7 +174,8 @@ final class Rehearsal {
       String run = random.nextInt(LOOKUPS_PER_FRESH_ONE) == 0 ? "&wait_ms=20" : "&stale=ok";
       String path = random.nextInt(8) == 0 ? "&path=true" : "";
       requests.add("GET /v1/route?" + from + "&to=" + pair[1] + run + path + headers + "\r\n");
-      int weight = i == 0 ? TrafficRow.CLOSED : i == 1 ? TrafficRow.RESET : random.nextInt(100_000);
+      int weight =
+          i == 0 ? TrafficRow.RESET : i <= closures ? TrafficRow.CLOSED : random.nextInt(100_000);
       for (int repeat = random.nextInt(3); repeat > 0; repeat--) {
         TrafficCsv.append(rows, new TrafficRow(pair[0], pair[1], weight));
       }

@@ -79,7 +79,12 @@ public final class Service implements AutoCloseable {
     }
 
     public static long usualCacheBytes() {
-      return Runtime.getRuntime().maxMemory() * 2 / 5;
+      return Math.min(Runtime.getRuntime().maxMemory() * 2 / 5, mostCacheBytes());
+    }
+
+    /** The largest cache beside which this process can still work. */
+    public static long mostCacheBytes() {
+      return CacheFit.mostCacheBytes(Runtime.getRuntime().maxMemory());
     }
   }
 
@@ -97,6 +102,7 @@ public final class Service implements AutoCloseable {
   private final Link link;
   private final Lookups lookups;
   private final Traffic traffic;
+  private final Origins origins;
   private final WebServer server;
 
   public Service(Blackboard cluster, String space, Options options, Consumer<String> log)
@@ -120,6 +126,7 @@ public final class Service implements AutoCloseable {
             new Link.Preparation(this::rehearse, memory.prepare()));
     lookups = new Lookups(link);
     traffic = new Traffic(link);
+    origins = new Origins(link);
     memory.follow().accept(link::cachedBytes);
     try {
       link.start();
@@ -173,7 +180,6 @@ public final class Service implements AutoCloseable {
   }
 
   private Routes routes() {
-    var origins = new Origins(link);
     Routes routes =
         routes(lookups, traffic)
             .post("/v1/speeds", Takes.BODY, traffic::postSpeeds)
@@ -302,6 +308,7 @@ public final class Service implements AutoCloseable {
   @Override
   public void close() {
     threads.close();
+    origins.close();
     link.close();
   }
 }

@@ -16,7 +16,9 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
 import meridian.graph.BadInputException;
+import meridian.index.Growth;
 import meridian.index.NotFoundException;
 import meridian.index.RoadIndex;
 import meridian.index.TrafficBatch;
@@ -35,6 +37,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Writer {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  /** How often a request waits for others' runs to learn whether there is room for it. */
+  private static final int MOST_WAITS = 3;
+
+  /** Drafts are not held to the size of a cell, so they stop once traffic has added this many. */
+  private static final int MOST_EDGES_FOR_DRAFTS = 50_000;
 
   /** Makes the tuples of the rows that are wanted. It may be called more than once. */
   interface Translator {
@@ -72,7 +80,7 @@ final class Writer {
    * @param batch null if a retired map would have refused the request
    * @param draftOf the view in which to judge the rows, if the batch is only a draft
    * @param safeUntil the run up to which the tuples count for certain
-   * @param room how many more edges between cells traffic may add
+   * @param growth none for a draft or a retired map
    */
   private record Attempt(
       long map,
@@ -80,8 +88,10 @@ final class Writer {
       @Nullable TrafficBatch batch,
       @Nullable MirrorView draftOf,
       long safeUntil,
-      long room,
+      Growth growth,
       long run) {}
+
+  private record Judged(TrafficBatch batch, Growth growth) {}
 
   private final Link.Open open;
   private final Optional<String> key;
@@ -94,6 +104,7 @@ final class Writer {
 
   private final List<Remark> rejections = new ArrayList<>();
   private final List<Remark> warnings = new ArrayList<>();
+  private int waits;
 
   Writer(Link.Open open, Optional<String> key, Translator translator, Runner runner, Saver saver) {
     this.open = open;
@@ -108,7 +119,9 @@ final class Writer {
   }
 
   private CompletableFuture<Outcome> writeAfter(long map) {
-    return runner.run(open.mirror().latest(), view -> prepare(view, map)).thenCompose(this::send);
+    return runner
+        .run(open.mirror().latest(), view -> prepare(view, map))
+        .thenCompose(attempt -> send(attempt, map));
   }
 
   private Attempt prepare(MirrorView view, long after) {
@@ -116,30 +129,37 @@ final class Writer {
     for (Releases.Retired old : releases.retired()) {
       if (key.isPresent() && old.map() > after) {
         return new Attempt(
-            old.map(), false, ifTaken(view, old.map()), null, old.lastRun(), 0, view.version());
+            old.map(),
+            false,
+            ifTaken(view, old.map()),
+            null,
+            old.lastRun(),
+            Growth.NONE,
+            view.version());
       }
     }
     RoadIndex index = RoadIndex.of(view);
-    long room =
-        EdgeBudget.limit(index.vertexCount(), index.edgeCount()) - RoadIndex.addedEdges(view);
+    long safeUntil = releases.safeUntil(view.version());
+    long map = index.catalog().map();
     TrafficBatch draft = translator.draft(index, this::isLeft);
-    boolean drafted =
-        draft != null && open.edgeBudget().canSpare(draft.newEdges(), room, view.version());
-    return new Attempt(
-        index.catalog().map(),
-        true,
-        drafted ? draft : translator.translate(index, this::isLeft),
-        drafted ? view : null,
-        releases.safeUntil(view.version()),
-        room,
-        view.version());
+    if (draft != null
+        && RoadIndex.addedEdges(view) < MOST_EDGES_FOR_DRAFTS
+        && open.budget().beginDraft(draft.newEdges(), view.version())) {
+      return new Attempt(map, true, draft, view, safeUntil, Growth.NONE, view.version());
+    }
+    TrafficBatch batch = translator.translate(index, this::isLeft);
+    return new Attempt(map, true, batch, null, safeUntil, index.growth(batch), view.version());
   }
 
   /** The view may be a later one than the draft's, in which the map is retired. */
-  private TrafficBatch judge(MirrorView view, long map) {
+  private Judged judge(MirrorView view, long map) {
     RoadIndex served = RoadIndex.of(view);
-    return translator.translate(
-        served.catalog().map() == map ? served : RoadIndex.ofSpare(view, map), this::isLeft);
+    if (served.catalog().map() != map) {
+      return new Judged(
+          translator.translate(RoadIndex.ofSpare(view, map), this::isLeft), Growth.NONE);
+    }
+    TrafficBatch batch = translator.translate(served, this::isLeft);
+    return new Judged(batch, served.growth(batch));
   }
 
   private @Nullable TrafficBatch ifTaken(MirrorView view, long map) {
@@ -154,17 +174,37 @@ final class Writer {
     return runs == null || runs[row] == 0;
   }
 
-  private CompletableFuture<Outcome> send(Attempt attempt) {
+  private CompletableFuture<Outcome> send(Attempt attempt, long after) {
     TrafficBatch batch = attempt.batch();
     if (batch == null) {
       return writeAfter(attempt.map());
     }
-    CompletableFuture<Saved> saving = save(attempt, batch);
+    return open.budget()
+        .take(attempt.growth(), attempt.run())
+        .thenCompose(verdict ->
+            verdict instanceof GrowthBudget.Crowded && waits++ < MOST_WAITS
+                ? open.mirror()
+                    .fresh(PATIENCE)
+                    .thenComposeAsync(_ -> writeAfter(after), Thread::startVirtualThread)
+                : send(attempt, batch, verdict));
+  }
+
+  private CompletableFuture<Outcome> send(
+      Attempt attempt, TrafficBatch batch, GrowthBudget.Verdict verdict) {
+    CompletableFuture<Saved> saving =
+        completedFuture(batch).thenCompose(_ -> save(attempt, batch, verdict));
     MirrorView draftOf = attempt.draftOf();
     CompletableFuture<TrafficBatch> judged =
         draftOf == null
             ? completedFuture(batch)
-            : runner.run(draftOf, view -> judge(view, attempt.map()));
+            : runner
+                .run(draftOf, view -> judge(view, attempt.map()))
+                .thenApply(whole -> {
+                  var _ =
+                      noteRun(saving, open.budget().add(whole.growth(), attempt.run())::shownIn);
+                  return whole.batch();
+                })
+                .whenComplete((_, _) -> open.budget().endDraft(batch.newEdges()));
     return saving.thenCompose(saved ->
         (attempt.served() && saved.version() > attempt.safeUntil()
                 ? lastRun(attempt.map(), saved.version(), open.mirror().latest())
@@ -173,7 +213,8 @@ final class Writer {
                 judged.thenCompose(whole -> settle(attempt.map(), whole, saved, lastRun))));
   }
 
-  private CompletableFuture<Saved> save(Attempt attempt, TrafficBatch batch) {
+  private CompletableFuture<Saved> save(
+      Attempt attempt, TrafficBatch batch, GrowthBudget.Verdict verdict) {
     // Even a request whose rows are all rejected needs a run, to say which map has judged it.
     List<Record> tuples = batch.tuples().isEmpty() ? List.of(Steer.NOTHING) : batch.tuples();
     AsyncSpace space = open.space().async();
@@ -184,10 +225,11 @@ final class Writer {
     if (!attempt.served()) {
       return saveOnce(keyed, tuples, attempt.map());
     }
-    EdgeBudget.Taken edges;
-    try {
-      edges = open.edgeBudget().take(batch.newEdges(), attempt.room(), attempt.run());
-    } catch (HttpError refusal) {
+    if (!(verdict instanceof GrowthBudget.Taken room)) {
+      HttpError refusal =
+          verdict instanceof GrowthBudget.Refused(HttpError reply)
+              ? reply
+              : HttpError.busy("other requests are adding many edges or origins; retry soon");
       if (key.isEmpty()) {
         throw refusal;
       }
@@ -196,15 +238,21 @@ final class Writer {
     }
     Backlog.Entry entry = open.backlog().add(batch.tupleOfRow().length, attempt.run());
     if (entry == null) {
-      edges.shownIn(0);
+      room.shownIn(0);
       throw HttpError.busy("the cluster is seconds behind the traffic that it has; retry soon");
     }
-    return completedFuture(tuples)
-        .thenCompose(all -> saveOnce(keyed, all, attempt.map()))
-        .whenComplete((saved, _) -> {
-          entry.shownIn(saved == null ? 0 : saved.version());
-          edges.shownIn(saved == null ? 0 : saved.version());
+    return noteRun(
+        completedFuture(tuples).thenCompose(all -> saveOnce(keyed, all, attempt.map())),
+        run -> {
+          entry.shownIn(run);
+          room.shownIn(run);
         });
+  }
+
+  /** Tells the run of a write, or 0 if it fails. */
+  private static CompletableFuture<Saved> noteRun(
+      CompletableFuture<Saved> saving, LongConsumer shownIn) {
+    return saving.whenComplete((saved, _) -> shownIn.accept(saved == null ? 0 : saved.version()));
   }
 
   private CompletableFuture<Saved> saveOnce(AsyncSpace keyed, List<Record> tuples, long map) {

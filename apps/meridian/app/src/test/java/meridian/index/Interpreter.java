@@ -133,8 +133,10 @@ class Interpreter implements Tables {
         long priority = rule.priority() == null ? -1 : rule.priority().applyAsLong(tuple);
         ready.put(new long[] {stage, priority, channel.to().key()}, channel.to());
       }
-      if (!ready.isEmpty()) {
-        fire(ready.pollFirstEntry().getValue());
+      At next = ready.isEmpty() ? null : ready.pollFirstEntry().getValue();
+      // A task of another priority may have gathered its trigger.
+      if (waiting.containsKey(next)) {
+        fire(next);
       }
     } while (!travelling.isEmpty() || !ready.isEmpty());
   }

@@ -40,11 +40,11 @@ import meridian.graph.TrafficRow;
 import meridian.index.Leftovers;
 import meridian.index.Loader;
 import meridian.index.MeridianSpace;
+import meridian.index.NodeRooms;
 import meridian.index.RoadIndex;
 import meridian.index.ServedGraph;
 import meridian.index.Share;
 import meridian.osm.OpenStreetMap;
-import meridian.rules.AddedEdges;
 import meridian.rules.Catalog;
 import meridian.rules.Clique;
 import meridian.rules.IdPage;
@@ -490,7 +490,7 @@ class ReleaseTest {
                       space,
                       mirror,
                       backlog,
-                      new EdgeBudget(),
+                      new GrowthBudget(new NodeRooms(node.client().client(), space.spec())),
                       MeridianSpace.hasDoors(space.spec())),
                   Optional.empty(),
                   (index, wanted) -> index.rows(wanted).weights(rows, false),
@@ -585,37 +585,12 @@ class ReleaseTest {
   }
 
   @Test
-  void rowsForEdgesThatWereNotLoadedAreNamedAndBounded() {
+  void rowsForEdgesThatWereNotLoadedAreNamed() {
     assertThat(post("traffic", "1,2,5 1,9,5 2,9,closed").path("warnings").toString())
         .containsSubsequence("\"row\":2", "adds it", "\"row\":3", "closes nothing")
         .doesNotContain("\"row\":1");
-    String far =
-        IntStream.range(0, 10_100)
-            .mapToObj(i -> (1 + i % 101) + "," + (1300 + i / 101) + ",1")
-            .collect(Collectors.joining(" "));
-    HttpResponse<String> refused = call("POST", "/v1/traffic", far, null);
-    assertThat(refused.statusCode()).isEqualTo(413);
-    assertThat(refused.body()).contains("10,100 edges", "room for 10,000");
     post("traffic", "1,1300,1 2,1301,1");
     assertThat(time(1, 1300)).isEqualTo(1);
-    assertThat(call("POST", "/v1/traffic", far, null).body()).contains("room for 9,998");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aRepeatNeedsNoRoomForItsEdges(boolean doors) throws Exception {
-    if (doors) useDoors();
-    JsonNode first = json(call("POST", "/v1/traffic", "1,1300,1", "k"));
-    post("traffic", "1,1300,reset");
-    space.write(new AddedEdges.Recount(false, 10_000));
-    assertThat(time(1, 1300)).isEqualTo(12_990);
-    assertThat(json(call("POST", "/v1/traffic", "1,1300,1", "k"))).isEqualTo(first);
-    assertThat(call("POST", "/v1/traffic", "2,1300,1", "l").statusCode()).isEqualTo(413);
-    assertThat(time(1, 1300)).isEqualTo(12_990);
-    space.write(new AddedEdges.Recount(true, 0));
-    assertThat(time(2, 1300)).isEqualTo(12_980);
-    json(call("POST", "/v1/traffic", "2,1300,1", "l"));
-    assertThat(time(2, 1300)).isEqualTo(1);
   }
 
   @Test

@@ -8,11 +8,17 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 @Timeout(300)
 class SmallServiceTest {
@@ -37,6 +43,60 @@ class SmallServiceTest {
               .toList();
       assertThat(asked.stream().map(CompletableFuture::join)).contains(200).isSubsetOf(200, 429);
       assertThat(status(service.resolve("/v1/route?from=1&to=5000")).join()).isEqualTo(200);
+      assertThatPagesShareARun(new ServiceClient(service, Optional.empty()));
     }
+  }
+
+  private static void assertThatPagesShareARun(ServiceClient client) {
+    String firstPage = "/v1/reach?origin=depots&page_size=100";
+    JsonNode first = client.get(firstPage);
+    for (int others = 0; others < 7; others++) {
+      client.post("/v1/origins", "other,1," + others);
+      assertThat(client.get(firstPage).path("run")).isNotEqualTo(first.path("run"));
+    }
+    assertThat(client.get(first.path("next").asString()).path("run")).isEqualTo(first.path("run"));
+  }
+
+  @Test
+  void aLargeOpenCellIsNotHeldForEachPlaceOriginOrSearch(@TempDir Path folder) throws IOException {
+    int vertices = 60_000;
+    var random = new Random(1);
+    try (var shell = new Shell(folder)) {
+      shell.write(
+          "g.gr",
+          joined(
+              3 * vertices,
+              "\n",
+              i -> "a %d %d 100".formatted(1 + i / 3, 1 + random.nextInt(vertices))));
+      shell.write("o.csv", joined(300, "\n", i -> "o%d,%d,".formatted(i, 1 + i)));
+      shell.succeed("load --cluster c g.gr --origins o.csv");
+      URI service = shell.serve("--threads 2 --warm-up 0", "-Xmx112m").url();
+      var client = new ServiceClient(service, Optional.empty());
+      JsonNode times =
+          client.get("/v1/table?from=7&to=" + joined(1000, ",", i -> "" + (1 + i))).at("/times/0");
+      assertThat(times.get(999)).isEqualTo(client.get("/v1/route?from=7&to=1000").path("time"));
+      for (int first = 0; first < 300; first += 50) {
+        int from = first;
+        String trips = joined(50, ",", i -> "{\"origin\":\"o%d\",\"to\":9}".formatted(from + i));
+        assertThat(client.post("/v1/routes?stale=ok", "[" + trips + "]").at("/routes/0/time"))
+            .isEqualTo(client.get("/v1/route?stale=ok&to=9&from=" + (1 + from)).path("time"));
+      }
+      var asked =
+          IntStream.rangeClosed(1, 100)
+              .mapToObj(i -> status(service.resolve("/v1/route?to=9&from=" + i)))
+              .toList();
+      assertThat(asked.stream().map(CompletableFuture::join)).contains(200).isSubsetOf(200, 429);
+    }
+  }
+
+  @Test
+  void aCacheLeavesRoomForOldRunsAndTheCollector() {
+    assertThat(CacheFit.mostCacheBytes(96 << 20)).isBetween(16L << 20, 24L << 20);
+    assertThat(CacheFit.mostCacheBytes(256 << 20)).isGreaterThan((256L << 20) * 2 / 5);
+    assertThat(CacheFit.mostCacheBytes(32 << 20)).isPositive();
+  }
+
+  private static String joined(int count, String between, IntFunction<String> part) {
+    return IntStream.range(0, count).mapToObj(part).collect(Collectors.joining(between));
   }
 }

@@ -10,4 +10,15 @@ public record Change(long cell, Edit edit, boolean feed, boolean carried) {
   public Change(long cell, Edit edit) {
     this(cell, edit, false, false);
   }
+
+  /**
+   * Children go before parents. But a new edge reaches back to cells that have had their turn, so
+   * what it causes waits for all other work, and then goes level by level. Otherwise each leaf
+   * would have the earlier subtrees rebuilt, and their cliques would pile up at the cell above
+   * them.
+   */
+  long priority() {
+    boolean reshapes = edit instanceof Edit.Lift || edit instanceof Edit.Reshaped;
+    return reshapes ? (Names.level(cell) + 1) * Names.KEY_END + cell : cell;
+  }
 }

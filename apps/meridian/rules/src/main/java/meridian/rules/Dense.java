@@ -26,7 +26,7 @@ final class Dense {
   private static final int STALE_SHARE = 128;
 
   /** The matrices may have this many elements for each time that the cell stores, and some more. */
-  private static final int MAX_SPREAD = 12;
+  static final int MAX_SPREAD = 12;
 
   private static final int SMALL_ELEMENTS = 1 << 14;
 

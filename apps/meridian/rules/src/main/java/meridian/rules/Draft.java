@@ -3,6 +3,7 @@ package meridian.rules;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,9 @@ public final class Draft {
 
   /** For each lifted vertex, the cells that keep the edges which need it so. */
   private final Map<Long, List<Long>> lifted = new TreeMap<>();
+
+  /** Each source's members here, so that replacing them looks at no other edge. */
+  private final Map<Long, List<Long>> members = new HashMap<>();
 
   private long maxTriangles = Order.MAX_TRIANGLES;
 
@@ -93,9 +97,10 @@ public final class Draft {
   }
 
   /** Replaces a source's edges. */
-  public void setMembers(long source, long[] members) {
-    pairs.keySet().removeIf(ends -> ends.high() == source);
-    for (long member : members) {
+  public void setMembers(long source, long[] vertices) {
+    members.getOrDefault(source, List.of()).forEach(old -> pairs.remove(Ends.of(old, source)));
+    members.remove(source);
+    for (long member : vertices) {
       load(source, member, 0);
     }
   }
@@ -147,7 +152,14 @@ public final class Draft {
   }
 
   private Pair pair(long one, long other) {
-    return pairs.computeIfAbsent(Ends.of(one, other), Pair::new);
+    return pairs.computeIfAbsent(Ends.of(one, other), this::newPair);
+  }
+
+  private Pair newPair(Ends ends) {
+    if (Names.isSource(ends.high())) {
+      members.computeIfAbsent(ends.high(), _ -> new ArrayList<>(1)).add(ends.low());
+    }
+    return new Pair(ends);
   }
 
   /** Numbers the vertices and finds the arcs, or leaves the cell open if they would be too many. */

@@ -86,7 +86,7 @@ public final class Meridian implements Program {
     rules
         .rule("repair cell", changes)
         .stage(change -> stage.applyAsInt(Names.level(change.cell())))
-        .priority(Change::cell)
+        .priority(Change::priority)
         .with(changes.gather())
         .with(shapes.slot())
         .with(weights.slot())

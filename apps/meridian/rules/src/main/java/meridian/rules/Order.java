@@ -8,7 +8,7 @@ import java.util.BitSet;
  * the arcs that this makes. It gives up on a cell whose task or tuples would be too large.
  */
 final class Order {
-  private static final int MAX_VERTICES = 4096;
+  static final int MAX_VERTICES = 4096;
 
   /** At 16 bytes each when times are wide, this many arcs fill half of the largest tuple. */
   private static final long MAX_ARCS = 1 << 20;
@@ -58,8 +58,7 @@ final class Order {
    * @param ends the two ends of each edge, one after the other
    */
   boolean find(int[] ends, Shape.Children children, int widestBoundary) {
-    boolean top = widestBoundary > USUAL_WIDEST_BOUNDARY;
-    if (!isWorthTrying(ends.length, children, widestBoundary, top ? MAX_TOP_ENTRIES : MAX_ARCS)) {
+    if (!isWorthTrying(ends.length, children, widestBoundary, mostEntries(widestBoundary))) {
       return false;
     }
     Arrays.setAll(neighbours, _ -> new BitSet(size));
@@ -74,7 +73,21 @@ final class Order {
           .forEach(clique::set);
       connect(clique);
     }
-    return top ? eliminate(MAX_TOP_ARCS, MAX_TOP_TRIANGLES) : eliminate(MAX_ARCS, maxTriangles);
+    return eliminate(
+        mostArcs(widestBoundary), isTop(widestBoundary) ? MAX_TOP_TRIANGLES : maxTriangles);
+  }
+
+  private static boolean isTop(int widestBoundary) {
+    return widestBoundary > USUAL_WIDEST_BOUNDARY;
+  }
+
+  static long mostArcs(int widestBoundary) {
+    return isTop(widestBoundary) ? MAX_TOP_ARCS : MAX_ARCS;
+  }
+
+  /** Of a clique. */
+  static long mostEntries(int widestBoundary) {
+    return isTop(widestBoundary) ? MAX_TOP_ENTRIES : MAX_ARCS;
   }
 
   private boolean isWorthTrying(

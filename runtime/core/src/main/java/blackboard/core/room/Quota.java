@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * grows, some is left for the others. Any thread may use it.
  */
 public final class Quota {
-  private static final int TIMES_FREE = 8;
+  private static final int TIMES_FREE = Account.QUOTA_TIMES_FREE;
   private static final int TIMES_FREE_WITH_SPARE = 16;
 
   final Account account;

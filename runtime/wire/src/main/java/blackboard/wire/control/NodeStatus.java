@@ -1,6 +1,7 @@
 package blackboard.wire.control;
 
 import blackboard.wire.Group;
+import blackboard.wire.memory.Account;
 import java.util.List;
 import java.util.Optional;
 
@@ -22,6 +23,18 @@ public record NodeStatus(
     Fitness fitness) {
   public int node() {
     return self.node();
+  }
+
+  /** How much more a space may hold here before it reaches its quota; negative past it. */
+  public long roomBytes(int space) {
+    long own = 0;
+    long others = 0;
+    for (Replica replica : replicas) {
+      own += replica.group().space() == space ? replica.sizeBytes() : 0;
+      others += replica.group().space() == space ? 0 : replica.sizeBytes();
+    }
+    int times = Account.QUOTA_TIMES_FREE;
+    return load.holdings().capacityBytes() - own - others / (times + 1) * times;
   }
 
   /**

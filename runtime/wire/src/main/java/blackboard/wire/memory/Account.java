@@ -13,6 +13,9 @@ import java.util.concurrent.atomic.AtomicLong;
  * still follows its leaders, answers reads and gives tuples up.
  */
 public final class Account {
+  /** One space may hold this many times the room that is still free for tuples. */
+  public static final int QUOTA_TIMES_FREE = 8;
+
   private final long limitBytes;
   private final Map<Use, AtomicLong> held = new EnumMap<>(Use.class);
   private final AtomicLong total = new AtomicLong();

@@ -1,0 +1,121 @@
+package meridian.index;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import blackboard.client.Client;
+import blackboard.client.SpaceInfo;
+import blackboard.wire.control.Member;
+import blackboard.wire.control.NodeReply;
+import blackboard.wire.control.NodeRequest;
+import blackboard.wire.control.NodeStatus;
+import blackboard.wire.space.PartitionTable;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import meridian.rules.Names;
+
+/** The room that a space's nodes have for it, as each last said. Any thread may use it. */
+public final class NodeRooms {
+  /** Once one node has answered, the others get this long. */
+  private static final long STRAGGLER_MILLIS = 300;
+
+  /** A task may hold a sixth of the heap, of which the account is three quarters. */
+  private static final double TASK_SHARE_OF_ACCOUNT = 4.0 / 3 / 6;
+
+  private record Room(int node, int[] partitions, long bytes, long taskBytes) {}
+
+  private final Client client;
+  private final int space;
+  private final PartitionTable table;
+  private final Map<Integer, Room> rooms = new ConcurrentHashMap<>();
+
+  public NodeRooms(Client client, SpaceInfo space) {
+    this.client = client;
+    this.space = space.id();
+    this.table = MeridianSpace.table(space);
+  }
+
+  static CompletableFuture<Optional<NodeStatus>> status(Client client, Member member) {
+    return client
+        .node(member.address(), new NodeRequest.GetStatus())
+        .handle((reply, _) ->
+            reply instanceof NodeReply.Status(NodeStatus status)
+                ? Optional.of(status)
+                : Optional.empty());
+  }
+
+  /** Asks the nodes again. It gives false if none that holds the space has answered. */
+  public CompletableFuture<Boolean> refresh() {
+    return client
+        .map()
+        .thenCompose(map -> {
+          List<Member> up = map.members().stream().filter(Member::up).toList();
+          rooms.keySet().retainAll(up.stream().map(Member::id).toList());
+          var heard = new CompletableFuture<Boolean>();
+          var all =
+              CompletableFuture.allOf(
+                  up.stream()
+                      .map(member ->
+                          status(client, member)
+                              .thenAccept(status -> {
+                                if (status.isPresent() && note(status.get())) heard.complete(true);
+                              }))
+                      .toArray(CompletableFuture<?>[]::new));
+          var _ = heard.thenRun(() -> all.completeOnTimeout(null, STRAGGLER_MILLIS, MILLISECONDS));
+          return all.thenApply(_ -> heard.isDone());
+        });
+  }
+
+  private boolean note(NodeStatus node) {
+    int[] partitions =
+        node.replicas().stream()
+            .filter(replica -> replica.group().space() == space)
+            .mapToInt(replica -> replica.group().partition())
+            .toArray();
+    if (partitions.length == 0 || node.memory().limitBytes() == 0) {
+      rooms.remove(node.node());
+      return false;
+    }
+    long taskBytes = (long) (node.memory().limitBytes() * TASK_SHARE_OF_ACCOUNT);
+    rooms.put(node.node(), new Room(node.node(), partitions, node.roomBytes(space), taskBytes));
+    return true;
+  }
+
+  /** That of the fullest node; empty until one has answered. */
+  public OptionalLong leastBytes() {
+    return rooms.values().stream().mapToLong(Room::bytes).min();
+  }
+
+  /** Why the run that makes some growth might not finish, in words for a user. */
+  public Optional<String> shortage(Growth growth) {
+    if (growth.overgrowsACell()) {
+      return Optional.of("a cell of the index would be too large for one task");
+    }
+    long[] bytes = growth.bytes(table.partitions(), this::partitionOf);
+    long[] taskBytes = growth.taskBytes(table.partitions(), this::partitionOf);
+    for (Room room : rooms.values()) {
+      long needed = Arrays.stream(room.partitions()).mapToLong(one -> bytes[one]).sum();
+      long task = Arrays.stream(room.partitions()).mapToLong(one -> taskBytes[one]).max().orElse(0);
+      if (needed > Math.max(0, room.bytes())) {
+        return Optional.of(
+            "the index may grow by %,d KiB on node %d, which has room for %,d"
+                .formatted(
+                    Math.ceilDiv(needed, 1024), room.node(), Math.max(0, room.bytes()) >> 10));
+      }
+      if (task > room.taskBytes()) {
+        return Optional.of(
+            "rebuilding a cell may take %,d MiB on node %d, which allows a task %,d"
+                .formatted(Math.ceilDiv(task, 1 << 20), room.node(), room.taskBytes() >> 20));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private int partitionOf(long cell) {
+    return table.ofRanged(Names.key(cell), Names.KEY_END, PartitionTable.ACROSS_TIERS);
+  }
+}

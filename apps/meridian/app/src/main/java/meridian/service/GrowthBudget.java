@@ -1,0 +1,145 @@
+package meridian.service;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import blackboard.web.HttpError;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import meridian.index.Growth;
+import meridian.index.NodeRooms;
+
+/**
+ * Lets in new edges and origins only if the nodes have room for their run. A run that stops for
+ * lack of room holds up every later one, even that which would undo it. The nodes know what they
+ * hold; this knows what this service has let in since.
+ */
+final class GrowthBudget {
+  /** A request may be judged at a run that is this much older than the last that was. */
+  private static final int REMEMBERED_RUNS = 16;
+
+  /** The nodes' answer serves the requests at one run for this long, and drafts for longer. */
+  private static final long FRESH_NANOS = Duration.ofMillis(200).toNanos();
+
+  private static final long FRESH_FOR_DRAFTS_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** More than an edge across a large map takes. */
+  private static final long DRAFT_EDGE_BYTES = 64 << 10;
+
+  /** What a request gets. */
+  sealed interface Verdict {}
+
+  /** It does not fit, whatever becomes of other requests. */
+  record Refused(HttpError reply) implements Verdict {}
+
+  /** It may fit once the runs of other requests show what those really take. */
+  record Crowded() implements Verdict {}
+
+  /** The room of one request. */
+  static final class Taken implements Verdict {
+    private final Growth growth;
+    private volatile long run = Long.MAX_VALUE;
+
+    private Taken(Growth growth) {
+      this.growth = growth;
+    }
+
+    /** Notes the run that will have grown by it, or 0 if the write failed. */
+    void shownIn(long run) {
+      this.run = run;
+    }
+  }
+
+  /** A question to the nodes, asked when a run had finished. */
+  private record Look(long run, long nanos, CompletableFuture<Boolean> answered) {}
+
+  private final NodeRooms nodes;
+  private final List<Taken> taken = new ArrayList<>();
+  private final AtomicLong draftedEdges = new AtomicLong();
+  private volatile Look look = new Look(-1, System.nanoTime(), completedFuture(false));
+  private long forgottenRun;
+
+  GrowthBudget(NodeRooms nodes) {
+    this.nodes = nodes;
+  }
+
+  /** Takes room for growth that was worked out at a run. It waits only if there is some. */
+  CompletableFuture<Verdict> take(Growth growth, long run) {
+    if (growth.isNone()) {
+      return completedFuture(new Taken(growth));
+    }
+    return look(run)
+        .thenApplyAsync(
+            answered ->
+                answered
+                    ? judge(growth, run)
+                    : new Refused(HttpError.unavailable("no node has said what room it has")),
+            Thread::startVirtualThread);
+  }
+
+  private synchronized CompletableFuture<Boolean> look(long run) {
+    if (look.run() < run || System.nanoTime() - look.nanos() > FRESH_NANOS) {
+      look = new Look(run, System.nanoTime(), nodes.refresh().exceptionally(_ -> false));
+    }
+    return look.answered();
+  }
+
+  private synchronized Verdict judge(Growth growth, long run) {
+    Optional<String> shortage = nodes.shortage(growth);
+    if (shortage.isPresent()) {
+      return new Refused(
+          HttpError.tooLarge(
+              "there is no room for these new edges or origins: %s. Reset or delete others, add nodes or memory, or put the edges in the graph's file and run 'meridian load --replace'"
+                  .formatted(shortage.get())));
+    }
+    List<Growth> unseen =
+        taken.stream().filter(one -> one.run > run).map(one -> one.growth).toList();
+    if (run < forgottenRun || nodes.shortage(growth.after(unseen)).isPresent()) {
+      return new Crowded();
+    }
+    return add(growth, run);
+  }
+
+  /** Counts growth that has been let in already. */
+  Taken add(Growth growth, long run) {
+    var more = new Taken(growth);
+    if (!growth.isNone()) {
+      synchronized (this) {
+        forgottenRun = Math.max(forgottenRun, run - REMEMBERED_RUNS);
+        taken.removeIf(one -> one.run <= forgottenRun);
+        taken.add(more);
+      }
+    }
+    return more;
+  }
+
+  /**
+   * Lets a draft go ahead of its judgement, if the nodes would hardly notice that all its edges
+   * were new. {@link #endDraft} must follow.
+   */
+  boolean beginDraft(int edges, long run) {
+    if (edges == 0) {
+      return true;
+    }
+    if (look.run() < 0 || System.nanoTime() - look.nanos() > FRESH_FOR_DRAFTS_NANOS) {
+      var _ = look(run);
+    }
+    long bytes = DRAFT_EDGE_BYTES * draftedEdges.addAndGet(edges);
+    if (bytes <= nodes.leastBytes().orElse(0) / 2 && !isGrowingAfter(run)) {
+      return true;
+    }
+    endDraft(edges);
+    return false;
+  }
+
+  void endDraft(int edges) {
+    draftedEdges.addAndGet(-edges);
+  }
+
+  private synchronized boolean isGrowingAfter(long run) {
+    return taken.stream().anyMatch(one -> one.run > run);
+  }
+}

@@ -1,0 +1,199 @@
+package meridian.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import blackboard.api.Program;
+import blackboard.api.Rules;
+import blackboard.client.BlackboardException;
+import blackboard.client.Deployment;
+import blackboard.client.Space;
+import blackboard.node.Embedded;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.List;
+import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import meridian.graph.Graph;
+import meridian.index.Graphs;
+import meridian.index.Loader;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.json.JsonMapper;
+
+/** New edges and origins are taken if their run can finish, and only then. */
+@Timeout(240)
+class RoomTest {
+  private static final HttpClient HTTP = HttpClient.newHttpClient();
+  private static final int SIDE = 100;
+  private static final int VERTICES = SIDE * SIDE;
+
+  record Filler(long id, byte[] bytes) {}
+
+  record Fillers() implements Program {
+    @Override
+    public void define(Rules rules) {
+      rules.table(Filler.class, rules.hashed(Long.class), Filler::id);
+    }
+  }
+
+  @AutoClose private final Embedded node = Embedded.start();
+  private Service service;
+
+  private void serve(Graph graph, int partitions) throws Exception {
+    new Loader(node.client(), "map", Deployment.withPartitions(partitions), _ -> {})
+        .load(graph, List.of(), false);
+    service = new Service(node.client(), "map", Service.Options.privately(false), _ -> {});
+  }
+
+  @AfterEach
+  void stopServing() {
+    service.close();
+  }
+
+  /** Leaves the map some 30 MB. */
+  private void fillAnotherSpace() {
+    Space other = node.deploy("other", new Fillers(), Deployment.withPartitions(2));
+    assertThatThrownBy(
+            () -> {
+              for (long id = 0; id < 10_000; id++) {
+                other.write(new Filler(id, new byte[200_000]));
+              }
+            })
+        .isInstanceOfSatisfying(
+            BlackboardException.Refused.class,
+            refusal -> assertThat(refusal.reason()).isEqualTo(BlackboardException.Reason.FULL));
+  }
+
+  private HttpResponse<String> send(HttpRequest.Builder request) {
+    return HTTP.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join();
+  }
+
+  private HttpRequest.Builder posting(String what, String body) {
+    return HttpRequest.newBuilder(service.url().resolve("/v1/" + what))
+        .POST(HttpRequest.BodyPublishers.ofString(body));
+  }
+
+  private HttpResponse<String> post(String what, String body) {
+    return send(posting(what, body));
+  }
+
+  private HttpResponse<String> postOnce(String key, String rows) {
+    return send(posting("traffic", rows).header("Idempotency-Key", key));
+  }
+
+  private static String accepted(HttpResponse<String> reply) {
+    assertThat(reply.statusCode()).as(reply.body()).isEqualTo(200);
+    return reply.body();
+  }
+
+  private long time(String query) {
+    var route = HttpRequest.newBuilder(service.url().resolve("/v1/route?wait_ms=90000&" + query));
+    return JsonMapper.shared().readTree(accepted(send(route))).path("time").asLong();
+  }
+
+  private static String rows(int count, IntFunction<String> row) {
+    return IntStream.range(0, count).mapToObj(row).collect(Collectors.joining("\n"));
+  }
+
+  /** The first is from vertex 1 to the last. */
+  private static String farEdges(int count, int vertices, String weight) {
+    var random = new Random(1);
+    return rows(
+        count,
+        i ->
+            "%d,%d,%s"
+                .formatted(
+                    i == 0 ? 1 : 1 + random.nextInt(vertices),
+                    i == 0 ? vertices : 1 + random.nextInt(vertices),
+                    weight));
+  }
+
+  @Test
+  void edgesThatANodeHasNoRoomForAreRefusedAndFewerAreNot() throws Exception {
+    serve(Graphs.grid(SIDE), 4);
+    long loaded = time("from=1&to=" + VERTICES);
+    fillAnotherSpace();
+    HttpResponse<String> refused = post("traffic", farEdges(2400, VERTICES, "1"));
+    assertThat(refused.statusCode()).isEqualTo(413);
+    assertThat(refused.body()).contains("node 1", "has room for");
+    assertThat(time("from=1&to=" + VERTICES)).isEqualTo(loaded);
+
+    accepted(post("traffic", farEdges(300, VERTICES, "1")));
+    assertThat(time("from=1&to=" + VERTICES)).isEqualTo(1);
+    accepted(post("traffic", farEdges(2400, VERTICES, "closed")));
+    accepted(post("traffic", farEdges(2400, VERTICES, "reset")));
+    assertThat(time("from=1&to=" + VERTICES)).isEqualTo(loaded);
+  }
+
+  @Test
+  void aClientThatUsesUpTheRoomIsNeverToldToRetry() throws Exception {
+    serve(Graphs.grid(SIDE), 4);
+    fillAnotherSpace();
+    var random = new Random(2);
+    int requests = 0;
+    HttpResponse<String> reply;
+    do {
+      int first = 2000 * requests++;
+      reply =
+          post(
+              "origins",
+              rows(4000, i -> "s%d,%d,".formatted(first + i / 2, 1 + random.nextInt(VERTICES))));
+    } while (reply.statusCode() == 200 && requests < 200);
+    assertThat(reply.statusCode()).as(reply.body()).isEqualTo(413);
+    assertThat(requests).isGreaterThan(1);
+    assertThat(time("origin=s0&to=1")).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 64})
+  void aRepeatNeedsNoRoomForItsEdges(int partitions) throws Exception {
+    serve(Graphs.grid(SIDE), partitions);
+    long loaded = time("from=1&to=" + VERTICES);
+    String edges = farEdges(2400, VERTICES, "1");
+    String first = accepted(postOnce("k", edges));
+    accepted(post("traffic", farEdges(2400, VERTICES, "reset")));
+    assertThat(time("from=1&to=" + VERTICES)).isEqualTo(loaded);
+    fillAnotherSpace();
+    assertThat(accepted(postOnce("k", edges))).isEqualTo(first);
+    assertThat(postOnce("l", edges).statusCode()).isEqualTo(413);
+    assertThat(time("from=1&to=" + VERTICES)).isEqualTo(loaded);
+
+    node.client().drop("other");
+    // The node gives the room back after the drop has returned; the test's timeout bounds this.
+    HttpResponse<String> reply;
+    do {
+      reply = postOnce("l", edges);
+    } while (reply.statusCode() == 413);
+    accepted(reply);
+    assertThat(time("from=1&to=" + VERTICES)).isEqualTo(1);
+  }
+
+  @Test
+  void edgesThatFitAreTakenHoweverMany() throws Exception {
+    serve(Graphs.withoutSmallCuts(12_000), 4);
+    accepted(post("traffic", farEdges(8000, 12_000, "1")));
+    assertThat(time("from=1&to=12000")).isEqualTo(1);
+  }
+
+  @Test
+  void setsInOneCellAreTakenUntilItWouldBeTooLargeForATask() throws Exception {
+    serve(Graphs.grid(10), 4);
+    int requests = 0;
+    HttpResponse<String> reply;
+    do {
+      int first = 60_000 * requests++;
+      reply = post("origins", rows(120_000, i -> "s%d,%d,".formatted(first + i / 2, 1 + i % 10)));
+      assertThat(time("origin=s1&to=4")).isZero();
+    } while (reply.statusCode() == 200 && requests < 10);
+    assertThat(reply.statusCode()).as(reply.body()).isEqualTo(413);
+    assertThat(requests).isGreaterThan(1);
+  }
+}
