@@ -42,6 +42,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Writing our own Raft](our-own-raft.md)
 - [Replicas that may have forgotten](the-restart-rule.md)
 - [One seat, many folders](one-seat-many-folders.md)
+- [An upgrade that can turn back](turning-back.md)
 - [A command states its wish once](a-command-states-its-wish-once.md)
 - [What "current" means](what-current-means.md)
 - [One log for all groups, and a witness outside it](one-log-and-a-witness.md)

@@ -230,8 +230,12 @@ public final class Client implements AutoCloseable {
   }
 
   CompletableFuture<Schema> download(SpaceSpec spec) {
-    return jar(spec)
-        .thenCompose(jar -> define(spec, () -> loader.apply(jar, Layout.decode(spec.layout()))));
+    return jar(spec).thenCompose(jar -> define(spec, jar));
+  }
+
+  /** Defines a jar's program on the layout of a revision. */
+  CompletableFuture<Schema> define(SpaceSpec spec, byte[] jar) {
+    return define(spec, () -> loader.apply(jar, Layout.decode(spec.layout())));
   }
 
   private CompletableFuture<Schema> define(SpaceSpec spec, Supplier<Schema> schema) {

@@ -6,11 +6,13 @@ import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
 import blackboard.wire.Group;
+import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.SpaceSpec;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -18,6 +20,11 @@ import java.util.stream.IntStream;
 /** Waits for a space's partitions to switch to a revision, which each does by itself. */
 final class Revisions {
   private static final long POLL_MILLIS = 20;
+
+  /** Longer than a node lets a program take to load. */
+  private static final long NODE_MILLIS = 8000;
+
+  private static final int MOST_TRYING = 8;
 
   private Revisions() {}
 
@@ -35,31 +42,62 @@ final class Revisions {
         });
   }
 
-  /** Whether some of a space's nodes answer, and all of those have failed to load the revision. */
-  static CompletableFuture<Boolean> loadsNowhere(Client client, SpaceSpec spec) {
+  /** For each of a space's nodes that answers, whether it has failed to load the revision. */
+  static CompletableFuture<List<Boolean>> loadFailures(Client client, SpaceSpec spec) {
+    return holders(client, spec)
+        .thenCompose(
+            nodes -> Futures.all(nodes.stream().map(it -> failsToLoad(client, it, spec)).toList()))
+        .thenApply(answers -> answers.stream().flatMap(Optional::stream).toList());
+  }
+
+  /** Has some of a space's nodes load a program, and fails if one answers that it cannot. */
+  static CompletableFuture<?> tryOnNodes(Client client, SpaceSpec spec, byte[] jar, byte[] layout) {
+    var request = new NodeRequest.TryProgram(jar, layout);
+    return holders(client, spec)
+        .thenCompose(nodes ->
+            Futures.all(
+                nodes.stream().limit(MOST_TRYING).map(it -> ask(client, it, request)).toList()))
+        .thenAccept(replies -> {
+          for (Optional<NodeReply> reply : replies) {
+            if (reply.orElse(null) instanceof NodeReply.Refused(String why)
+                && why.contains(NodeRequest.TryProgram.FAILURE)) {
+              throw new Refused(Reason.INVALID, "the program is not deployed: " + why);
+            }
+          }
+        });
+  }
+
+  private static CompletableFuture<List<String>> holders(Client client, SpaceSpec spec) {
     return client
         .currentMap()
-        .thenCompose(map ->
-            Futures.all(
-                IntStream.range(0, spec.partitions())
-                    .mapToObj(partition -> map.placement(new Group(spec.id(), partition)))
-                    .flatMap(Optional::stream)
-                    .flatMap(placement -> placement.holders().stream())
-                    .distinct()
-                    .flatMap(node -> map.member(node).stream())
-                    .filter(member -> member.up())
-                    .map(member -> failsToLoad(client, member.address(), spec))
-                    .toList()))
-        .thenApply(answers ->
-            answers.contains(Optional.of(true)) && !answers.contains(Optional.of(false)));
+        .thenApply(map ->
+            IntStream.range(0, spec.partitions())
+                .mapToObj(partition -> map.placement(new Group(spec.id(), partition)))
+                .flatMap(Optional::stream)
+                .flatMap(placement -> placement.holders().stream())
+                .distinct()
+                .flatMap(node -> map.member(node).stream())
+                .filter(Member::up)
+                .map(Member::address)
+                .toList());
+  }
+
+  /** A node that has fallen silent must not hold up a deploy for long. */
+  private static CompletableFuture<Optional<NodeReply>> ask(
+      Client client, String address, NodeRequest request) {
+    CompletableFuture<Optional<NodeReply>> answer =
+        client.node(address, request).handle((reply, _) -> Optional.ofNullable(reply));
+    return client.onLoop(() -> {
+      client.network.schedule(NODE_MILLIS, () -> answer.complete(Optional.empty()));
+      return answer;
+    });
   }
 
   private static CompletableFuture<Optional<Boolean>> failsToLoad(
       Client client, String address, SpaceSpec spec) {
-    return client
-        .node(address, new NodeRequest.GetStatus())
-        .handle((reply, _) ->
-            reply instanceof NodeReply.Status(var status)
+    return ask(client, address, new NodeRequest.GetStatus())
+        .thenApply(reply ->
+            reply.orElse(null) instanceof NodeReply.Status(var status)
                 ? Optional.of(
                     status.problems().stream().anyMatch(it -> it.startsWith(spec.loadFailure())))
                 : Optional.empty());
@@ -81,7 +119,12 @@ final class Revisions {
           if (partitions.millis() >= deadlineMillis) {
             throw new Refused(
                 Reason.UNAVAILABLE,
-                "partition " + partition + " has not switched; " + stats.waitsFor());
+                "partition %d has not switched; %s"
+                    .formatted(
+                        partition,
+                        stats.waitsFor().isEmpty()
+                            ? "every partition must have its majority and the program, so see cluster status"
+                            : stats.waitsFor()));
           }
           return partitions
               .pause(POLL_MILLIS)

@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,9 +34,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Where it could, the new functions are tried on a snapshot while the space works. Then the
  * space is <em>held</em>: in a revision of its own, it starts no task and takes no write. What has
- * changed since the snapshot is tried too, and the control group accepts the program only as the
- * very next revision. So no tuple can slip in unjudged, even if this client stalls. If another
- * revision comes between, as by a pause, all this begins again.
+ * changed since the snapshot is tried too. Each partition confirms that the hold has not lapsed,
+ * and the control group accepts the program only as the very next revision. So no tuple can slip in
+ * unjudged, even if this client stalls. If another revision comes between, as by a pause, all this
+ * begins again.
  */
 @Internal
 public final class Upgrade {
@@ -45,6 +47,12 @@ public final class Upgrade {
   private static final long MAX_REGROUPED_BYTES = 32 << 20;
 
   private static final int MOST_ATTEMPTS = 5;
+
+  /** Well within the time after which a partition lets a hold lapse. */
+  private static final long KEEP_MILLIS = 3000;
+
+  /** Partition 0 never answers if the program that it runs does not load. */
+  private static final long FORGO_MILLIS = 8000;
 
   private static final int TUPLE_OVERHEAD_BYTES = 24;
 
@@ -63,6 +71,9 @@ public final class Upgrade {
 
   private volatile boolean overtaken;
 
+  /** Whether another upgrade, from the program that runs, has taken the place of this one. */
+  private volatile boolean hasGoneBack;
+
   private Upgrade(
       Client client,
       SpaceSpec old,
@@ -78,7 +89,7 @@ public final class Upgrade {
     this.next = next;
     this.present = present;
     stored = Layout.decode(old.layout()).types();
-    boolean sameJar = HexFormat.of().formatHex(Digests.sha256().digest(jar)).equals(old.program());
+    boolean sameJar = nameOf(jar).equals(old.program());
     doubted =
         next.types().stream()
             .filter(type -> !sameJar && type.id() < stored.size())
@@ -117,7 +128,8 @@ public final class Upgrade {
   private CompletableFuture<SpaceSpec> attempt(int attemptsLeft) {
     return run()
         .exceptionallyCompose(failure -> {
-          if (!(Futures.cause(failure) instanceof Refused)) return failedFuture(failure);
+          if (hasGoneBack || !(Futures.cause(failure) instanceof Refused))
+            return failedFuture(failure);
           return client
               .currentMap()
               .thenCompose(map -> {
@@ -170,17 +182,53 @@ public final class Upgrade {
 
   private CompletableFuture<SpaceSpec> run() {
     if (doubted.isEmpty() && !gainsTiers()) return commit(old);
-    if (present != null || doubted.stream().anyMatch(this::regroups) || gainsTiers())
-      return judgeAll();
-    // No partition can be held or read with a program that does not load, yet it must be replaced.
-    // That this process cannot load it says nothing about the nodes.
-    return Revisions.loadsNowhere(client, old)
-        .thenCompose(nowhere -> nowhere ? commit(old) : judgeAll());
+    // A hold is a revision of the present program, and so needs that to load.
+    return Revisions.loadFailures(client, old)
+        .thenCompose(failed ->
+            failed.contains(true) ? replaceUnloadable(!failed.contains(false)) : judgeAll());
+  }
+
+  /** If the space has never run the present program, it first goes back to the one that it runs. */
+  private CompletableFuture<SpaceSpec> replaceUnloadable(boolean loadsNowhere) {
+    var forgo = new Request.Forgo(old.revision(), old.program());
+    return client
+        .onLoop(
+            () -> client.open(old).partitions.ask(0, forgo, Reply.Running.class, 0, FORGO_MILLIS))
+        .handle((running, _) -> Optional.ofNullable(running).map(Reply.Running::spec))
+        .thenCompose(running -> {
+          if (running.isPresent() && !running.get().program().equals(old.program())) {
+            return goBackTo(running.get());
+          }
+          // No partition can be held or read, yet the program must be replaced.
+          boolean mayGoUnjudged =
+              loadsNowhere && present == null && doubted(true).isEmpty() && !gainsTiers();
+          return mayGoUnjudged ? commit(old) : judgeAll();
+        });
+  }
+
+  private CompletableFuture<SpaceSpec> goBackTo(SpaceSpec running) {
+    if (nameOf(jar).equals(running.program())) return commit(old);
+    return client
+        .jar(running)
+        .thenCompose(earlier ->
+            client
+                .define(old, earlier)
+                .thenCompose(schema ->
+                    new Upgrade(client, old, earlier, schema, present, OptionalLong.empty())
+                        .commit(old)))
+        .thenCompose(back -> {
+          hasGoneBack = true;
+          return to(client, back, jar, next, givenToken);
+        });
+  }
+
+  private static String nameOf(byte[] jar) {
+    return HexFormat.of().formatHex(Digests.sha256().digest(jar));
   }
 
   private CompletableFuture<SpaceSpec> judgeAll() {
-    return client
-        .currentMap()
+    // The hold ends only in the new program, so a node that could not load it would prolong that.
+    return Revisions.tryOnNodes(client, old, jar, next.layout().encode())
         .thenCompose(_ ->
             client.onLoop(() -> {
               OpenSpace open = client.open(old);
@@ -219,7 +267,7 @@ public final class Upgrade {
   private CompletableFuture<SpaceSpec> judgeHeld(OpenSpace open, long since) {
     return hold(true)
         .thenCompose(held ->
-            Attendance.during(client, old.id(), () -> judgeAndCommit(open, held, since))
+            attending(open, held, () -> judgeAndCommit(open, held, since))
                 .exceptionallyCompose(failure ->
                     hold(false)
                         .handle((_, _) -> failure)
@@ -232,7 +280,31 @@ public final class Upgrade {
     return Export.ofHeld(open, held.revision(), since, doubted(false), this::judge)
         .thenCompose(
             _ -> Export.ofHeld(open, held.revision(), NO_VERSION, doubted(true), this::judge))
+        // Only the control group can end a sealed hold, so that must be there just before.
+        .thenCompose(_ -> client.currentMap())
+        .thenCompose(_ -> client.onLoop(() -> seal(open, held)))
         .thenCompose(_ -> commit(held));
+  }
+
+  private CompletableFuture<SpaceSpec> attending(
+      OpenSpace open, SpaceSpec held, Supplier<CompletableFuture<SpaceSpec>> job) {
+    return Attendance.during(
+        client,
+        KEEP_MILLIS,
+        () -> keepHold(open, new Request.KeepHold(held.revision(), false), KEEP_MILLIS),
+        () -> Attendance.during(client, old.id(), job));
+  }
+
+  private CompletableFuture<?> seal(OpenSpace open, SpaceSpec held) {
+    return keepHold(
+            open, new Request.KeepHold(held.revision(), true), client.settings.timeoutMillis())
+        .whenComplete((_, failure) ->
+            overtaken |= failure != null && Futures.isRefusal(failure, Reason.INVALID));
+  }
+
+  private static CompletableFuture<?> keepHold(OpenSpace open, Request.KeepHold keep, long millis) {
+    return open.partitions.onAll(
+        partition -> open.partitions.ask(partition, keep, Reply.Saved.class, 0, millis));
   }
 
   private CompletableFuture<SpaceSpec> hold(boolean held) {

@@ -1,5 +1,6 @@
 package blackboard.sim;
 
+import blackboard.api.Program;
 import blackboard.core.Node;
 import blackboard.core.agent.NodeConfig;
 import blackboard.core.agent.NodeEvents;
@@ -9,6 +10,9 @@ import blackboard.core.host.Processor;
 import blackboard.core.log.Recovery;
 import blackboard.core.log.Storage;
 import blackboard.core.machine.Machine;
+import blackboard.program.Layout;
+import blackboard.program.ProgramException;
+import blackboard.program.Schema;
 import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.NodeStatus;
@@ -22,6 +26,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A machine with one disk, on which a real {@link Node} is started again and again. */
@@ -47,6 +52,8 @@ final class SimNode {
 
   /** Whether it is a second machine under some member's id, and so not one of the cluster's own. */
   boolean isSpare;
+
+  Predicate<Program> cannotLoad = _ -> false;
 
   /** The nodes that its --join leaves out. */
   List<SimNode> notInJoin = List.of();
@@ -224,7 +231,7 @@ final class SimNode {
                 self.pool(weather::workNanos),
                 self.pool(() -> weather.workNanos() + (processorStretch - 1) * LOADING_NANOS),
                 dice,
-                cluster::load,
+                this::load,
                 this::watch,
                 memory,
                 () -> heapFull ? Optional.of("its simulated heap is full") : Optional.empty(),
@@ -238,6 +245,14 @@ final class SimNode {
   /** Whether the cluster is sure to know the node's id from its address, even on an empty disk. */
   private boolean mayGoByAddress() {
     return served && !cluster.sizes().forgetsNodes() && !cluster.wasDrained(id);
+  }
+
+  private Schema load(byte[] jar, Layout layout) {
+    Schema schema = cluster.load(jar, layout);
+    if (cannotLoad.test(schema.program())) {
+      throw new ProgramException("it needs more memory");
+    }
+    return schema;
   }
 
   private Machine watch(Group group, Machine machine) {

@@ -18,7 +18,6 @@ import blackboard.program.Schema;
 import blackboard.sim.Depot.Done;
 import blackboard.sim.Depot.Job;
 import blackboard.sim.Depot.Total;
-import blackboard.wire.Group;
 import blackboard.wire.space.SpaceSpec;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -82,9 +81,9 @@ class LeasesTest {
     script.await(script.space.write(jobs(1)));
     Leased<Job> held = script.await(script.space.lease(JOBS, TERM, Duration.ZERO)).orElseThrow();
     int own = script.space.type("Job").partitionOf(script.space.type("Job").key(1L), 12);
-    Runnable mend = stallAnotherPartition(script, own);
-    script.await(script.clients.pause(script.spec, "chore", true));
+    script.await(script.clients.pause(script.spec, SpaceSpec.HOLD, true));
     script.runFor(SECONDS);
+    Runnable mend = stallPartitionZero(script, own);
 
     var completed = script.space.complete(held.lease(), List.of(new Done(0)));
     script.runFor(15 * SECONDS);
@@ -94,27 +93,18 @@ class LeasesTest {
     assertThat(script.readAll(Job.class)).isEmpty();
   }
 
-  /** Cuts off two nodes that leave this partition and the control group their majorities. */
-  private static Runnable stallAnotherPartition(Script script, int spared) {
+  /** Cuts off two nodes that leave this partition its majority. Nobody can then end a pause. */
+  private static Runnable stallPartitionZero(Script script, int spared) {
     List<Integer> own = script.placement(script.partition(spared)).replicas();
-    List<Integer> control = script.placement(Group.CONTROL).replicas();
-    for (int partition = 0; partition < script.spec.partitions(); partition++) {
-      List<Integer> replicas = script.placement(script.partition(partition)).replicas();
-      for (int kept : replicas) {
-        List<Integer> two = replicas.stream().filter(node -> node != kept).toList();
-        if (!own.containsAll(two)
-            && !control.containsAll(two)
-            && !two.contains(script.leader(script.partition(spared)).id())) {
-          List<Runnable> mends =
-              script.cluster.nodes().stream()
-                  .filter(node -> two.contains(node.id()))
-                  .map(script::isolate)
-                  .toList();
-          return () -> mends.forEach(Runnable::run);
-        }
+    List<Integer> replicas = script.placement(script.partition(0)).replicas();
+    for (int kept : replicas) {
+      List<Integer> two = replicas.stream().filter(node -> node != kept).toList();
+      if (!own.containsAll(two) && !two.contains(script.leader(script.partition(spared)).id())) {
+        List<Runnable> mends = two.stream().map(script.cluster::node).map(script::isolate).toList();
+        return () -> mends.forEach(Runnable::run);
       }
     }
-    throw new IllegalStateException("every partition shares its majority with number " + spared);
+    throw new IllegalStateException("partition 0 shares its majority with number " + spared);
   }
 
   @Test

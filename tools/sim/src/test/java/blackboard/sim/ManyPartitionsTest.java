@@ -10,6 +10,8 @@ import blackboard.wire.Group;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.control.NodeStatus;
 import blackboard.wire.space.Request;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -20,6 +22,22 @@ import org.junit.jupiter.api.Test;
 /** What a space of many partitions must not pay for each of them. */
 class ManyPartitionsTest {
   private static final int PARTITIONS = 100;
+
+  /** The bytes that the nodes allocate stand for their work, and do not depend on the machine. */
+  @Test
+  void eachPartitionOfANewSpaceCostsAboutTheSameHoweverManyThereAre() {
+    long few = bytesToCreate(PARTITIONS);
+    assertThat(bytesToCreate(8 * PARTITIONS)).isLessThan(8 * few * 2);
+  }
+
+  private static long bytesToCreate(int partitions) {
+    Script script = new Script(3, 1, new Walk(false, 0));
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    script.await(script.clients.create("large", new Walk(false, 0), partitions, false));
+    script.runFor(2 * Timeline.SECONDS);
+    return threads.getCurrentThreadAllocatedBytes() - before;
+  }
 
   @Test
   void idlePartitionsAreNotToldOfStages() {

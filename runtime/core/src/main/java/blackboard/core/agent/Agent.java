@@ -416,8 +416,8 @@ public final class Agent implements Owner {
 
   @Override
   public void changed(Group group) {
-    if (!closed && replicas.isMoving(group)) {
-      replicas.reportSettled();
+    if (!closed) {
+      replicas.changed(group);
     }
   }
 
@@ -446,6 +446,17 @@ public final class Agent implements Owner {
                       caller,
                       jar.<NodeReply>map(NodeReply.Jar::new)
                           .orElse(new NodeReply.Refused("node " + self + " lacks that program"))));
+      case NodeRequest.TryProgram(byte[] jar, byte[] layout) ->
+          LocalSpace.define(
+              parts,
+              jar,
+              layout,
+              _ -> answer(caller, new NodeReply.Noted()),
+              why ->
+                  answer(
+                      caller,
+                      new NodeReply.Refused(
+                          "node " + self + NodeRequest.TryProgram.FAILURE + why)));
       case NodeRequest.Follow follow -> follow(caller, follow);
       case NodeRequest.Introduce question -> answer(caller, verdict(question, incarnation, map()));
       case NodeRequest.WantLead(int node, List<Group> groups) -> {

@@ -11,6 +11,7 @@ import blackboard.wire.control.NodeRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -51,7 +52,7 @@ final class Jars {
     }
   }
 
-  /** Deletes the jars that neither the map on disk nor the newest one names. */
+  /** Gives up the jars that neither the map on disk nor the newest one names. */
   void keepOnly(ClusterMap saved, ClusterMap newest) {
     TreeSet<String> kept = new TreeSet<>();
     saved.spaces().forEach(space -> kept.add(space.spec().program()));
@@ -63,11 +64,35 @@ final class Jars {
         deliver(program, Optional.empty());
       }
     }
+  }
+
+  void deleteUnwanted(Set<String> running) {
+    TreeSet<String> kept = new TreeSet<>(wanted);
+    kept.addAll(running);
     for (String name : storage.blobNames()) {
       if (name.startsWith(PREFIX) && !kept.contains(name.substring(PREFIX.length()))) {
         storage.deleteBlob(name);
       }
     }
+  }
+
+  /** Hands on the jar of a program that has been replaced, if one look for it succeeds. */
+  void find(String program, Consumer<Optional<byte[]>> then) {
+    Consumer<byte[]> deliver =
+        jar -> {
+          storage.saveBlob(PREFIX + program, jar, () -> {});
+          then.accept(Optional.of(jar));
+        };
+    Runnable askControl = () -> askControl(program, deliver, () -> then.accept(Optional.empty()));
+    storage.fetchBlob(
+        PREFIX + program,
+        jar -> {
+          if (jar.isPresent()) {
+            then.accept(jar);
+          } else {
+            askNode(anyPeer.getAsInt(), program, deliver, askControl);
+          }
+        });
   }
 
   /** Hands on a jar once it is here, or nothing if no space has it as its program. */
@@ -93,15 +118,16 @@ final class Jars {
       return;
     }
     Runnable giveUp = () -> fetching.remove(program);
-    Runnable askPeer = () -> askNode(anyPeer.getAsInt(), program, giveUp);
+    Consumer<byte[]> accept = jar -> accept(program, jar);
+    Runnable askPeer = () -> askNode(anyPeer.getAsInt(), program, accept, giveUp);
     if (calls.upstream() == Tree.ROOT) {
-      askControl(program, askPeer);
+      askControl(program, accept, askPeer);
     } else {
-      askNode(calls.upstream(), program, askPeer);
+      askNode(calls.upstream(), program, accept, askPeer);
     }
   }
 
-  private void askNode(int node, String program, Runnable otherwise) {
+  private void askNode(int node, String program, Consumer<byte[]> then, Runnable otherwise) {
     if (node == Tree.ROOT) {
       otherwise.run();
       return;
@@ -110,32 +136,33 @@ final class Jars {
         node,
         new NodeRequest.GetJar(program),
         reply -> {
-          if (!(reply instanceof NodeReply.Jar(byte[] jar) && accept(program, jar))) {
+          if (reply instanceof NodeReply.Jar(byte[] jar) && Changes.nameOf(jar).equals(program)) {
+            then.accept(jar);
+          } else {
             otherwise.run();
           }
         });
   }
 
-  private void askControl(String program, Runnable otherwise) {
+  private void askControl(String program, Consumer<byte[]> then, Runnable otherwise) {
     calls.report(
         new ControlRequest.GetJar(program),
         reply -> {
-          if (!(reply instanceof ControlReply.Jar(byte[] jar) && accept(program, jar))) {
+          if (reply instanceof ControlReply.Jar(byte[] jar)
+              && Changes.nameOf(jar).equals(program)) {
+            then.accept(jar);
+          } else {
             otherwise.run();
           }
         });
   }
 
-  private boolean accept(String program, byte[] jar) {
-    if (!Changes.nameOf(jar).equals(program)) {
-      return false;
-    }
+  private void accept(String program, byte[] jar) {
     fetching.remove(program);
     if (wanted.contains(program)) {
       storage.saveBlob(PREFIX + program, jar, () -> {});
     }
     deliver(program, Optional.of(jar));
-    return true;
   }
 
   private void deliver(String program, Optional<byte[]> jar) {

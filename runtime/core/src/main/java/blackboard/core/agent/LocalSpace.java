@@ -7,10 +7,25 @@ import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.wire.space.SpaceSpec;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
 
-/** A space that has replicas on this node: it keeps their program loaded at the newest revision. */
+/**
+ * A space that has replicas on this node. It keeps their program loaded at the newest revision, and
+ * at the one that they run.
+ */
 final class LocalSpace implements Surroundings {
+  /** A load can fail for want of time or memory that is there later. Each try doubles the wait. */
+  private static final long RETRY_MILLIS = 15_000;
+
+  private static final int MOST_RETRIES = 4;
+
   private final NodeConfig config;
   private final NodeParts parts;
   private final Jars jars;
@@ -20,8 +35,16 @@ final class LocalSpace implements Surroundings {
   private volatile Optional<Loaded> loaded = Optional.empty();
   private SpaceSpec wanted;
   private boolean loading;
-  private int failedRevision;
-  private String failure = "";
+  private int retries;
+
+  /** The jar of each revision that was tried, until all partitions here are past it. */
+  private final TreeMap<Integer, String> programs = new TreeMap<>();
+
+  /** The revisions that partitions have asked for, and that have yet to be tried. */
+  private final ConcurrentSkipListMap<Integer, SpaceSpec> asked = new ConcurrentSkipListMap<>();
+
+  /** Why each revision that has failed did so. */
+  private final Map<Integer, String> failures = new ConcurrentHashMap<>();
 
   /**
    * Makes a space with no program loaded.
@@ -45,67 +68,135 @@ final class LocalSpace implements Surroundings {
   }
 
   void want(SpaceSpec spec) {
-    wanted = spec;
-    if (loading || isReady() || failedRevision == spec.revision()) {
-      return;
+    if (spec.revision() != wanted.revision()) {
+      retries = 0;
     }
-    Loaded had = loaded.orElse(null);
-    if (had != null
-        && had.spec().program().equals(spec.program())
-        && Arrays.equals(had.spec().layout(), spec.layout())) {
-      publish(spec, had.schema());
+    wanted = spec;
+    loadNext();
+  }
+
+  @Override
+  public boolean load(SpaceSpec running) {
+    if (failures.containsKey(running.revision())) {
+      return false;
+    }
+    if (asked.put(running.revision(), running) == null) {
+      parts.network().execute(this::loadNext);
+    }
+    return true;
+  }
+
+  private void loadNext() {
+    if (!loading && !isReady() && !failures.containsKey(wanted.revision())) {
+      start(wanted);
+    }
+    while (!loading && !asked.isEmpty()) {
+      SpaceSpec spec = asked.pollLastEntry().getValue();
+      if (loaded.flatMap(it -> it.schemaOf(spec.revision())).isEmpty()
+          && !failures.containsKey(spec.revision())) {
+        start(spec);
+      }
+    }
+  }
+
+  private void start(SpaceSpec spec) {
+    programs.put(spec.revision(), spec.program());
+    Optional<Code> same =
+        loaded.stream()
+            .flatMap(it -> it.recent().values().stream())
+            .filter(it -> it.spec().program().equals(spec.program()))
+            .filter(it -> Arrays.equals(it.spec().layout(), spec.layout()))
+            .max(Comparator.comparingInt(it -> it.spec().revision()));
+    if (same.isPresent()) {
+      publish(spec, same.get().schema());
       return;
     }
     loading = true;
-    jars.get(
-        spec.program(),
-        jar -> {
-          if (jar.isPresent()) {
-            parts.background().execute(() -> load(spec, jar.get()));
-          } else {
-            // The program has been replaced meanwhile. The map that says so may have come already.
-            loading = false;
-            if (wanted.revision() > spec.revision()) {
-              want(wanted);
-            }
-          }
-        });
+    if (spec.revision() == wanted.revision()) {
+      jars.get(
+          spec.program(), jar -> jar.ifPresentOrElse(it -> define(spec, it), () -> skip(spec)));
+    } else {
+      jars.find(
+          spec.program(),
+          jar ->
+              jar.ifPresentOrElse(
+                  it -> define(spec, it), () -> fail(spec, "no node that answers has its jar")));
+    }
   }
 
-  /** Runs off the loop thread, because declaring a program runs its author's code. */
-  private void load(SpaceSpec spec, byte[] jar) {
-    Runnable outcome;
-    try {
-      Schema schema = parts.loader().apply(jar, Layout.decode(spec.layout()));
-      outcome = () -> publish(spec, schema);
-    } catch (RuntimeException | LinkageError error) {
-      outcome = () -> fail(spec, error);
+  /** The program has been replaced meanwhile. The map that says so may have come already. */
+  private void skip(SpaceSpec spec) {
+    loading = false;
+    if (wanted.revision() > spec.revision()) {
+      loadNext();
     }
-    Runnable report = outcome;
-    parts
-        .network()
-        .execute(() -> {
+  }
+
+  private void define(SpaceSpec spec, byte[] jar) {
+    define(
+        parts,
+        jar,
+        spec.layout(),
+        schema -> {
           loading = false;
-          report.run();
-          want(wanted);
+          publish(spec, schema);
+          loadNext();
+        },
+        why -> fail(spec, why));
+  }
+
+  /** Works off the loop thread, because declaring a program runs its author's code. */
+  static void define(
+      NodeParts parts, byte[] jar, byte[] layout, Consumer<Schema> then, Consumer<String> failed) {
+    parts
+        .background()
+        .execute(() -> {
+          try {
+            Schema schema = parts.loader().apply(jar, Layout.decode(layout));
+            parts.network().execute(() -> then.accept(schema));
+          } catch (RuntimeException | LinkageError error) {
+            parts.network().execute(() -> failed.accept(String.valueOf(error.getMessage())));
+          }
         });
   }
 
   private void publish(SpaceSpec spec, Schema schema) {
     loaded =
         Optional.of(
-            loaded
-                .map(last -> last.followedBy(spec, schema))
-                .orElseGet(() -> new Loaded(spec, schema)));
+            loaded.map(last -> last.with(spec, schema)).orElseGet(() -> new Loaded(spec, schema)));
+    failures.remove(spec.revision());
     wake.run();
   }
 
-  private void fail(SpaceSpec spec, Throwable error) {
-    failedRevision = spec.revision();
-    failure =
-        "%s: %s; deploy a corrected program or roll back"
-            .formatted(spec.loadFailure(), error.getMessage());
+  private void fail(SpaceSpec spec, String why) {
+    loading = false;
+    String failure = "%s: %s".formatted(spec.loadFailure(), why);
+    if (spec.revision() == wanted.revision()) {
+      failure += "; deploy a corrected program or roll back";
+      if (retries < MOST_RETRIES) {
+        parts.network().schedule(RETRY_MILLIS << retries++, () -> retry(spec));
+      }
+    }
+    failures.put(spec.revision(), failure);
     parts.events().log(failure);
+    wake.run();
+    loadNext();
+  }
+
+  private void retry(SpaceSpec spec) {
+    if (!loading && spec.revision() == wanted.revision() && !isReady()) {
+      start(spec);
+    }
+  }
+
+  /** The programs that its partitions may need, given the oldest revision among them. */
+  Set<String> programsSince(int revision) {
+    programs.headMap(revision).clear();
+    return Set.copyOf(programs.values());
+  }
+
+  int revision() {
+    return wanted.revision();
   }
 
   String name() {
@@ -117,7 +208,7 @@ final class LocalSpace implements Surroundings {
   }
 
   Optional<String> problem() {
-    return failedRevision == wanted.revision() ? Optional.of(failure) : Optional.empty();
+    return Optional.ofNullable(failures.get(wanted.revision()));
   }
 
   @Override

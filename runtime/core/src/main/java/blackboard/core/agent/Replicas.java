@@ -68,7 +68,11 @@ final class Replicas {
   /** The groups on disk that are not open: the map does not place them here, or not yet. */
   private final TreeSet<Group> strays;
 
+  /** The finished moves that have yet to be reported. Each beat finds any whose report was lost. */
+  private final TreeMap<Group, ControlRequest.GroupEpoch> settled = new TreeMap<>();
+
   private boolean isPlacedAlone;
+  private boolean hasMatched;
   private boolean reporting;
   private long beats;
 
@@ -120,9 +124,10 @@ final class Replicas {
         host.place(group, placement.epoch(), placement.replicas());
       }
     });
+    hasMatched = true;
     spaces.forEach((id, space) -> map.space(id).ifPresent(each -> space.want(each.spec())));
     noteSolitude();
-    reportSettled();
+    reviewMoves();
   }
 
   /** The map says where a group should be long before its newcomers hold anything. */
@@ -135,7 +140,8 @@ final class Replicas {
   private Replica open(Group group, ClusterMap map, Placement placement) {
     Machine machine =
         group.equals(Group.CONTROL)
-            ? new ControlMachine(config.tuning(), parts.network()::nanos, feed::map)
+            ? new ControlMachine(
+                config.tuning(), parts.network()::nanos, feed::map, parts.storage().shelf())
             : partition(group, map.space(group.space()).orElseThrow().spec());
     List<Founder> founders =
         placement.founders().stream().map(each -> new Founder(each.node(), each.boot())).toList();
@@ -196,22 +202,39 @@ final class Replicas {
     return !placement.holds(self) && reached <= placement.epoch();
   }
 
-  /** Tells the control group of the moves that this node's leaders have finished. */
-  void reportSettled() {
-    if (reporting) {
-      return;
-    }
-    List<ControlRequest.GroupEpoch> done = new ArrayList<>();
-    open.forEach((group, replica) -> {
+  /** Looks at this group alone, since thousands may change at once. */
+  void changed(Group group) {
+    noteIfSettled(group);
+    reportSettled();
+  }
+
+  private void noteIfSettled(Group group) {
+    Replica replica = open.get(group);
+    if (replica != null && !replica.placement.settled()) {
       long epoch = replica.placement.epoch();
-      if (!replica.placement.settled()
-          && leading(group).filter(s -> s.placementEpoch() == epoch).isPresent()) {
-        done.add(new ControlRequest.GroupEpoch(group, epoch));
+      if (leading(group).filter(status -> status.placementEpoch() == epoch).isPresent()) {
+        settled.put(group, new ControlRequest.GroupEpoch(group, epoch));
       }
-    });
-    if (!done.isEmpty()) {
+    }
+  }
+
+  private void reviewMoves() {
+    open.keySet().forEach(this::noteIfSettled);
+    reportSettled();
+  }
+
+  /** Tells the control group of the moves that this node's leaders have finished. */
+  private void reportSettled() {
+    if (!reporting && !settled.isEmpty()) {
       reporting = true;
-      calls.report(new ControlRequest.Settled(done), _ -> reporting = false);
+      var report = new ControlRequest.Settled(List.copyOf(settled.values()));
+      settled.clear();
+      calls.report(
+          report,
+          _ -> {
+            reporting = false;
+            reportSettled();
+          });
     }
   }
 
@@ -235,16 +258,34 @@ final class Replicas {
     givenUp.forEach((node, by) -> calls.report(new ControlRequest.GivenUp(node, by), _ -> {}));
   }
 
-  boolean isMoving(Group group) {
-    Replica replica = open.get(group);
-    return replica != null && !replica.placement.settled();
+  /** Deletes the jars that the map has replaced, and that no partition here still runs. */
+  private void deleteSpareJars() {
+    TreeMap<Integer, Integer> oldest = new TreeMap<>();
+    open.forEach((group, replica) -> {
+      if (replica.machine instanceof Partition partition) {
+        oldest.merge(group.space(), partition.revision(), Math::min);
+      }
+    });
+    TreeSet<String> running = new TreeSet<>();
+    for (var entry : oldest.entrySet()) {
+      LocalSpace space = Objects.requireNonNull(spaces.get(entry.getKey()));
+      // Its partitions may have yet to find out from their logs what they run.
+      if (beats <= MOST_BEATS_REPLAYING && entry.getValue() < space.revision()) {
+        return;
+      }
+      running.addAll(space.programsSince(entry.getValue()));
+    }
+    jars.deleteUnwanted(running);
   }
 
   void beat() {
     loneVoters.beat();
     noteSolitude();
-    reportSettled();
+    reviewMoves();
     reportGivenUp();
+    if (hasMatched) {
+      deleteSpareJars();
+    }
     if ((++beats > MOST_BEATS_REPLAYING || !isReplaying()) && host.ailment().isEmpty()) {
       askForLeads();
     }

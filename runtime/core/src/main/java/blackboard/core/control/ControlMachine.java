@@ -7,6 +7,7 @@ import blackboard.core.control.ControlState.Founded;
 import blackboard.core.control.ControlState.Jar;
 import blackboard.core.control.ControlState.Receipt;
 import blackboard.core.limits.Tuning;
+import blackboard.core.log.Shelf;
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Image;
 import blackboard.core.machine.Leadership;
@@ -22,9 +23,11 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +40,7 @@ public final class ControlMachine implements Machine {
   private final Tuning tuning;
   private final LongSupplier nanos;
   private final Supplier<ClusterMap> nodesMap;
+  private final Shelf shelf;
 
   /** The committed state, which there is from the group's first entry on. */
   private @Nullable ControlState state;
@@ -49,7 +53,9 @@ public final class ControlMachine implements Machine {
    * @param nodesMap the newest map that its node has, for any thread. On the node that creates the
    *     cluster that is the first.
    */
-  public ControlMachine(Tuning tuning, LongSupplier nanos, Supplier<ClusterMap> nodesMap) {
+  public ControlMachine(
+      Tuning tuning, LongSupplier nanos, Supplier<ClusterMap> nodesMap, Shelf shelf) {
+    this.shelf = shelf;
     this.tuning = tuning;
     this.nanos = nanos;
     this.nodesMap = nodesMap;
@@ -57,12 +63,21 @@ public final class ControlMachine implements Machine {
 
   @Override
   public void apply(byte[] entry) {
-    state =
+    advanceTo(
         switch (ENTRIES.decode(entry)) {
           case Founded(StoredMap map) -> ControlState.founded(map.with(StoredMap.Additions.NONE));
           case Changed change -> Objects.requireNonNull(state, "the first entry").apply(change);
           case Adopted(ClusterMap map) -> stateOrFirst(map).adopting(map);
-        };
+        });
+  }
+
+  private void advanceTo(ControlState next) {
+    if (state != null) {
+      Set<KeptJar> kept = Set.copyOf(next.jars());
+      state.jars().stream().filter(jar -> !kept.contains(jar)).forEach(KeptJar::discard);
+    }
+    next.jars().forEach(jar -> jar.moveTo(shelf));
+    state = next;
   }
 
   @Override
@@ -85,7 +100,7 @@ public final class ControlMachine implements Machine {
 
   @Override
   public void committed() {
-    state = Objects.requireNonNull(leader).committed();
+    advanceTo(Objects.requireNonNull(leader).committed());
   }
 
   @Override
@@ -134,23 +149,29 @@ public final class ControlMachine implements Machine {
   /** An image's first piece, up to the additions to the map. It lists no jars. */
   record Head(StoredMap map, List<SpaceSpec> history, List<Jar> jars, List<Receipt> receipts) {}
 
-  private record Pieces(byte[] first, List<Jar> jars) implements Image {
+  private record Pieces(byte[] first, List<KeptJar> jars) implements Image {
     @Override
     public Iterator<byte[]> pieces() {
-      Stream<byte[]> head = first.length == 0 ? Stream.empty() : Stream.of(first);
-      return Stream.concat(head, jars.stream().map(Codec.of(Jar.class)::encode)).iterator();
+      // It reads one jar at a time. One that is gone has been dropped by a later entry.
+      return IntStream.range(first.length == 0 ? 0 : -1, jars.size())
+          .mapToObj(
+              i -> i < 0 ? Optional.of(first) : jars.get(i).read().map(Codec.of(Jar.class)::encode))
+          .filter(Optional::isPresent)
+          .map(Optional::get)
+          .iterator();
     }
 
     @Override
     public long sizeBytes() {
-      return first.length + jars.stream().mapToLong(jar -> jar.bytes().length).sum();
+      return first.length + jars.stream().mapToLong(jar -> jar.sizeBytes).sum();
     }
   }
 
   @Override
   public Restore restore() {
+    Optional.ofNullable(state).ifPresent(old -> old.jars().forEach(KeptJar::discard));
     return new Restore() {
-      private final List<Jar> jars = new ArrayList<>();
+      private final List<KeptJar> jars = new ArrayList<>();
       private @Nullable ControlState rest;
 
       @Override
@@ -161,7 +182,8 @@ public final class ControlMachine implements Machine {
           ClusterMap map = head.map().withRest(in);
           rest = new ControlState(map, head.history(), List.of(), head.receipts());
         } else {
-          jars.add(Codec.of(Jar.class).decode(piece));
+          jars.add(new KeptJar(Codec.of(Jar.class).decode(piece)));
+          jars.getLast().moveTo(shelf);
         }
       }
 

@@ -17,7 +17,7 @@ import java.util.Optional;
  * @param receipts the replies to the latest changes, oldest first
  */
 record ControlState(
-    ClusterMap map, List<SpaceSpec> history, List<Jar> jars, List<Receipt> receipts) {
+    ClusterMap map, List<SpaceSpec> history, List<KeptJar> jars, List<Receipt> receipts) {
   private static final int PROGRAMS_KEPT = 10;
   private static final int RECEIPTS_KEPT = 2048;
 
@@ -56,10 +56,14 @@ record ControlState(
         nextHistory.removeIf(spec -> spec.id() == space);
       }
     }
-    List<Jar> nextJars = new ArrayList<>(jars);
-    change.jar().ifPresent(nextJars::add);
+    List<KeptJar> nextJars = new ArrayList<>(jars);
+    if (change.jar().isPresent()) {
+      KeptJar added = new KeptJar(change.jar().get());
+      nextJars.removeIf(jar -> jar.program.equals(added.program));
+      nextJars.add(added);
+    }
     nextJars.removeIf(
-        jar -> nextHistory.stream().noneMatch(spec -> spec.program().equals(jar.program())));
+        jar -> nextHistory.stream().noneMatch(spec -> spec.program().equals(jar.program)));
     List<Receipt> nextReceipts = receipts;
     if (change.receipt().isPresent()) {
       int dropped = receipts.size() == RECEIPTS_KEPT ? 1 : 0;
@@ -88,7 +92,10 @@ record ControlState(
   }
 
   Optional<Jar> jar(String program) {
-    return jars.stream().filter(jar -> jar.program().equals(program)).findFirst();
+    return jars.stream()
+        .filter(jar -> jar.program.equals(program))
+        .findFirst()
+        .flatMap(KeptJar::read);
   }
 
   Optional<ControlReply> replyTo(long token) {

@@ -23,6 +23,15 @@ public final class Trees {
   /** Also in {@link #META}, at (this, 0, 0): the space's life, if a partition has gone back. */
   public static final long META_LIFE = 16;
 
+  /** Also in {@link #META}, at (this, 0, 0): how many pauses of its revision were called off. */
+  public static final long META_CALL_OFFS = 32;
+
+  /** Also in {@link #META}, at (this, 0, 0): the spec of the last revision that it has run. */
+  public static final long META_RUNNING = 33;
+
+  /** Also in {@link #META}, at (this, 0, 0): what it has promised to deploys. */
+  public static final long META_PLEDGES = 34;
+
   /** (partition, 0, sequence): chunks that were sent and are not yet acknowledged. */
   public static final int OUTBOX = 1;
 

@@ -57,6 +57,7 @@ public final class Ledger {
   private List<Phase> phases;
 
   private Past savedPast;
+  private int savedCallOffs;
 
   public Ledger(Context context, long firstVersion) {
     Meta meta = Meta.of(context.store, firstVersion);
@@ -64,9 +65,11 @@ public final class Ledger {
     this.context = context;
     life = Life.of(context.store);
     savedPast = Past.of(context.store);
-    phase = meta.place().phase(savedPast.joint());
+    byte[] stored = context.store.get(Trees.META, Trees.META_CALL_OFFS, 0, 0);
+    savedCallOffs = stored == null ? 0 : COUNTS.decode(stored).intValue();
+    phase = meta.place().phase(savedPast.joint()).withCallOffs(savedCallOffs);
     phases = new ArrayList<>(List.of(phase));
-    phases.addAll(savedPast.laterTiers());
+    savedPast.laterTiers().forEach(tier -> phases.add(tier.phase().withCallOffs(savedCallOffs)));
     while (context.partition == 0 && phases.size() < context.table.tiers()) {
       phases.add(phase);
     }
@@ -105,11 +108,16 @@ public final class Ledger {
             deferred,
             deferredStage,
             dues(),
-            phases.subList(1, phases.size()),
+            phases.stream().skip(1).map(Past.Tier::new).toList(),
             endings);
     if (!past.equals(savedPast)) {
       past.save(context.store);
       savedPast = past;
+    }
+    if (phase.callOffs() != savedCallOffs) {
+      savedCallOffs = phase.callOffs();
+      context.store.put(
+          Trees.META, Trees.META_CALL_OFFS, 0, 0, COUNTS.encode((long) savedCallOffs));
     }
   }
 
@@ -188,7 +196,8 @@ public final class Ledger {
               phase.closed(),
               phase.revision(),
               phase.paused(),
-              true);
+              true,
+              phase.callOffs());
     }
     phases = Collections.nCopies(context.partition == 0 ? table.tiers() : 1, phase);
     context.joint = phase.joint() || table.tiers() == 1;

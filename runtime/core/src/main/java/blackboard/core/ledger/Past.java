@@ -30,8 +30,19 @@ public record Past(
     Balance deferred,
     int deferredStage,
     List<Due> dues,
-    List<Phase> laterTiers,
+    List<Tier> laterTiers,
     List<Ending> endings) {
+  /** A later tier's {@link Phase} as it is stored. */
+  record Tier(Meta.Place place, boolean joint) {
+    Tier(Phase phase) {
+      this(new Meta.Place(phase), phase.joint());
+    }
+
+    Phase phase() {
+      return place.phase(joint);
+    }
+  }
+
   private static final Codec<Past> CODEC = Codec.of(Past.class);
   private static final long ROW = 1;
 

@@ -50,6 +50,7 @@ public final class Storage implements AutoCloseable {
   private final Network loop;
   private final RandomGenerator random;
   private final Options options;
+  private final Shelf shelf;
   private final Chores chores;
   private final ImageWriter images;
   private final Blobs blobs;
@@ -81,6 +82,7 @@ public final class Storage implements AutoCloseable {
     this.chores = new Chores(loop, background);
     this.images = new ImageWriter(loop, chores, options.checkpointBytesPerSecond());
     this.blobs = new Blobs(disk, chores);
+    this.shelf = new Shelf(disk);
     this.room = new DiskRoom(disk, chores, options);
     this.doubt = recovered.doubt();
     this.bootId = doubt.isEmpty() ? recovered.bootId() : newBootId();
@@ -121,6 +123,10 @@ public final class Storage implements AutoCloseable {
     Storage storage = new Storage(disk, loop, syncer, background, random, options, recovered);
     storage.resume(recovered);
     return storage;
+  }
+
+  public Shelf shelf() {
+    return shelf;
   }
 
   /** Why the folder was not trusted. If so, every group is unsure and has a new boot id. */

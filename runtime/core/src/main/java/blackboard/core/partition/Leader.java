@@ -25,15 +25,18 @@ import blackboard.core.progress.Standing;
 import blackboard.core.room.LeadersRoom;
 import blackboard.core.room.LeadersSurroundings;
 import blackboard.core.room.Surroundings;
+import blackboard.core.room.Surroundings.Code;
 import blackboard.core.room.Surroundings.Loaded;
 import blackboard.core.store.Store;
 import blackboard.core.verbs.Calls;
 import blackboard.core.verbs.Inspection;
 import blackboard.core.verbs.Refusal;
 import blackboard.core.verbs.Regrouping;
+import blackboard.program.Schema;
 import blackboard.wire.Group;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.SpaceSpec;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +74,7 @@ final class Leader {
   private final Admission admission;
   private final Receivers receivers;
   private final Calls calls;
+  private final Revisions revisions;
   private final Tracker tracker;
   private final Opening opening;
   private final Cutting cutting;
@@ -110,7 +114,8 @@ final class Leader {
     calls =
         new Calls(
             context, term, ledger, outgoing, surroundings, this::isBacklogged, this::inspection);
-    tracker = new Tracker(context, ledger, log, outgoing, term);
+    revisions = new Revisions(context, ledger, surroundings);
+    tracker = new Tracker(context, ledger, log, outgoing, revisions, term);
     opening = new Opening(context, receivers, tracker::opening);
     cutting = new Cutting(context, outgoing);
   }
@@ -168,6 +173,9 @@ final class Leader {
       case Request.ListParked(int most) ->
           outgoing.answerIfLeading(caller, inspection().parked(most));
       case Request.GetStats() -> outgoing.answer(caller, inspection().stats(term, busyNanos));
+      case Request.KeepHold keep -> outgoing.answer(caller, revisions.keepHold(keep));
+      case Request.Forgo forgo ->
+          outgoing.answer(caller, revisions.forgo(forgo, tracker.heard().first()));
       case Request.Read _, Request.ExportHeld _, Request.Follow _ ->
           throw Refusal.invalid("a snapshot is read at a replica");
     }
@@ -193,7 +201,8 @@ final class Leader {
       loaded.ifPresent(this::followTiers);
     }
     Phase phase = ledger.phase();
-    loaded.ifPresent(this::follow);
+    loaded.flatMap(revisions::choose).ifPresent(this::follow);
+    long holdMillis = revisions.review();
     long dueMillis = Long.MAX_VALUE;
     Engine current = currentEngine();
     cutting.enter(phase, Optional.ofNullable(current).map(Engine::schema));
@@ -233,6 +242,7 @@ final class Leader {
         || !tracker.heard().equals(ledger.standing())) {
       return 0;
     }
+    dueMillis = Math.min(dueMillis, holdMillis);
     dueMillis = Math.min(dueMillis, Math.min(nextTimeToAct(), cutting.dueMillis()));
     return dueMillis == Long.MAX_VALUE ? dueMillis : Math.max(1, dueMillis - context.nowMillis());
   }
@@ -285,29 +295,16 @@ final class Leader {
     return (nanos - zeroNanos) / 1_000_000;
   }
 
-  /**
-   * Keeps the engine of the revision that the phase names for as long as it does. After a restart
-   * only a newer one may be at hand: that can drain the channels, but starts no task before its
-   * time.
-   */
-  private void follow(Loaded loaded) {
-    int needed = Math.max(1, ledger.phase().revision());
-    if (engineRevision < needed
-        && loaded.spec().revision() >= Math.max(needed, Regrouping.leastRevision(context.store))) {
-      Regrouping.prepare(
-          context, loaded.schema(), loaded.spec().revision(), ledger.phase().version());
-      var next =
-          new Engine(context, senders, room, loaded.schema(), loaded.spec().pausedRules(), calls);
-      engine = next;
-      foresight =
-          loaded.schema().inRuns()
-              ? new Foresight(loaded.schema(), loaded.spec().pausedRules())
-              : null;
-      engineRevision = loaded.spec().revision();
-      context.revision = engineRevision;
-      context.held = loaded.spec().isHeld();
-      calls.use(next);
-    }
+  private void follow(Code code) {
+    Schema schema = code.schema();
+    List<String> pausedRules = code.spec().pausedRules();
+    engineRevision = code.spec().revision();
+    Regrouping.prepare(context, schema, engineRevision, ledger.phase().version());
+    var next = new Engine(context, senders, room, schema, pausedRules, calls);
+    engine = next;
+    foresight = schema.inRuns() ? new Foresight(schema, pausedRules) : null;
+    context.revision = engineRevision;
+    calls.use(next);
   }
 
   private void followTiers(Loaded loaded) {
@@ -459,6 +456,7 @@ final class Leader {
         ledger.parkedBefore(),
         context.table.tiers() == 1 ? Crossing.NONE : crossing(current),
         cutting.report(current != null && receivers.isOverfed(current)),
+        loaded.map(it -> it.spec().revision()).orElse(0),
         waitsFor);
   }
 

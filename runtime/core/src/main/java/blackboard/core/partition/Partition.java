@@ -82,6 +82,7 @@ public final class Partition implements Machine {
   private @Nullable Weights weights;
   private volatile boolean practiceWanted;
   private volatile boolean urgent;
+  private volatile int revision;
   private @Nullable Practice practice;
   private long earlierBusyNanos;
   private long trimNanos;
@@ -110,6 +111,11 @@ public final class Partition implements Machine {
   /** Any thread may ask. */
   public Load load() {
     return load;
+  }
+
+  /** A revision that this replica has reached. Any thread may ask. */
+  public int revision() {
+    return revision;
   }
 
   /** How large this replica may grow on its node. Any thread may ask. */
@@ -145,6 +151,7 @@ public final class Partition implements Machine {
   public void lead(Leadership leadership) {
     practiceWanted = false;
     practice = null;
+    askForRunningRevision();
     var log = new Log(leadership, committed.store());
     term = new Term(leadership, log, new Revival(group, spec, surroundings, leadership, log));
     startLeaderIfRevived(term);
@@ -234,7 +241,7 @@ public final class Partition implements Machine {
     long now = surroundings.nanos();
     if (now - trimNanos >= 0) {
       trimNanos = now + TRIM_MILLIS * 1_000_000;
-      committed.applyAll();
+      askForRunningRevision();
       int fewest = versionsToKeepWhenFull();
       snapshots.trim(isShortOfRoom() ? fewest : Snapshots.USUALLY_KEPT);
       // The node may fill up while this replica is idle, and nothing else would then wake it.
@@ -250,7 +257,25 @@ public final class Partition implements Machine {
                 Tuples.parkedCount(term.log.newest()),
                 footprint.sizeBytes(),
                 leader.stall());
-    return mayTrimLater || committed.isBehind() ? Math.min(dueMillis, TRIM_MILLIS) : dueMillis;
+    return mayTrimLater || committed.isBehind() || isBehindItsNode()
+        ? Math.min(dueMillis, TRIM_MILLIS)
+        : dueMillis;
+  }
+
+  /**
+   * A node that has just started knows only the newest, which the space may be long in reaching.
+   */
+  private void askForRunningRevision() {
+    Store store = committed.store();
+    revision = Meta.of(store, spec.firstVersion()).phase().revision();
+    if (surroundings.program().flatMap(it -> it.schemaOf(revision)).isEmpty()) {
+      var _ =
+          Revisions.running(store).filter(it -> it.revision() == revision).map(surroundings::load);
+    }
+  }
+
+  private boolean isBehindItsNode() {
+    return surroundings.program().filter(it -> it.spec().revision() > revision).isPresent();
   }
 
   private long stepTerm(Term term) {
@@ -410,6 +435,7 @@ public final class Partition implements Machine {
         Phase phase = Meta.of(restored, spec.firstVersion()).phase();
         position = new EntryHeader(phase);
         snapshots.restored(restored.fork(), phase, spec.firstVersion());
+        askForRunningRevision();
       }
     };
   }

@@ -176,7 +176,8 @@ final class Revival {
     Phase own = state.ledger.phase();
     long version = own.nextRun() + SKIPPED_VERSIONS;
     int stage = own.revision() == 0 ? Phase.BETWEEN_RUNS : 0;
-    return new Phase(version, stage, version - 1, own.revision(), own.paused(), false);
+    return new Phase(
+        version, stage, version - 1, own.revision(), own.paused(), false, own.callOffs());
   }
 
   private State open(Store store) {

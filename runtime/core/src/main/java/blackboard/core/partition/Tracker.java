@@ -34,6 +34,7 @@ final class Tracker {
   private final Log log;
   private final Ledger ledger;
   private final Outgoing outgoing;
+  private final Revisions revisions;
   private final long term;
 
   /** For this partition's tier and, at the coordinator, for each later one. */
@@ -61,7 +62,9 @@ final class Tracker {
   private Standing lastStanding;
   private Reporter.@Nullable Heard lastOwn;
 
-  Tracker(Context context, Ledger ledger, Log log, Outgoing outgoing, long term) {
+  Tracker(
+      Context context, Ledger ledger, Log log, Outgoing outgoing, Revisions revisions, long term) {
+    this.revisions = revisions;
     this.log = log;
     this.context = context;
     this.ledger = ledger;
@@ -246,10 +249,7 @@ final class Tracker {
     for (int tier = 1; tier < reporters.size(); tier++) {
       reports.add(reporters.get(tier).gather(standing.phases().get(tier)));
     }
-    // A space that is being restored does not begin.
-    var revision =
-        new Coordinator.Revision(
-            loaded.spec().isRestoring() ? 0 : loaded.spec().revision(), loaded.spec().isHeld());
+    Coordinator.Revision revision = revisions.toEnter(loaded);
     Report whole = Report.sum(reports);
     parkedNow = whole.current() ? whole.parked() : parkedNow;
     waiters.answer(
@@ -257,7 +257,7 @@ final class Tracker {
         deciding.cleanSince(),
         parkedNow,
         standing.first().revision(),
-        () -> deciding.waitsFor(standing, reports),
+        () -> deciding.waitsFor(standing, reports, revision),
         context.clockMillis);
     Coordinator.Decision decision =
         deciding.decide(standing, reports, revision, waiters.isEndAwaited(), context.clockMillis);

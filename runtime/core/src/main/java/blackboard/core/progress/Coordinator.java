@@ -17,6 +17,7 @@ import java.util.Optional;
 public final class Coordinator {
   private final Protocol protocol;
   private final Announcer announcer;
+  private final Switching switching;
   private final long repeatMillis;
 
   /** When to ask each tier again. */
@@ -39,13 +40,26 @@ public final class Coordinator {
    * begin.
    *
    * @param held whether a deploy holds the space, which then enters that revision still paused
+   * @param present what is known of the revision that the space is in
    */
-  public record Revision(int number, boolean held) {}
+  public record Revision(int number, boolean held, Hold present) {
+    boolean follows(Phase phase) {
+      return number > phase.revision();
+    }
+  }
+
+  /** Whether a deploy may rely on a pause. */
+  public enum Hold {
+    NOT_HELD,
+    MAY_BE_HELD,
+    LAPSED_HOLD
+  }
 
   private Coordinator(Protocol protocol, int partitions, Standing standing, long nowMillis) {
     this.protocol = protocol;
     // Asking again costs every partition a message, and a large space is slower to answer.
     repeatMillis = Reporter.REPEAT_MILLIS + partitions / 4;
+    switching = new Switching(protocol, nowMillis);
     last = standing;
     announcer = new Announcer(standing);
     probeMillis = new long[standing.tiers()];
@@ -108,9 +122,11 @@ public final class Coordinator {
       boolean endAwaited,
       long nowMillis) {
     long asked = question;
-    question = protocol.ask(standing, endAwaited, reports.stream().allMatch(Report::current));
+    Report whole = Report.sum(reports);
+    boolean asks = switching.wantsAnswers(standing, whole, newest, nowMillis) || endAwaited;
+    question = protocol.ask(standing, asks, whole.current());
     boolean anew = question != asked && question != Signal.NO_QUESTION;
-    Standing next = next(announcer.withoutTorn(standing), reports, newest, nowMillis);
+    Standing next = next(announcer.withoutTorn(standing), reports, asked, newest, nowMillis);
     check(standing, next);
     long dueMillis = protocol.dueMillis() > nowMillis ? protocol.dueMillis() : Long.MAX_VALUE;
     List<Optional<List<Due>>> openings = protocol.openings(next);
@@ -124,6 +140,7 @@ public final class Coordinator {
               || reports.get(tier).cuts().waiting() == Cuts.Waiting.FOR_BACKLOG
               || endAwaited
               || phase.paused()
+              || newest.follows(phase)
               || protocol.isUnderWay(standing, tier);
       boolean waiting = unfinished && !anew && phase.equals(last.phases().get(tier));
       boolean again = waiting && probeMillis[tier] <= nowMillis;
@@ -140,7 +157,8 @@ public final class Coordinator {
   }
 
   /** All tiers drain and change their revision together, wherever each is in its run. */
-  private Standing next(Standing standing, List<Report> reports, Revision newest, long nowMillis) {
+  private Standing next(
+      Standing standing, List<Report> reports, long answered, Revision newest, long nowMillis) {
     int overtaken = standing.overtakenTier();
     if (overtaken >= 0) {
       // Its run is over, and a new revision must not give it more to do there.
@@ -149,20 +167,9 @@ public final class Coordinator {
           ? standing.ending(overtaken, report)
           : standing;
     }
-    Phase phase = standing.first();
-    if (newest.number <= phase.revision()) {
-      return phase.revision() == 0 ? standing : protocol.next(standing, reports, nowMillis);
-    }
-    Report whole = Report.sum(reports);
-    if (phase.revision() == 0 || (phase.paused() && whole.isSettled())) {
-      return standing.withEach(each -> each.withProgram(newest.number, newest.held));
-    }
-    if (!phase.paused()) {
-      return whole.current()
-          ? standing.withEach(each -> each.withProgram(phase.revision(), true))
-          : standing;
-    }
-    return protocol.next(standing, reports, nowMillis);
+    return switching
+        .next(standing, Report.sum(reports), answered, newest, nowMillis)
+        .orElseGet(() -> protocol.next(standing, reports, nowMillis));
   }
 
   private static void check(Standing from, Standing to) {
@@ -179,13 +186,18 @@ public final class Coordinator {
   }
 
   /** Why the oldest open version has not come further, in words for a user. */
-  public String waitsFor(Standing standing, List<Report> reports) {
+  public String waitsFor(Standing standing, List<Report> reports, Revision newest) {
+    Report whole = Report.sum(reports);
+    if (newest.follows(standing.first()) && whole.current() && whole.loaded() < newest.number) {
+      return "a node has yet to load revision %d of the program; see cluster status"
+          .formatted(newest.number);
+    }
     int tier = standing.tiers() - 1;
     while (tier > 0 && reports.get(tier).current() && !protocol.isUnderWay(standing, tier)) {
       tier--;
     }
     Phase phase = standing.phases().get(tier);
-    Report report = phase.paused() || phase.joint() ? Report.sum(reports) : reports.get(tier);
+    Report report = phase.paused() || phase.joint() ? whole : reports.get(tier);
     String reason =
         report.waitsFor().isEmpty()
             ? "tuples are on their way between partitions, or a partition has stopped answering"

@@ -11,11 +11,22 @@ package blackboard.core.progress;
  * @param revision the revision of the program whose tasks may run, or 0 at first
  * @param paused whether no task may start, so that the space can drain and change its revision
  * @param joint whether all tiers work through this run together
+ * @param callOffs how many pauses of this revision have been called off
  */
 public record Phase(
-    long version, int stage, long closed, int revision, boolean paused, boolean joint) {
+    long version,
+    int stage,
+    long closed,
+    int revision,
+    boolean paused,
+    boolean joint,
+    int callOffs) {
   /** The run has not been admitted: writes still join it, and no task runs. */
   public static final int BETWEEN_RUNS = -1;
+
+  public Phase(long version, int stage, long closed, int revision, boolean paused, boolean joint) {
+    this(version, stage, closed, revision, paused, joint, 0);
+  }
 
   public static Phase first(long version) {
     return new Phase(version, BETWEEN_RUNS, version - 1, 0, false, false);
@@ -34,7 +45,8 @@ public record Phase(
         Math.max(closed, other.closed),
         program.revision,
         program.paused,
-        run.joint);
+        run.joint,
+        program.callOffs);
   }
 
   boolean isBehind(Phase other) {
@@ -42,7 +54,10 @@ public record Phase(
   }
 
   public boolean hasOlderProgram(Phase other) {
-    return revision < other.revision || (revision == other.revision && other.paused && !paused);
+    if (revision != other.revision) {
+      return revision < other.revision;
+    }
+    return callOffs != other.callOffs ? callOffs < other.callOffs : other.paused && !paused;
   }
 
   /** Whether another phase is in the run that this one is about to begin, and that is not joint. */
@@ -69,19 +84,29 @@ public record Phase(
   }
 
   Phase atStage(int newStage) {
-    return new Phase(version, newStage, closed, revision, paused, joint);
+    return new Phase(version, newStage, closed, revision, paused, joint, callOffs);
   }
 
   public Phase nextVersion(int newStage) {
-    return new Phase(version + 1, newStage, closed, revision, paused, false);
+    return new Phase(version + 1, newStage, closed, revision, paused, false, callOffs);
   }
 
   public Phase closing(long newClosed) {
-    return new Phase(version, stage, newClosed, revision, paused, joint);
+    return new Phase(version, stage, newClosed, revision, paused, joint, callOffs);
   }
 
   public Phase withProgram(int newRevision, boolean newPaused) {
-    return new Phase(version, stage, closed, newRevision, newPaused, joint);
+    int kept = newRevision == revision ? callOffs : 0;
+    return new Phase(version, stage, closed, newRevision, newPaused, joint, kept);
+  }
+
+  /** Ends a pause in the revision that it began in. */
+  Phase calledOff() {
+    return withProgram(revision, false).withCallOffs(callOffs + 1);
+  }
+
+  public Phase withCallOffs(int count) {
+    return new Phase(version, stage, closed, revision, paused, joint, count);
   }
 
   /** The phase after this run, which is closed. */
@@ -91,7 +116,7 @@ public record Phase(
 
   /** The first stage of this run, as a joint one. */
   public Phase joined() {
-    return new Phase(version, 0, closed, revision, paused, true);
+    return new Phase(version, 0, closed, revision, paused, true, callOffs);
   }
 
   /**

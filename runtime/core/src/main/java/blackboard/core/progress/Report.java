@@ -18,6 +18,7 @@ import java.util.List;
  * @param parked their failed tasks
  * @param parkedBefore their failed tasks when they left the version before
  * @param crossing their chunks to and from other tiers
+ * @param loaded the newest revision that all their leaders' nodes have loaded
  * @param waitsFor why they are not current or not quiet, in words for a user
  */
 public record Report(
@@ -33,6 +34,7 @@ public record Report(
     long parkedBefore,
     Crossing crossing,
     Cuts cuts,
+    int loaded,
     String waitsFor) {
   public static final int NO_STAGE = Integer.MAX_VALUE;
 
@@ -50,6 +52,7 @@ public record Report(
         0,
         Crossing.NONE,
         Cuts.OF_NOBODY,
+        0,
         waitsFor);
   }
 
@@ -68,6 +71,7 @@ public record Report(
         0,
         Crossing.NONE,
         Cuts.OF_NOBODY,
+        Integer.MAX_VALUE,
         "");
   }
 
@@ -97,6 +101,7 @@ public record Report(
             parkedBefore,
             crossing,
             cuts,
+            loaded,
             waitsFor);
   }
 
@@ -138,6 +143,7 @@ public record Report(
         parkedBefore + other.parkedBefore,
         crossing.plus(other.crossing),
         cuts.plus(other.cuts),
+        Math.min(loaded, other.loaded),
         quiet ? other.waitsFor : waitsFor);
   }
 }

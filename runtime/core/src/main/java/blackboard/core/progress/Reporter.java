@@ -329,6 +329,9 @@ public final class Reporter {
         || (last != null && !last.current() && report.current())
         || (reported == null)
         || (report.current() && isNewsOfCuts(report, phase, reported))
+        || (report.current()
+            && reported.report.current()
+            && report.loaded() != reported.report.loaded())
         || (last != null && !report.late().equals(last.late()))
         || (report.wantsRun() && !phase.isAdmitted() && (last == null || !last.wantsRun()))) {
       dueMillis = 0;

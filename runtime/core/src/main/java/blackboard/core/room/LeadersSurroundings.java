@@ -1,5 +1,6 @@
 package blackboard.core.room;
 
+import blackboard.wire.space.SpaceSpec;
 import java.util.Optional;
 
 /** A leader's node, with no more room than all the partition's replicas have. */
@@ -12,6 +13,11 @@ public record LeadersSurroundings(Surroundings node, LeadersRoom room) implement
   @Override
   public Optional<Loaded> program() {
     return node.program();
+  }
+
+  @Override
+  public boolean load(SpaceSpec running) {
+    return node.load(running);
   }
 
   @Override

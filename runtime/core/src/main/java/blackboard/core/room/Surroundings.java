@@ -19,6 +19,14 @@ public interface Surroundings {
    */
   Optional<Loaded> program();
 
+  /**
+   * Asks for a revision that a partition still runs to be among the recent ones of {@link
+   * #program}. Returns false if it cannot be had.
+   */
+  default boolean load(SpaceSpec running) {
+    return false;
+  }
+
   /** Why the node has no room for any tuples, whatever its account says, in words for a user. */
   Optional<String> full();
 
@@ -45,24 +53,33 @@ public interface Surroundings {
   /** The bound on old versions, which all of the node's partitions share. */
   Turnover turnover();
 
+  /** A revision of a space, with its code. */
+  record Code(SpaceSpec spec, Schema schema) {}
+
   /**
-   * A revision of a space, with its code.
+   * The newest revision that a node has loaded.
    *
-   * @param recent the code of the last few revisions that this node has loaded, this one included
+   * @param recent the last few, this one included, and any earlier that a partition has asked for
    */
-  record Loaded(SpaceSpec spec, Schema schema, Map<Integer, Schema> recent) {
+  record Loaded(SpaceSpec spec, Schema schema, Map<Integer, Code> recent) {
     /** A deploy may take two revisions, and the space may still be draining in the one before. */
     private static final int RECENT_REVISIONS = 3;
 
     public Loaded(SpaceSpec spec, Schema schema) {
-      this(spec, schema, Map.of(spec.revision(), schema));
+      this(spec, schema, Map.of(spec.revision(), new Code(spec, schema)));
     }
 
-    public Loaded followedBy(SpaceSpec next, Schema code) {
+    public Optional<Schema> schemaOf(int revision) {
+      return Optional.ofNullable(recent.get(revision)).map(Code::schema);
+    }
+
+    public Loaded with(SpaceSpec other, Schema code) {
       var kept = new TreeMap<>(recent);
-      kept.put(next.revision(), code);
-      return new Loaded(
-          next, code, Map.copyOf(kept.tailMap(next.revision() - RECENT_REVISIONS, false)));
+      kept.put(other.revision(), new Code(other, code));
+      return other.revision() < spec.revision()
+          ? new Loaded(spec, schema, Map.copyOf(kept))
+          : new Loaded(
+              other, code, Map.copyOf(kept.tailMap(other.revision() - RECENT_REVISIONS, false)));
     }
   }
 }

@@ -91,7 +91,7 @@ final class Snapshot {
     }
     if (late != null) {
       // A newer program's merges would make tuples that the partition never had.
-      Schema schema = program.recent().get(Math.max(1, revision));
+      Schema schema = program.schemaOf(Math.max(1, revision)).orElse(null);
       if (schema == null || mayHaveMergedOtherwise(schema, program)) {
         throw new Refusal(
             Reply.Why.DROPPED,
@@ -105,7 +105,7 @@ final class Snapshot {
 
   @SuppressWarnings("ReferenceEquality") // Revisions that keep the program share its schema.
   private boolean mayHaveMergedOtherwise(Schema own, Surroundings.Loaded program) {
-    Schema newer = program.recent().get(lateRevision);
+    Schema newer = program.schemaOf(lateRevision).orElse(null);
     return lateRevision > Math.max(1, revision)
         && newer != own
         && (newer == null || own.hasMerge() || newer.hasMerge());

@@ -500,14 +500,11 @@ record Changes(
   }
 
   /**
-   * Whether this node may have only a newer program than the one whose tasks run elsewhere. Then it
+   * Whether this leader has only a newer program than the one whose tasks run elsewhere. Then it
    * cannot tell which bags those tasks see whole.
    */
   private boolean isAheadOfTheSpace() {
-    return surroundings
-        .program()
-        .filter(it -> it.spec().revision() > Math.max(1, ledger.phase().revision()))
-        .isPresent();
+    return context.revision > Math.max(1, ledger.phase().revision());
   }
 
   /** Whether tasks rely on seeing all there is at a key, so that it cannot change under them. */

@@ -69,11 +69,11 @@ record NewerClients(Context context, Ledger ledger, Surroundings surroundings) {
     return id.revision() > revision();
   }
 
-  /** A node that has restarted since the newer one was saved has never loaded it. */
+  /** A leader that could not get that revision has the engine of a newer one. */
   private Schema running(Engine engine) {
     return context.revision == revision()
         ? engine.schema()
-        : surroundings.program().map(it -> it.recent().get(revision())).orElseThrow(this::notYet);
+        : surroundings.program().flatMap(it -> it.schemaOf(revision())).orElseThrow(this::notYet);
   }
 
   private TupleType type(Schema running, int id) {

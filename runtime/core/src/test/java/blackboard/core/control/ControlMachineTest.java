@@ -3,6 +3,8 @@ package blackboard.core.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.core.Damage;
+import blackboard.core.log.MemoryDisk;
+import blackboard.core.log.Shelf;
 import blackboard.core.machine.Machine;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.control.ControlReply;
@@ -67,6 +69,38 @@ class ControlMachineTest {
   }
 
   @Test
+  void keptJarsLieOnTheDiskAndNotOnTheHeap() {
+    cluster.create("s", 2);
+    for (int revision = 1; revision < 15; revision++) {
+      cluster.ask(
+          new ControlRequest.UpgradeSpace(
+              cluster.token(), 1, revision, largeJar(revision), new byte[0]));
+    }
+    assertThat(cluster.disk.list()).hasSize(10);
+
+    var disk = new MemoryDisk();
+    Machine learner =
+        new ControlMachine(PaperCluster.TUNING, () -> 0, cluster::map, new Shelf(disk));
+    Machine.Restore restore = learner.restore();
+    pieces(cluster.machine).forEach(restore::add);
+    assertThat(disk.list()).isEqualTo(cluster.disk.list());
+    restore.finish();
+    assertThat(pieces(learner)).hasSize(11).containsExactlyElementsOf(pieces(cluster.machine));
+
+    var oldest = new ControlRequest.GetJar(Changes.nameOf(largeJar(5)));
+    assertThat(((ControlReply.Jar) cluster.ask(oldest)).bytes()).isEqualTo(largeJar(5));
+    // With the files gone, no copy is left.
+    cluster.disk.list().forEach(cluster.disk::delete);
+    assertThat(why(cluster.ask(oldest))).isEqualTo(Why.NOT_FOUND);
+  }
+
+  private static byte[] largeJar(int content) {
+    byte[] jar = new byte[100_000];
+    jar[0] = (byte) content;
+    return jar;
+  }
+
+  @Test
   void badRequestsChangeNothing() {
     cluster.create("s", 2);
     long version = cluster.map().version();
@@ -113,9 +147,11 @@ class ControlMachineTest {
     cluster.create("s", 4);
     cluster.ask(upgrade(1, 2));
     cluster.grow(5);
-    Machine follower = new ControlMachine(PaperCluster.TUNING, () -> 0, cluster::map);
+    Machine follower =
+        new ControlMachine(PaperCluster.TUNING, () -> 0, cluster::map, new Shelf(new MemoryDisk()));
     cluster.log.forEach(follower::apply);
-    Machine learner = new ControlMachine(PaperCluster.TUNING, () -> 0, cluster::map);
+    Machine learner =
+        new ControlMachine(PaperCluster.TUNING, () -> 0, cluster::map, new Shelf(new MemoryDisk()));
     Machine.Restore restore = learner.restore();
     pieces(follower).forEach(restore::add);
     restore.finish();

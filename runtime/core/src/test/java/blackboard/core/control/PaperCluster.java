@@ -1,6 +1,8 @@
 package blackboard.core.control;
 
 import blackboard.core.limits.Tuning;
+import blackboard.core.log.MemoryDisk;
+import blackboard.core.log.Shelf;
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Leadership;
 import blackboard.wire.Group;
@@ -29,6 +31,7 @@ public final class PaperCluster implements Leadership {
   static final Tuning TUNING = Tuning.DEFAULT;
   private static final long CLUSTER = 77;
 
+  final MemoryDisk disk = new MemoryDisk();
   final List<byte[]> log = new ArrayList<>();
   public final TreeSet<Integer> dead = new TreeSet<>();
   final ControlMachine machine;
@@ -64,7 +67,7 @@ public final class PaperCluster implements Leadership {
     var control = new Placement(1, List.of(1), List.of(), 0, List.of(new Placement.Founder(1, 1)));
     var genesis =
         new ClusterMap(CLUSTER, 1, 0, List.of(first), control, List.of(), 0, Roll.EMPTY, List.of());
-    machine = new ControlMachine(TUNING, () -> nanos, () -> genesis);
+    machine = new ControlMachine(TUNING, () -> nanos, () -> genesis, new Shelf(disk));
     machine.lead(this);
     grow(nodes);
   }

@@ -10,7 +10,7 @@ import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
 /** A disk that can stop at any of its operations, lose power, fill up and be tampered with. */
-final class MemoryDisk implements Disk {
+public final class MemoryDisk implements Disk {
   /** The process was killed. */
   static final class Killed extends Error {}
 

@@ -41,7 +41,7 @@ final class Conversation {
   String hears(Said... said) {
     List<Report> reports = Arrays.stream(said).map(Said::report).toList();
     Arrays.stream(said).forEach(each -> coordinator.heard(each.dues));
-    var revision = new Coordinator.Revision(newestRevision, false);
+    var revision = new Coordinator.Revision(newestRevision, false, Coordinator.Hold.NOT_HELD);
     frontier = coordinator.observe(standing, reports, revision);
     var decision = coordinator.decide(standing, reports, revision, endAwaited, nowMillis);
     standing = decision.standing();
@@ -172,6 +172,7 @@ final class Conversation {
           parkedBefore,
           crossing,
           new Cuts(Cuts.Waiting.NO, Long.MAX_VALUE, torn),
+          Integer.MAX_VALUE,
           "");
     }
   }

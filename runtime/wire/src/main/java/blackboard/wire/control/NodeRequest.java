@@ -63,4 +63,10 @@ public sealed interface NodeRequest {
 
   /** Where the latest log among a group's survivors ends. */
   record BestLog(Group group, long lastTerm, long lastIndex) {}
+
+  /** Loads a program and drops it again. Gets {@link NodeReply.Noted} if it loads. */
+  record TryProgram(byte[] jar, byte[] layout) implements NodeRequest {
+    /** Tells the refusal of a node that has tried from that of one which is still starting. */
+    public static final String FAILURE = " cannot load it: ";
+  }
 }

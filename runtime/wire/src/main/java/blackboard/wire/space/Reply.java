@@ -155,4 +155,7 @@ public sealed interface Reply {
 
   /** A take got nothing, and passed over matches that do not {@link Fit} its caller's record. */
   record Unfit(String message) implements Reply {}
+
+  /** The revision that a space is in. */
+  record Running(SpaceSpec spec) implements Reply {}
 }

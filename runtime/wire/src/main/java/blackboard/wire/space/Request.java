@@ -236,4 +236,18 @@ public sealed interface Request {
 
   /** Some keys of a table, as encoded {@link KeyRanges}. */
   record Keys(int type, byte[] ranges) {}
+
+  /**
+   * To the leader, from the deploy that holds the space at this revision, so that the hold does not
+   * lapse. Gets {@link Reply.Saved}.
+   *
+   * @param seals whether it must never lapse, since the deploy is about to be saved
+   */
+  record KeepHold(int revision, boolean seals) implements Request {}
+
+  /**
+   * To partition 0's leader: unless the space runs this program already, it must enter no revision
+   * up to this one. Gets {@link Reply.Running}.
+   */
+  record Forgo(int revision, String program) implements Request {}
 }

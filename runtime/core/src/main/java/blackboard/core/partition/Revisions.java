@@ -1,0 +1,164 @@
+package blackboard.core.partition;
+
+import blackboard.core.engine.Context;
+import blackboard.core.engine.Trees;
+import blackboard.core.ledger.Ledger;
+import blackboard.core.progress.Coordinator;
+import blackboard.core.progress.Phase;
+import blackboard.core.room.Surroundings;
+import blackboard.core.room.Surroundings.Code;
+import blackboard.core.room.Surroundings.Loaded;
+import blackboard.core.store.Store;
+import blackboard.core.verbs.Refusal;
+import blackboard.core.verbs.Regrouping;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.SpaceSpec;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which revision a leader runs, and what its partition has promised to deploys.
+ *
+ * <p>The map names only the newest revision, so a partition stores the spec of the one that it
+ * runs. A hold is first <i>sealed</i> at every partition, and only then may its deploy be saved. So
+ * one that is not sealed can <i>lapse</i> here without the control group.
+ */
+final class Revisions {
+  /** Longer than the control group waits for a deploy, since that can end the hold for good. */
+  private static final long HOLD_MILLIS = 15_000;
+
+  /**
+   * The last revisions of which each thing was true.
+   *
+   * @param forgone the coordinator enters no revision up to this one
+   */
+  record Pledges(int sealed, int lapsed, int forgone) {}
+
+  private static final Codec<SpaceSpec> SPECS = Codec.of(SpaceSpec.class);
+  private static final Codec<Pledges> PLEDGES = Codec.of(Pledges.class);
+
+  private final Context context;
+  private final Ledger ledger;
+  private final Surroundings surroundings;
+  private Pledges pledges;
+  private @Nullable SpaceSpec stored;
+
+  /** The revision of the leader's engine. */
+  private @Nullable SpaceSpec chosen;
+
+  private long attendedMillis;
+
+  Revisions(Context context, Ledger ledger, Surroundings surroundings) {
+    this.context = context;
+    this.ledger = ledger;
+    this.surroundings = surroundings;
+    stored = running(context.store).orElse(null);
+    byte[] bytes = context.store.get(Trees.META, Trees.META_PLEDGES, 0, 0);
+    pledges = bytes == null ? new Pledges(0, 0, 0) : PLEDGES.decode(bytes);
+  }
+
+  static Optional<SpaceSpec> running(Store store) {
+    return Optional.ofNullable(store.get(Trees.META, Trees.META_RUNNING, 0, 0)).map(SPECS::decode);
+  }
+
+  /**
+   * The code for a new engine, if one is due: that of the revision which the phase names. If that
+   * cannot be had, a newer one can drain the channels, but starts no task before its time.
+   */
+  Optional<Code> choose(Loaded loaded) {
+    int named = ledger.phase().revision();
+    if (chosen != null && chosen.revision() >= named) {
+      return Optional.empty();
+    }
+    int least = Math.max(named, Regrouping.leastRevision(context.store));
+    Code code = least == named ? loaded.recent().get(named) : null;
+    if (code == null) {
+      boolean isComing =
+          least == named
+              && stored != null
+              && stored.revision() == named
+              && surroundings.load(stored);
+      if (isComing || loaded.spec().revision() < least) {
+        return Optional.empty();
+      }
+      code = new Code(loaded.spec(), loaded.schema());
+    }
+    chosen = code.spec();
+    attendedMillis = context.clockMillis;
+    return Optional.of(code);
+  }
+
+  /** The present revision, if the engine is of that. */
+  private @Nullable SpaceSpec present() {
+    return chosen != null && chosen.revision() == ledger.phase().revision() ? chosen : null;
+  }
+
+  /** Brings the store in line with the phase of a batch, and returns when to do so again. */
+  long review() {
+    SpaceSpec spec = present();
+    if (spec != null && (stored == null || stored.revision() != spec.revision())) {
+      stored = spec;
+      context.store.put(Trees.META, Trees.META_RUNNING, 0, 0, SPECS.encode(spec));
+    }
+    int revision = ledger.phase().revision();
+    context.held = spec != null && spec.isHeld() && pledges.lapsed != revision;
+    long lapseMillis = pledges.sealed == revision ? Long.MAX_VALUE : attendedMillis + HOLD_MILLIS;
+    // The coordinator ends the pause only if the hold has lapsed there, so no deploy relies on it.
+    if (context.held && (context.clockMillis >= lapseMillis || !ledger.phase().paused())) {
+      context.held = false;
+      pledge(new Pledges(pledges.sealed, revision, pledges.forgone));
+    }
+    return context.held ? lapseMillis : Long.MAX_VALUE;
+  }
+
+  Reply keepHold(Request.KeepHold keep) {
+    Phase phase = ledger.phase();
+    if (phase.revision() < keep.revision()) {
+      throw new Refusal(Reply.Why.NOT_YET, "the partition is still draining for the deploy");
+    }
+    if (phase.revision() > keep.revision()
+        || pledges.lapsed == keep.revision()
+        || !phase.paused()) {
+      throw Refusal.invalid("the space went on while the deploy checked it; deploy again");
+    }
+    attendedMillis = context.clockMillis;
+    if (keep.seals()) {
+      pledge(new Pledges(keep.revision(), pledges.lapsed, pledges.forgone));
+    }
+    return new Reply.Saved(phase.version());
+  }
+
+  /** Takes a call at the coordinator, which has decided on the given phase. */
+  Reply forgo(Request.Forgo forgo, Phase decided) {
+    SpaceSpec spec = present();
+    if (spec == null || decided.revision() != spec.revision()) {
+      throw Refusal.noProgram();
+    }
+    if (!spec.program().equals(forgo.program()) && forgo.revision() > pledges.forgone) {
+      pledge(new Pledges(pledges.sealed, pledges.lapsed, forgo.revision()));
+    }
+    return new Reply.Running(spec);
+  }
+
+  /** Where the coordinator should take the space. One that is being restored does not begin. */
+  Coordinator.Revision toEnter(Loaded loaded) {
+    SpaceSpec newest = loaded.spec();
+    SpaceSpec spec = present();
+    Coordinator.Hold hold;
+    if (pledges.lapsed == ledger.phase().revision()) {
+      hold = Coordinator.Hold.LAPSED_HOLD;
+    } else {
+      hold =
+          spec == null || spec.isHeld() ? Coordinator.Hold.MAY_BE_HELD : Coordinator.Hold.NOT_HELD;
+    }
+    boolean stays = newest.isRestoring() || newest.revision() <= pledges.forgone;
+    return new Coordinator.Revision(stays ? 0 : newest.revision(), newest.isHeld(), hold);
+  }
+
+  private void pledge(Pledges next) {
+    pledges = next;
+    context.store.put(Trees.META, Trees.META_PLEDGES, 0, 0, PLEDGES.encode(next));
+  }
+}

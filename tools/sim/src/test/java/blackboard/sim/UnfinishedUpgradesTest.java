@@ -1,0 +1,269 @@
+package blackboard.sim;
+
+import static blackboard.sim.Timeline.MILLIS;
+import static blackboard.sim.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.api.Program;
+import blackboard.api.Rules;
+import blackboard.client.AsyncSpace;
+import blackboard.client.Client;
+import blackboard.client.Match;
+import blackboard.client.Upgrade;
+import blackboard.program.Layout;
+import blackboard.program.Schema;
+import blackboard.wire.Group;
+import blackboard.wire.control.ControlRequest;
+import blackboard.wire.space.SpaceSpec;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A deploy, pause or hold that cannot finish leaves the old revision working. */
+class UnfinishedUpgradesTest {
+  private static final int PARTITIONS = 10;
+  private static final long FIRST_NUMBER = 7777;
+
+  record Add(long key, long number) {}
+
+  record Done(long key, long number, int by) {}
+
+  record Other(long key) {}
+
+  /** Its table has rows, so every deploy needs a hold. Edition 9 would move some. */
+  record Adding(boolean inRuns, int edition) implements Program {
+    @Override
+    public void define(Rules rules) {
+      if (inRuns) rules.inRuns();
+      var keys = rules.ranged(PARTITIONS);
+      var done =
+          rules.table(
+              Done.class,
+              keys,
+              Done::key,
+              it -> edition == 9 && it.number == FIRST_NUMBER ? 0 : it.number);
+      rules
+          .rule("add", rules.bag(Add.class, keys, Add::key))
+          .with(done.rows())
+          .fire((add, rows, _) -> rows.put(new Done(add.key, add.number, edition)));
+      rules.rule("other", rules.bag(Other.class, keys, Other::key)).fire((_, _) -> {});
+    }
+  }
+
+  private Script script;
+  private AsyncSpace space;
+  private boolean inRuns;
+  private long nextNumber = FIRST_NUMBER;
+
+  private void start(int nodes, boolean runs) {
+    inRuns = runs;
+    script = new Script(nodes, PARTITIONS, new Adding(runs, 1));
+    space = script.space;
+    script.runFor(10 * SECONDS);
+    script.rest();
+    assertFires(1, all());
+  }
+
+  /** Killed after the pause, the nodes go at each moment of its drain in turn. */
+  @ParameterizedTest
+  @ValueSource(ints = {-3000, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 24, 28})
+  void aPauseStopsNoPartitionForLongWhileAnotherLacksItsMajority(int killAfterMillis) {
+    start(5, false);
+    List<SimNode> doomed = pairThatSpares(script.partition(0), Group.CONTROL);
+    if (killAfterMillis < 0) {
+      doomed.forEach(SimNode::kill);
+      script.runFor(-killAfterMillis * MILLIS);
+    }
+    var pausing = script.clients.pause(script.spec, "other", true);
+    script.runFor(Math.max(0, killAfterMillis) * MILLIS);
+    doomed.forEach(SimNode::kill);
+    script.await(pausing);
+    script.runFor((killAfterMillis < 0 ? 1 : 5) * SECONDS);
+    assertFires(1, survivingWithout(doomed));
+
+    doomed.forEach(SimNode::start);
+    script.await(script.clients.operator().awaitRevision(spec()));
+    assertFires(1, all());
+  }
+
+  @Test
+  void nodesThatRestartWhileAPauseWaitsGoOnWithTheRevisionThatRuns() {
+    start(5, false);
+    List<SimNode> doomed = pairThatSpares(script.partition(0), Group.CONTROL);
+    doomed.forEach(SimNode::kill);
+    script.runFor(3 * SECONDS);
+    script.await(script.clients.pause(script.spec, "other", true));
+    script.runFor(3 * SECONDS);
+    restart(node -> !doomed.contains(node));
+
+    assertFires(1, survivingWithout(doomed));
+    Client newer = new SimClients("newer", script.world, script.cluster).operator();
+    space = script.await(newer.space("test"));
+    assertFires(1, survivingWithout(doomed));
+  }
+
+  @Test
+  void aHoldLapsesWithoutTheControlGroupOrPartitionZero() {
+    start(5, false);
+    holdAndDie();
+    List<SimNode> doomed =
+        script.placement(Group.CONTROL).replicas().stream()
+            .filter(script.placement(script.partition(0))::holds)
+            .limit(2)
+            .map(script.cluster::node)
+            .toList();
+    assertThat(doomed).hasSize(2).allSatisfy(SimNode::kill);
+    script.runFor(17 * SECONDS);
+    for (int key : survivingWithout(doomed)) {
+      script.await(space.within(Duration.ofSeconds(2)).write(new Done(key, -1, 0)));
+    }
+  }
+
+  @Test
+  void tasksGoOnAfterSuchAHoldWhilePartitionZeroWorks() {
+    start(5, false);
+    holdAndDie();
+    List<SimNode> doomed =
+        pair(nodes -> !survives(Group.CONTROL, nodes) && survives(script.partition(0), nodes));
+    doomed.forEach(SimNode::kill);
+    script.runFor(17 * SECONDS);
+    assertFires(1, survivingWithout(doomed));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeployIsNotSavedOnAHoldThatHasLapsed(boolean runs) {
+    start(3, runs);
+    SimProcess slow = new SimClients("deploy", script.world, script.cluster).process;
+    var patient =
+        new Client(
+            slow,
+            List.of(SimNode.addressOf(1)),
+            script.world.dice().fork(),
+            slow,
+            script.cluster::load,
+            Client.Settings.DEFAULT);
+    var deploying = deploying(patient, 2);
+    script.world.timeline().runUntil(() -> spec().isHeld(), 10 * SECONDS);
+    slow.pause();
+    // Its signs of life reach the control group, and no partition.
+    for (int second = 0; second < 17; second++) {
+      script.await(script.clients.operator().control(new ControlRequest.Attend(script.spec.id())));
+      script.runFor(SECONDS);
+    }
+    SpaceSpec held = spec();
+    assertThat(held.isHeld()).isTrue();
+    assertFires(1, all());
+
+    slow.resume();
+    SpaceSpec saved = script.await(deploying);
+    assertThat(saved.revision()).as("after a second hold").isEqualTo(held.revision() + 3);
+    script.await(script.clients.operator().awaitRevision(saved));
+    assertFires(2, all());
+  }
+
+  @Test
+  void aProgramThatANodeCannotLoadIsRefusedBeforeTheSpaceIsHeld() {
+    start(3, false);
+    script.cluster.node(2).cannotLoad = new Adding(false, 2)::equals;
+    assertThat(refusalOf(2)).contains("node 2 cannot load it: it needs more memory");
+    assertThat(spec().revision()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 3, 1", "false, 3, 3", "false, 1, 3", "true, 3, 1", "true, 1, 3"})
+  void oneThatFailsOnlyOnceItIsSavedIsReplacedAfterARestart(
+      boolean runs, int failing, int edition) {
+    start(3, runs);
+    var deploying = deploying(script.clients.operator(), 2);
+    script.world.timeline().runUntil(() -> spec().isHeld(), 10 * SECONDS);
+    for (SimNode node : script.cluster.nodes().subList(3 - failing, 3)) {
+      node.cannotLoad = new Adding(runs, 2)::equals;
+    }
+    script.await(deploying);
+    script.runFor(3 * SECONDS);
+    if (failing == 3) {
+      restart(_ -> true);
+    }
+
+    if (edition != 1) {
+      assertThat(refusalOf(9)).contains("would get another row");
+    }
+    assertThat(refusalOf(edition)).isEmpty();
+    script.await(script.clients.operator().awaitRevision(spec()));
+    assertFires(edition, all());
+  }
+
+  private void holdAndDie() {
+    Client doomed = new SimClients("deploy", script.world, script.cluster).operator();
+    var _ = deploying(doomed, 2);
+    assertThat(script.world.timeline().runUntil(() -> spec().isHeld(), 10 * SECONDS)).isTrue();
+    doomed.close();
+    script.runFor(SECONDS);
+  }
+
+  private void restart(Predicate<SimNode> which) {
+    List<SimNode> nodes = script.cluster.nodes().stream().filter(which).toList();
+    nodes.forEach(SimNode::kill);
+    nodes.forEach(SimNode::start);
+    script.runFor(8 * SECONDS);
+  }
+
+  private SpaceSpec spec() {
+    return script.cluster.map().orElseThrow().space("test").orElseThrow().spec();
+  }
+
+  private CompletableFuture<SpaceSpec> deploying(Client by, int edition) {
+    var program = new Adding(inRuns, edition);
+    Schema next = Schema.of(program, Layout.decode(spec().layout()));
+    return Upgrade.to(by, spec(), script.cluster.jarOf(program), next);
+  }
+
+  private String refusalOf(int edition) {
+    return script.await(
+        deploying(script.clients.operator(), edition)
+            .handle((_, failure) -> failure == null ? "" : failure.getMessage()));
+  }
+
+  private void assertFires(int edition, List<Integer> keys) {
+    long number = nextNumber++;
+    script.await(space.write(keys.stream().map(key -> new Add(key, number)).toList()));
+    script.runFor(SECONDS);
+    for (int key : keys) {
+      assertThat(script.await(space.readAll(Match.of(Done.class).at((long) key))))
+          .contains(new Done(key, number, edition));
+    }
+  }
+
+  private static List<Integer> all() {
+    return IntStream.range(0, PARTITIONS).boxed().toList();
+  }
+
+  private List<Integer> survivingWithout(List<SimNode> nodes) {
+    return all().stream().filter(it -> survives(script.partition(it), nodes)).toList();
+  }
+
+  private boolean survives(Group group, List<SimNode> without) {
+    return !without.stream().map(SimNode::id).allMatch(script.placement(group)::holds);
+  }
+
+  private List<SimNode> pairThatSpares(Group one, Group other) {
+    return pair(nodes -> survives(one, nodes) && survives(other, nodes));
+  }
+
+  /** Two nodes without which some partition lacks its majority. */
+  private List<SimNode> pair(Predicate<List<SimNode>> suits) {
+    List<SimNode> nodes = script.cluster.nodes();
+    return nodes.stream()
+        .flatMap(a -> nodes.stream().filter(b -> a.id() < b.id()).map(b -> List.of(a, b)))
+        .filter(suits.and(two -> survivingWithout(two).size() < PARTITIONS))
+        .findFirst()
+        .orElseThrow();
+  }
+}
