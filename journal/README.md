@@ -8,6 +8,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Calls and replies name a revision](naming-the-revision.md)
 - [What deploy checks, and how](checking-programs.md)
 - [Stopping a rule that loops](stopping-a-looping-rule.md)
+- [Whose memory is it?](whose-memory.md)
 - [One codec for tuples, messages and disk records](record-codec.md)
 - [Times, decimals, ids, sets and maps as fields](field-types.md)
 - [One shape of JSON for each type](one-shape-of-json.md)

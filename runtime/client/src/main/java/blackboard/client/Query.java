@@ -19,13 +19,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One question, answered by running the program's query here, over rows fetched from a snapshot.
  */
 record Query(AsyncSpace space, Types types, QueryDef definition, Object question) {
-  /** Past this a query is weighed, and all that run are stopped if they hold too much together. */
+  /** Past this a query is weighed, and all that run take turns if they hold too much together. */
   private static final long WORKING_BYTES = Runtime.getRuntime().maxMemory() / 64;
 
   static Query of(AsyncSpace space, Types types, Record question) {
@@ -66,20 +67,17 @@ record Query(AsyncSpace space, Types types, QueryDef definition, Object question
   }
 
   private Object answerAt(long version, Budget budget) {
-    var snapshot = new Fetching(this, version);
-    budget.begin();
+    // Even if the query's code catches a failed fetch, its answer lacks some rows.
+    var failure = new AtomicReference<@Nullable BlackboardException>();
     try {
       Object answer =
-          Objects.requireNonNull(definition.body().apply(question, snapshot), "it returned null");
-      if (snapshot.failure == null) return answer;
+          budget.run(() -> definition.body().apply(question, new Fetching(this, version, failure)));
+      if (failure.get() == null) return Objects.requireNonNull(answer, "it returned null");
     } catch (RuntimeException | VirtualMachineError e) {
-      if (snapshot.failure == null)
+      if (failure.get() == null)
         throw new Refused(Reason.INVALID, "the query " + definition.name() + " failed: " + e);
-    } finally {
-      budget.end();
     }
-    // Even if the query's code caught the failure, its answer lacks some rows.
-    throw Objects.requireNonNull(snapshot.failure);
+    throw Objects.requireNonNull(failure.get());
   }
 
   private static final class Fetching implements Snapshot {
@@ -88,9 +86,10 @@ record Query(AsyncSpace space, Types types, QueryDef definition, Object question
     private final Query query;
     private final long version;
     private final Map<Place, KeyRows<?>> fetched = new HashMap<>();
-    private @Nullable BlackboardException failure;
+    private final AtomicReference<@Nullable BlackboardException> failure;
 
-    Fetching(Query query, long version) {
+    Fetching(Query query, long version, AtomicReference<@Nullable BlackboardException> failure) {
+      this.failure = failure;
       this.query = query;
       this.version = version;
     }
@@ -132,7 +131,7 @@ record Query(AsyncSpace space, Types types, QueryDef definition, Object question
         query.space().room.take(rows.stream().mapToLong(row -> row.bytes().length).sum());
         return new KeyRows<>(key, type.codec(), version, rows, null);
       } catch (BlackboardException e) {
-        failure = e;
+        failure.set(e);
         throw e;
       }
     }

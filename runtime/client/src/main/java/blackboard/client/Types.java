@@ -204,14 +204,10 @@ final class Types {
   }
 
   private static <T> T programCode(TupleType type, Supplier<T> key) {
-    Budget budget = Budget.current();
-    budget.begin();
     try {
-      return key.get();
+      return Budget.current().run(key);
     } catch (RuntimeException | VirtualMachineError e) {
       throw new Refused(Reason.INVALID, "cannot compute the key of this " + type + ": " + e);
-    } finally {
-      budget.end();
     }
   }
 

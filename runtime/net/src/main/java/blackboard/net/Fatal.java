@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,8 @@ public final class Fatal {
   /** How long the last words may take, since stderr can be a pipe that nobody reads. */
   private static final long GRACE_NANOS = 3_000_000_000L;
 
+  private static final long RETRY_NANOS = 50_000_000;
+
   private static volatile @Nullable Fatal armed;
 
   private final Runtime runtime = Runtime.getRuntime();
@@ -25,7 +29,8 @@ public final class Fatal {
   private final Thread deadline = new Thread(null, this::haltWhenDue, "fatal", 128 << 10);
   private final String program;
   private final byte[] noMemory;
-  private volatile boolean ending;
+  private volatile @Nullable Throwable first;
+  private volatile String failedThread = "";
 
   private Fatal(String program) {
     this.program = program;
@@ -43,6 +48,7 @@ public final class Fatal {
       throw new IllegalStateException(e);
     }
     LockSupport.parkNanos(System.nanoTime() & 1);
+    var _ = fatal.describe(new OutOfMemoryError(Thread.currentThread().getName()));
     fatal.deadline.setDaemon(true);
     fatal.deadline.start();
     armed = fatal;
@@ -56,24 +62,24 @@ public final class Fatal {
   }
 
   /** Ends the process in a few seconds, if this is armed and it has not ended in good order. */
-  public static void endSoon() {
+  public static void endSoon(Throwable failure) {
     Fatal fatal = armed;
-    if (fatal != null) {
-      fatal.ending = true;
-      LockSupport.unpark(fatal.deadline);
+    if (fatal != null) fatal.note(failure);
+  }
+
+  /** Later failures may only follow from the first. */
+  private synchronized void note(Throwable failure) {
+    if (first == null) {
+      failedThread = Thread.currentThread().getName();
+      first = failure;
+      LockSupport.unpark(deadline);
     }
   }
 
   private void end(Throwable failure) {
     try {
-      endSoon();
-      try {
-        System.err.println(
-            program + ": stopping, because thread " + Thread.currentThread().getName() + " failed");
-        failure.printStackTrace();
-      } catch (OutOfMemoryError _) {
-        err.write(noMemory);
-      }
+      note(failure);
+      err.write(lastWords());
     } catch (IOException _) {
       // There is nobody to tell.
     } finally {
@@ -81,8 +87,29 @@ public final class Fatal {
     }
   }
 
+  /** A full heap often has room again in a moment, when whoever filled it has failed too. */
+  private byte[] lastWords() {
+    long due = System.nanoTime() + GRACE_NANOS / 2;
+    do {
+      try {
+        return describe(first);
+      } catch (OutOfMemoryError _) {
+        LockSupport.parkNanos(RETRY_NANOS);
+      }
+    } while (System.nanoTime() - due < 0);
+    return noMemory;
+  }
+
+  private byte[] describe(@Nullable Throwable failure) {
+    var text = new StringWriter();
+    text.append(program).append(": stopping, because thread ");
+    text.append(failedThread).append(" failed\n");
+    if (failure != null) failure.printStackTrace(new PrintWriter(text));
+    return text.toString().getBytes(UTF_8);
+  }
+
   private void haltWhenDue() {
-    while (!ending) LockSupport.park();
+    while (first == null) LockSupport.park();
     long due = System.nanoTime() + GRACE_NANOS;
     for (long left = GRACE_NANOS; left > 0; left = due - System.nanoTime()) {
       LockSupport.parkNanos(left);

@@ -142,6 +142,9 @@ final class NodeCommand implements Callable<Integer> {
       } else if (e.getCause() instanceof DamagedException damaged) {
         throw new CommandException(
             damaged.getMessage() + "; start the node again to repair it from its peers", damaged);
+      } else if (!node.serving().isCompletedExceptionally()) {
+        // Once it has served, this is no mistake of the user's, so it needs its trace.
+        Fatal.failed(e);
       }
       throw e;
     }

@@ -2,6 +2,8 @@ package blackboard.program;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 public final class Budget {
   /** The processor time that one task may use. Time spent paused or waiting does not count. */
   public static final long CPU_MILLIS = 5_000;
+
+  /** A piece that runs on so long after its verdict is in a call that has no checks. */
+  static final long STUCK_NANOS = 5_000_000_000L;
 
   private static final ThreadLocal<Budget> CURRENT = ThreadLocal.withInitial(Watchdog::newBudget);
   private static final VarHandle CALL;
@@ -23,14 +28,13 @@ public final class Budget {
     }
   }
 
-  /** Thrown inside a program's code that has overrun. That code cannot catch it. */
+  /** Thrown inside a program's code that has passed a limit. That code cannot catch it. */
   public static final class Exceeded extends VirtualMachineError {
-    Exceeded(String message) {
+    /** The message says which limit. */
+    public Exceeded(String message) {
       super(message);
     }
   }
-
-  private record Verdict(long call, String reason) {}
 
   /** Rises at each outermost begin and end, so it is odd while a program's code runs. */
   private long call;
@@ -38,8 +42,12 @@ public final class Budget {
   /** What a piece may allocate before it is first weighed, if less than usual. */
   volatile long unweighedBytes = Long.MAX_VALUE;
 
+  /** The watchdog reads it only for a piece that has run for a while. */
+  boolean repeatable;
+
   private int depth;
   private volatile @Nullable Verdict verdict;
+  private volatile Retrial.@Nullable Terms trial;
 
   Budget() {}
 
@@ -49,7 +57,59 @@ public final class Budget {
 
   /** How many tasks of this process were stopped for the memory that they held. */
   public static int hoardersStopped() {
-    return Watchdog.hoardersStopped();
+    return Watchdog.HOARDERS_STOPPED.get();
+  }
+
+  /** Whether a piece that was stopped for memory is being run again. */
+  public static boolean isJudgingMemory() {
+    return Retrial.isUnderWay();
+  }
+
+  /** From now on, this process keeps some memory that no program's code can take. */
+  public static void keepReserve() {
+    Reserve.keep();
+  }
+
+  /** What of the heap is kept so. It is free to all other code. */
+  public static long reserveBytes() {
+    return Reserve.bytes();
+  }
+
+  /** The threads whose pieces were told to stop some seconds ago, and still run. */
+  public static List<Thread> stuckThreads() {
+    return Watchdog.threadsThatIgnore(STUCK_NANOS);
+  }
+
+  /** Runs a piece that changes nothing, and again if another's memory may have stopped it. */
+  public <T extends @Nullable Object> T run(Supplier<T> piece) {
+    try {
+      beginRepeatable();
+      try {
+        return piece.get();
+      } finally {
+        end();
+      }
+    } catch (RuntimeException | Error failure) {
+      Retrial retrial = retrial(failure);
+      if (retrial == null) throw failure;
+      return retrial.decide(
+          () -> run(piece),
+          () -> {
+            throw failure;
+          });
+    }
+  }
+
+  /** For the piece that has just ended with this failure; null unless that was for memory. */
+  public @Nullable Retrial retrial(Throwable failure) {
+    if (depth > 0) return null;
+    Verdict last = verdict;
+    Verdict.Memory memory = last != null && last.piece() == call - 1 ? last.memory() : null;
+    if (memory == null && failure instanceof OutOfMemoryError) {
+      Watchdog.HOARDERS_STOPPED.incrementAndGet();
+      memory = new Verdict.Memory(0, Watchdog.heldByOthers(this), true);
+    }
+    return memory == null ? null : new Retrial(this, memory, trialOf(call - 1));
   }
 
   /** Waits, for two seconds at most, until the pieces that run now on any thread have ended. */
@@ -59,7 +119,17 @@ public final class Budget {
 
   /** Starts a piece of a program's code. Pieces may nest; the outermost one has the budget. */
   public void begin() {
+    begin(false);
+  }
+
+  /** The same, for a caller that asks for a {@link #retrial} if the piece fails. */
+  public void beginRepeatable() {
+    begin(true);
+  }
+
+  private void begin(boolean mayRepeat) {
     if (depth++ == 0) {
+      repeatable = mayRepeat;
       CALL.setOpaque(this, call + 1);
     }
   }
@@ -87,8 +157,8 @@ public final class Budget {
   public static void check() {
     Budget budget = current();
     Verdict verdict = budget.verdict;
-    if (verdict != null && verdict.call == budget.call) {
-      throw new Exceeded(verdict.reason);
+    if (verdict != null && verdict.piece() == budget.call) {
+      throw new Exceeded(verdict.reason());
     }
   }
 
@@ -99,7 +169,29 @@ public final class Budget {
   }
 
   /** Makes the checks throw for as long as that piece runs. */
-  void stop(long piece, String reason) {
-    verdict = new Verdict(piece, reason);
+  void stop(Verdict given) {
+    verdict = given;
+  }
+
+  boolean isStopped() {
+    return hasIgnoredFor(0);
+  }
+
+  boolean hasIgnoredFor(long nanos) {
+    Verdict last = verdict;
+    return last != null && last.piece() == running() && System.nanoTime() - last.nanos() >= nanos;
+  }
+
+  long nextPiece() {
+    return call + 1;
+  }
+
+  void tryNext(Retrial.Terms terms) {
+    trial = terms;
+  }
+
+  Retrial.@Nullable Terms trialOf(long piece) {
+    Retrial.Terms last = trial;
+    return last != null && last.piece() == piece ? last : null;
   }
 }

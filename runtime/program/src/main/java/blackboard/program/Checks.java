@@ -2,6 +2,7 @@ package blackboard.program;
 
 import static java.lang.constant.ConstantDescs.CD_CallSite;
 import static java.lang.constant.ConstantDescs.CD_int;
+import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
 import blackboard.api.Program;
@@ -11,7 +12,6 @@ import java.lang.classfile.ClassHierarchyResolver.ClassHierarchyInfo;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
-import java.lang.classfile.CodeModel;
 import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.TypeKind;
@@ -20,6 +20,8 @@ import java.lang.classfile.instruction.ExceptionCatch;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
+import java.lang.classfile.instruction.LineNumber;
+import java.lang.classfile.instruction.NewMultiArrayInstruction;
 import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
 import java.lang.classfile.instruction.NewReferenceArrayInstruction;
@@ -32,29 +34,51 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.AccessFlag;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Rewrites a program's classes so that a task can be stopped. Each loop, and each method that calls
- * another, gets a budget check; each array's size is checked; and no handler sees the errors that
- * stop a task. Public only because the rewritten code calls it.
+ * another or that the JDK may call, gets a budget check; each array's size is checked; and no
+ * handler sees the errors that stop a task. Public only because the rewritten code calls it.
  */
 public final class Checks {
   /** One larger array could leave the node's other threads without memory. */
-  private static final long MAX_ARRAY_BYTES = Runtime.getRuntime().maxMemory() / 4;
+  private static final long MAX_ARRAY_BYTES = Heap.BYTES / 4;
 
   private static final int GUESSED_BYTES = 512;
-  private static final int ROOMY_METHOD_BYTES = 8 << 10;
+  private static final int ARRAY_HEADER_BYTES = 16;
+  private static final int REFERENCE_BYTES = 4;
+
+  /** The lengths under which methods get every check, tried in turn until a class fits its file. */
+  private static final List<Integer> ROOMY_METHOD_BYTES = List.of(Integer.MAX_VALUE, 8 << 10, 0);
+
+  /** The JVM compiles no method of twice this length, so a longer one should not grow much. */
+  private static final int COMPILED_METHOD_BYTES = 4000;
+
   private static final ClassDesc SELF = ClassDesc.of(Checks.class.getName());
   private static final ClassDesc FATAL = ClassDesc.of(VirtualMachineError.class.getName());
   private static final DynamicCallSiteDesc CHECK =
       DynamicCallSiteDesc.of(
           ConstantDescs.ofCallsiteBootstrap(SELF, "link", CD_CallSite), "check", MTD_void);
 
-  private Checks() {}
+  private final ProgramCode code;
+  private final boolean smallHeap;
+  private final StandIns standIns;
+  private final Callbacks callbacks;
+
+  private Checks(ProgramCode code, boolean smallHeap) {
+    this.code = code;
+    this.smallHeap = smallHeap;
+    standIns = new StandIns(code);
+    callbacks = new Callbacks(code);
+  }
 
   /** Links a check to the call site of the program that it is in. */
   public static CallSite link(MethodHandles.Lookup caller, String name, MethodType type) {
@@ -64,23 +88,51 @@ public final class Checks {
   /** Passes the length of an array that is about to be made, unless it is too large. */
   public static int length(int length, int elementBytes) {
     if ((long) length * elementBytes > MAX_ARRAY_BYTES) {
-      throw tooLarge(length);
+      throw tooLarge(Integer.toString(length));
     }
-    if (Watchdog.HEAP_IS_SMALL && length > 0) {
-      Watchdog.allocating(length * elementBytes);
-    }
+    allocating(length > 0 ? length * elementBytes : 0);
     return length;
   }
 
-  /**
-   * Comes before each new object, and each call that leaves the program, where the heap is small.
-   */
-  public static void allocating() {
-    Watchdog.allocating(GUESSED_BYTES);
+  /** Comes before an array of arrays is made, which is one step however many they are. */
+  public static void lengths(int[] lengths, int elementBytes) {
+    double elements = 1;
+    double bytes = 0;
+    for (int i = 0; i < lengths.length; i++) {
+      if (lengths[i] < 0) return;
+      bytes += elements * (ARRAY_HEADER_BYTES + REFERENCE_BYTES);
+      elements *= lengths[i];
+    }
+    bytes += elements * elementBytes;
+    if (bytes > MAX_ARRAY_BYTES) {
+      throw tooLarge(
+          Arrays.stream(lengths).mapToObj(Integer::toString).collect(Collectors.joining(" by ")));
+    }
+    allocating((int) bytes);
   }
 
-  private static Budget.Exceeded tooLarge(int length) {
+  /** Comes before each new object, and each call that leaves the program. */
+  public static void allocating() {
+    allocating(GUESSED_BYTES);
+  }
+
+  private static void allocating(int bytes) {
+    if (Heap.IS_SMALL) {
+      Watchdog.allocating(bytes);
+    } else if (Reserve.isSpent()) {
+      Watchdog.reserveIsSpent();
+      Budget.check();
+    }
+  }
+
+  private static Budget.Exceeded tooLarge(String length) {
     return new Budget.Exceeded("an array of " + length + " elements needs too much memory");
+  }
+
+  /** Whether this is a budget check, which changes nothing that a method computes. */
+  static boolean isCheck(CodeElement element) {
+    return element instanceof InvokeDynamicInstruction call
+        && call.bootstrapMethod().owner().equals(SELF);
   }
 
   /** The classes to load, by internal name, without the methods that the program cannot reach. */
@@ -98,26 +150,24 @@ public final class Checks {
         own.orElse(ClassHierarchyResolver.ofClassLoading(Program.class.getClassLoader()));
     var files = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(resolver));
     var classes = new TreeMap<>(code.shells());
-    var standIns = new StandIns(code);
-    code.classes()
-        .forEach((name, type) -> {
-          try {
-            classes.put(
-                name, rewrite(files, type, code, standIns, smallHeap ? Integer.MAX_VALUE : 0));
-          } catch (IllegalArgumentException e) {
-            if (!smallHeap) throw e;
-            // What loads on a large heap must load here, though a method has no room for more
-            // calls.
-            classes.put(name, rewrite(files, type, code, standIns, ROOMY_METHOD_BYTES));
-          }
-        });
-    classes.putAll(standIns.classes());
+    var checks = new Checks(code, smallHeap);
+    code.classes().forEach((name, type) -> classes.put(name, checks.rewriteToFit(files, type)));
+    classes.putAll(checks.standIns.classes());
     return classes;
   }
 
-  /** Methods of under {@code watchedBytes} report what they allocate. */
-  private static byte[] rewrite(
-      ClassFile files, ClassModel type, ProgramCode code, StandIns standIns, int watchedBytes) {
+  /** What has loaded once must load on every node, though a method has no room for more calls. */
+  private byte[] rewriteToFit(ClassFile files, ClassModel type) {
+    for (int i = 0; ; i++) {
+      try {
+        return rewrite(files, type, ROOMY_METHOD_BYTES.get(i));
+      } catch (IllegalArgumentException e) {
+        if (i == ROOMY_METHOD_BYTES.size() - 1) throw e;
+      }
+    }
+  }
+
+  private byte[] rewrite(ClassFile files, ClassModel type, int roomyBytes) {
     return files.transformClass(
         type,
         (builder, element) -> {
@@ -127,9 +177,9 @@ public final class Checks {
             builder.transformMethod(
                 method,
                 (rewritten, part) -> {
-                  if (part instanceof CodeModel body) {
-                    boolean watched = ((CodeAttribute) body).codeLength() < watchedBytes;
-                    rewritten.withCode(to -> rewrite(body, method, code, standIns, watched, to));
+                  if (part instanceof CodeAttribute body) {
+                    boolean roomy = body.codeLength() < roomyBytes;
+                    rewritten.withCode(to -> rewrite(body, method, roomy, to));
                   } else {
                     rewritten.with(part);
                   }
@@ -138,13 +188,7 @@ public final class Checks {
         });
   }
 
-  private static void rewrite(
-      CodeModel body,
-      MethodModel method,
-      ProgramCode code,
-      StandIns standIns,
-      boolean watched,
-      CodeBuilder to) {
+  private void rewrite(CodeAttribute body, MethodModel method, boolean roomy, CodeBuilder to) {
     // These come first in the exception table, so they win over the program's own handlers.
     var rethrows = new ArrayList<Label>();
     for (ExceptionCatch handler : body.exceptionHandlers()) {
@@ -153,34 +197,47 @@ public final class Checks {
     }
     // A lambda is synthetic, and may be the body of a loop inside the JDK.
     if (method.flags().has(AccessFlag.SYNTHETIC)
+        || (roomy && callbacks.includes(method))
         || body.elementStream().anyMatch(InvokeInstruction.class::isInstance)) {
+      firstLine(body).ifPresent(to::with);
       to.invokedynamic(CHECK);
     }
+    boolean watched = roomy && (smallHeap || body.codeLength() < COMPILED_METHOD_BYTES);
     var passed = new HashSet<Label>();
     for (CodeElement element : body) {
       switch (element) {
         case LabelTarget target -> passed.add(target.label());
         case NewPrimitiveArrayInstruction array -> checkLength(to, bytes(array.typeKind()));
         case NewReferenceArrayInstruction _ -> checkLength(to, 8);
+        case NewMultiArrayInstruction array when roomy -> checkLengths(to, array, body.maxLocals());
         default -> {
           if (Flow.targets(element).stream().anyMatch(passed::contains)) {
             to.invokedynamic(CHECK);
           }
         }
       }
-      if (watched && mayAllocate(element, code)) {
+      if (watched && mayAllocate(element)) {
         to.invokestatic(SELF, "allocating", MTD_void);
       }
-      standIns.write(element, to);
+      standIns.write(element, roomy, to);
     }
     rethrows.forEach(label -> to.labelBinding(label).athrow());
   }
 
-  /** Arithmetic is left alone, so that a tight loop costs what it did. */
-  private static boolean mayAllocate(CodeElement element, ProgramCode code) {
+  private static Optional<CodeElement> firstLine(CodeAttribute body) {
+    return body.elementStream().filter(LineNumber.class::isInstance).findFirst();
+  }
+
+  /**
+   * Arithmetic is left alone, so that a tight loop costs what it did. So is the API on a large
+   * heap, where a task's outputs are bounded well enough.
+   */
+  private boolean mayAllocate(CodeElement element) {
     if (element instanceof InvokeInstruction call) {
       String owner = call.owner().asInternalName();
-      return !owner.equals("java/lang/Math") && !code.classes().containsKey(owner);
+      return !owner.equals("java/lang/Math")
+          && !code.classes().containsKey(owner)
+          && (smallHeap || (owner.startsWith("java/") && !call.name().equalsString("<init>")));
     }
     return element instanceof NewObjectInstruction || element instanceof InvokeDynamicInstruction;
   }
@@ -188,6 +245,25 @@ public final class Checks {
   private static void checkLength(CodeBuilder to, int elementBytes) {
     to.loadConstant(elementBytes)
         .invokestatic(SELF, "length", MethodTypeDesc.of(CD_int, CD_int, CD_int));
+  }
+
+  /** The lengths are on the stack, and go through spare locals. */
+  private static void checkLengths(CodeBuilder to, NewMultiArrayInstruction array, int spare) {
+    int count = array.dimensions();
+    for (int i = count - 1; i >= 0; i--) {
+      to.istore(spare + i);
+    }
+    to.loadConstant(count).newarray(TypeKind.INT);
+    ClassDesc element = array.arrayType().asSymbol();
+    for (int i = 0; i < count; i++) {
+      to.dup().loadConstant(i).iload(spare + i).iastore();
+      element = element.componentType();
+    }
+    to.loadConstant(bytes(TypeKind.from(element)))
+        .invokestatic(SELF, "lengths", MethodTypeDesc.of(CD_void, CD_int.arrayType(), CD_int));
+    for (int i = 0; i < count; i++) {
+      to.iload(spare + i);
+    }
   }
 
   private static int bytes(TypeKind element) {

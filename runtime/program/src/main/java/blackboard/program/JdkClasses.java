@@ -1,6 +1,10 @@
 package blackboard.program;
 
+import java.lang.reflect.Method;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The JDK's classes that a program names. */
 final class JdkClasses {
@@ -21,6 +25,14 @@ final class JdkClasses {
 
   static boolean isEnum(String internalName) {
     return find(internalName, false).filter(Enum.class::isAssignableFrom).isPresent();
+  }
+
+  /** The names of a class's public methods, if it is the JDK's. */
+  static Set<String> methodsOf(String internalName) {
+    return find(internalName, false).stream()
+        .flatMap(type -> Stream.of(type.getMethods()))
+        .map(Method::getName)
+        .collect(Collectors.toSet());
   }
 
   private static Optional<Class<?>> find(String internalName, boolean initialize) {

@@ -73,7 +73,7 @@ public final class Programs {
     Map<String, byte[]> classes =
         readingClasses(() -> {
           Purity.check(code);
-          return Checks.insert(code, Watchdog.HEAP_IS_SMALL);
+          return Checks.insert(code, Heap.IS_SMALL);
         });
     var order = new LinkedHashSet<String>();
     if (!code.isEarlyEdition()) {
@@ -81,9 +81,9 @@ public final class Programs {
     }
     order.addAll(classes.keySet());
     JdkClasses.initializeFor(code);
-    var loader = new ProgramLoader(classes);
-    Watchdog.watch(loader);
     return start(() -> {
+      var loader = new ProgramLoader(classes);
+      Watchdog.watch(loader);
       // An initializer that failed inside a task would break its class until the next restart.
       for (String name : order) {
         Class.forName(name.replace('/', '.'), true, loader);

@@ -113,7 +113,7 @@ final class Sieve {
             switch (element) {
               case FieldInstruction get -> get.name().equalsString(field);
               case LoadInstruction _, ReturnInstruction _ -> true;
-              default -> !(element instanceof Instruction);
+              default -> !(element instanceof Instruction) || Checks.isCheck(element);
             });
   }
 

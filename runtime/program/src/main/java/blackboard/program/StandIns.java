@@ -5,6 +5,7 @@ import static java.lang.constant.ConstantDescs.CD_Object;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
+import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
@@ -23,7 +24,8 @@ import java.util.regex.Pattern;
 /**
  * Turns a program's calls of the JDK's shuffling factories, and its references to them, to {@link
  * FixedOrder}. They go through a generated class, which has a method for each overload in use.
- * Calls that would start threads or ask the machine's locale go to {@link Portable}.
+ * Calls that would start threads or ask the machine's locale go to {@link Portable}, and those that
+ * could run for ever to {@link Stoppable}.
  */
 final class StandIns {
   private static final String BRIDGES = "blackboard/program/Bridges";
@@ -57,6 +59,24 @@ final class StandIns {
           """,
           Pattern.COMMENTS);
 
+  private static final ClassDesc STOPPABLE = ClassDesc.of(Stoppable.class.getName());
+  private static final Pattern ENDLESS_VIRTUAL =
+      Pattern.compile(
+          """
+          java/lang/String\\.(matches|replaceAll|replaceFirst|split|splitWithDelimiters|repeat)\\(.*
+          | java/util/regex/Pattern\\.(matcher|split\\w*|as\\w*Predicate)\\(.*
+          | java/util/regex/Matcher\\.reset\\(L.*
+          """,
+          Pattern.COMMENTS);
+  private static final Pattern POWER = Pattern.compile("java/math/Big\\w+\\.pow\\(I\\).*");
+  private static final Pattern MAKES_ELEMENTS =
+      Pattern.compile(
+          """
+          java/.*\\.( range | rangeClosed | iterate | generate | ints | longs | doubles | datesUntil
+              | boxed | mapToObj )\\(.*\\)Ljava/util/stream/(Int|Long|Double)?Stream;
+          """,
+          Pattern.COMMENTS);
+
   private final ProgramCode code;
   private final Set<DirectMethodHandleDesc> used = new LinkedHashSet<>();
 
@@ -64,15 +84,14 @@ final class StandIns {
     this.code = code;
   }
 
-  /** Writes an element of a method's code, or what replaces it. */
-  void write(CodeElement element, CodeBuilder to) {
+  /**
+   * Writes an element of a method's code, or what replaces it.
+   *
+   * @param roomy whether the method may grow
+   */
+  void write(CodeElement element, boolean roomy, CodeBuilder to) {
     switch (element) {
-      case InvokeInstruction call ->
-          standIn(Member.of(call.method()))
-              .ifPresentOrElse(
-                  other ->
-                      to.invokestatic(other.owner(), other.methodName(), other.invocationType()),
-                  () -> to.with(call));
+      case InvokeInstruction call -> write(call, roomy, to);
       case InvokeDynamicInstruction dynamic
           when Member.usedBy(dynamic).stream().anyMatch(member -> standIn(member).isPresent()) ->
           to.invokedynamic(
@@ -84,6 +103,21 @@ final class StandIns {
                       .map(this::replace)
                       .toArray(ConstantDesc[]::new)));
       default -> to.with(element);
+    }
+  }
+
+  private void write(InvokeInstruction call, boolean roomy, CodeBuilder to) {
+    Member member = Member.of(call.method());
+    // These classes can be extended, so a call on super, or a reference, must stay as it is.
+    boolean isPower =
+        call.opcode() == Opcode.INVOKEVIRTUAL && POWER.matcher(whole(member)).matches();
+    (isPower ? Optional.of(withReceiver(STOPPABLE, member)) : standIn(member))
+        .ifPresentOrElse(
+            other -> to.invokestatic(other.owner(), other.methodName(), other.invocationType()),
+            () -> to.with(call));
+    if (roomy && MAKES_ELEMENTS.matcher(whole(member)).matches()) {
+      ClassDesc stream = call.typeSymbol().returnType();
+      to.invokestatic(STOPPABLE, "checked", MethodTypeDesc.of(stream, stream));
     }
   }
 
@@ -121,24 +155,36 @@ final class StandIns {
     if (shuffles(member)) {
       return Optional.of(bridge(member));
     }
-    String whole = member.owner() + "." + member.name() + member.descriptor();
+    String whole = whole(member);
     boolean pinsLocale = !code.isEarlyEdition();
     if (THREADED.matcher(whole).matches()
         || (pinsLocale && LOCALIZED_STATIC.matcher(whole).matches())) {
-      return Optional.of(portable(member, ""));
+      return Optional.of(handle(PORTABLE, member, ""));
     } else if (pinsLocale && LOCALIZED_VIRTUAL.matcher(whole).matches()) {
-      return Optional.of(portable(member, "L" + member.owner() + ";"));
+      return Optional.of(withReceiver(PORTABLE, member));
     } else if (whole.endsWith(".parallelStream()Ljava/util/stream/Stream;")
         && !code.inherited(member).isEmpty()) {
-      return Optional.of(portable(member, "Ljava/util/Collection;"));
+      return Optional.of(handle(PORTABLE, member, "Ljava/util/Collection;"));
+    } else if (ENDLESS_VIRTUAL.matcher(whole).matches()) {
+      return Optional.of(withReceiver(STOPPABLE, member));
+    } else if (whole.startsWith("java/util/regex/Pattern.matches(")) {
+      return Optional.of(handle(STOPPABLE, member, ""));
     }
     return Optional.empty();
   }
 
-  private static DirectMethodHandleDesc portable(Member member, String receiver) {
+  private static String whole(Member member) {
+    return member.owner() + "." + member.name() + member.descriptor();
+  }
+
+  private static DirectMethodHandleDesc withReceiver(ClassDesc owner, Member member) {
+    return handle(owner, member, "L" + member.owner() + ";");
+  }
+
+  private static DirectMethodHandleDesc handle(ClassDesc owner, Member member, String receiver) {
     return MethodHandleDesc.of(
         DirectMethodHandleDesc.Kind.STATIC,
-        PORTABLE,
+        owner,
         member.name(),
         "(" + receiver + member.descriptor().substring(1));
   }

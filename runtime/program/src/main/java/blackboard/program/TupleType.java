@@ -196,14 +196,10 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
   }
 
   private <T> Optional<T> tryOn(byte[] bytes, Function<Object, T> programCode) {
-    Budget budget = Budget.current();
-    budget.begin();
     try {
-      return Optional.of(programCode.apply(codec.decode(bytes)));
+      return Optional.of(Budget.current().run(() -> programCode.apply(codec.decode(bytes))));
     } catch (RuntimeException | Error _) {
       return Optional.empty();
-    } finally {
-      budget.end();
     }
   }
 

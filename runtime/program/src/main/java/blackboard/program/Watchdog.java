@@ -1,7 +1,5 @@
 package blackboard.program;
 
-import com.sun.management.ThreadMXBean;
-import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -14,10 +12,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 
-/**
- * The one thread that looks for tasks that have overrun. It reads a thread's clocks only after
- * seeing the same task twice, so short tasks never pay for them.
- */
+/** The one thread that looks for pieces of programs' code that have overrun. */
 final class Watchdog {
   private static final long TICK_NANOS = 25_000_000;
 
@@ -27,17 +22,14 @@ final class Watchdog {
   /** Switching checks on or off recompiles a program, so they stay on in case more tasks loop. */
   private static final int CHECKING_TICKS = 400;
 
-  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
-
   private static final Queue<Watched> THREADS = new ConcurrentLinkedQueue<>();
   private static final Map<ProgramLoader, Integer> TICKS_LEFT =
       Collections.synchronizedMap(new WeakHashMap<>());
   private static final AtomicBoolean STARTED = new AtomicBoolean();
+  private static final Thread THREAD =
+      Thread.ofPlatform().name("task-watchdog").daemon().unstarted(Watchdog::run);
 
   private static final AtomicInteger BUDGETS = new AtomicInteger();
-
-  /** A task can fill a heap this small between two ticks, so tasks keep watch themselves. */
-  static final boolean HEAP_IS_SMALL = HEAP_BYTES < 256 << 20;
 
   private static final int BYTES_PER_GLANCE = 64 << 10;
   private static final int INTS_PER_CACHE_LINE = 16;
@@ -48,8 +40,11 @@ final class Watchdog {
    */
   private static final int[] ALLOCATED = new int[COUNTERS * INTS_PER_CACHE_LINE];
 
-  private static final AtomicInteger HOARDERS_STOPPED = new AtomicInteger();
+  static final AtomicInteger HOARDERS_STOPPED = new AtomicInteger();
   private static final long MAX_AWAIT_NANOS = 2_000_000_000;
+
+  private static final String TOO_LONG =
+      "it ran for more than " + Budget.CPU_MILLIS / 1000 + " s of processor time";
 
   private static final Object LOOKING = new Object();
   private static volatile long usedBytesAtLastLook;
@@ -68,7 +63,7 @@ final class Watchdog {
   static void watch(ProgramLoader program) {
     TICKS_LEFT.put(program, 0);
     if (!STARTED.getAndSet(true)) {
-      Thread.ofPlatform().name("task-watchdog").daemon().start(Watchdog::run);
+      THREAD.start();
     }
   }
 
@@ -84,8 +79,33 @@ final class Watchdog {
     }
   }
 
-  static int hoardersStopped() {
-    return HOARDERS_STOPPED.get();
+  static void wake() {
+    LockSupport.unpark(THREAD);
+  }
+
+  /** Called by whichever thread first misses the {@link Reserve}. The others wait here. */
+  static void reserveIsSpent() {
+    synchronized (LOOKING) {
+      if (Reserve.isSpent()) {
+        THREADS.forEach(Watched::look);
+        Scales.stopAll(THREADS);
+        startChecksOfStopped();
+        Reserve.forget();
+      }
+    }
+  }
+
+  static long heldByOthers(Budget own) {
+    synchronized (LOOKING) {
+      return Scales.heldByOthers(own, THREADS);
+    }
+  }
+
+  static List<Thread> threadsThatIgnore(long nanos) {
+    return THREADS.stream()
+        .filter(watched -> watched.budget.hasIgnoredFor(nanos))
+        .map(watched -> watched.thread)
+        .toList();
   }
 
   static void awaitRunningTasks() {
@@ -106,8 +126,10 @@ final class Watchdog {
       // meanwhile.
       synchronized (LOOKING) {
         if (hasHeapMoved()) {
-          THREADS.forEach(Watched::lookClosely);
-          usedBytesAtLastLook = usedBytes();
+          // The first look starts the clocks of a piece that is new.
+          THREADS.forEach(Watched::look);
+          look();
+          usedBytesAtLastLook = Heap.usedBytes();
         }
       }
     }
@@ -115,11 +137,7 @@ final class Watchdog {
   }
 
   private static boolean hasHeapMoved() {
-    return Math.abs(usedBytes() - usedBytesAtLastLook) > HEAP_BYTES / 16;
-  }
-
-  private static long usedBytes() {
-    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+    return Math.abs(Heap.usedBytes() - usedBytesAtLastLook) > Heap.BYTES / 16;
   }
 
   private static void run() {
@@ -134,13 +152,40 @@ final class Watchdog {
   }
 
   private static void tick() {
-    boolean longTask = false;
-    for (Watched watched : THREADS) {
-      longTask |= watched.look();
-    }
+    reserveIsSpent();
+    Reserve.renew();
+    boolean longTask = look() || Retrial.isUnderWay();
     LockSupport.parkNanos(longTask ? CLOSE_TICK_NANOS : TICK_NANOS);
     if (!longTask) {
       TICKS_LEFT.replaceAll(Watchdog::countDown);
+    }
+  }
+
+  /** Returns whether any piece that can be stopped has run since the last look. */
+  private static boolean look() {
+    synchronized (LOOKING) {
+      boolean longTask = false;
+      for (Watched watched : THREADS) {
+        if (watched.look() && !watched.budget.hasIgnoredFor(Budget.STUCK_NANOS)) {
+          longTask = true;
+          if (watched.cpuNanos > Budget.CPU_MILLIS * 1_000_000 && !watched.budget.isStopped()) {
+            watched.budget.stop(new Verdict(watched.piece, TOO_LONG, System.nanoTime(), null));
+          }
+        }
+      }
+      if (longTask) {
+        Scales.weigh(THREADS);
+      }
+      startChecksOfStopped();
+      return longTask;
+    }
+  }
+
+  private static void startChecksOfStopped() {
+    for (Watched watched : THREADS) {
+      if (watched.budget.isStopped()) {
+        startChecks(watched.thread);
+      }
     }
   }
 
@@ -164,75 +209,6 @@ final class Watchdog {
         program.setChecking(true);
         TICKS_LEFT.put(program, CHECKING_TICKS);
       }
-    }
-  }
-
-  /** Loaded on first use, since the management classes slow a small node's start. */
-  private static final class Clocks {
-    static final ThreadMXBean THREAD = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-  }
-
-  private static final class Watched {
-    final Thread thread = Thread.currentThread();
-    final Budget budget = new Budget();
-    long piece;
-    long startCpuNanos = -1;
-    long startAllocated;
-    long leastUsed;
-    long nextWeighing;
-
-    /** Starts the clocks of a task that is seen for the first time, too. */
-    synchronized void lookClosely() {
-      if (!look()) {
-        look();
-      }
-    }
-
-    /** Returns whether the thread is still in the task that it was in last time. */
-    synchronized boolean look() {
-      long running = budget.running();
-      if (running == 0 || running != piece) {
-        piece = running;
-        startCpuNanos = -1;
-        return false;
-      }
-      // A virtual thread has no clock of its own, so it is held to the wall clock.
-      long cpuNanos =
-          thread.isVirtual()
-              ? System.nanoTime()
-              : Clocks.THREAD.getThreadCpuTime(thread.threadId());
-      long allocated = Clocks.THREAD.getThreadAllocatedBytes(thread.threadId());
-      if (startCpuNanos == -1) {
-        startCpuNanos = cpuNanos;
-        startAllocated = allocated;
-        leastUsed = usedBytes();
-        nextWeighing = Math.min(HEAP_BYTES / 6, budget.unweighedBytes);
-      } else if (cpuNanos - startCpuNanos > Budget.CPU_MILLIS * 1_000_000) {
-        stop("it ran for more than " + Budget.CPU_MILLIS / 1000 + " s of processor time");
-      } else if (holdsTooMuch(allocated - startAllocated)) {
-        HOARDERS_STOPPED.incrementAndGet();
-        stop("it held more than a sixth of the node's memory");
-      }
-      return true;
-    }
-
-    /**
-     * In a full heap the node's own threads may fail first, and so would the next leader's. Only a
-     * collection tells a hoard from garbage, so ask for one, but less often each time.
-     */
-    private boolean holdsTooMuch(long allocated) {
-      leastUsed = Math.min(leastUsed, usedBytes());
-      if (allocated < nextWeighing || usedBytes() - leastUsed < HEAP_BYTES / 6) {
-        return false;
-      }
-      nextWeighing = allocated + allocated / 2;
-      System.gc();
-      return usedBytes() - leastUsed > HEAP_BYTES / 6;
-    }
-
-    private void stop(String reason) {
-      budget.stop(piece, reason);
-      startChecks(thread);
     }
   }
 }

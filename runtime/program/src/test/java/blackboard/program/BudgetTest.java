@@ -14,8 +14,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class BudgetTest {
-  private static final String RECURSION =
-      "static long f(int n) { try { return n == 0 ? 1 : f(n - 1) + f(n - 1); } finally { n++; } }";
+  private static final String MEMBERS =
+      """
+      static long f(int n) { try { return n == 0 ? 1 : f(n - 1) + f(n - 1); } finally { n++; } }
+      static long twice(long x) { return 2 * x; }
+      static boolean isEven(long x) { return x % 2 == 0; }
+      static class Ring implements Iterator<Ring> {
+        public boolean hasNext() { return true; }
+        public Ring next() { return this; }
+      }
+      static final String TEXT = "1,".repeat(60), REGEX = "(.*,){20}P";
+      """;
 
   @TempDir Path folder;
 
@@ -28,9 +37,24 @@ class BudgetTest {
         "Stream.iterate(0, x -> x).forEach(x -> {});",
         "try { while (j.id() > 0) {} } catch (Throwable t) { return; }",
         "try { while (j.id() > 0) {} } finally { return; }",
+        "LongStream.iterate(0, P::isEven, P::twice).count();",
+        "Stream.iterate(new Ring(), Ring::next).forEach(Objects::requireNonNull);",
+        "new Ring().forEachRemaining(Objects::requireNonNull);",
+        "LongStream.range(0, Long.MAX_VALUE).map(Math::abs).sum();",
+        "Stream.generate(Object::new).forEach(Objects::requireNonNull);",
+        "new Random(1).doubles().sum();",
+        "TEXT.matches(REGEX);",
+        "Stream.of(REGEX).anyMatch(TEXT::matches);",
+        "TEXT.split(REGEX);",
+        "TEXT.replaceAll(REGEX, TEXT);",
+        "java.util.regex.Pattern.matches(REGEX, TEXT);",
+        "java.util.regex.Pattern.compile(REGEX).matcher(REGEX).reset(TEXT).find();",
+        "java.util.regex.Pattern.compile(REGEX).asPredicate().test(TEXT);",
+        "java.math.BigInteger.valueOf(3).pow(1_000_000_000);",
+        "new java.math.BigDecimal(1.5).pow(400_000_000);",
       })
   void aTaskCannotOutlastOrSwallowItsBudget(String body) {
-    Schema schema = Programs.load(Sources.rule(folder, RECURSION, "", body), null);
+    Schema schema = Programs.load(Sources.rule(folder, MEMBERS, "", body), null);
     var loader = (ProgramLoader) schema.types().getFirst().recordClass().getClassLoader();
     Budget budget = Budget.current();
     budget.begin();
@@ -38,7 +62,7 @@ class BudgetTest {
     // What the watchdog does after five seconds.
     CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS)
         .execute(() -> {
-          budget.stop(piece, "time is up");
+          budget.stop(new Verdict(piece, "time is up", System.nanoTime(), null));
           loader.setChecking(true);
         });
     assertThatThrownBy(() -> Sources.run(schema))
@@ -76,6 +100,21 @@ class BudgetTest {
         Programs.load(
             Sources.rule(folder, "", "", "var a = new long[Integer.MAX_VALUE - 9];"), null);
     assertThatThrownBy(() -> Sources.run(huge))
+        .isInstanceOf(Budget.Exceeded.class)
+        .hasMessageContaining("too much memory");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "var grid = new long[100_000][100_000];",
+        "var rows = new byte[100_000][100_000][];",
+        "var empty = new byte[100_000][100_000][0];",
+        "\"0123456789\".repeat(Integer.MAX_VALUE);"
+      })
+  void whatOneStepWouldAllocateIsCheckedFirst(String body) {
+    Schema schema = Programs.load(Sources.rule(folder, "", "", body), null);
+    assertThatThrownBy(() -> Sources.run(schema))
         .isInstanceOf(Budget.Exceeded.class)
         .hasMessageContaining("too much memory");
   }

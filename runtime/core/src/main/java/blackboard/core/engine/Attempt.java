@@ -105,7 +105,6 @@ final class Attempt implements Out {
     }
     outputs.allow();
     task.rule.body().run(trigger, binding.arguments, this);
-    outputs.checkLimits();
     for (int i = 0; i < tableCount; i++) {
       tables.get(i).closeRows(keepsRowsDecoded);
     }

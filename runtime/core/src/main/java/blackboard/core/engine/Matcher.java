@@ -372,27 +372,31 @@ final class Matcher {
       return false;
     }
     Failure failure;
-    Budget budget = Budget.current();
-    budget.begin();
     try {
-      Object trigger = rule.trigger().codec().decode(bytes);
-      if (rule.guard() != null && !rule.guard().test(trigger)) {
+      if (!Budget.current().run(() -> askRule(task, bytes, arrivedMillis))) {
         return false;
       }
-      task.dueMillis = due(rule, trigger, arrivedMillis);
-      task.priority = rule.priority() == null ? 0 : rule.priority().applyAsLong(trigger);
-      task.stage = rule.stage() == null ? 0 : rule.stage().applyAsInt(trigger);
       if (task.stage >= 0 && task.stage != Agenda.NO_STAGE) {
         return true;
       }
       failure = new Failure(rule.name(), "stages count from 0, but this one is " + task.stage);
     } catch (Throwable thrown) {
       failure = Failure.of(rule.name(), thrown);
-    } finally {
-      budget.end();
     }
     park(task, failure);
     return false;
+  }
+
+  private boolean askRule(Task task, byte[] bytes, long arrivedMillis) {
+    RuleDef rule = task.rule;
+    Object trigger = rule.trigger().codec().decode(bytes);
+    if (rule.guard() != null && !rule.guard().test(trigger)) {
+      return false;
+    }
+    task.dueMillis = due(rule, trigger, arrivedMillis);
+    task.priority = rule.priority() == null ? 0 : rule.priority().applyAsLong(trigger);
+    task.stage = rule.stage() == null ? 0 : rule.stage().applyAsInt(trigger);
+    return true;
   }
 
   /** Notes the present time for a tuple whose age matters, unless it has been noted. */

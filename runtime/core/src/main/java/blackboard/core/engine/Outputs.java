@@ -1,8 +1,10 @@
 package blackboard.core.engine;
 
+import blackboard.program.Budget;
 import blackboard.program.Scratch;
 import blackboard.program.TupleType;
 import blackboard.wire.codec.Output;
+import blackboard.wire.codec.PastLimitException;
 import blackboard.wire.space.Request;
 import java.util.Arrays;
 
@@ -42,7 +44,11 @@ final class Outputs {
   void pack(TupleType type, Object tuple, ParcelView view) {
     count();
     int start = buffer.size();
-    type.codec().write(tuple, buffer);
+    try {
+      type.codec().write(tuple, buffer);
+    } catch (PastLimitException e) {
+      throw new Budget.Exceeded(String.valueOf(e.getMessage()));
+    }
     checkSize(type, buffer.size() - start);
     checkLimits();
     view.show(type, tuple, buffer, start);
@@ -50,7 +56,7 @@ final class Outputs {
 
   static void checkSize(TupleType type, int length) {
     if (length > Request.MAX_TUPLE_BYTES) {
-      throw new IllegalArgumentException(
+      throw new Budget.Exceeded(
           "a %s has %d bytes; the limit is %d"
               .formatted(type.name(), length, Request.MAX_TUPLE_BYTES));
     }
@@ -59,12 +65,12 @@ final class Outputs {
   /** The view for the next emitted tuple, which counts once {@link #emit} has been called. */
   ParcelView next() {
     if (emittedCount == emitted.length) {
-      ParcelView[] more = Arrays.copyOf(emitted, 2 * emittedCount + 1);
-      for (int i = emittedCount; i < more.length; i++) {
-        more[i] = new ParcelView();
-      }
-      partitions = Arrays.copyOf(partitions, more.length);
-      emitted = more;
+      emitted = Arrays.copyOf(emitted, 2 * emittedCount + 1);
+      partitions = Arrays.copyOf(partitions, emitted.length);
+    }
+    // One at a time, since a task can be stopped only between its calls.
+    if (emitted[emittedCount] == null) {
+      emitted[emittedCount] = new ParcelView();
     }
     return emitted[emittedCount];
   }
@@ -104,10 +110,9 @@ final class Outputs {
     checkLimits();
   }
 
-  /** Called again after the body, which may have caught the first complaint. */
-  void checkLimits() {
+  private void checkLimits() {
     if (tuples > MAX_TUPLES || buffer.size() > MAX_BYTES) {
-      throw new IllegalStateException(
+      throw new Budget.Exceeded(
           "a task may write %d tuples and %d bytes at most; go on in another task"
               .formatted(MAX_TUPLES, MAX_BYTES));
     }

@@ -1,6 +1,8 @@
 package blackboard.core.engine;
 
 import blackboard.core.engine.Attempt.Placed;
+import blackboard.program.Budget;
+import blackboard.program.Retrial;
 import blackboard.program.TupleType;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.Output;
@@ -8,6 +10,7 @@ import blackboard.wire.space.TraceEvent;
 import blackboard.wire.space.Tuple;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +37,9 @@ final class Runner {
   private long outputBytes;
   private Output buffer = new Output();
   private @Nullable Attempt batchsAttempt;
+
+  /** What the last attempt threw, until that has been dealt with. */
+  private @Nullable Throwable failure;
 
   /** How an attempt ended. */
   enum Outcome {
@@ -83,6 +89,12 @@ final class Runner {
 
   /** Tries a task, with the keys of {@code round} if it has one. */
   Outcome run(Task task, @Nullable Round round) {
+    Outcome outcome = runOnce(task, round);
+    return failure == null ? outcome : failed(task, round, failure);
+  }
+
+  /** Apart, so that no frame holds the attempt while a failed task's memory is weighed. */
+  private Outcome runOnce(Task task, @Nullable Round round) {
     Attempt attempt = attempt();
     if (!findTrigger(task, attempt.input)) {
       return Outcome.SETTLED;
@@ -91,12 +103,12 @@ final class Runner {
     boolean keepsRowsDecoded = round == null && !matcher.hasAudience();
     attempt.start(task, round, openRun, agenda.openStage(), keepsRowsDecoded);
     Step step;
-    attempt.budget.begin();
+    attempt.budget.beginRepeatable();
     try {
       step = tryTask(attempt, round);
     } catch (Throwable thrown) {
       if (!attempt.heldBack && attempt.misses.isEmpty()) {
-        matcher.park(task, Failure.of(task.rule.name(), thrown));
+        failure = thrown;
         return Outcome.SETTLED;
       }
       step = Step.FIRED;
@@ -113,6 +125,25 @@ final class Runner {
     commit(attempt, round);
     matcher.committingSince = Long.MAX_VALUE;
     return Outcome.SETTLED;
+  }
+
+  /** Parks a task, unless it was stopped for memory and turns out to be innocent. */
+  private Outcome failed(Task task, @Nullable Round round, Throwable thrown) {
+    failure = null;
+    Retrial retrial = Budget.current().retrial(thrown);
+    Supplier<Outcome> park =
+        () -> {
+          matcher.park(task, Failure.of(task.rule.name(), thrown));
+          return Outcome.SETTLED;
+        };
+    if (retrial == null) {
+      return park.get();
+    }
+    // What it has read and written counts as what it held.
+    storeDecodedRows();
+    batchsAttempt = null;
+    buffer = new Output();
+    return retrial.decide(() -> run(task, round), park);
   }
 
   /** For an attempt that does not commit. It is kept apart so that the usual path stays short. */
@@ -148,7 +179,7 @@ final class Runner {
     List<Need> keys = task.keys;
     if (findTrigger(task, attempt.input)) {
       attempt.start(task, round, openRun, agenda.openStage(), false);
-      var _ = UserCode.orElse(() -> tryTask(attempt, round), _ -> Step.STALE);
+      var _ = UserCode.onceOrElse(() -> tryTask(attempt, round), Step.STALE);
       task.keys = keys;
       if (!attempt.misses.isEmpty()) {
         attempt.misses.moveTo(task);
@@ -180,13 +211,13 @@ final class Runner {
     task.keys =
         !findTrigger(task, attempt.input)
             ? List.of()
-            : UserCode.orElse(
+            : UserCode.onceOrElse(
                 () -> {
                   attempt.needs.name(
                       task, role.type().codec().readAll(attempt.input), needsOwnKey(task, role));
                   return attempt.needs.toList();
                 },
-                _ -> List.of());
+                List.of());
   }
 
   private Attempt attempt() {

@@ -9,18 +9,28 @@ import java.util.function.Supplier;
 public final class UserCode {
   private UserCode() {}
 
-  /** The result of {@code code}, or what {@code failed} makes of the description of its error. */
+  /**
+   * The result of {@code code}, or what {@code failed} makes of the description of its error. Code
+   * that is stopped for memory is run again.
+   */
   public static <T> T orElse(Supplier<T> code, Function<String, T> failed) {
-    String error;
+    try {
+      return Objects.requireNonNull(Budget.current().run(code));
+    } catch (Throwable thrown) {
+      return failed.apply(Failure.describe(thrown));
+    }
+  }
+
+  /** For code that cannot be repeated, and whose failure needs no explanation. */
+  static <T> T onceOrElse(Supplier<T> code, T failed) {
     Budget budget = Budget.current();
     budget.begin();
     try {
-      return Objects.requireNonNull(code.get());
-    } catch (Throwable thrown) {
-      error = Failure.describe(thrown);
+      return code.get();
+    } catch (Throwable _) {
+      return failed;
     } finally {
       budget.end();
     }
-    return failed.apply(error);
   }
 }

@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -15,6 +17,10 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class FairQueue {
   record Waiting(Runnable job, Lane lane, long sinceNanos) {
+    int space() {
+      return spaceOf(job);
+    }
+
     boolean isUrgent() {
       return job instanceof Turn turn && turn.urgent().getAsBoolean();
     }
@@ -37,6 +43,10 @@ final class FairQueue {
       return jobs.isEmpty() || (!urgentJobs.isEmpty() && urgentInARow < MOST_URGENT_IN_A_ROW);
     }
 
+    private Waiting next() {
+      return (isUrgentNext() ? urgentJobs : jobs).element();
+    }
+
     /** Any thread may call this, without the lock. */
     void used(long nanos) {
       usedNanos.addAndGet(nanos);
@@ -48,6 +58,10 @@ final class FairQueue {
 
   /** What the lane that went last had used. A lane saves up nothing while it is idle. */
   private long levelNanos;
+
+  static int spaceOf(Runnable job) {
+    return job instanceof Turn turn ? turn.space() : 0;
+  }
 
   Lane lane(int key) {
     Lane lane = lanes.get(key);
@@ -82,11 +96,22 @@ final class FairQueue {
         least = waiting.get(i);
       }
     }
-    return (least.isUrgentNext() ? least.urgentJobs : least.jobs).element();
+    return least.next();
   }
 
   Waiting remove() {
-    Lane lane = next().lane;
+    return removeFrom(next().lane);
+  }
+
+  /** The next job that belongs to none of these spaces. */
+  Optional<Waiting> removeExcept(Set<Integer> spaces) {
+    return waiting.stream()
+        .filter(lane -> !spaces.contains(lane.next().space()))
+        .reduce((a, b) -> b.usedNanos.get() < a.usedNanos.get() ? b : a)
+        .map(this::removeFrom);
+  }
+
+  private Waiting removeFrom(Lane lane) {
     levelNanos = Math.max(levelNanos, lane.usedNanos.get());
     boolean urgent = lane.isUrgentNext();
     Waiting job = (urgent ? lane.urgentJobs : lane.jobs).remove();

@@ -38,6 +38,7 @@ final class HeapBudget {
 
   HeapBudget(Executor background) {
     this.background = background;
+    Budget.keepReserve();
   }
 
   /**
@@ -74,7 +75,7 @@ final class HeapBudget {
     long end = System.nanoTime();
     if (found.isPresent() && full.isEmpty()) {
       Budget.awaitRunningTasks();
-      if (Budget.hoardersStopped() != hoardersBefore) {
+      if (Budget.hoardersStopped() != hoardersBefore || Budget.isJudgingMemory()) {
         // What a runaway task held is free again, and no reason to refuse others. Look once more.
         return;
       }
@@ -91,7 +92,7 @@ final class HeapBudget {
 
   private boolean looksFull() {
     MemoryUsage usage = oldGeneration().getUsage();
-    return usage.getUsed() > limitBytes(usage);
+    return usage.getUsed() - Budget.reserveBytes() > limitBytes(usage);
   }
 
   private String reason() {

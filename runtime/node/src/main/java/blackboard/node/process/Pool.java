@@ -1,10 +1,14 @@
 package blackboard.node.process;
 
-import blackboard.core.host.Turn;
 import blackboard.node.process.FairQueue.Waiting;
+import blackboard.program.Budget;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -14,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * Runs jobs on up to a set number of threads, in the order of a {@link FairQueue}. Unlike the JDK's
  * pools, it wakes the thread that fell idle last, whose core is still warm, and starts a thread
  * only when all the others are busy. A job that hands itself in again must do so as its last act.
+ *
+ * <p>A rule can hold its thread for seconds, or in a call of the JDK for ever. While all threads
+ * are held, a spare one serves the spaces that hold none.
  */
 final class Pool implements Executor {
   /**
@@ -22,12 +29,16 @@ final class Pool implements Executor {
    */
   private static final long PATIENCE_NANOS = 2_000_000;
 
+  /** A job that has run this long holds its thread. */
+  private static final long HOLDING_NANOS = 500_000_000;
+
   private final String name;
   private final int mostThreads;
   private final Consumer<Throwable> failed;
   private final FairQueue jobs = new FairQueue();
   private final ArrayDeque<Worker> idle = new ArrayDeque<>();
   private final List<Worker> workers = new ArrayList<>();
+  private final List<Worker> spares = new ArrayList<>();
   private volatile boolean stopped;
 
   /** {@code failed} hears of anything that a job throws. */
@@ -43,7 +54,7 @@ final class Pool implements Executor {
     Worker chosen;
     Waiting waiting;
     synchronized (this) {
-      waiting = new Waiting(job, jobs.lane(job instanceof Turn turn ? turn.space() : 0), now);
+      waiting = new Waiting(job, jobs.lane(FairQueue.spaceOf(job)), now);
       if (Thread.currentThread() instanceof Worker self && self.isRunning(this, job)) {
         if (jobs.isEmpty()
             || (mostThreads > 1
@@ -66,25 +77,72 @@ final class Pool implements Executor {
     LockSupport.unpark(chosen);
   }
 
-  /** Drops the jobs that have not started, and waits for the others. */
+  /** Starts a spare thread if one is needed. Jobs that arrive do so too, but none may. */
+  synchronized void relieve() {
+    if (!stopped && !jobs.isEmpty()) {
+      takeSpareJob(null)
+          .ifPresent(job -> {
+            Worker spare = new Worker(name + "-spare", true);
+            spare.handed = job;
+            spares.add(spare);
+            spare.start();
+          });
+    }
+  }
+
+  /** Drops the jobs that have not started, and waits for the others, unless they may never end. */
   void stop() throws InterruptedException {
     List<Worker> started;
     synchronized (this) {
       stopped = true;
-      started = List.copyOf(workers);
+      started = new ArrayList<>(workers);
+      started.addAll(spares);
     }
     started.forEach(LockSupport::unpark);
     for (Worker worker : started) {
-      worker.join();
+      while (!worker.join(Duration.ofSeconds(1)) && !Budget.stuckThreads().contains(worker)) {
+        // It is still at its job.
+      }
     }
   }
 
   private void startAnother() {
     if (workers.size() < mostThreads && !stopped) {
-      Worker worker = new Worker(name + "-" + workers.size());
+      Worker worker = new Worker(name + "-" + workers.size(), false);
       workers.add(worker);
       worker.start();
+    } else {
+      relieve();
     }
+  }
+
+  /** A job of another space, if every thread but the one that asks is held. */
+  @SuppressWarnings("ReferenceEquality")
+  private Optional<Waiting> takeSpareJob(@Nullable Worker asking) {
+    long now = System.nanoTime();
+    if (workers.isEmpty() || workers.getFirst().heldBy(now) == null) {
+      return Optional.empty();
+    }
+    Set<Integer> holders = new HashSet<>();
+    for (List<Worker> kind : List.of(workers, spares)) {
+      for (Worker worker : kind) {
+        Waiting holder = worker.heldBy(now);
+        if (holder != null) {
+          holders.add(holder.space());
+        } else if (worker != asking) {
+          return Optional.empty();
+        }
+      }
+    }
+    return jobs.removeExcept(holders);
+  }
+
+  private synchronized @Nullable Waiting takeOrRetire(Worker spare) {
+    Waiting job = takeSpareJob(spare).orElse(null);
+    if (job == null) {
+      spares.remove(spare);
+    }
+    return job;
   }
 
   private synchronized @Nullable Waiting takeOrIdle(Worker worker) {
@@ -96,23 +154,40 @@ final class Pool implements Executor {
   }
 
   private final class Worker extends Thread {
-    private @Nullable Runnable running;
+    private final boolean isSpare;
+    private volatile long startNanos;
+    private volatile @Nullable Waiting running;
     volatile @Nullable Waiting handed;
 
-    Worker(String threadName) {
+    Worker(String threadName, boolean isSpare) {
       super(threadName);
+      this.isSpare = isSpare;
       setDaemon(true);
     }
 
     @SuppressWarnings("ReferenceEquality")
     boolean isRunning(Pool pool, Runnable job) {
-      return pool == Pool.this && job == running;
+      Waiting current = running;
+      return pool == Pool.this && !isSpare && current != null && job == current.job();
+    }
+
+    @Nullable Waiting heldBy(long nowNanos) {
+      Waiting current = running;
+      return nowNanos - startNanos >= HOLDING_NANOS ? current : null;
     }
 
     @Override
     public void run() {
       try {
-        while (!stopped) {
+        if (isSpare) {
+          Waiting job = handed;
+          // The thread's object may outlive it, and must not keep a space's tuples alive.
+          handed = null;
+          for (; job != null && !stopped; job = takeOrRetire(this)) {
+            runJob(job);
+          }
+        }
+        while (!isSpare && !stopped) {
           runNext();
         }
       } catch (Throwable failure) {
@@ -131,8 +206,12 @@ final class Pool implements Executor {
         }
         handed = null;
       }
-      long startNanos = System.nanoTime();
-      running = job.job();
+      runJob(job);
+    }
+
+    private void runJob(Waiting job) {
+      startNanos = System.nanoTime();
+      running = job;
       job.job().run();
       job.lane().used(System.nanoTime() - startNanos);
       running = null;

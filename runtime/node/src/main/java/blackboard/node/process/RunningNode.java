@@ -14,6 +14,7 @@ import blackboard.net.Credentials;
 import blackboard.net.Fatal;
 import blackboard.net.Listener;
 import blackboard.net.NioNetwork;
+import blackboard.program.Budget;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.wire.control.ClusterMap;
@@ -32,6 +33,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,7 +77,7 @@ public final class RunningNode implements AutoCloseable {
   /** With fewer, the loop's core cannot be spared. */
   private static final int CORES_TO_POLL = 4;
 
-  private static final long HEAP_CHECK_MILLIS = 1000;
+  private static final long CHECK_MILLIS = 1000;
 
   /** Below either of these, a node keeps a short log in small segments. */
   private static final long LARGE_HEAP_BYTES = 768L << 20;
@@ -102,6 +105,7 @@ public final class RunningNode implements AutoCloseable {
   private volatile @Nullable Storage storage;
   private @Nullable Listener listener;
   private volatile @Nullable Node node;
+  private List<Thread> stuck = List.of();
   private boolean closed;
 
   private RunningNode(
@@ -234,7 +238,7 @@ public final class RunningNode implements AutoCloseable {
             events(bound.address()));
     node = new Node(config(settings.advertise().orElse(bound.address()), heapBytes), parts);
     bound.accept(node, log);
-    watchHeap();
+    watch();
   }
 
   /** The default seed comes from the clock, which nodes started together may share. */
@@ -330,10 +334,30 @@ public final class RunningNode implements AutoCloseable {
     };
   }
 
-  /** Keeps the verdict fresh for the first write after a quiet spell. */
-  private void watchHeap() {
+  private void watch() {
+    // Keeps the verdict fresh for the first write after a quiet spell.
     var _ = heap.full();
-    network.schedule(HEAP_CHECK_MILLIS, this::watchHeap);
+    workers.relieve();
+    reportStuckThreads();
+    network.schedule(CHECK_MILLIS, this::watch);
+  }
+
+  private void reportStuckThreads() {
+    List<Thread> now = Budget.stuckThreads();
+    for (Thread thread : now) {
+      if (!stuck.contains(thread)) {
+        log.accept(
+            Stream.of(thread.getStackTrace())
+                .map(frame -> "\n\tat " + frame)
+                .collect(
+                    Collectors.joining(
+                        "",
+                        "a program's code has passed a limit, but is in a call of the JDK that"
+                            + " cannot be stopped; it keeps a core busy until that returns",
+                        "")));
+      }
+    }
+    stuck = now;
   }
 
   private void closeOnLoop() {
@@ -347,7 +371,7 @@ public final class RunningNode implements AutoCloseable {
 
   private void fail(Throwable failure) {
     // First, since what follows needs memory.
-    Fatal.endSoon();
+    Fatal.endSoon(failure);
     ended.completeExceptionally(failure);
     serving.completeExceptionally(failure);
   }

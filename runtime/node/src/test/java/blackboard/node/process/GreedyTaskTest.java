@@ -52,6 +52,9 @@ class GreedyTaskTest {
               arrays.clear();
               arrays.add(new long[1000]);
             }
+            while (job.mood().equals("emits")) {
+              out.emit(done, new Done(job.id(), job.ballast()));
+            }
             out.emit(done, new Done(job.id(), job.ballast()));
             out.emit(done, new Done(job.id(), job.ballast()));
           });
@@ -65,13 +68,13 @@ class GreedyTaskTest {
         110,
         Deployment.withPartitions(1),
         space -> {
-          List<String> moods = List.of("arrays", "boxes", "litters");
-          for (int id = 0; id < 12; id++) {
-            space.write(new Job(id, moods.get(id % 3), new byte[0]));
+          List<String> moods = List.of("arrays", "boxes", "litters", "emits");
+          for (int id = 0; id < 16; id++) {
+            space.write(new Job(id, moods.get(id % 4), new byte[0]));
             assertThat(space.await(PATIENCE).finished()).isTrue();
           }
           assertThat(space.parked(20).tasks())
-              .hasSize(8)
+              .hasSize(12)
               .allMatch(task -> task.error().contains("a sixth"));
           assertThat(space.count(Match.of(Done.class))).isEqualTo(8);
         });

@@ -2,12 +2,16 @@ package blackboard.node.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.core.host.Turn;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Phaser;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -68,6 +72,31 @@ class PoolTest {
     done.await();
     pool.stop();
     assertThat(threads).hasSize(100).containsOnly(threads.getFirst());
+  }
+
+  @Test
+  void aSpaceThatHoldsEveryThreadGetsNoMoreAndStopsNoOther() throws InterruptedException {
+    Pool pool = new Pool("test", 2, failures::add);
+    Semaphore release = new Semaphore(0);
+    AtomicInteger started = new AtomicInteger();
+    Runnable holding =
+        () -> {
+          started.incrementAndGet();
+          release.acquireUninterruptibly();
+        };
+    IntStream.range(0, 5).forEach(_ -> pool.execute(new Turn(1, () -> false, holding)));
+    while (started.get() < 2) {
+      Thread.sleep(10);
+    }
+    CountDownLatch others = new CountDownLatch(3);
+    IntStream.range(0, 3).forEach(_ -> pool.execute(new Turn(2, () -> false, others::countDown)));
+    while (!others.await(100, TimeUnit.MILLISECONDS)) {
+      pool.relieve();
+    }
+    assertThat(started).hasValue(2);
+    release.release(5);
+    pool.stop();
+    assertThat(failures).isEmpty();
   }
 
   @Test

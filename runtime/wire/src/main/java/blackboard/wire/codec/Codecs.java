@@ -272,7 +272,7 @@ final class Codecs {
     public void write(Object value, Output out) {
       try {
         if (++out.depth > MAX_DEPTH) {
-          throw new IllegalArgumentException(TOO_DEEP);
+          throw new PastLimitException(TOO_DEEP);
         }
         codec().write(value, out);
       } finally {

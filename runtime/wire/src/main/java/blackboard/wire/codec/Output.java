@@ -170,7 +170,7 @@ public final class Output {
 
   private void grow(long needed) {
     if (needed > MAX_BYTES) {
-      throw new IllegalArgumentException("a value of " + needed + " bytes is too large to encode");
+      throw new PastLimitException("a value of " + needed + " bytes is too large to encode");
     }
     bytes = Arrays.copyOf(bytes, (int) Math.min(MAX_BYTES, Math.max(needed + 32, 2L * size)));
   }

@@ -98,7 +98,7 @@ final class ValueCodec extends Codec<Object> {
 
   private static BigDecimal bounded(BigDecimal decimal) {
     if (decimal.precision() > MAX_DIGITS || Math.abs((long) decimal.scale()) > MAX_DIGITS) {
-      throw new IllegalArgumentException(
+      throw new PastLimitException(
           "a BigDecimal's precision and scale are limited to %d, but one has %d and %d"
               .formatted(MAX_DIGITS, decimal.precision(), decimal.scale()));
     }
