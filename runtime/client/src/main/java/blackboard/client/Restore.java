@@ -4,6 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
+import blackboard.wire.space.RequestId;
+import java.util.function.Function;
+import java.util.Arrays;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
@@ -42,6 +45,12 @@ public final class Restore {
 
   /** Counted for each tuple on top of its bytes, which bounds the count of tiny ones. */
   private static final int TUPLE_OVERHEAD_BYTES = 24;
+
+  /** A node takes calls of an eighth of its heap, but a task may have stored a larger tuple. */
+  private static final int MOST_WHOLE_BYTES = 4 << 20;
+
+  /** Just under the collector's smallest region, so that little of it is wasted. */
+  private static final int SLICE_BYTES = (1 << 20) - 1024;
 
   private final Client client;
   private final OpenSpace open;
@@ -233,11 +242,29 @@ public final class Restore {
       List<CompletableFuture<Long>> sent = new ArrayList<>();
       byPartition.forEach((partition, all) -> {
         for (List<Content> piece : pieces(all)) {
-          sent.add(open.writes.inTurn(partition, id -> new Request.Import(id, piece), millis));
+          calls(piece).forEach(call -> sent.add(open.writes.inTurn(partition, call, millis)));
         }
       });
       return Futures.all(sent);
     });
+  }
+
+  /** A large tuple is alone in its piece. Each call's bytes are copied only in its turn. */
+  private static List<Function<RequestId, Request.Change>> calls(List<Content> piece) {
+    byte[] bytes = piece.getFirst().bytes();
+    if (bytes.length <= MOST_WHOLE_BYTES) return List.of(id -> new Request.Import(id, piece));
+    List<Function<RequestId, Request.Change>> calls = new ArrayList<>();
+    for (int at = 0; at < bytes.length; at += SLICE_BYTES) {
+      int from = at;
+      int to = Math.min(bytes.length, at + SLICE_BYTES);
+      calls.add(id -> {
+        byte[] slice = Arrays.copyOfRange(bytes, from, to);
+        return to < bytes.length
+            ? new Request.ImportPiece(id, slice)
+            : new Request.Import(id, List.of(piece.getFirst().withBytes(slice)));
+      });
+    }
+    return calls;
   }
 
   private static List<List<Content>> pieces(List<Content> contents) {

@@ -122,7 +122,13 @@ public final class Upgrade {
             Futures.isRefusal(failure, Reason.INVALID)
                 ? completedFuture(new Upgrade(client, old, jar, next, null, token))
                 : failedFuture(failure))
-        .thenCompose(upgrade -> upgrade.attempt(MOST_ATTEMPTS));
+        .thenCompose(upgrade -> upgrade.checkRoom().thenCompose(_ -> upgrade.attempt(MOST_ATTEMPTS)));
+  }
+
+  private CompletableFuture<?> checkRoom() {
+    return present == null
+        ? completedFuture(true)
+        : new ProgramRoom(client, old, present, next).check();
   }
 
   private CompletableFuture<SpaceSpec> attempt(int attemptsLeft) {

@@ -1,5 +1,6 @@
 package blackboard.core.engine;
 
+import java.util.Queue;
 import java.util.ArrayDeque;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
@@ -22,19 +23,21 @@ final class Agenda {
   private final Postponed timers;
   private final TreeMap<Integer, Postponed> laterStages = new TreeMap<>();
   private final Predicate<Task> isCurrent;
+  private final TaskMemory memory;
   private final long[] readyByRule;
   private int openStage = -1;
   private long timerMillis;
 
   /** The test says whether a task still stands for a tuple as that is now. */
-  Agenda(int ruleCount, Predicate<Task> isCurrent) {
+  Agenda(int ruleCount, Predicate<Task> isCurrent, TaskMemory memory) {
+    this.memory = memory;
     this.isCurrent = isCurrent;
     timers = new Postponed(true, isCurrent);
     readyByRule = new long[ruleCount];
     lanes = new Lanes(ruleCount, this::add);
   }
 
-  private static int compare(Task a, Task b) {
+  static int compare(Task a, Task b) {
     if (a.priority != b.priority) {
       return Long.compare(a.priority, b.priority);
     }
@@ -43,7 +46,8 @@ final class Agenda {
 
   /** A task in a lane is always made ready. If it is not enabled, {@link #postpone} follows. */
   void add(Task task) {
-    if (task.lane != null || isEnabled(task)) {
+    memory.release(task);
+    if (task.lane() != null || isEnabled(task)) {
       readyByRule[task.rule.index()]++;
       boolean inTurn = task.priority == 0 && (plain.isEmpty() || plain.getLast().age <= task.age);
       (inTurn ? plain : ranked).add(task);
@@ -63,12 +67,17 @@ final class Agenda {
     }
   }
 
-  @Nullable Task poll() {
+  @Nullable Task peek() {
+    return nextQueue().peek();
+  }
+
+  private Queue<Task> nextQueue() {
     Task first = ranked.peek();
-    Task task =
-        first != null && (plain.isEmpty() || compare(first, plain.element()) < 0)
-            ? ranked.poll()
-            : plain.poll();
+    return first != null && (plain.isEmpty() || compare(first, plain.element()) < 0) ? ranked : plain;
+  }
+
+  @Nullable Task poll() {
+    Task task = nextQueue().poll();
     if (task != null) {
       readyByRule[task.rule.index()]--;
     }

@@ -94,7 +94,7 @@ final class Attempt implements Out {
   /** Runs the body and returns true, or notes on the task what it waits for and returns false. */
   boolean fire(Object trigger) {
     if (!binding.bindAll(trigger)) {
-      task.missingInput = binding.missingInput();
+      task.waiting().missingInput = binding.missingInput();
       task.keys = binding.keysToWaitOn();
       return false;
     }

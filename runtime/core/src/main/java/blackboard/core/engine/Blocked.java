@@ -1,5 +1,7 @@
 package blackboard.core.engine;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -19,13 +21,15 @@ final class Blocked {
   private final Map<Spot, Set<Task>> bySpot = new HashMap<>();
   private final Map<Trigger, List<Task>> byTrigger = new HashMap<>();
   private final long[] countByRule;
+  private final TaskMemory memory;
   private final Consumer<Need> abandoned;
   private final Consumer<Crowd> emptied;
 
   /**
    * {@code abandoned} hears of each key whose last task left for another reason than its change.
    */
-  Blocked(int ruleCount, Consumer<Need> abandoned, Consumer<Crowd> emptied) {
+  Blocked(int ruleCount, TaskMemory memory, Consumer<Need> abandoned, Consumer<Crowd> emptied) {
+    this.memory = memory;
     this.emptied = emptied;
     this.countByRule = new long[ruleCount];
     this.abandoned = abandoned;
@@ -43,6 +47,10 @@ final class Blocked {
     return countByRule[rule];
   }
 
+  long count() {
+    return Arrays.stream(countByRule).sum();
+  }
+
   List<Task> of(int type, long high, long low, long row) {
     return byTrigger.getOrDefault(new Trigger(type, high, low, row), List.of());
   }
@@ -54,7 +62,7 @@ final class Blocked {
   /** Blocks a task on its {@link Task#keys}, in place of any repeat of it that was blocked. */
   void add(Task task) {
     for (Need need : task.keys) {
-      bySpot.computeIfAbsent(need.spot(), _ -> new LinkedHashSet<>(2)).add(task);
+      bySpot.compute(need.spot(), (_, tasks) -> with(tasks, task));
     }
     for (Task other : List.copyOf(of(task.type(), task.high, task.low, task.row))) {
       if (other.rule == task.rule) {
@@ -63,6 +71,17 @@ final class Blocked {
     }
     byTrigger.computeIfAbsent(Trigger.of(task), _ -> new ArrayList<>(1)).add(task);
     countByRule[task.rule.index()]++;
+    memory.blocked(task);
+  }
+
+  /** Most keys have one task, which an immutable set holds in an eighth of the memory. */
+  private static Set<Task> with(@Nullable Set<Task> tasks, Task task) {
+    if (tasks == null) {
+      return Set.of(task);
+    }
+    Set<Task> more = tasks.size() == 1 ? new LinkedHashSet<>(tasks) : tasks;
+    more.add(task);
+    return more;
   }
 
   /** Frees the tasks that wait on a key, longest waiting first. */
@@ -87,7 +106,7 @@ final class Blocked {
   }
 
   void remove(Task task) {
-    Crowd crowd = task.crowd;
+    Crowd crowd = task.waiting().crowd;
     if (crowd != null) {
       crowd.remove(task);
       if (crowd.isIdle()) {
@@ -97,9 +116,15 @@ final class Blocked {
     byTrigger.computeIfPresent(
         Trigger.of(task), (_, tasks) -> tasks.remove(task) && tasks.isEmpty() ? null : tasks);
     countByRule[task.rule.index()]--;
+    memory.release(task);
     for (Need need : task.keys) {
       Set<Task> tasks = bySpot.get(need.spot());
-      if (tasks != null && tasks.remove(task) && tasks.isEmpty()) {
+      if (tasks == null || !tasks.contains(task)) {
+        continue;
+      }
+      if (tasks.size() > 1) {
+        tasks.remove(task);
+      } else {
         bySpot.remove(need.spot());
         abandoned.accept(need);
       }

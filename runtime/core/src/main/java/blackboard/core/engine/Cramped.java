@@ -14,15 +14,34 @@ final class Cramped {
   /** A task, with what its last attempt would have done. */
   record Waiting(Task task, Growth growth) {}
 
-  private final List<ArrayDeque<Waiting>> ranks =
-      Stream.generate(() -> new ArrayDeque<Waiting>(0)).limit(RANKS).toList();
+  /** A task here must cost next to nothing, so neighbours that are alike share their growth. */
+  private record Rank(ArrayDeque<Task> tasks, ArrayDeque<Growth> growths) {
+    Rank() {
+      this(new ArrayDeque<>(0), new ArrayDeque<>(0));
+    }
+
+    void add(Task task, Growth growth) {
+      tasks.add(task);
+      growths.add(growth.equals(growths.peekLast()) ? growths.getLast() : growth);
+    }
+
+    boolean isEmpty() {
+      return tasks.isEmpty();
+    }
+
+    Waiting removeFirst() {
+      return new Waiting(tasks.removeFirst(), growths.removeFirst());
+    }
+  }
+
+  private final List<Rank> ranks = Stream.generate(Rank::new).limit(RANKS).toList();
   private long count;
   private int nextToRetry;
 
   void add(Task task, Growth growth) {
     ranks
         .get(Math.min(RANKS - 1, (int) ((1 - growth.share()) * RANKS)))
-        .add(new Waiting(task, growth));
+        .add(task, growth);
     count++;
   }
 
@@ -32,8 +51,8 @@ final class Cramped {
 
   /** For when there is room again: first come, first served. */
   @Nullable Waiting pollOldest(Predicate<Growth> fits) {
-    for (ArrayDeque<Waiting> rank : ranks) {
-      if (!rank.isEmpty() && fits.test(rank.getFirst().growth)) {
+    for (Rank rank : ranks) {
+      if (!rank.isEmpty() && fits.test(rank.growths.getFirst())) {
         count--;
         return rank.removeFirst();
       }
@@ -43,10 +62,10 @@ final class Cramped {
 
   /** For when there is little: a tree of tasks needs the least room if it is walked depth first. */
   @Nullable Waiting pollNewest(Predicate<Growth> fits) {
-    for (ArrayDeque<Waiting> rank : ranks) {
-      if (!rank.isEmpty() && fits.test(rank.getLast().growth)) {
+    for (Rank rank : ranks) {
+      if (!rank.isEmpty() && fits.test(rank.growths.getLast())) {
         count--;
-        return rank.removeLast();
+        return new Waiting(rank.tasks.removeLast(), rank.growths.removeLast());
       }
     }
     return null;
@@ -55,11 +74,11 @@ final class Cramped {
   /** Gives each task in turn, provided that those given are added again or done with. */
   @Nullable Task pollAny() {
     while (count > 0) {
-      Waiting first = ranks.get(nextToRetry).poll();
+      Rank rank = ranks.get(nextToRetry);
       nextToRetry = (nextToRetry + 1) % RANKS;
-      if (first != null) {
+      if (!rank.isEmpty()) {
         count--;
-        return first.task;
+        return rank.removeFirst().task;
       }
     }
     return null;
@@ -67,6 +86,6 @@ final class Cramped {
 
   /** The oldest of those that would grow the space least. */
   Optional<Waiting> first() {
-    return ranks.stream().filter(rank -> !rank.isEmpty()).findFirst().map(ArrayDeque::getFirst);
+    return ranks.stream().filter(rank -> !rank.isEmpty()).findFirst().map(rank -> new Waiting(rank.tasks.getFirst(), rank.growths.getFirst()));
   }
 }

@@ -105,12 +105,12 @@ final class Crowd {
   }
 
   void add(Task task) {
-    task.crowd = this;
+    task.waiting().crowd = this;
     waiting.computeIfAbsent(groupOf(task), _ -> new Waitlist()).add(task);
   }
 
   void remove(Task task) {
-    task.crowd = null;
+    task.waiting().crowd = null;
     waiting.computeIfPresent(
         groupOf(task),
         (_, list) -> {
@@ -158,7 +158,7 @@ final class Crowd {
   }
 
   private long groupOf(Task task) {
-    return gate.isExact() ? task.wanted : 0;
+    return gate.isExact() ? task.waiting().wanted : 0;
   }
 
   /** The most that the key offers. */

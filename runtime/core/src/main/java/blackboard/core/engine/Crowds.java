@@ -23,10 +23,10 @@ final class Crowds {
   private final Map<Spot, List<Crowd>> bySpot = new HashMap<>();
   private final ArrayDeque<Crowd> stirred = new ArrayDeque<>();
 
-  Crowds(Context context, Agenda agenda, int ruleCount, Consumer<Need> abandoned) {
+  Crowds(Context context, Agenda agenda, int ruleCount, TaskMemory memory, Consumer<Need> abandoned) {
     this.context = context;
     this.agenda = agenda;
-    blocked = new Blocked(ruleCount, abandoned, this::emptied);
+    blocked = new Blocked(ruleCount, memory, abandoned, this::emptied);
   }
 
   boolean isEmpty() {
@@ -75,7 +75,7 @@ final class Crowds {
       OptionalLong wanted = crowd == null ? OptionalLong.empty() : crowd.wantedBy(trigger);
       if (crowd != null && wanted.isPresent() && crowd.isShutFor(wanted.getAsLong())) {
         task.keys = List.of();
-        task.wanted = wanted.getAsLong();
+        task.waiting().wanted = wanted.getAsLong();
         blocked.add(task);
         crowd.add(task);
         return;
@@ -105,9 +105,9 @@ final class Crowds {
 
   /** For a task that a crowd woke and that has fired, or cannot. The next is due. */
   void settled(Task task, Crowd crowd, boolean inRound) {
-    task.wokenBy = null;
+    task.waiting().wokenBy = null;
     crowd.burst = inRound ? 2 : 1;
-    crowd.offer(task.wokenFor);
+    crowd.offer(task.waiting().wokenFor);
     stir(crowd, task.since());
   }
 
@@ -121,9 +121,9 @@ final class Crowds {
   private void wake(Crowd crowd) {
     crowd.wake(task -> {
       blocked.remove(task);
-      task.wokenBy = crowd;
-      task.wokenFor = task.wanted;
-      task.wokenAt = crowd.stirredSince;
+      task.waiting().wokenBy = crowd;
+      task.waiting().wokenFor = task.waiting().wanted;
+      task.waiting().wokenAt = crowd.stirredSince;
       agenda.add(task);
     });
     crowd.stirredSince = Long.MAX_VALUE;

@@ -43,6 +43,8 @@ public final class Engine {
   private final Tally tally;
   private final Intake intake;
   private final Throttle throttle;
+  private final TaskMemory memory;
+  private final Overflow overflow;
 
   /** The rounds that got their last keys while the engine stood still. */
   private final ArrayDeque<Round> undecided = new ArrayDeque<>();
@@ -71,16 +73,18 @@ public final class Engine {
     this.post = post;
     this.audience = audience;
     plan = new Plan(schema, pausedRules);
-    agenda = new Agenda(schema.rules().size(), this::isCurrent);
+    memory = new TaskMemory(room, schema.rules().size());
+    agenda = new Agenda(schema.rules().size(), this::isCurrent, memory);
+    overflow = new Overflow(memory, agenda, schema.rules().size());
     lanes = agenda.lanes;
-    fences = new Fences(context, plan, agenda);
-    crowds = new Crowds(context, agenda, schema.rules().size(), this::noLongerWaitedOn);
+    fences = new Fences(context, plan, agenda, overflow);
+    crowds = new Crowds(context, agenda, schema.rules().size(), memory, this::noLongerWaitedOn);
     blocked = crowds.blocked;
     handovers = new Handovers(context, locks, schema.inRuns());
     reservations = new Reservations(context, schema, locks, post);
     rounds = new Rounds(context, locks, lanes, post, this::decide);
     tally = new Tally(context.store, schema, new Emissions(schema));
-    matcher = new Matcher(context, plan, agenda, blocked, crowds, locks, reservations, audience);
+    matcher = new Matcher(context, plan, agenda, blocked, crowds, locks, reservations, audience, room);
     intake = new Intake(plan, matcher);
     throttle = new Throttle(context, plan, post, room, agenda, intake);
     runner =
@@ -89,6 +93,10 @@ public final class Engine {
 
   public Schema schema() {
     return plan.schema;
+  }
+
+  public Weights weights() {
+    return plan.weights;
   }
 
   /**
@@ -192,7 +200,7 @@ public final class Engine {
   public List<Spot> contested(Stream<Spot> written) {
     wakeCrowds();
     if (plan.schema.inRuns()
-        || (agenda.readyCount() == 0 && lanes.isEmpty() && !matcher.isRebuilding())) {
+        || (agenda.readyCount() + overflow.count() == 0 && lanes.isEmpty() && !matcher.isRebuilding())) {
       return List.of();
     }
     List<Spot> visible = written.filter(fences::isVisible).toList();
@@ -231,7 +239,7 @@ public final class Engine {
   /** Whether it is time to hand over more arrivals, before running more tasks. */
   public boolean wantsArrivals() {
     return plan.ordersTasks
-        || !mayStartTasks
+        || !mayRunTasks()
         || (!intake.hasOpenChunk() && agenda.readyCount() + intake.emittedCount() < ENOUGH_READY);
   }
 
@@ -251,7 +259,7 @@ public final class Engine {
       runner.storeDecodedRows();
       return locks.runGranted();
     }
-    if (!mayStartTasks) {
+    if (!mayRunTasks()) {
       return false;
     }
     if (matcher.isRebuilding()) {
@@ -259,6 +267,7 @@ public final class Engine {
       return true;
     }
     wakeCrowds();
+    overflow.release();
     Task task = agenda.poll();
     if (task != null) {
       intake.passOver();
@@ -280,9 +289,29 @@ public final class Engine {
     return true;
   }
 
+  /**
+   * Without room, no task may pass those that are not made yet or that wait for a round. So all
+   * wait, which costs no memory.
+   */
+  private boolean mayRunTasks() {
+    return mayStartTasks && !(matcher.isRebuilding() ? isRebuildStalled() : waitsForRounds());
+  }
+
+  private boolean isRebuildStalled() {
+    return matcher.isRebuilding() && !memory.mayBuild(taskCount());
+  }
+
+  private boolean waitsForRounds() {
+    if (!memory.isFullForRounds() || rounds.taskCount() == 0) {
+      return false;
+    }
+    Task next = agenda.peek();
+    return next == null || !next.hadTurn;
+  }
+
   /** Readies a task that was held back, for when nothing else is left; false if none may go. */
   public boolean resume() {
-    Task task = mayStartTasks ? throttle.resume() : null;
+    Task task = mayRunTasks() ? throttle.resume() : null;
     if (task == null) {
       return false;
     }
@@ -291,45 +320,51 @@ public final class Engine {
   }
 
   private void run(Task task) {
-    if (!lanes.isEmpty() && !hasTurn(task)) {
+    if (overflow.keeps(task) || (!lanes.isEmpty() && !hasTurn(task))) {
       return;
     }
     Runner.Outcome outcome = runner.run(task, null);
     boolean nobodyWaits =
-        outcome == Runner.Outcome.SETTLED && task.lane == null && task.wokenBy == null;
+        outcome == Runner.Outcome.SETTLED && task.lane() == null && task.wokenBy() == null;
     if (!nobodyWaits && !note(task, outcome, null)) {
       lanes.keep(task);
+      memory.keepsPlace(task, true);
       rounds.add(task);
     }
   }
 
   private boolean hasTurn(Task task) {
-    if (task.lane != null && !agenda.isEnabled(task)) {
+    if (task.lane() != null && !agenda.isEnabled(task)) {
       agenda.postpone(task);
       return false;
     }
     boolean admitted = lanes.admits(task);
     if (!admitted) {
       runner.nameKeys(task);
+      memory.keepsPlace(task, !lanes.isInSiding(task));
     }
     return admitted;
   }
 
   /** Tries a task whose turn it is in a round; false if it needs another. */
   private boolean attempt(Task task, Round round) {
+    memory.release(task);
+    task.hadTurn = true;
     return note(task, runner.run(task, round), round);
   }
 
   /** Tells those behind a task how it fared; false if it needs a round. */
   private boolean note(Task task, Runner.Outcome outcome, @Nullable Round round) {
-    if (task.wokenBy != null && outcome.givesUpPlace()) {
-      crowds.settled(task, task.wokenBy, round != null);
+    Crowd wokenBy = task.wokenBy();
+    if (wokenBy != null && outcome.givesUpPlace()) {
+      crowds.settled(task, wokenBy, round != null);
     }
     wakeCrowds();
     if (outcome.givesUpPlace()) {
       lanes.leave(task);
     } else if (outcome == Runner.Outcome.HELD) {
       lanes.hold(task);
+      memory.keepsPlace(task, false);
     }
     return outcome != Runner.Outcome.NEEDS_ROUND;
   }
@@ -344,8 +379,9 @@ public final class Engine {
   public boolean hasWork() {
     return locks.hasGranted()
         || !undecided.isEmpty()
-        || (mayStartTasks
+        || (mayRunTasks()
             && (matcher.isRebuilding()
+                || overflow.hasWork()
                 || agenda.readyCount() > 0
                 || crowds.anyStirred()
                 || matcher.paused.isSearching()
@@ -451,7 +487,8 @@ public final class Engine {
   private void runThoseAhead(Task task, Round round) {
     Task older;
     while ((older = lanes.ahead(task)) != null
-        && older.place == Lanes.Place.AGENDA
+        && older.waiting().place == Lanes.Place.AGENDA
+        && (older.hadTurn || overflow.count() == 0)
         && agenda.isEnabled(older)) {
       runner.nameKeys(older);
       if (round.lacksRowsOf(older)
@@ -488,10 +525,19 @@ public final class Engine {
     if (hasWork() || rounds.taskCount() > 0) {
       return Activity.TASKS;
     }
-    if (throttle.waitsForRoom()) {
+    if (throttle.waitsForRoom() || hasNoRoomForTasks()) {
       return Activity.NODE_FULL;
     }
     return throttle.waitsForChannel() ? Activity.CHANNEL_FULL : Activity.NONE;
+  }
+
+  /** Whether tasks are not made or not tried, and no held one is going to make room. */
+  private boolean hasNoRoomForTasks() {
+    return isRebuildStalled()
+        || (overflow.count() > 0
+            && !overflow.hasWork()
+            && !throttle.waitsForRoom()
+            && !throttle.waitsForChannel());
   }
 
   /** The other partition that the present activity waits for, if there is one. */
@@ -505,12 +551,15 @@ public final class Engine {
 
   /** Which rule waits for how much room, if any does. */
   public Optional<String> shortage() {
-    return throttle.shortage();
+    if (isRebuildStalled()) {
+      return Optional.of("the tasks of its stored tuples do not fit, so no rule runs");
+    }
+    return throttle.shortage().or(overflow::shortage);
   }
 
   /** Whether tasks have waited for room for a while, and none has run. */
   public boolean isStalled() {
-    return mayStartTasks && throttle.isStalled();
+    return mayStartTasks && (throttle.isStalled() || hasNoRoomForTasks());
   }
 
   /** The lowest stage that is not open and has tasks, or {@link #NO_STAGE}. */
@@ -532,7 +581,16 @@ public final class Engine {
   }
 
   public long backlog() {
-    return agenda.readyCount() + throttle.heldCount() + rounds.taskCount() + lanes.behindCount();
+    return agenda.readyCount() + throttle.heldCount() + rounds.taskCount() + lanes.behindCount() + overflow.count();
+  }
+
+  /** What its tasks hold. The caller charges that to the node's account. */
+  public long settleTaskBytes() {
+    return memory.settle(taskCount());
+  }
+
+  private long taskCount() {
+    return backlog() + agenda.postponedCount() + blocked.count();
   }
 
   private boolean isCurrent(Task task) {

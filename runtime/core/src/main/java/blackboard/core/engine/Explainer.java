@@ -43,9 +43,9 @@ record Explainer(Context context, Plan plan, Agenda agenda, Blocked blocked, Mat
     }
     for (Task task : blocked.of(tuple.type(), tuple.high(), tuple.low(), tuple.row())) {
       if (task.rule == rule) {
-        return task.missingInput < 0
+        return task.waiting().missingInput < 0
             ? "its inputs do not pass the rule's when(); it waits for one of them to change"
-            : missing(rule.inputs().get(task.missingInput), rule, trigger);
+            : missing(rule.inputs().get(task.waiting().missingInput), rule, trigger);
       }
     }
     int stage = rule.stage() == null ? 0 : rule.stage().applyAsInt(trigger);

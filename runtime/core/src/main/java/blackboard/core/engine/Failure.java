@@ -5,9 +5,16 @@ import blackboard.program.Lines;
 /** Why a tuple is parked. */
 public record Failure(String rule, String error) {
   private static final int MAX_CHARS = 1000;
+  private static final int SHORT_CHARS = 32;
 
   static Failure of(String rule, Throwable thrown) {
     return new Failure(rule, describe(thrown));
+  }
+
+  /** With only the start of its error, mostly the exception's name. */
+  Failure shortened() {
+    String name = error.split("[: ]", 2)[0];
+    return new Failure(rule, name.substring(0, Math.min(name.length(), SHORT_CHARS)) + "...");
   }
 
   /** The error and the line of user code that it came from. */

@@ -1,5 +1,6 @@
 package blackboard.core.engine;
 
+import java.util.function.Consumer;
 import blackboard.program.TupleType;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,10 +20,12 @@ final class Fences {
   private final Context context;
   private final Plan plan;
   private final Agenda agenda;
+  private final Overflow overflow;
   private final List<Fence> fences = new ArrayList<>();
   private long nextLookMillis;
 
-  Fences(Context context, Plan plan, Agenda agenda) {
+  Fences(Context context, Plan plan, Agenda agenda, Overflow overflow) {
+    this.overflow = overflow;
     this.context = context;
     this.plan = plan;
     this.agenda = agenda;
@@ -65,20 +68,22 @@ final class Fences {
    * ever. So from time to time it looks at them all.
    */
   private ToLongFunction<Spot> readySince() {
-    long oldest = agenda.oldestAge();
+    long oldest = overflow.count() == 0 ? agenda.oldestAge() : Long.MIN_VALUE;
     if (fences.getLast().number < oldest || context.clockMillis < nextLookMillis) {
       return _ -> oldest;
     }
-    nextLookMillis = context.clockMillis + 1 + agenda.readyCount() / TASKS_PER_MILLI;
+    nextLookMillis = context.clockMillis + 1 + (agenda.readyCount() + overflow.count()) / TASKS_PER_MILLI;
     var since = new HashMap<Key, Long>();
     for (Fence fence : fences) {
       fence.spots.forEach(spot -> since.put(new Key(spot.high(), spot.low()), Long.MAX_VALUE));
     }
-    agenda.forEachReady(task -> {
+    Consumer<Task> note = task -> {
       if (task.rule.keepsOrder()) {
         since.computeIfPresent(new Key(task.high, task.low), (_, it) -> Math.min(it, task.since()));
       }
-    });
+    };
+    agenda.forEachReady(note);
+    overflow.forEach(note);
     return spot -> since.getOrDefault(new Key(spot.high(), spot.low()), oldest);
   }
 

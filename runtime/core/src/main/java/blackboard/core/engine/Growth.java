@@ -39,6 +39,10 @@ record Growth(long foundBytes, long leftBytes) {
     return new Growth(found[0], left[0]);
   }
 
+  Growth plus(long bytes) {
+    return new Growth(foundBytes, leftBytes + bytes);
+  }
+
   long bytes() {
     return leftBytes - foundBytes;
   }

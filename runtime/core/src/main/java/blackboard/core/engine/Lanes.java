@@ -48,7 +48,7 @@ final class Lanes {
    */
   static final class Lane {
     private static final Comparator<Task> ORDER =
-        (a, b) -> a.age != b.age ? Long.compare(a.age, b.age) : Long.compare(a.ticket, b.ticket);
+        (a, b) -> a.age != b.age ? Long.compare(a.age, b.age) : Long.compare(a.waiting().ticket, b.waiting().ticket);
 
     private final Name name;
     private final TreeSet<Task> tasks = new TreeSet<>(ORDER);
@@ -89,7 +89,7 @@ final class Lanes {
   /** Notes that a task is on the agenda, where it may be older than one that is in a round. */
   void readied(Task task) {
     if (joinIfOpen(task)) {
-      task.place = Place.AGENDA;
+      task.waiting().place = Place.AGENDA;
     }
   }
 
@@ -99,39 +99,40 @@ final class Lanes {
       return true;
     }
     boolean first = ahead(task) == null;
-    task.place = first ? Place.AWAY : Place.BEHIND;
+    task.waiting().place = first ? Place.AWAY : Place.BEHIND;
     if (!first) {
       behindCount++;
-      noteBehind(task, Objects.requireNonNull(task.lane));
+      noteBehind(task, Objects.requireNonNull(task.lane()));
     }
     return first;
   }
 
   private static void noteBehind(Task task, Lane lane) {
-    if (task.wasBehind && (lane.starving == null || task.age < lane.starving.age)) {
+    if (task.waiting().wasBehind && (lane.starving == null || task.age < lane.starving.age)) {
       lane.starving = task;
     }
-    task.wasBehind = true;
+    task.waiting().wasBehind = true;
   }
 
   /** The oldest of the tasks that this one must wait for. */
   @Nullable Task ahead(Task task) {
-    Task first = task.lane == null ? task : task.lane.tasks.first();
+    Lane lane = task.lane();
+    Task first = lane == null ? task : lane.tasks.first();
     return first.age < task.age ? first : null;
   }
 
   /** Keeps the place of a task that has gone to a round. */
   void keep(Task task) {
-    if (task.lane == null && task.rule.keepsOrder()) {
+    if (task.lane() == null && task.rule.keepsOrder()) {
       join(task, lanes.computeIfAbsent(new Name(task.high, task.low, ANY_RULE), Lane::new));
-      task.place = Place.AWAY;
+      task.waiting().place = Place.AWAY;
     }
   }
 
   /** Keeps the place of a task that is held back, among those of its rule. */
   void hold(Task task) {
     keep(task);
-    Lane lane = task.lane;
+    Lane lane = task.lane();
     if (lane == null || lane.name.rule != ANY_RULE) {
       return;
     }
@@ -147,13 +148,18 @@ final class Lanes {
     advance(lane);
   }
 
+  boolean isInSiding(Task task) {
+    Lane lane = task.lane();
+    return lane != null && lane.name.rule != ANY_RULE;
+  }
+
   /** For a task that has fired, or cannot. */
   void leave(Task task) {
-    Lane lane = task.lane;
+    Lane lane = task.lane();
     if (lane != null) {
       lane.tasks.remove(task);
-      task.lane = null;
-      task.wasBehind = false;
+      task.waiting().lane = null;
+      task.waiting().wasBehind = false;
       if (lane.starving == task) {
         lane.starving = null;
       }
@@ -163,13 +169,14 @@ final class Lanes {
 
   /** The tasks directly behind one, as far as they have keys, unless it escorts them all. */
   List<Task> followers(Task task, int most) {
-    if (task.lane == null || task.lane.tasks.size() == 1) {
+    Lane lane = task.lane();
+    if (lane == null || lane.tasks.size() == 1) {
       return List.of();
     }
     var followers = new ArrayList<Task>();
-    for (Task next : task.lane.tasks.tailSet(task, false)) {
+    for (Task next : lane.tasks.tailSet(task, false)) {
       if (followers.size() == most
-          || next.place != Place.BEHIND
+          || next.waiting().place != Place.BEHIND
           || (next.keys.isEmpty() && !task.escorts)) {
         break;
       }
@@ -192,7 +199,7 @@ final class Lanes {
 
   /** For a follower that goes along to a round. */
   void takeAlong(Task follower) {
-    follower.place = Place.AWAY;
+    follower.waiting().place = Place.AWAY;
     behindCount--;
   }
 
@@ -214,7 +221,7 @@ final class Lanes {
   }
 
   private boolean joinIfOpen(Task task) {
-    if (task.lane == null && !lanes.isEmpty() && task.rule.keepsOrder()) {
+    if (task.lane() == null && !lanes.isEmpty() && task.rule.keepsOrder()) {
       Lane lane =
           sidingCount == 0 ? null : lanes.get(new Name(task.high, task.low, task.rule.index()));
       lane = lane == null ? lanes.get(new Name(task.high, task.low, ANY_RULE)) : lane;
@@ -222,12 +229,12 @@ final class Lanes {
         join(task, lane);
       }
     }
-    return task.lane != null;
+    return task.lane() != null;
   }
 
   private void join(Task task, Lane lane) {
-    task.ticket = nextTicket++;
-    task.lane = lane;
+    task.waiting().ticket = nextTicket++;
+    task.waiting().lane = lane;
     lane.tasks.add(task);
   }
 
@@ -242,7 +249,7 @@ final class Lanes {
       if (task.age != age) {
         break;
       }
-      if (task.place == Place.BEHIND) {
+      if (task.waiting().place == Place.BEHIND) {
         behindCount--;
         ready.accept(task);
       }

@@ -1,5 +1,6 @@
 package blackboard.core.engine;
 
+import blackboard.program.TupleCosts;
 import blackboard.core.engine.Plan.Role;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
@@ -23,6 +24,9 @@ final class Matcher {
   private static final Codec<Long> MILLIS = Codec.of(Long.class);
   private static final int REBUILD_ROWS = 1024;
 
+  /** So much of a type's failures is kept whole even in a full space. */
+  private static final int WHOLE_FAILURES_BYTES = 64 << 10;
+
   private final Context context;
   private final Store store;
   private final Plan plan;
@@ -32,6 +36,7 @@ final class Matcher {
   private final Locks locks;
   private final Reservations reservations;
   private final Audience audience;
+  private final Room room;
   final PausedTriggers paused;
 
   /** The tasks of this batch whose triggers may not be stored yet. */
@@ -59,7 +64,9 @@ final class Matcher {
       Crowds crowds,
       Locks locks,
       Reservations reservations,
-      Audience audience) {
+      Audience audience,
+      Room room) {
+    this.room = room;
     this.context = context;
     this.store = context.store;
     this.plan = plan;
@@ -142,6 +149,7 @@ final class Matcher {
     task.row = context.newNumber();
     task.age = task.row;
     task.createdMillis = context.clockMillis;
+    task.hadTurn = false;
     task.hold(parcel.array, parcel.offset, parcel.length);
     announce(parcel);
     return task;
@@ -212,8 +220,11 @@ final class Matcher {
 
   void park(Task task, Failure failure) {
     store(task);
-    store.put(
-        Trees.parked(task.type()), task.high, task.low, task.row, Tuples.FAILURES.encode(failure));
+    int tree = Trees.parked(task.type());
+    boolean fits = store.sizeBytes(tree) < WHOLE_FAILURES_BYTES || room.freeBytes() > 0;
+    byte[] bytes = Tuples.FAILURES.encode(fits ? failure : failure.shortened());
+    store.put(tree, task.high, task.low, task.row, bytes);
+    room.charge(Math.max(0, bytes.length + Store.ROW_OVERHEAD_BYTES - TupleCosts.TASK_BYTES));
     changed(task.type(), task.high, task.low);
   }
 
@@ -258,7 +269,14 @@ final class Matcher {
     if (ended) {
       toRebuild.remove();
     }
-    rows.forEach(row -> schedule(role, Parcel.of(role.type().id(), row)));
+    for (Row row : rows) {
+      Parcel stored = Parcel.of(role.type().id(), row);
+      if (Tuples.isAside(store, stored.type(), row.high(), row.low(), row.row())) {
+        var _ = arrivedMillis(role, stored);
+      } else {
+        schedule(role, stored);
+      }
+    }
   }
 
   /** Whether a task still describes its trigger, which a merge may have changed. Runs user code. */
@@ -305,7 +323,7 @@ final class Matcher {
   }
 
   private void ready(Task task, long cause) {
-    task.wokenAt = cause;
+    task.waiting().wokenAt = cause;
     agenda.add(task);
   }
 

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** What the engine needs to know of each tuple type, worked out once for a revision. */
 final class Plan {
   final Schema schema;
+  final Weights weights;
 
   /** Whether the order of tasks matters enough to take in all arrivals before choosing one. */
   final boolean ordersTasks;
@@ -56,6 +57,7 @@ final class Plan {
 
   Plan(Schema schema, List<String> pausedRules) {
     this.schema = schema;
+    weights = new Weights(schema);
     List<InputDef> inputs = schema.rules().stream().flatMap(r -> r.inputs().stream()).toList();
     for (TupleType type : schema.types()) {
       List<RuleDef> triggered = schema.rules().stream().filter(r -> r.trigger() == type).toList();

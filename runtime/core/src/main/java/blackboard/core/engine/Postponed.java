@@ -67,7 +67,7 @@ final class Postponed {
         seen = new HashSet<>();
       }
       // A crowd must hear how the task that it woke has fared.
-      if (task.wokenBy != null || (isCurrent.test(task) && isFirstOfItsKind(task))) {
+      if (task.wokenBy() != null || (isCurrent.test(task) && isFirstOfItsKind(task))) {
         kept.add(task);
       }
     }

@@ -8,6 +8,12 @@ public interface Room {
   /** The same with the spare room past the quota, which is kept for finishing work under way. */
   long freeBytesWithSpare();
 
+  /** What this node has left for making the tasks of stored triggers. */
+  long freeBytesForTasks();
+
+  /** What it has left for the indexes and lanes of tasks that wait. */
+  long freeBytesForWaits();
+
   /** Charges for growth that is about to happen. The batch's end settles what it really was. */
   void charge(long bytes);
 }

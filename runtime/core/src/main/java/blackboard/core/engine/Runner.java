@@ -124,6 +124,7 @@ final class Runner {
     matcher.committingSince = task.since();
     commit(attempt, round);
     matcher.committingSince = Long.MAX_VALUE;
+    throttle.byproducts.measure();
     return Outcome.SETTLED;
   }
 
@@ -195,7 +196,7 @@ final class Runner {
     if (!tally.emissions.feedsItself(task.rule)) {
       return Outcome.HELD;
     }
-    if (task.rule.keepsOrder()) {
+    if (task.rule.keepsOrder() && !throttle.wasRetriedInVain(task)) {
       context.trace(
           time -> new TraceEvent.Waited(time, new Tuple(task.type(), triggerBytes(attempt))));
     }

@@ -86,7 +86,7 @@ final class Tally {
   }
 
   void blocked(Task task) {
-    retriedInVain[task.rule.index()] += task.wokenAt == 0 ? 0 : 1;
+    retriedInVain[task.rule.index()] += task.waiting().wokenAt == 0 ? 0 : 1;
   }
 
   /** Runs the key function, which is user code. */

@@ -18,30 +18,13 @@ final class Task {
   /** Lower for a trigger that arrived earlier: its row, unless its bag has a merge. */
   long age;
 
-  /** The {@link #since} of the change that last woke it. */
-  long wokenAt;
-
-  /** The crowd in which it is blocked, and the number that it wants there. */
-  @Nullable Crowd crowd;
-
-  long wanted;
-
-  /** The crowd that woke it, and that waits to hear how it fared. */
-  @Nullable Crowd wokenBy;
-
-  /** What it wanted of that crowd. By the time it has settled it may be waiting in another. */
-  long wokenFor;
+  /** Only a task that has had to wait has one, which keeps the others near their weight. */
+  @Nullable Wait wait;
 
   /** The rows of large keys on other partitions that it has looked for, and in how many rounds. */
   List<Letter.Span> spans = List.of();
 
-  int missedRounds;
-
-  Lanes.@Nullable Lane lane;
-  Lanes.Place place = Lanes.Place.AWAY;
-
-  /** Tells it from equally old tasks in its lane. */
-  long ticket;
+  short missedRounds;
 
   /**
    * The array that the trigger lies in while it exists only here: from its arrival until it is
@@ -62,8 +45,8 @@ final class Task {
   /** Whether it once shared a round whose rows were too many to lend. */
   boolean needsOwnRound;
 
-  /** Whether it has had to wait for an older task since it was last tried. */
-  boolean wasBehind;
+  /** Whether it has got past the {@link Overflow}. */
+  boolean hadTurn;
 
   /** Whether its next round is for the sake of those behind it, and so must take them all. */
   boolean escorts;
@@ -77,8 +60,39 @@ final class Task {
   /** While it is blocked, the keys that it waits on; in a round or a lane, those that it needs. */
   List<Need> keys = List.of();
 
-  /** While it is blocked, the input that is missing, or -1 if its guard said no. */
-  int missingInput;
+  /** Where a task waits, or last did. */
+  static final class Wait {
+    /** The {@link #since} of the change that last woke it. */
+    long wokenAt;
+
+    /** The crowd in which it is blocked, and the number that it wants there. */
+    @Nullable Crowd crowd;
+
+    long wanted;
+
+    /** The crowd that woke it, and that waits to hear how it fared. */
+    @Nullable Crowd wokenBy;
+
+    /** What it wanted of that crowd. By the time it has settled it may be waiting in another. */
+    long wokenFor;
+
+    /** While it is blocked, the input that is missing, or -1 if its guard said no. */
+    int missingInput;
+
+    Lanes.@Nullable Lane lane;
+    Lanes.Place place = Lanes.Place.AWAY;
+
+    /** Tells it from equally old tasks in its lane. */
+    long ticket;
+
+    /** Whether it has had to wait for an older task since it was last tried. */
+    boolean wasBehind;
+
+    /** What {@link TaskMemory} counts for it, and as what. */
+    int bytes;
+
+    boolean isForRound;
+  }
 
   Task(RuleDef rule, long high, long low, long row, long createdMillis) {
     this.rule = rule;
@@ -96,7 +110,22 @@ final class Task {
 
   /** The {@link Context#newNumber} from which on it may have been able to fire. */
   long since() {
-    return Math.max(age, wokenAt);
+    return wait == null ? age : Math.max(age, wait.wokenAt);
+  }
+
+  Wait waiting() {
+    if (wait == null) {
+      wait = new Wait();
+    }
+    return wait;
+  }
+
+  Lanes.@Nullable Lane lane() {
+    return wait == null ? null : wait.lane;
+  }
+
+  @Nullable Crowd wokenBy() {
+    return wait == null ? null : wait.wokenBy;
   }
 
   int type() {

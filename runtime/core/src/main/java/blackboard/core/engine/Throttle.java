@@ -47,6 +47,10 @@ final class Throttle {
   private final TreeMap<Integer, ArrayDeque<Task>> byChannel = new TreeMap<>();
   private final ArrayDeque<Task> wide = new ArrayDeque<>();
   private final Cramped cramped = new Cramped();
+  final Byproducts byproducts;
+
+  /** The last task that was tried again in a stall, to no end. */
+  private @Nullable Task retriedInVain;
 
   /** Charged, and not yet spent in this batch. */
   private long creditBytes;
@@ -68,7 +72,8 @@ final class Throttle {
     this.room = room;
     this.agenda = agenda;
     this.intake = intake;
-    weights = new Weights(plan.schema);
+    weights = plan.weights;
+    byproducts = new Byproducts(context.store, room, plan.schema.rules().size());
   }
 
   /** Puts back on the agenda the tasks whose wait is over, and drops those that are gone. */
@@ -129,6 +134,12 @@ final class Throttle {
     }
     progressed = true;
     return true;
+  }
+
+  /** Whether a task that was just held had been so before, and nothing has happened since. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean wasRetriedInVain(Task task) {
+    return task == retriedInVain && isStalled();
   }
 
   /** A held task that may go now that nothing else is left to do. */
@@ -249,7 +260,7 @@ final class Throttle {
   }
 
   private boolean chargeExactly(Attempt attempt) {
-    Growth growth = Growth.of(attempt, weights);
+    Growth growth = byproducts.include(attempt.task.rule, Growth.of(attempt, weights));
     if (growth.bytes() <= 0) {
       return true;
     }
@@ -257,8 +268,10 @@ final class Throttle {
     if (growth.bytes() > room.freeBytes()) {
       boolean hasTurn = task.resumed || growth.share() >= NEUTRAL_SHARE;
       if (!hasTurn || growth.bytes() > spareBytes(growth)) {
+        retriedInVain = task.resumed ? task : null;
         task.resumed = false;
         cramped.add(task, growth);
+        byproducts.cancel();
         return false;
       }
       spareSpentBytes += growth.bytes();

@@ -23,6 +23,9 @@ public final class Trees {
   /** Also in {@link #META}, at (this, 0, 0): the space's life, if a partition has gone back. */
   public static final long META_LIFE = 16;
 
+  /** Also in {@link #META}, at (this, 0, number): the start of a tuple that is being restored. */
+  public static final long META_PIECES = 24;
+
   /** Also in {@link #META}, at (this, 0, 0): how many pauses of its revision were called off. */
   public static final long META_CALL_OFFS = 32;
 

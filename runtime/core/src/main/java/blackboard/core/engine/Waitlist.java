@@ -15,7 +15,7 @@ final class Waitlist {
 
     Node(Task task) {
       this.task = task;
-      least = task.wanted;
+      least = task.waiting().wanted;
     }
 
     /** As good as random, and the same in every replay. */
@@ -27,7 +27,7 @@ final class Waitlist {
     Node with(@Nullable Node newOlder, @Nullable Node newYounger) {
       older = newOlder;
       younger = newYounger;
-      least = Math.min(task.wanted, Math.min(leastOf(older), leastOf(younger)));
+      least = Math.min(task.waiting().wanted, Math.min(leastOf(older), leastOf(younger)));
       return this;
     }
   }
@@ -52,7 +52,7 @@ final class Waitlist {
     while (node != null && node.least <= offered) {
       if (node.older != null && node.older.least <= offered) {
         node = node.older;
-      } else if (node.task.wanted <= offered) {
+      } else if (node.task.waiting().wanted <= offered) {
         return node.task;
       } else {
         node = node.younger;

@@ -7,11 +7,12 @@ package blackboard.core.machine;
  * @param quotaBytes past this, clients' writes are refused and tasks that grow it wait
  * @param spareBytes past this, no task may grow it
  * @param mostBytes past this, its node has no room for any space's tuples
+ * @param lastBytes past this, not even a restore may grow it
  * @param node the node that allows no more, if it is a follower's; otherwise 0
  */
-public record Allowance(long quotaBytes, long spareBytes, long mostBytes, int node) {
+public record Allowance(long quotaBytes, long spareBytes, long mostBytes, long lastBytes, int node) {
   private static final long PLENTY = Long.MAX_VALUE / 4;
-  public static final Allowance UNLIMITED = new Allowance(PLENTY, PLENTY, PLENTY, 0);
+  public static final Allowance UNLIMITED = new Allowance(PLENTY, PLENTY, PLENTY, PLENTY, 0);
 
   /** What both allow. */
   public Allowance and(Allowance other) {
@@ -19,10 +20,11 @@ public record Allowance(long quotaBytes, long spareBytes, long mostBytes, int no
         Math.min(quotaBytes, other.quotaBytes),
         Math.min(spareBytes, other.spareBytes),
         Math.min(mostBytes, other.mostBytes),
+        Math.min(lastBytes, other.lastBytes),
         quotaBytes <= other.quotaBytes ? node : other.node);
   }
 
   public Allowance at(int follower) {
-    return new Allowance(quotaBytes, spareBytes, mostBytes, follower);
+    return new Allowance(quotaBytes, spareBytes, mostBytes, lastBytes, follower);
   }
 }

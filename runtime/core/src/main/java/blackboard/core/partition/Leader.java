@@ -265,6 +265,11 @@ final class Leader {
         + receivers.arrivalBytes() / PartitionLimits.TASK_BYTES;
   }
 
+  /** What its tasks hold, for the account. */
+  long settleTaskBytes() {
+    return engine == null ? 0 : engine.settleTaskBytes();
+  }
+
   long arrivalBytes() {
     return receivers.arrivalBytes() + receivers.restingBytes();
   }

@@ -300,11 +300,13 @@ public final class Partition implements Machine {
     footprint.setEvents((term == null ? applied : term.log.newest()).sizeBytes(Trees.EVENTS));
     if (term == null || leader == null) {
       footprint.setSize(committed.unappliedBytes() + heapBytes(applied));
+      footprint.setTasks(taskBytes(applied), 0);
       footprint.setRest(versionBytes, 0, 0);
     } else {
       Store newest = term.log.newest();
       long sizeBytes = heapBytes(newest);
       footprint.setSize(sizeBytes);
+      footprint.setTasks(taskBytes(newest), leader.settleTaskBytes());
       // Leaders on two other nodes are growing this one's replicas too, presumably as fast.
       long aheadBytes = Math.max(0, sizeBytes - heapBytes(applied));
       footprint.setRest(
@@ -331,8 +333,11 @@ public final class Partition implements Machine {
       snapshots.allowAhead(schema.layout().table(spec.partitions()).runsAhead(group.partition()));
       weights = new Weights(schema);
     }
-    return store.heapBytes(surroundings.memory().regionBytes())
-        + (weights == null ? 0 : weights.ofTasks(store));
+    return store.heapBytes(surroundings.memory().regionBytes()) + taskBytes(store);
+  }
+
+  private long taskBytes(Store store) {
+    return weights == null ? 0 : weights.ofTasks(store);
   }
 
   private boolean isShortOfRoom() {
@@ -417,6 +422,7 @@ public final class Partition implements Machine {
     practice = null;
     committed.replace(new Store());
     snapshots.replacing();
+    footprint.setTasks(0, 0);
     footprint.setRest(0, 0, 0);
     return new Restore() {
       @Override

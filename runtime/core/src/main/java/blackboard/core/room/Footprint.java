@@ -8,16 +8,20 @@ import blackboard.wire.memory.Use;
 public final class Footprint {
   final Quota quota;
   private final Charge tuples;
+  private final Charge tasks;
   private final Charge versions;
   private final Charge entries;
   private final Charge watches;
   private volatile long sizeBytes;
+  private volatile long unbuiltBytes;
   private long comingBytes;
   private boolean closed;
 
   public Footprint(Quota quota) {
     this.quota = quota;
+    quota.replicaCount.incrementAndGet();
     tuples = quota.account.open(Use.TUPLES);
+    tasks = quota.account.open(Use.TASKS);
     versions = quota.account.open(Use.VERSIONS);
     watches = quota.account.open(Use.WATCHES);
     entries = quota.account.open(Use.ENTRIES);
@@ -44,6 +48,23 @@ public final class Footprint {
     }
   }
 
+  /** Says how much of its size is reserved for tasks, and what the tasks that it has hold. */
+  public synchronized void setTasks(long reservedBytes, long builtBytes) {
+    if (!closed) {
+      long unbuilt = Math.max(0, reservedBytes - builtBytes);
+      if (unbuilt != unbuiltBytes) {
+        quota.account.addUnbuilt(unbuilt - unbuiltBytes);
+        unbuiltBytes = unbuilt;
+      }
+      tasks.set(Math.max(0, builtBytes - reservedBytes));
+    }
+  }
+
+  /** What is reserved for its tasks and not taken by them. */
+  long unbuiltBytes() {
+    return unbuiltBytes;
+  }
+
   /** Says how much of its size is events that wait for watches. */
   public synchronized void setEvents(long bytes) {
     if (!closed && bytes != watches.bytes()) {
@@ -68,7 +89,11 @@ public final class Footprint {
   public synchronized void close() {
     setEvents(0);
     setSize(0);
+    setTasks(0, 0);
     setRest(0, 0, 0);
+    if (!closed) {
+      quota.replicaCount.decrementAndGet();
+    }
     closed = true;
   }
 }

@@ -1,5 +1,7 @@
 package blackboard.core.room;
 
+import blackboard.wire.memory.Use;
+import blackboard.wire.memory.Account;
 import blackboard.core.engine.Room;
 import blackboard.core.machine.Allowance;
 import blackboard.core.machine.Leadership;
@@ -7,6 +9,17 @@ import java.util.Optional;
 
 /** A follower cannot refuse an entry, so a leader has only the room that all its replicas have. */
 public final class LeadersRoom implements Room {
+  /** How far a call may grow a partition. */
+  public enum Level {
+    QUOTA,
+    /** Past the spare room, and short of what other spaces need. */
+    CEILING,
+    /** Into the node's reserve. */
+    RESERVE,
+    /** As far as the node can hold. */
+    LIMIT
+  }
+
   private final Surroundings node;
   private final Leadership leadership;
   private final Footprint footprint;
@@ -32,9 +45,43 @@ public final class LeadersRoom implements Room {
     footprint.setSize(footprint.sizeBytes() + bytes);
   }
 
-  /** Charges for a client's write, or says why there is no room for it. */
-  Optional<String> admit(long bytes) {
-    if (nodeFull().isPresent() || footprint.sizeBytes() + bytes > allowance().quotaBytes()) {
+  @Override
+  public long freeBytesForTasks() {
+    Account memory = node.memory();
+    // Tuples that were let in had room reserved for their tasks.
+    return memory.heldBytes(Use.TUPLES) <= memory.tuplesLimitBytes()
+        ? Long.MAX_VALUE
+        : memory.freeTaskBytes();
+  }
+
+  @Override
+  public long freeBytesForWaits() {
+    Account memory = node.memory();
+    return Math.min(memory.freeTaskBytes(), footprint.unbuiltBytes() + memory.freeWaitBytes());
+  }
+
+  /** Its part of what is left of the quota, if all the space's replicas here grow alike. */
+  public long shareOfFreeBytes() {
+    return (allowance().quotaBytes() - sizeBytes()) / Math.max(1, footprint.quota.replicaCount.get());
+  }
+
+  /** Its size, with all that has been charged since the last batch. */
+  public long sizeBytes() {
+    return footprint.sizeBytes();
+  }
+
+  /** Charges for a client's call, or says why there is no room for it. */
+  public Optional<String> admit(Level level, long bytes) {
+    Allowance allowance = allowance();
+    long mostBytes =
+        switch (level) {
+          case QUOTA -> allowance.quotaBytes();
+          case CEILING -> (allowance.spareBytes() + allowance.mostBytes()) / 2;
+          case RESERVE -> (allowance.mostBytes() + allowance.lastBytes()) / 2;
+          case LIMIT -> allowance.lastBytes();
+        };
+    // Giving tuples up is what mends a full disk or heap.
+    if ((level != Level.RESERVE && nodeFull().isPresent()) || sizeBytes() + bytes > mostBytes) {
       return Optional.of(whyNot());
     }
     charge(bytes);

@@ -22,12 +22,7 @@ public record LeadersSurroundings(Surroundings node, LeadersRoom room) implement
 
   @Override
   public Optional<String> full() {
-    return room.admit(0);
-  }
-
-  @Override
-  public Optional<String> admit(long bytes) {
-    return room.admit(bytes);
+    return room.admit(LeadersRoom.Level.QUOTA, 0);
   }
 
   @Override

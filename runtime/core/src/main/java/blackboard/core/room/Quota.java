@@ -1,5 +1,6 @@
 package blackboard.core.room;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import blackboard.core.machine.Allowance;
 import blackboard.wire.memory.Account;
 import blackboard.wire.memory.Use;
@@ -23,6 +24,8 @@ public final class Quota {
   /** What their channels have under way will take this much once it has arrived. */
   final AtomicLong comingBytes = new AtomicLong();
 
+  final AtomicInteger replicaCount = new AtomicInteger();
+
   public Quota(Account account) {
     this.account = account;
   }
@@ -38,6 +41,7 @@ public final class Quota {
         sizeBytes + freeBytes(TIMES_FREE),
         sizeBytes + freeBytes(TIMES_FREE_WITH_SPARE),
         sizeBytes + account.freeTupleBytes(),
+        sizeBytes + account.freeTupleBytesWithReserve(),
         0);
   }
 

@@ -30,11 +30,6 @@ public interface Surroundings {
   /** Why the node has no room for any tuples, whatever its account says, in words for a user. */
   Optional<String> full();
 
-  /** Charges for a client's write, or says why there is no room. Only a leader's can charge. */
-  default Optional<String> admit(long bytes) {
-    return full();
-  }
-
   /** The space's part of the node's memory. */
   Quota quota();
 

@@ -9,7 +9,8 @@ import blackboard.core.engine.Spot;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.limits.PartitionLimits;
 import blackboard.core.machine.Caller;
-import blackboard.core.room.Surroundings;
+import blackboard.core.room.LeadersRoom;
+import blackboard.core.room.LeadersSurroundings;
 import blackboard.core.store.Row;
 import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
@@ -59,6 +60,9 @@ public final class Calls implements Audience {
   private final Peeks peeks = new Peeks();
   private final Gathering gathering = new Gathering();
   private final HoldingBack holdingBack = new HoldingBack();
+  private final LeadersRoom room;
+  private final RoomCheck roomCheck;
+  private final Inbox inbox;
   private final Changes changes;
   private final ArrayDeque<Call> arrived = new ArrayDeque<>();
 
@@ -142,7 +146,7 @@ public final class Calls implements Audience {
       long term,
       Ledger ledger,
       Outgoing outgoing,
-      Surroundings surroundings,
+      LeadersSurroundings surroundings,
       BooleanSupplier isBacklogged,
       Supplier<Inspection> inspection) {
     this.inspection = inspection;
@@ -156,9 +160,12 @@ public final class Calls implements Audience {
     stretchBytes = limits.stretchBytes();
     sessions = new Sessions(context);
     leases = new Leases(context);
-    watches = new Watches(context, outgoing, limits.watchBytes(), surroundings.memory());
+    watches = new Watches(context, outgoing, limits, surroundings.memory());
+    room = surroundings.room();
+    roomCheck = new RoomCheck(context, room, leases);
+    inbox = new Inbox(context.store, limits, room);
     changes =
-        new Changes(context, ledger, surroundings, leases, watches, this::returned, isBacklogged);
+        new Changes(context, ledger, surroundings, roomCheck, inbox, leases, watches, this::returned, isBacklogged);
   }
 
   public void add(Caller caller, Request request, int sizeBytes, long waitMillis) {
@@ -241,6 +248,7 @@ public final class Calls implements Audience {
   /** Makes the changes that had to see a finished run, before the next one's writes enter. */
   public void admitRun(Engine engine) {
     gathering.runAdmitted(context.clockMillis);
+    inbox.runAdmitted();
     judgeLeases();
     changes.expireLeases(engine);
     long mostReplyBytes = replyBytes + Math.max(limits.queueBytes(), Search.MAX_BYTES);
@@ -415,7 +423,7 @@ public final class Calls implements Audience {
             return;
           }
         }
-        case Request.Advance advance -> outgoing.answer(call.caller, sessions.advance(advance));
+        case Request.Advance advance -> advance(call, advance);
         case Request.Explain explain -> explain(call, explain, turn);
         case Request.Peek peek -> peek(call, peek, turn);
         case Request.PollWatch poll -> watches.poll(call.caller, poll, call.deadlineMillis);
@@ -479,9 +487,24 @@ public final class Calls implements Audience {
       hold(call);
       return false;
     } else {
-      answerOnce(call, change.id(), changes.make(change, turn));
+      charging(() -> answerOnce(call, change.id(), changes.make(change, turn)));
     }
     return true;
+  }
+
+  /** A call that has had a step may have taken tuples, and must be able to end. */
+  private void advance(Call call, Request.Advance advance) {
+    if (!sessions.hasStep(advance.session())) {
+      roomCheck.admitReply();
+    }
+    charging(() -> outgoing.answer(call.caller, sessions.advance(advance)));
+  }
+
+  /** Charges at once for whatever a call stores beyond what it has charged itself. */
+  private void charging(Runnable call) {
+    long unchargedBefore = context.store.sizeBytes() - room.sizeBytes();
+    call.run();
+    room.charge(Math.max(0, context.store.sizeBytes() - room.sizeBytes() - unchargedBefore));
   }
 
   private boolean mayStillTake(Call call) {

@@ -41,6 +41,8 @@ record Changes(
     Context context,
     Ledger ledger,
     Surroundings surroundings,
+    RoomCheck room,
+    Inbox inbox,
     Leases leases,
     Watches watches,
     Consumer<Parcel> onReturn,
@@ -52,11 +54,13 @@ record Changes(
       case Request.Take _, Request.Unpark _ -> true;
       case Request.Complete _, Request.Renew _, Request.Withdraw _, Request.EndHandover _ -> false;
       case Request.Write _, Request.Remove _, Request.Remember _ -> false;
-      case Request.StartWatch _, Request.StopWatch _, Request.Import _ -> false;
+      case Request.StartWatch _, Request.StopWatch _ -> false;
+      case Request.Import _, Request.ImportPiece _ -> false;
     };
   }
 
   Reply make(Request.Change change, Turn turn) {
+    room.admit(change, turn.engine());
     return switch (change) {
       case Request.Write write -> write(write, turn);
       case Request.Remove remove -> remove(remove, turn);
@@ -67,9 +71,11 @@ record Changes(
       case Request.Renew renew -> renew(renew, turn.engine());
       case Request.Unpark unpark -> unpark(unpark, turn);
       case Request.Import part -> {
-        admit(
-            weight(part.contents().stream().map(it -> new Tuple(it.type(), it.bytes())).toList()));
         Imports.addAll(part.contents(), context, ledger.phase(), surroundings);
+        yield saved();
+      }
+      case Request.ImportPiece piece -> {
+        Imports.addPiece(piece.bytes(), context, ledger.phase(), surroundings);
         yield saved();
       }
       case Request.Remember remember -> new Reply.Remembered(remember.value());
@@ -99,9 +105,8 @@ record Changes(
     refuseIfHeld();
     Engine engine = turn.engine();
     newerClients().checkTuples(write.id(), write.tuples(), engine);
-    admit(weight(write.tuples()));
     if (engine.schema().inRuns()
-        ? isInboxFull()
+        ? !inbox.hasRoomForWrites(engine)
         : isBacklogged.getAsBoolean() && triggersRule(engine, write.tuples())) {
       throw busy();
     }
@@ -113,10 +118,6 @@ record Changes(
 
   private NewerClients newerClients() {
     return new NewerClients(context, ledger, surroundings);
-  }
-
-  private boolean isInboxFull() {
-    return context.store.sizeBytes(Trees.INBOX) > surroundings.limits().inboxBytes();
   }
 
   private Refusal busy() {
@@ -153,6 +154,9 @@ record Changes(
     if (type.isBag()) {
       throw Refusal.invalid("%s is a bag; take its tuples instead".formatted(type.name()));
     }
+    if (turn.engine().schema().inRuns() && inbox.isFull()) {
+      throw busy();
+    }
     Spot spot = spot(type, remove.position());
     turn.follow(Stream.of(spot));
     turn.need(Set.of(spot));
@@ -161,7 +165,7 @@ record Changes(
 
   private Reply edit(Edit edit, Engine engine) {
     if (engine.schema().inRuns()) {
-      context.store.put(Trees.INBOX, 0, 0, context.newNumber(), Edit.CODEC.encode(edit));
+      inbox.add(context.newNumber(), edit, engine);
       return new Reply.Saved(ledger.phase().nextRun());
     }
     edit.make(context, engine);
@@ -300,13 +304,13 @@ record Changes(
         // Its outputs could still be in flight when the next revision starts.
         throw new Refusal(Reply.Why.BUSY, "the space is changing its program; try again");
       }
-      if (isInboxFull()) {
+      if (inbox.isFull()) {
         throw busy();
       }
       for (Request.Completion each : complete.completions()) {
         newerClients().checkTuples(complete.id(), each.outputs(), engine);
       }
-      admitGrowth(complete, standing);
+      admitGrowth(complete, standing, engine);
       if (turn.mayMeetReservations()) {
         turn.need(
             standing.keySet().stream()
@@ -427,33 +431,23 @@ record Changes(
     }
   }
 
-  private static long weight(List<Tuple> tuples) {
-    return tuples.stream().mapToLong(tuple -> Weights.usual(tuple.bytes().length)).sum();
-  }
-
   /** On a full node a worker may still complete leases, if that leaves no more than it takes. */
-  private void admitGrowth(Request.Complete complete, Map<Leases.Held, Integer> standing) {
+  private void admitGrowth(Request.Complete complete, Map<Leases.Held, Integer> standing, Engine engine) {
     long bytes = 0;
     for (var lease : standing.entrySet()) {
       Spot spot = lease.getKey().spot();
       byte[] leased =
           context.store.get(
               Trees.tuples(spot.type()), spot.high(), spot.low(), lease.getKey().row());
-      bytes += weight(complete.completions().get(lease.getValue()).outputs());
-      bytes -= leased == null ? 0 : Weights.usual(leased.length);
+      bytes += RoomCheck.weight(complete.completions().get(lease.getValue()).outputs(), engine);
+      if (leased != null) {
+        // Its lease goes too, which pays for an output's task.
+        bytes -= Math.max(Weights.usual(leased.length), engine.weights().of(spot.type(), leased.length));
+      }
     }
     if (bytes > 0) {
-      admit(bytes);
+      room.admitTuples(bytes);
     }
-  }
-
-  private void admit(long bytes) {
-    surroundings
-        .admit(bytes)
-        .ifPresent(reason -> {
-          throw new Refusal(
-              Reply.Why.FULL, "partition %d has no room: %s".formatted(context.partition, reason));
-        });
   }
 
   private void refuseIfHeld() {

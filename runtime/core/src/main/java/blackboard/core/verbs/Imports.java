@@ -1,5 +1,9 @@
 package blackboard.core.verbs;
 
+import blackboard.wire.space.Request;
+import blackboard.core.store.Row;
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
 import blackboard.core.engine.Context;
 import blackboard.core.engine.Failure;
 import blackboard.core.engine.Parcel;
@@ -38,13 +42,43 @@ final class Imports {
 
   /** Adds all or, with a {@link Refusal}, none. */
   static void addAll(List<Content> contents, Context context, Phase phase, Surroundings node) {
+    var imports = new Imports(context, restoredLayout(phase, node));
+    imports.check(contents);
+    for (int i = 0; i < contents.size(); i++) {
+      imports.add(i == 0 ? imports.afterPieces(contents.get(i)) : contents.get(i));
+    }
+  }
+
+  static void addPiece(byte[] bytes, Context context, Phase phase, Surroundings node) {
+    var _ = restoredLayout(phase, node);
+    if (context.store.sizeBytes(Trees.META) > 2L * Request.MAX_TUPLE_BYTES) {
+      throw Refusal.invalid("the backup holds a tuple past the limit on size");
+    }
+    context.store.put(Trees.META, Trees.META_PIECES, 0, context.newNumber(), bytes);
+  }
+
+  private static Layout restoredLayout(Phase phase, Surroundings node) {
     Surroundings.Loaded program = node.program().orElseThrow(Refusal::noProgram);
     if (phase.revision() > 0 || !program.spec().isRestoring()) {
       throw Refusal.invalid("the space is not being restored");
     }
-    var imports = new Imports(context, program.schema().layout());
-    imports.check(contents);
-    contents.forEach(imports::add);
+    return program.schema().layout();
+  }
+
+  /** Joins a tuple's end to the pieces that came before it, if any did. */
+  private Content afterPieces(Content end) {
+    var pieces = new ArrayList<Row>();
+    store.scanAt(Trees.META, Trees.META_PIECES, 0, 0, pieces::add);
+    if (pieces.isEmpty()) {
+      return end;
+    }
+    int length = pieces.stream().mapToInt(piece -> piece.bytes().length).sum();
+    ByteBuffer whole = ByteBuffer.allocate(length + end.bytes().length);
+    for (Row piece : pieces) {
+      whole.put(piece.bytes());
+      store.remove(Trees.META, piece.high(), piece.low(), piece.row());
+    }
+    return end.withBytes(whole.put(end.bytes()).array());
   }
 
   private void check(List<Content> contents) {

@@ -1,5 +1,6 @@
 package blackboard.core.verbs;
 
+import java.util.OptionalLong;
 import blackboard.core.engine.Context;
 import blackboard.core.engine.Spot;
 import blackboard.core.engine.Trees;
@@ -46,11 +47,22 @@ public final class Leases {
   /** A lease may lose one part in so many to its batch, which spares most a second write. */
   private static final int SLACK_PARTS = 20;
 
+  /** The index holds this many leases, or one in so many if that is more. */
+  private static final int FEWEST_INDEXED = 4096;
+
+  private static final int LEASES_PER_INDEXED = 32;
+  private static final int LEASE_BYTES = Store.ROW_OVERHEAD_BYTES + 16;
+
   private final Context context;
+
+  /** The leases that end soonest. An entry is three times a lease's row, so it has not all. */
   private final TreeSet<Held> byEnd =
       new TreeSet<>(
           Comparator.comparingLong((Held held) -> held.term.endMillis)
               .thenComparingLong(Held::row));
+
+  /** No lease that is missing from the index ends before this. */
+  private long unindexedMillis = Long.MAX_VALUE;
 
   /** Leases are judged as of this time, so that one is not lost while its worker's call queues. */
   private long judgedMillis;
@@ -60,6 +72,11 @@ public final class Leases {
 
   Leases(Context context) {
     this.context = context;
+    indexAll();
+  }
+
+  private void indexAll() {
+    unindexedMillis = Long.MAX_VALUE;
     for (int i = Trees.typeOf(context.store.treeCount()); i >= 0; i--) {
       int type = i;
       context.store.scan(
@@ -166,6 +183,10 @@ public final class Leases {
   /** Ends the leases that have run out, and tells of each. */
   void expire(Consumer<Held> returned) {
     while (nextEndMillis() <= judgedMillis) {
+      if (firstIndexedMillis() > judgedMillis) {
+        indexAll();
+        continue;
+      }
       Held held = byEnd.removeFirst();
       Spot spot = held.spot;
       int tree = Trees.leased(spot.type());
@@ -178,7 +199,19 @@ public final class Leases {
     }
   }
 
+  /** It may be early, if the lease that was next has ended meanwhile. */
   long nextEndMillis() {
+    return Math.min(firstIndexedMillis(), unindexedMillis);
+  }
+
+  /** What the leases that stand take in the store, unless they are too many to tell. */
+  OptionalLong standingBytes() {
+    return unindexedMillis == Long.MAX_VALUE
+        ? OptionalLong.of((long) byEnd.size() * LEASE_BYTES)
+        : OptionalLong.empty();
+  }
+
+  private long firstIndexedMillis() {
     return byEnd.isEmpty() ? Long.MAX_VALUE : byEnd.first().term.endMillis;
   }
 
@@ -203,5 +236,16 @@ public final class Leases {
     if (held.term.endMillis != COMPLETED) {
       byEnd.add(held);
     }
+    if (byEnd.size() > FEWEST_INDEXED && byEnd.size() > rowCount() / LEASES_PER_INDEXED) {
+      unindexedMillis = Math.min(unindexedMillis, byEnd.removeLast().term.endMillis);
+    }
+  }
+
+  private long rowCount() {
+    long count = 0;
+    for (int type = Trees.typeOf(context.store.treeCount()); type >= 0; type--) {
+      count += context.store.rowCount(Trees.leased(type));
+    }
+    return count;
   }
 }

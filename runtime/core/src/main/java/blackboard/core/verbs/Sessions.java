@@ -122,6 +122,10 @@ final class Sessions {
     }
   }
 
+  boolean hasStep(Key session) {
+    return store.contains(Trees.SESSIONS, session.high(), session.low(), LATEST_STEP);
+  }
+
   Reply.Step advance(Request.Advance proposal) {
     Key session = proposal.session();
     Input stored = read(session, LATEST_STEP);

@@ -1,5 +1,6 @@
 package blackboard.core.verbs;
 
+import blackboard.core.limits.PartitionLimits;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.engine.Context;
 import blackboard.core.engine.Parcel;
@@ -58,6 +59,11 @@ final class Watches {
   private final Store store;
   private final Outgoing outgoing;
   private final long mostBytes;
+  private final long batchBytes;
+
+  /** The size of the events as the last batch left it, and so as the account has it. */
+  private long chargedBytes;
+
   private final Map<Long, Watch> watches = new TreeMap<>();
   private final List<Poll> polls = new ArrayList<>();
 
@@ -93,12 +99,14 @@ final class Watches {
     }
   }
 
-  Watches(Context context, Outgoing outgoing, long mostBytes, Account memory) {
+  Watches(Context context, Outgoing outgoing, PartitionLimits limits, Account memory) {
     this.memory = memory;
     this.context = context;
     this.store = context.store;
     this.outgoing = outgoing;
-    this.mostBytes = mostBytes;
+    mostBytes = limits.watchBytes();
+    batchBytes = limits.batchBytes();
+    chargedBytes = store.sizeBytes(Trees.EVENTS);
     store.scan(
         Trees.WATCHES,
         row ->
@@ -176,6 +184,15 @@ final class Watches {
         watch.changed = true;
       }
     }
+    // One task or chunk can bring any number of tuples, so this cannot wait for the batch's end.
+    long roomBytes = Math.max(memory.freeBytes(), batchBytes + parcel.bytes().length);
+    keepWithin(Math.min(mostBytes, chargedBytes + roomBytes));
+  }
+
+  private void keepWithin(long bytes) {
+    while (store.sizeBytes(Trees.EVENTS) > bytes) {
+      stop(furthestBehind(_ -> true).orElseThrow().id);
+    }
   }
 
   void poll(Caller caller, Request.PollWatch poll, long deadlineMillis) {
@@ -201,12 +218,11 @@ final class Watches {
 
   /** Stores the watches and answers their polls; returns when a wait or a watch next ends. */
   long endBatch() {
+    chargedBytes = store.sizeBytes(Trees.EVENTS);
     if (watches.isEmpty() && polls.isEmpty()) {
       return Long.MAX_VALUE;
     }
-    while (store.sizeBytes(Trees.EVENTS) > mostBytes) {
-      stop(furthestBehind(_ -> true).orElseThrow().id);
-    }
+    keepWithin(mostBytes);
     makeRoom();
     for (Watch watch : List.copyOf(watches.values())) {
       if (context.clockMillis >= watch.idleEndMillis()

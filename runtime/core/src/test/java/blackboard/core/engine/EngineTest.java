@@ -87,6 +87,16 @@ class EngineTest implements Post, Audience {
     }
 
     @Override
+    public long freeBytesForTasks() {
+      return freeBytes();
+    }
+
+    @Override
+    public long freeBytesForWaits() {
+      return freeBytes();
+    }
+
+    @Override
     public void charge(long bytes) {}
   }
 

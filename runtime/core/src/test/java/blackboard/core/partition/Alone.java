@@ -37,6 +37,9 @@ final class Alone implements Surroundings, Leadership {
   /** How far the clock moves each time that it is read. */
   long tickNanos;
 
+  SpaceSpec spec = SPEC;
+  long queueBytes = 32 << 20;
+
   private long nanos;
 
   Alone(Program program) {
@@ -60,7 +63,7 @@ final class Alone implements Surroundings, Leadership {
 
   @Override
   public Optional<Loaded> program() {
-    return Optional.of(new Loaded(SPEC, schema));
+    return Optional.of(new Loaded(spec, schema));
   }
 
   @Override
@@ -75,7 +78,7 @@ final class Alone implements Surroundings, Leadership {
 
   @Override
   public long queueBytes() {
-    return 32 << 20;
+    return queueBytes;
   }
 
   @Override

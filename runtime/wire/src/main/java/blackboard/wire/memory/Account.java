@@ -20,6 +20,7 @@ public final class Account {
   private final Map<Use, AtomicLong> held = new EnumMap<>(Use.class);
   private final AtomicLong total = new AtomicLong();
   private final AtomicLong forReaders = new AtomicLong();
+  private final AtomicLong unbuilt = new AtomicLong();
   private final AtomicLong refusals = new AtomicLong();
 
   public Account(long limitBytes) {
@@ -61,11 +62,40 @@ public final class Account {
     return Math.clamp(Long.highestOneBit(limitBytes / 3 * 4 / 2048), 1 << 20, 32 << 20);
   }
 
-  /** How much more tuples may take; negative past the limit. Old versions give way to them. */
+  /**
+   * How much more tuples may take; negative past the limit. Old versions give way to them. Tasks
+   * that wait for room must not take it from themselves, so they count only beyond the reserve.
+   */
   public long freeTupleBytes() {
+    long taskBytes = Math.min(heldBytes(Use.TASKS), limitBytes - tuplesLimitBytes());
     return Math.min(
         tuplesLimitBytes() - heldBytes(Use.TUPLES),
-        limitBytes - total.get() + heldBytes(Use.VERSIONS));
+        limitBytes - total.get() + heldBytes(Use.VERSIONS) + taskBytes);
+  }
+
+  /** How much more a restore or a new program may bring, which need not leave the reserve. */
+  public long freeTupleBytesWithReserve() {
+    return withReserve(limitBytes) - heldBytes(Use.TUPLES);
+  }
+
+  /** The most that tuples may then take in an account with this limit. */
+  public static long withReserve(long limitBytes) {
+    return limitBytes - limitBytes / 32;
+  }
+
+  /** Notes a change in what is charged for tasks that do not exist, as a follower's do not. */
+  public void addUnbuilt(long bytes) {
+    unbuilt.addAndGet(bytes);
+  }
+
+  /** How much more of the heap tasks may take, whether or not they have been charged. */
+  public long freeTaskBytes() {
+    return limitBytes - heldBytes(Use.TUPLES) - heldBytes(Use.TASKS) + unbuilt.get();
+  }
+
+  /** How much more {@link Use#TASKS} may take. Half is left for the inputs that tasks wait for. */
+  public long freeWaitBytes() {
+    return Math.max(0, (limitBytes - heldBytes(Use.TUPLES)) / 2 - heldBytes(Use.TASKS));
   }
 
   public long heldBytes() {

@@ -6,6 +6,8 @@ import java.util.Locale;
 public enum Use {
   /** The stores of replicas, with their outboxes, inboxes and stored replies, and their tasks. */
   TUPLES,
+  /** What leaders' waiting tasks hold beyond what was charged with their triggers. */
+  TASKS,
   /** Old versions that nobody has asked for yet. */
   VERSIONS,
   /** Log entries, calls and messages on their way. */

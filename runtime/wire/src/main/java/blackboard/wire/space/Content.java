@@ -14,6 +14,15 @@ public sealed interface Content {
 
   byte[] bytes();
 
+  default Content withBytes(byte[] other) {
+    return switch (this) {
+      case Stored it -> new Stored(type(), position(), other, it.parked, it.ageMillis, it.leasing);
+      case WaitingTuple _ -> new WaitingTuple(type(), position(), other);
+      case WaitingReturn _ -> new WaitingReturn(type(), position(), other);
+      case WaitingRemoval _ -> this;
+    };
+  }
+
   /**
    * A tuple in its bag or table.
    *

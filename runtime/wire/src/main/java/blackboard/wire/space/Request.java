@@ -94,6 +94,12 @@ public sealed interface Request {
   record Import(RequestId id, List<Content> contents) implements Change {}
 
   /**
+   * More of the first tuple of the next {@link Import}, whose own bytes come last. A task may have
+   * stored a larger one than a call can bring. Gets {@link Reply.Saved}.
+   */
+  record ImportPiece(RequestId id, byte[] bytes) implements Change {}
+
+  /**
    * Gets {@link Reply.Remembered}, with the first value that was sent under this id. The same value
    * again renews it.
    */

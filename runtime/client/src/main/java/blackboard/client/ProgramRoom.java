@@ -1,0 +1,104 @@
+package blackboard.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.program.Schema;
+import blackboard.program.TupleCosts;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.Member;
+import blackboard.wire.control.NodeReply;
+import blackboard.wire.control.NodeRequest;
+import blackboard.wire.control.NodeStatus;
+import blackboard.wire.memory.Account;
+import blackboard.wire.memory.Use;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.SpaceSpec;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * Refuses a program whose rules would give the stored tuples more tasks than a node can hold. A
+ * partition or node that does not answer is passed over, and tuples may come meanwhile: a leader
+ * whose tasks do not fit then waits and says so.
+ */
+record ProgramRoom(Client client, SpaceSpec spec, Schema present, Schema next) {
+  private static final long PATIENCE_MILLIS = 5000;
+
+  CompletableFuture<?> check() {
+    var before = new TupleCosts(present);
+    var after = new TupleCosts(next);
+    if (present.types().stream().noneMatch(type -> after.of(type.id()) > before.of(type.id()))) {
+      return completedFuture(true);
+    }
+    return client
+        .currentMap()
+        .thenCompose(map -> client.onLoop(() -> growths(before, after)).thenCompose(it -> check(map, it)));
+  }
+
+  /** For each partition, what its replicas would grow by. */
+  private CompletableFuture<List<Long>> growths(TupleCosts before, TupleCosts after) {
+    Partitions partitions = client.open(spec).partitions;
+    long millis = Math.min(PATIENCE_MILLIS, client.settings.timeoutMillis());
+    return Futures.all(
+        IntStream.range(0, spec.partitions())
+            .mapToObj(partition ->
+                partitions
+                    .ask(partition, new Request.GetStats(), Reply.Stats.class, 0, millis)
+                    .thenApply(stats -> growth(stats, before, after))
+                    .exceptionally(_ -> 0L))
+            .toList());
+  }
+
+  private long growth(Reply.Stats stats, TupleCosts before, TupleCosts after) {
+    return stats.types().stream()
+        .mapToLong(count ->
+            present.types().stream()
+                .filter(type -> type.name().equals(count.type()))
+                .mapToLong(type -> count.tuples() * (after.of(type.id()) - before.of(type.id())))
+                .sum())
+        .sum();
+  }
+
+  private CompletableFuture<?> check(ClusterMap map, List<Long> growths) {
+    if (growths.stream().allMatch(bytes -> bytes <= 0)) return completedFuture(true);
+    return Futures.all(
+        map.members().stream()
+            .filter(member -> map.isUp(member.id()))
+            .map(member -> check(member, growths))
+            .toList());
+  }
+
+  private CompletableFuture<Boolean> check(Member member, List<Long> growths) {
+    return client
+        .node(member.address(), new NodeRequest.GetStatus())
+        .handle((reply, _) -> {
+          if (reply instanceof NodeReply.Status(NodeStatus status)) check(status, growths);
+          return true;
+        });
+  }
+
+  private void check(NodeStatus node, List<Long> growths) {
+    long addedBytes =
+        node.replicas().stream()
+            .filter(replica -> replica.group().space() == spec.id())
+            .mapToLong(replica -> growths.get(replica.group().partition()))
+            .sum();
+    long heldBytes =
+        node.memory().held().stream()
+            .filter(held -> held.use().equals(Use.TUPLES.label()))
+            .mapToLong(NodeStatus.Held::bytes)
+            .sum();
+    long freeBytes = Math.max(0, Account.withReserve(node.memory().limitBytes()) - heldBytes);
+    if (addedBytes > freeBytes) {
+      throw new Refused(
+          Reason.FULL,
+          ("this program's tasks for the stored tuples would take %d MiB more on node %d, which"
+                  + " has %d MiB free; take tuples out, add a node or raise -Xmx")
+              .formatted(addedBytes >> 20, node.node(), freeBytes >> 20));
+    }
+  }
+}

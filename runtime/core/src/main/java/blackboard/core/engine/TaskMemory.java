@@ -1,0 +1,104 @@
+package blackboard.core.engine;
+
+import blackboard.program.TupleCosts;
+
+/**
+ * What an engine's tasks hold. {@link Weights} reserves a constant for each stored trigger, but a
+ * task that waits on many keys, in a lane or for a round holds more. This counts it all, and says
+ * when the node has no room for more.
+ */
+final class TaskMemory {
+  /** So much may always wait, so that one space's tasks cannot bring another's to a halt. */
+  private static final int LITTLE_BYTES = 256 << 10;
+
+  /** More than is reserved, since a node mostly leads only some of its replicas. */
+  private static final int TASK_BYTES = 108;
+
+  /** What a task costs in a lane of its own. */
+  private static final int LANE_BYTES = 280;
+
+  private static final int KEY_BYTES = 120;
+
+  private final Room room;
+
+  /** Of the tasks that are blocked or held back. */
+  private final long[] bytesByRule;
+
+  /** Of the tasks that are in a round, or behind one. */
+  private long roundBytes;
+
+  private long waitingBytes;
+
+  // As the node's account last heard of them.
+  private long settledBytes;
+  private long settledCount;
+
+  TaskMemory(Room room, int ruleCount) {
+    this.room = room;
+    bytesByRule = new long[ruleCount];
+  }
+
+  void blocked(Task task) {
+    add(task, TupleCosts.BLOCKED_BYTES + Math.max(0, task.keys.size() - 1) * KEY_BYTES, false);
+  }
+
+  /** For a task that keeps its place at its key: for a round, or else until it is let go. */
+  void keepsPlace(Task task, boolean forRound) {
+    add(task, LANE_BYTES + task.keys.size() * KEY_BYTES, forRound);
+  }
+
+  private void add(Task task, int bytes, boolean forRound) {
+    release(task);
+    Task.Wait wait = task.waiting();
+    wait.bytes = bytes;
+    wait.isForRound = forRound;
+    count(task, wait, bytes);
+  }
+
+  /** For a task that no longer waits, if it did. */
+  void release(Task task) {
+    Task.Wait wait = task.wait;
+    if (wait != null) {
+      count(task, wait, -wait.bytes);
+      wait.bytes = 0;
+    }
+  }
+
+  private void count(Task task, Task.Wait wait, int bytes) {
+    waitingBytes += bytes;
+    if (wait.isForRound) {
+      roundBytes += bytes;
+    } else {
+      bytesByRule[task.rule.index()] += bytes;
+    }
+  }
+
+  /** Gives all that so many tasks hold, for the account. */
+  long settle(long taskCount) {
+    settledBytes = waitingBytes;
+    settledCount = taskCount;
+    return taskCount * TASK_BYTES + waitingBytes;
+  }
+
+  /** Whether there is no room for more blocked or held tasks of a rule. */
+  boolean isFullFor(int rule) {
+    return bytesByRule[rule] > LITTLE_BYTES && isFull();
+  }
+
+  boolean isFullForRounds() {
+    return roundBytes > LITTLE_BYTES && isFull();
+  }
+
+  long bytesOf(int rule) {
+    return bytesByRule[rule];
+  }
+
+  /** Whether an engine that has so many tasks may make more from the stored triggers. */
+  boolean mayBuild(long taskCount) {
+    return taskCount * TASK_BYTES <= LITTLE_BYTES || (taskCount - settledCount) * TASK_BYTES < room.freeBytesForTasks();
+  }
+
+  private boolean isFull() {
+    return waitingBytes - settledBytes >= room.freeBytesForWaits();
+  }
+}

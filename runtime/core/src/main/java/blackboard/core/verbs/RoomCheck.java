@@ -1,0 +1,115 @@
+package blackboard.core.verbs;
+
+import blackboard.core.engine.Context;
+import blackboard.core.engine.Engine;
+import blackboard.core.engine.Trees;
+import blackboard.core.engine.Weights;
+import blackboard.core.room.LeadersRoom;
+import blackboard.core.room.LeadersRoom.Level;
+import blackboard.core.store.Store;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.Tuple;
+import java.util.List;
+
+/**
+ * Refuses a change that its partition has no room for. Every change stores something, if only its
+ * reply, so each kind has a level here, and the kinds that empty a space have the highest.
+ * journal/one-gate-on-growth.md has the reasons.
+ */
+record RoomCheck(Context context, LeadersRoom room, Leases leases) {
+  /** However full it is, a partition may keep so much of its size in replies and leases. */
+  private static final int PARTS_PER_KEPT = 32;
+
+  private static final int LEAST_KEPT_BYTES = 64 << 10;
+
+  /** Throws a {@link Refusal}, or charges for the tuples that the change brings. */
+  void admit(Request.Change change, Engine engine) {
+    switch (change) {
+      case Request.Write write -> admitTuples(weight(write.tuples(), engine));
+      case Request.Import part ->
+          admit(
+              Level.LIMIT,
+              part.contents().stream()
+                  .mapToLong(it -> engine.weights().of(it.type(), it.bytes().length))
+                  .sum());
+      case Request.ImportPiece piece -> admit(Level.LIMIT, piece.bytes().length);
+      case Request.Take take when take.leaseMillis() > 0 -> admitLasting();
+      case Request.StartWatch _ -> admitLasting();
+      case Request.Remove _ when engine.schema().inRuns() -> admitReply();
+      case Request.Complete complete when endsALease(complete) -> {}
+      case Request.Take _,
+          Request.Remove _,
+          Request.Complete _,
+          Request.Renew _,
+          Request.Unpark _,
+          Request.Remember _,
+          Request.StopWatch _ -> {
+        // Any other reply goes with its client's next call.
+        if (change.id().isShared()) {
+          admitReply();
+        }
+      }
+      // These end what was admitted before, and refusing them would strand its tuples.
+      case Request.Withdraw _, Request.EndHandover _ -> {}
+    }
+  }
+
+  void admitTuples(long bytes) {
+    admit(Level.QUOTA, bytes);
+  }
+
+  /** For what a call must store in order to give tuples up. */
+  void admitReply() {
+    if (!isLittle(leasedBytes())) {
+      admit(Level.RESERVE, 0);
+    }
+  }
+
+  /** In runs a write waits packed, and most of its triggers go with the run that admits them. */
+  static long weight(List<Tuple> tuples, Engine engine) {
+    return tuples.stream()
+        .mapToLong(it ->
+            engine.schema().inRuns()
+                ? Weights.usual(it.bytes().length)
+                : engine.weights().of(it.type(), it.bytes().length))
+        .sum();
+  }
+
+  /** A full queue drains by leases, so some may always stand. */
+  private void admitLasting() {
+    if (isLittle(leases.standingBytes().orElseGet(this::leasedBytes))) {
+      admitReply();
+    } else {
+      admit(Level.CEILING, 0);
+    }
+  }
+
+  private boolean endsALease(Request.Complete complete) {
+    return complete.completions().stream()
+        .anyMatch(it -> it.lease().type() >= 0 && leases.find(it.lease()) != null);
+  }
+
+  private boolean isLittle(long leaseBytes) {
+    Store store = context.store;
+    long keptBytes = leaseBytes + store.sizeBytes(Trees.SESSIONS) + store.sizeBytes(Trees.WATCHES);
+    return keptBytes <= Math.max(LEAST_KEPT_BYTES, store.sizeBytes() / PARTS_PER_KEPT);
+  }
+
+  /** The leases, and the counts of deliveries that they leave behind. */
+  private long leasedBytes() {
+    long bytes = 0;
+    for (int type = Trees.typeOf(context.store.treeCount()); type >= 0; type--) {
+      bytes += context.store.sizeBytes(Trees.leased(type));
+    }
+    return bytes;
+  }
+
+  private void admit(Level level, long bytes) {
+    room.admit(level, bytes)
+        .ifPresent(reason -> {
+          throw new Refusal(
+              Reply.Why.FULL, "partition %d has no room: %s".formatted(context.partition, reason));
+        });
+  }
+}
