@@ -36,7 +36,8 @@ record ProgramRoom(Client client, SpaceSpec spec, Schema present, Schema next) {
     }
     return client
         .currentMap()
-        .thenCompose(map -> client.onLoop(() -> growths(before, after)).thenCompose(it -> check(map, it)));
+        .thenCompose(
+            map -> client.onLoop(() -> growths(before, after)).thenCompose(it -> check(map, it)));
   }
 
   /** For each partition, what its replicas would grow by. */

@@ -4,9 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
-import blackboard.wire.space.RequestId;
-import java.util.function.Function;
-import java.util.Arrays;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
@@ -17,6 +14,7 @@ import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.space.Content;
 import blackboard.wire.space.Request;
+import blackboard.wire.space.RequestId;
 import blackboard.wire.space.SpaceSpec;
 import java.io.IOException;
 import java.io.InputStream;
@@ -25,12 +23,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Makes a new space from a {@link Backup}. It is filled under a name that no client can open, with

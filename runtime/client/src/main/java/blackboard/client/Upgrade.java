@@ -122,7 +122,8 @@ public final class Upgrade {
             Futures.isRefusal(failure, Reason.INVALID)
                 ? completedFuture(new Upgrade(client, old, jar, next, null, token))
                 : failedFuture(failure))
-        .thenCompose(upgrade -> upgrade.checkRoom().thenCompose(_ -> upgrade.attempt(MOST_ATTEMPTS)));
+        .thenCompose(
+            upgrade -> upgrade.checkRoom().thenCompose(_ -> upgrade.attempt(MOST_ATTEMPTS)));
   }
 
   private CompletableFuture<?> checkRoom() {

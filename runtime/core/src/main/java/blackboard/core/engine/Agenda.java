@@ -1,8 +1,8 @@
 package blackboard.core.engine;
 
-import java.util.Queue;
 import java.util.ArrayDeque;
 import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -73,7 +73,9 @@ final class Agenda {
 
   private Queue<Task> nextQueue() {
     Task first = ranked.peek();
-    return first != null && (plain.isEmpty() || compare(first, plain.element()) < 0) ? ranked : plain;
+    return first != null && (plain.isEmpty() || compare(first, plain.element()) < 0)
+        ? ranked
+        : plain;
   }
 
   @Nullable Task poll() {

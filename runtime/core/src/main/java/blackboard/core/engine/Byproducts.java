@@ -53,7 +53,8 @@ final class Byproducts {
     lastBytes[rule] = bytes;
     if (bytes > 0 || debtBytes[rule] > 0) {
       room.charge(Math.max(0, bytes - freedBytes));
-      debtBytes[rule] = room.freeBytes() > 0 ? 0 : Math.max(0, debtBytes[rule] + bytes - freedBytes);
+      debtBytes[rule] =
+          room.freeBytes() > 0 ? 0 : Math.max(0, debtBytes[rule] + bytes - freedBytes);
     }
     rule = NO_RULE;
   }

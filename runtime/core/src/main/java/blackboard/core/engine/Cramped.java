@@ -39,9 +39,7 @@ final class Cramped {
   private int nextToRetry;
 
   void add(Task task, Growth growth) {
-    ranks
-        .get(Math.min(RANKS - 1, (int) ((1 - growth.share()) * RANKS)))
-        .add(task, growth);
+    ranks.get(Math.min(RANKS - 1, (int) ((1 - growth.share()) * RANKS))).add(task, growth);
     count++;
   }
 
@@ -86,6 +84,9 @@ final class Cramped {
 
   /** The oldest of those that would grow the space least. */
   Optional<Waiting> first() {
-    return ranks.stream().filter(rank -> !rank.isEmpty()).findFirst().map(rank -> new Waiting(rank.tasks.getFirst(), rank.growths.getFirst()));
+    return ranks.stream()
+        .filter(rank -> !rank.isEmpty())
+        .findFirst()
+        .map(rank -> new Waiting(rank.tasks.getFirst(), rank.growths.getFirst()));
   }
 }

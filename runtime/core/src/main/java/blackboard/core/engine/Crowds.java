@@ -23,7 +23,8 @@ final class Crowds {
   private final Map<Spot, List<Crowd>> bySpot = new HashMap<>();
   private final ArrayDeque<Crowd> stirred = new ArrayDeque<>();
 
-  Crowds(Context context, Agenda agenda, int ruleCount, TaskMemory memory, Consumer<Need> abandoned) {
+  Crowds(
+      Context context, Agenda agenda, int ruleCount, TaskMemory memory, Consumer<Need> abandoned) {
     this.context = context;
     this.agenda = agenda;
     blocked = new Blocked(ruleCount, memory, abandoned, this::emptied);

@@ -84,7 +84,8 @@ public final class Engine {
     reservations = new Reservations(context, schema, locks, post);
     rounds = new Rounds(context, locks, lanes, post, this::decide);
     tally = new Tally(context.store, schema, new Emissions(schema));
-    matcher = new Matcher(context, plan, agenda, blocked, crowds, locks, reservations, audience, room);
+    matcher =
+        new Matcher(context, plan, agenda, blocked, crowds, locks, reservations, audience, room);
     intake = new Intake(plan, matcher);
     throttle = new Throttle(context, plan, post, room, agenda, intake);
     runner =
@@ -200,7 +201,9 @@ public final class Engine {
   public List<Spot> contested(Stream<Spot> written) {
     wakeCrowds();
     if (plan.schema.inRuns()
-        || (agenda.readyCount() + overflow.count() == 0 && lanes.isEmpty() && !matcher.isRebuilding())) {
+        || (agenda.readyCount() + overflow.count() == 0
+            && lanes.isEmpty()
+            && !matcher.isRebuilding())) {
       return List.of();
     }
     List<Spot> visible = written.filter(fences::isVisible).toList();
@@ -581,7 +584,11 @@ public final class Engine {
   }
 
   public long backlog() {
-    return agenda.readyCount() + throttle.heldCount() + rounds.taskCount() + lanes.behindCount() + overflow.count();
+    return agenda.readyCount()
+        + throttle.heldCount()
+        + rounds.taskCount()
+        + lanes.behindCount()
+        + overflow.count();
   }
 
   /** What its tasks hold. The caller charges that to the node's account. */

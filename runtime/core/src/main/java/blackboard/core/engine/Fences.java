@@ -1,11 +1,11 @@
 package blackboard.core.engine;
 
-import java.util.function.Consumer;
 import blackboard.program.TupleType;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 
 /** Clients' writes that wait until the older triggers at their keys have been tried. */
@@ -72,16 +72,19 @@ final class Fences {
     if (fences.getLast().number < oldest || context.clockMillis < nextLookMillis) {
       return _ -> oldest;
     }
-    nextLookMillis = context.clockMillis + 1 + (agenda.readyCount() + overflow.count()) / TASKS_PER_MILLI;
+    nextLookMillis =
+        context.clockMillis + 1 + (agenda.readyCount() + overflow.count()) / TASKS_PER_MILLI;
     var since = new HashMap<Key, Long>();
     for (Fence fence : fences) {
       fence.spots.forEach(spot -> since.put(new Key(spot.high(), spot.low()), Long.MAX_VALUE));
     }
-    Consumer<Task> note = task -> {
-      if (task.rule.keepsOrder()) {
-        since.computeIfPresent(new Key(task.high, task.low), (_, it) -> Math.min(it, task.since()));
-      }
-    };
+    Consumer<Task> note =
+        task -> {
+          if (task.rule.keepsOrder()) {
+            since.computeIfPresent(
+                new Key(task.high, task.low), (_, it) -> Math.min(it, task.since()));
+          }
+        };
     agenda.forEachReady(note);
     overflow.forEach(note);
     return spot -> since.getOrDefault(new Key(spot.high(), spot.low()), oldest);

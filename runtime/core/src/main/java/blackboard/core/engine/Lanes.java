@@ -48,7 +48,10 @@ final class Lanes {
    */
   static final class Lane {
     private static final Comparator<Task> ORDER =
-        (a, b) -> a.age != b.age ? Long.compare(a.age, b.age) : Long.compare(a.waiting().ticket, b.waiting().ticket);
+        (a, b) ->
+            a.age != b.age
+                ? Long.compare(a.age, b.age)
+                : Long.compare(a.waiting().ticket, b.waiting().ticket);
 
     private final Name name;
     private final TreeSet<Task> tasks = new TreeSet<>(ORDER);

@@ -1,11 +1,11 @@
 package blackboard.core.engine;
 
-import blackboard.program.TupleCosts;
 import blackboard.core.engine.Plan.Role;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.program.Budget;
 import blackboard.program.RuleDef;
+import blackboard.program.TupleCosts;
 import blackboard.program.TupleType;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.TraceEvent;

@@ -21,7 +21,8 @@ final class Overflow {
   Overflow(TaskMemory memory, Agenda agenda, int ruleCount) {
     this.memory = memory;
     this.agenda = agenda;
-    byRule = Stream.generate(() -> new PriorityQueue<>(1, Agenda::compare)).limit(ruleCount).toList();
+    byRule =
+        Stream.generate(() -> new PriorityQueue<>(1, Agenda::compare)).limit(ruleCount).toList();
   }
 
   /** Takes a task whose turn has come, if it must wait. One that has had a turn never must. */

@@ -95,7 +95,8 @@ final class TaskMemory {
 
   /** Whether an engine that has so many tasks may make more from the stored triggers. */
   boolean mayBuild(long taskCount) {
-    return taskCount * TASK_BYTES <= LITTLE_BYTES || (taskCount - settledCount) * TASK_BYTES < room.freeBytesForTasks();
+    return taskCount * TASK_BYTES <= LITTLE_BYTES
+        || (taskCount - settledCount) * TASK_BYTES < room.freeBytesForTasks();
   }
 
   private boolean isFull() {

@@ -5,7 +5,9 @@ import blackboard.core.mesh.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,9 @@ final class Actor {
   private final Machine machine;
   private final Runnable turn;
   private final Runnable handOverLater;
+
+  /** An alarm cannot be cancelled, and must not keep a closed machine's state in memory. */
+  private final AtomicReference<@Nullable Actor> whileOpen = new AtomicReference<>(this);
 
   // Only the loop thread uses these.
   private final List<Job> gathered = new ArrayList<>();
@@ -154,6 +159,7 @@ final class Actor {
   }
 
   void close() {
+    whileOpen.set(null);
     synchronized (this) {
       closed = true;
     }
@@ -214,8 +220,13 @@ final class Actor {
     long dueNanos = loop.nanos() + delayMillis * NANOS_PER_MILLI;
     if (alarmNanos == NEVER || alarmNanos - dueNanos > NANOS_PER_MILLI) {
       alarmNanos = dueNanos;
-      loop.execute(() -> loop.schedule(delayMillis, () -> ring(dueNanos)));
+      Runnable alarm = alarm(whileOpen, dueNanos);
+      loop.execute(() -> loop.schedule(delayMillis, alarm));
     }
+  }
+
+  private static Runnable alarm(AtomicReference<@Nullable Actor> whileOpen, long dueNanos) {
+    return () -> Optional.ofNullable(whileOpen.get()).ifPresent(actor -> actor.ring(dueNanos));
   }
 
   private void ring(long dueNanos) {

@@ -10,7 +10,8 @@ package blackboard.core.machine;
  * @param lastBytes past this, not even a restore may grow it
  * @param node the node that allows no more, if it is a follower's; otherwise 0
  */
-public record Allowance(long quotaBytes, long spareBytes, long mostBytes, long lastBytes, int node) {
+public record Allowance(
+    long quotaBytes, long spareBytes, long mostBytes, long lastBytes, int node) {
   private static final long PLENTY = Long.MAX_VALUE / 4;
   public static final Allowance UNLIMITED = new Allowance(PLENTY, PLENTY, PLENTY, PLENTY, 0);
 

@@ -1,10 +1,10 @@
 package blackboard.core.room;
 
-import blackboard.wire.memory.Use;
-import blackboard.wire.memory.Account;
 import blackboard.core.engine.Room;
 import blackboard.core.machine.Allowance;
 import blackboard.core.machine.Leadership;
+import blackboard.wire.memory.Account;
+import blackboard.wire.memory.Use;
 import java.util.Optional;
 
 /** A follower cannot refuse an entry, so a leader has only the room that all its replicas have. */
@@ -62,7 +62,8 @@ public final class LeadersRoom implements Room {
 
   /** Its part of what is left of the quota, if all the space's replicas here grow alike. */
   public long shareOfFreeBytes() {
-    return (allowance().quotaBytes() - sizeBytes()) / Math.max(1, footprint.quota.replicaCount.get());
+    return (allowance().quotaBytes() - sizeBytes())
+        / Math.max(1, footprint.quota.replicaCount.get());
   }
 
   /** Its size, with all that has been charged since the last batch. */

@@ -1,10 +1,10 @@
 package blackboard.core.room;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import blackboard.core.machine.Allowance;
 import blackboard.wire.memory.Account;
 import blackboard.wire.memory.Use;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**

@@ -165,7 +165,16 @@ public final class Calls implements Audience {
     roomCheck = new RoomCheck(context, room, leases);
     inbox = new Inbox(context.store, limits, room);
     changes =
-        new Changes(context, ledger, surroundings, roomCheck, inbox, leases, watches, this::returned, isBacklogged);
+        new Changes(
+            context,
+            ledger,
+            surroundings,
+            roomCheck,
+            inbox,
+            leases,
+            watches,
+            this::returned,
+            isBacklogged);
   }
 
   public void add(Caller caller, Request request, int sizeBytes, long waitMillis) {

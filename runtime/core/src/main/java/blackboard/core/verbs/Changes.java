@@ -432,7 +432,8 @@ record Changes(
   }
 
   /** On a full node a worker may still complete leases, if that leaves no more than it takes. */
-  private void admitGrowth(Request.Complete complete, Map<Leases.Held, Integer> standing, Engine engine) {
+  private void admitGrowth(
+      Request.Complete complete, Map<Leases.Held, Integer> standing, Engine engine) {
     long bytes = 0;
     for (var lease : standing.entrySet()) {
       Spot spot = lease.getKey().spot();
@@ -442,7 +443,8 @@ record Changes(
       bytes += RoomCheck.weight(complete.completions().get(lease.getValue()).outputs(), engine);
       if (leased != null) {
         // Its lease goes too, which pays for an output's task.
-        bytes -= Math.max(Weights.usual(leased.length), engine.weights().of(spot.type(), leased.length));
+        bytes -=
+            Math.max(Weights.usual(leased.length), engine.weights().of(spot.type(), leased.length));
       }
     }
     if (bytes > 0) {

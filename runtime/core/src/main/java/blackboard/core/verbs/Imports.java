@@ -1,9 +1,5 @@
 package blackboard.core.verbs;
 
-import blackboard.wire.space.Request;
-import blackboard.core.store.Row;
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
 import blackboard.core.engine.Context;
 import blackboard.core.engine.Failure;
 import blackboard.core.engine.Parcel;
@@ -12,13 +8,17 @@ import blackboard.core.engine.Trees;
 import blackboard.core.engine.Tuples;
 import blackboard.core.progress.Phase;
 import blackboard.core.room.Surroundings;
+import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.program.Layout;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Content;
 import blackboard.wire.space.Key;
+import blackboard.wire.space.Request;
 import blackboard.wire.space.TraceEvent;
 import blackboard.wire.space.Tuple;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

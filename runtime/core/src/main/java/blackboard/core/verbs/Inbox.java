@@ -43,7 +43,8 @@ final class Inbox {
             return true;
           });
     }
-    return !isFull() && (growthBytes <= limits.inboxBytes() / 4 || growthBytes <= room.shareOfFreeBytes());
+    return !isFull()
+        && (growthBytes <= limits.inboxBytes() / 4 || growthBytes <= room.shareOfFreeBytes());
   }
 
   void add(long number, Edit edit, Engine engine) {

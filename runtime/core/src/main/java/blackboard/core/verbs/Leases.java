@@ -1,6 +1,5 @@
 package blackboard.core.verbs;
 
-import java.util.OptionalLong;
 import blackboard.core.engine.Context;
 import blackboard.core.engine.Spot;
 import blackboard.core.engine.Trees;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,10 @@
 package blackboard.core.verbs;
 
-import blackboard.core.limits.PartitionLimits;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.engine.Context;
 import blackboard.core.engine.Parcel;
 import blackboard.core.engine.Trees;
+import blackboard.core.limits.PartitionLimits;
 import blackboard.core.machine.Caller;
 import blackboard.core.store.Store;
 import blackboard.program.Schema;

@@ -131,18 +131,13 @@ class AccountAgainstHeapTest {
     KEYED_LEASE(node -> new Request.Take(node.keyedId(), node.all(Job.class), 20, HOUR_MILLIS)),
     KEYED_TAKE(node -> new Request.Take(node.keyedId(), node.all(Job.class), 1, 0)),
     EMPTY_TAKE(node -> new Request.Take(node.keyedId(), node.all(Part.class), 1, 0)),
-    REMOVE(
-        node ->
-            new Request.Remove(
-                node.keyedId(),
-                node.all(Page.class).type(),
-                new Position(new Key(1, 0), 0))),
+    REMOVE(node ->
+        new Request.Remove(
+            node.keyedId(), node.all(Page.class).type(), new Position(new Key(1, 0), 0))),
     COMPLETE(node -> new Request.Complete(node.keyedId(), List.of())),
     RENEW(node -> new Request.Renew(node.keyedId(), List.of(), 1)),
-    UNPARK(
-        node ->
-            new Request.Unpark(
-                node.keyedId(), node.all(Job.class).type(), Optional.empty(), true)),
+    UNPARK(node ->
+        new Request.Unpark(node.keyedId(), node.all(Job.class).type(), Optional.empty(), true)),
     REMEMBER(node -> new Request.Remember(node.keyedId(), new byte[100])),
     ADVANCE(node -> new Request.Advance(node.keyedId().session(), -1, new byte[100])),
     START_WATCH(node -> new Request.StartWatch(node.keyedId(), 1, node.all(Part.class))),

@@ -72,7 +72,8 @@ class FullPartitionTest {
     node.pass(10);
     for (int hours = 0; hours < 4; hours++) {
       node.pass(HOUR_MILLIS);
-      var taken = (Reply.Delivered) node.ask(new Request.Take(node.id(), node.all(Job.class), 9000, 0));
+      var taken =
+          (Reply.Delivered) node.ask(new Request.Take(node.id(), node.all(Job.class), 9000, 0));
       assertThat(taken.taken().tuples()).hasSize(5000);
     }
   }
@@ -136,7 +137,8 @@ class FullPartitionTest {
     var node = new SmallNode(rides);
     node.write(jobs(0, 1000));
     assertThat(node.stall()).get().asString().contains("rule match tries no more tasks");
-    assertThat(node.write(LongStream.range(0, 1000).<Record>mapToObj(i -> new Key(i * 500)).toList()))
+    assertThat(
+            node.write(LongStream.range(0, 1000).<Record>mapToObj(i -> new Key(i * 500)).toList()))
         .isInstanceOf(Reply.Saved.class);
     assertThat(node.stall()).isEmpty();
     assertThat(fired).hasSize(1000);

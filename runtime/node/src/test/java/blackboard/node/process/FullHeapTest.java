@@ -4,17 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import blackboard.api.Program;
+import blackboard.api.Rules;
+import blackboard.client.Backup;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
 import blackboard.client.Deployment;
 import blackboard.client.Match;
+import blackboard.client.Restore;
 import blackboard.client.Space;
 import blackboard.node.cluster.LocalCluster;
 import blackboard.node.process.Shelf.Box;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -63,6 +71,78 @@ class FullHeapTest {
               .hasMessageContaining("an eighth of its heap");
           shelf.write(new Shelf.Box(2, new byte[1 << 20]));
           assertThat(shelf.count(Match.of(Shelf.Box.class))).isOne();
+        }
+      } finally {
+        cluster.kill(cluster.nodes());
+      }
+    }
+  }
+
+  @Test
+  void aDroppedSpaceLeavesTheHeapAtOnce(@TempDir Path folder) {
+    var options = new LocalCluster.Options(1, 0, 200L << 20, 1);
+    try (LocalCluster cluster = LocalCluster.create(folder, options, _ -> {})) {
+      try {
+        cluster.up();
+        try (Blackboard client = Blackboard.connect(folder.toString())) {
+          // Two of these are more than its heap of 130 MB may hold.
+          long boxes = (55 << 20) / Shelf.BOX_BYTES;
+          for (String name : List.of("first", "second")) {
+            client.deploy(name, Shelf.class, Deployment.withPartitions(1));
+            Space shelf = client.space(name, new Shelf());
+            for (long id = 0; id < boxes; id += 25) {
+              shelf.write(Shelf.boxes(id, id + 25));
+            }
+            assertThat(shelf.count(Match.of(Box.class))).isGreaterThanOrEqualTo(boxes);
+            client.drop(name);
+          }
+        }
+      } finally {
+        cluster.kill(cluster.nodes());
+      }
+    }
+  }
+
+  /** Each task leaves one blob of the size that it is told. */
+  public static final class Blobs implements Program {
+    record Make(long id, int bytes) {}
+
+    record Blob(long id, byte[] bytes) {}
+
+    @Override
+    public void define(Rules rules) {
+      var ids = rules.hashed(Long.class);
+      var blobs = rules.bag(Blob.class, ids, Blob::id);
+      rules
+          .rule("make", rules.bag(Make.class, ids, Make::id))
+          .fire((make, out) -> {
+            byte[] bytes = new byte[make.bytes];
+            for (int i = 0; i < bytes.length; i += 1000) {
+              bytes[i] = (byte) (i / 1000);
+            }
+            out.emit(blobs, new Blob(make.id, bytes));
+          });
+    }
+  }
+
+  @Test
+  void aTupleTooLargeForACallIsRestoredWhereItWasMade(@TempDir Path folder) throws IOException {
+    var options = new LocalCluster.Options(1, 0, 300L << 20, 1);
+    try (LocalCluster cluster = LocalCluster.create(folder.resolve("c"), options, _ -> {})) {
+      try {
+        cluster.up();
+        try (Blackboard client = Blackboard.connect(folder.resolve("c").toString())) {
+          client.deploy("blobs", Blobs.class, Deployment.withPartitions(1));
+          Space space = client.space("blobs", new Blobs());
+          space.write(new Blobs.Make(1, 29 << 20));
+          assertThat(space.await(Duration.ofMinutes(1)).finished()).isTrue();
+          byte[] made = space.readAll(Match.of(Blobs.Blob.class)).getFirst().bytes();
+          Backup.save(client, "blobs", folder.resolve("backup"));
+          client.drop("blobs");
+          Restore.from(folder.resolve("backup"), client, Optional.of("copy"), OptionalInt.empty());
+          var restored = client.space("copy", new Blobs()).readAll(Match.of(Blobs.Blob.class));
+          assertThat(restored).hasSize(1);
+          assertThat(Arrays.mismatch(restored.getFirst().bytes(), made)).isNegative();
         }
       } finally {
         cluster.kill(cluster.nodes());

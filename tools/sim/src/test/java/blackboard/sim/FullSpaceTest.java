@@ -1,0 +1,128 @@
+package blackboard.sim;
+
+import static blackboard.sim.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import blackboard.api.Program;
+import blackboard.api.Rules;
+import blackboard.client.Backup;
+import blackboard.client.Match;
+import blackboard.client.Restore;
+import blackboard.client.Upgrade;
+import blackboard.core.room.Quota;
+import blackboard.program.Layout;
+import blackboard.program.Schema;
+import blackboard.wire.control.ControlRequest;
+import blackboard.wire.memory.Account;
+import blackboard.wire.memory.Use;
+import blackboard.wire.space.SpaceSpec;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** What an operator can do with a full space. A node fails the test if it passes its budget. */
+class FullSpaceTest {
+  private static final long HEAP_BYTES = 8 << 20;
+
+  record Job(long id) {}
+
+  record Page(long id, byte[] text) {}
+
+  record Jobs(boolean inRuns, boolean expire) implements Program {
+    @Override
+    public void define(Rules rules) {
+      if (inRuns) rules.inRuns();
+      var jobs = rules.bag(Job.class, rules.hashed(Long.class), Job::id);
+      if (expire) jobs.expireAfter(Duration.ofDays(7));
+    }
+  }
+
+  /** Each job becomes a slightly larger page. */
+  record Pages(boolean inRuns) implements Program {
+    @Override
+    public void define(Rules rules) {
+      if (inRuns) rules.inRuns();
+      var ids = rules.hashed(Long.class);
+      var pages = rules.bag(Page.class, ids, Page::id);
+      rules
+          .rule("render", rules.bag(Job.class, ids, Job::id))
+          .fire((job, out) -> out.emit(pages, new Page(job.id, new byte[inRuns ? 0 : 100])));
+    }
+  }
+
+  @Test
+  void aRuleWhoseTasksWouldNotFitIsRefusedUntilTuplesAreTaken() {
+    Script script = new Script(3, 3, new Jobs(false, false), HEAP_BYTES);
+    for (int at = 0; at < 60_000; at += 1000) {
+      script.await(script.space.write(jobs(at)));
+    }
+    Program expiring = new Jobs(false, true);
+    assertThatThrownBy(() -> deploy(script, expiring))
+        .hasMessageContaining("tasks for the stored tuples would take");
+    for (int left = 60_000; left > 25_000; ) {
+      left -= script.await(script.space.take(Match.of(Job.class), 1000, Duration.ZERO)).size();
+    }
+    script.runFor(SECONDS);
+    assertThat(deploy(script, expiring).revision()).isEqualTo(2);
+    script.finish();
+  }
+
+  @Test
+  void aSpaceThatTasksGrewPastItsQuotaIsRestoredOnItsOwnCluster() {
+    Script script = new Script(3, 2, new Pages(false), HEAP_BYTES);
+    script.await(script.clients.pause(script.spec, "render", true));
+    int jobs = 35_000;
+    for (int at = 0; at < jobs; at += 1000) {
+      script.await(script.space.write(jobs(at)));
+    }
+    script.await(script.clients.pause(script.spec, "render", false));
+    script.runFor(20 * SECONDS);
+    Account memory = script.cluster.nodes().getFirst().memory();
+    assertThat(memory.heldBytes(Use.TUPLES)).isGreaterThan(Quota.ofLoneSpace(memory));
+    var file = new ByteArrayOutputStream();
+    script.await(Backup.save(script.clients.operator(), "test", file));
+    drop(script);
+    var backup = new ByteArrayInputStream(file.toByteArray());
+    var restoring =
+        Restore.from(script.clients.operator(), backup, Optional.empty(), OptionalInt.empty());
+    assertThat(script.await(restoring).tuples()).isEqualTo(jobs);
+  }
+
+  @Test
+  void smallWritesThatWaitForARunAreHeldToWhatTheyWillTake() {
+    Script script = new Script(3, 24, new Pages(true), HEAP_BYTES);
+    script.await(script.clients.pause(script.spec, "render", true));
+    var impatient = script.space.within(Duration.ofSeconds(2));
+    Throwable refusal =
+        catchThrowable(() -> {
+          for (int at = 0; at < 1_000_000; at += 1000) {
+            script.await(impatient.write(jobs(at)));
+          }
+        });
+    assertThat(refusal).hasMessageContaining("too much work waiting");
+    script.await(script.clients.pause(script.spec, "render", false));
+    script.finish();
+  }
+
+  private static SpaceSpec deploy(Script script, Program program) {
+    Schema next = Schema.of(program, Layout.decode(script.spec.layout()));
+    byte[] jar = script.cluster.jarOf(program);
+    return script.await(Upgrade.to(script.clients.operator(), script.spec, jar, next));
+  }
+
+  private static void drop(Script script) {
+    script.await(script.clients.change(new ControlRequest.DropSpace(1, script.spec.id())));
+    script.runFor(5 * SECONDS);
+  }
+
+  private static List<Job> jobs(int first) {
+    return LongStream.range(first, first + 1000).mapToObj(Job::new).toList();
+  }
+}
