@@ -95,6 +95,27 @@ class FullSpaceTest {
     assertThat(script.await(restoring).tuples()).isEqualTo(jobs);
   }
 
+  /** As 0.2.0 let a space do. */
+  @Test
+  void aRestoreMayFillMoreThanTasksCould() {
+    Script roomy = new Script(3, 2, new Jobs(false, false));
+    int jobs = 130_000;
+    for (int at = 0; at < jobs; at += 1000) {
+      roomy.await(roomy.space.write(jobs(at)));
+    }
+    var file = new ByteArrayOutputStream();
+    roomy.await(Backup.save(roomy.clients.operator(), "test", file));
+
+    Script small = new Script(3, 2, new Jobs(false, false), HEAP_BYTES);
+    var backup = new ByteArrayInputStream(file.toByteArray());
+    var restoring =
+        Restore.from(small.clients.operator(), backup, Optional.of("copy"), OptionalInt.empty());
+    assertThat(small.await(restoring).tuples()).isEqualTo(jobs);
+    small.runFor(5 * SECONDS);
+    Account memory = small.cluster.nodes().getFirst().memory();
+    assertThat(memory.heldBytes(Use.TUPLES)).isGreaterThan(memory.tuplesLimitBytes());
+  }
+
   @Test
   void smallWritesThatWaitForARunAreHeldToWhatTheyWillTake() {
     Script script = new Script(3, 24, new Pages(true), HEAP_BYTES);

@@ -31,7 +31,7 @@ final class Inbox {
   }
 
   boolean hasRoomForWrites(Engine engine) {
-    if (growthBytes == UNKNOWN) {
+    if (growthBytes == UNKNOWN || store.isEmpty(Trees.INBOX)) {
       growthBytes = 0;
       store.scanAt(
           Trees.INBOX,

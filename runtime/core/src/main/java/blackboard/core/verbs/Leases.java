@@ -160,6 +160,9 @@ public final class Leases {
 
   /** A worker's time runs from its reply, which has had to wait for the batch's tasks. */
   void endBatch() {
+    if (unindexedMillis != Long.MAX_VALUE && rowCount() == 0) {
+      unindexedMillis = Long.MAX_VALUE;
+    }
     if (begun.isEmpty()) {
       return;
     }

@@ -7,6 +7,7 @@ import blackboard.core.engine.Weights;
 import blackboard.core.room.LeadersRoom;
 import blackboard.core.room.LeadersRoom.Level;
 import blackboard.core.store.Store;
+import blackboard.program.Schema;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.Tuple;
@@ -87,7 +88,11 @@ record RoomCheck(Context context, LeadersRoom room, Leases leases) {
 
   private boolean endsALease(Request.Complete complete) {
     return complete.completions().stream()
-        .anyMatch(it -> it.lease().type() >= 0 && leases.find(it.lease()) != null);
+        .anyMatch(it -> isType(it.lease().type()) && leases.find(it.lease()) != null);
+  }
+
+  private static boolean isType(int type) {
+    return type >= 0 && type < Schema.MAX_TYPES;
   }
 
   private boolean isLittle(long leaseBytes) {

@@ -88,7 +88,7 @@ class AccountAgainstHeapTest {
               out.emit(jobs, job);
             });
         case MERGE_THROWS -> {
-          var pages = rules.bag(Page.class, keys, Page::id).merge((a, _) -> fail() ? a : a);
+          var pages = rules.bag(Page.class, keys, Page::id).merge((a, b) -> fail() ? a : b);
           rule.fire((_, out) -> out.emit(pages, new Page(0, new byte[0])));
         }
         case TAKES -> rule.with(parts.take(Job::id)).fire((_, _, _) -> {});

@@ -33,6 +33,7 @@ class FullPartitionTest {
     node.fill(Job::new);
     var held = new ArrayList<Lease>();
     while (lease(node, 5000) instanceof Reply.Delivered got) {
+      assertThat(got.taken().leases()).as("leases before any refusal").isNotEmpty();
       held.addAll(got.taken().leases());
     }
     for (List<Lease> leases = held; !leases.isEmpty(); ) {
@@ -51,7 +52,9 @@ class FullPartitionTest {
   void keyedCallsPassAgainOnceTheirRepliesHaveExpired() {
     var node = new SmallNode(QUEUE);
     while (node.ask(new Request.Remember(node.keyedId(), new byte[10_000]))
-        instanceof Reply.Remembered) {}
+        instanceof Reply.Remembered) {
+      assertThat(node.account().heldBytes()).isLessThan(node.account().limitBytes());
+    }
     for (long millis = 0; millis < Timings.KEEP_SHARED_ID_MILLIS + 120_000; millis += 1000) {
       node.pass(1000);
     }
@@ -63,7 +66,7 @@ class FullPartitionTest {
   void moreLeasesThanAreIndexedAllRunOutOnTime() {
     var node = new SmallNode(QUEUE);
     for (int part = 0; part < 4; part++) {
-      node.write(jobs(part * 5000, 5000));
+      node.write(jobs(part * 5000L, 5000));
     }
     for (int hours = 4; hours > 0; hours--) {
       node.ask(new Request.Take(node.id(), node.all(Job.class), 5000, hours * HOUR_MILLIS));
