@@ -15,13 +15,12 @@ at no other, the close fired first.
 
 The test found the first two. The third was found by looking for the same mistake, and showed in the simulator.
 
-**Fix.** Before a trigger is added directly, the buffer is emptied; also for a lease's outputs. Once a release carries a trigger, the round's
-later emits to that partition ride in it too, and its chunk is sealed behind it. The manual had promised order only "to a bag", and now promises it across bags.
+**Fix.** Before a trigger is added directly, the buffer is emptied; also for a lease's outputs. [No tuple travels in a release](../returning-lent-rows.md#emits-go-ahead-of-the-release) any longer. The manual had promised order only "to a bag", and now promises it across bags.
 
-**What failed.** At first the tuples that rode along were hidden from the round's own tasks. The owner wakes a round's tasks only for changes that are not the round's, so one that
-waited for such a tuple slept. Those at a key that the round holds now enter its loan, like any other that it adds.
+**What failed.** Letting later emits ride in the release too. Hidden from the round's own tasks, they left one asleep. Shown to them, they
+[passed parked tuples](rider-overtakes-parked.md). And they [filled the heap](riders-kill-nodes.md).
 
 **Cost.** A program whose tasks emit both kinds of trigger to their own partition loses the buffer's saving for those that wait in it. Not measured.
-A tuple that triggers no rule still passes the buffer, since nothing can tell. No format changed.
+A tuple that triggers no rule still passes the buffer, since nothing can tell.
 
 **Test.** `EmitOrderTest`.

@@ -35,10 +35,10 @@ final class KeyOrder {
 
   private final Map<Value, Overtaking> overtaken = new HashMap<>();
 
-  /** The last step that may have changed a key, and the last that may have filled a table's. */
-  private final Map<Place, Long> changed = new HashMap<>();
+  /** Each partition's last step that may have changed a key, and that may have filled a table's. */
+  private final Map<Place, Map<Integer, Long>> changed = new HashMap<>();
 
-  private final Map<Place, Long> filled = new HashMap<>();
+  private final Map<Place, Map<Integer, Long>> filled = new HashMap<>();
   private long step;
 
   KeyOrder(Schema schema, ReferenceSpace space) {
@@ -48,9 +48,9 @@ final class KeyOrder {
 
   void sent(Value value, int partition, boolean fromClient) {
     step++;
-    changed.put(space.placeOf(value), step);
+    note(changed, space.placeOf(value), partition);
     if (!value.typeIn(schema).isBag()) {
-      touch(space.placeOf(value));
+      touch(space.placeOf(value), partition);
     } else if (seen.add(value)) {
       var stream = new Stream(space.placeOf(value), partition, fromClient);
       streamOf.put(value, stream);
@@ -60,9 +60,9 @@ final class KeyOrder {
     }
   }
 
-  void removed(Value value) {
+  void removed(Value value, int partition) {
     step++;
-    changed.put(space.placeOf(value), step);
+    note(changed, space.placeOf(value), partition);
     excuse(value);
   }
 
@@ -77,7 +77,12 @@ final class KeyOrder {
 
   /** Notes a firing before it is replayed. Returns the younger trigger that overtook it, if any. */
   Optional<String> fires(
-      Schema revision, RuleDef rule, Value trigger, List<List<Value>> chosen, int stage) {
+      Schema revision,
+      RuleDef rule,
+      Value trigger,
+      List<List<Value>> chosen,
+      int stage,
+      int partition) {
     var firing = new ReferenceTask(revision, rule, trigger, space);
     List<Place> named = firing.wholePlaces();
     Stream stream = streamOf.get(trigger);
@@ -89,7 +94,8 @@ final class KeyOrder {
             var task = new ReferenceTask(revision, rule, older.getKey(), space);
             return couldFire(task, chosen, stage)
                 && task.wholePlaces().stream()
-                    .allMatch(it -> named.contains(it) || lastNews(rule, it) < older.getValue());
+                    .allMatch(it ->
+                        named.contains(it) || lastNews(rule, it, partition) < older.getValue());
           })
           .forEach(
               older -> overtaken.putIfAbsent(older.getKey(), new Overtaking(rule.name(), trigger)));
@@ -98,15 +104,15 @@ final class KeyOrder {
         Optional.ofNullable(overtaken.get(trigger))
             .filter(it -> it.rule.equals(rule.name()))
             .map(it -> "the younger " + it.by.decode(schema));
-    removed(trigger);
+    removed(trigger, partition);
     for (int i = 0; i < chosen.size(); i++) {
       switch (rule.inputs().get(i).kind()) {
-        case TAKE, TAKE_ANY, GATHER -> chosen.get(i).forEach(this::removed);
+        case TAKE, TAKE_ANY, GATHER -> chosen.get(i).forEach(it -> removed(it, partition));
         case READ, ALL, EXISTING, SLOT, ROWS -> {}
       }
     }
     step++;
-    firing.tablePlaces().forEach(this::touch);
+    firing.tablePlaces().forEach(place -> touch(place, partition));
     return overtaker;
   }
 
@@ -119,16 +125,28 @@ final class KeyOrder {
     }
   }
 
-  /** The last step that could have woken a rule's task, whose news may still be on its way. */
-  private long lastNews(RuleDef rule, Place place) {
-    return (rule.inputGuard() == null ? filled : changed).getOrDefault(place, 0L);
+  /**
+   * Another partition's last step that could have woken a rule's task. Its news may still be on its
+   * way, whereas a partition knows of its own steps at once.
+   */
+  private long lastNews(RuleDef rule, Place place, int partition) {
+    return (rule.inputGuard() == null ? filled : changed)
+        .getOrDefault(place, Map.of()).entrySet().stream()
+            .filter(news -> news.getKey() != partition)
+            .mapToLong(Map.Entry::getValue)
+            .max()
+            .orElse(0);
   }
 
-  private void touch(Place place) {
-    changed.put(place, step);
+  private void touch(Place place, int partition) {
+    note(changed, place, partition);
     if (space.isEmpty(place)) {
-      filled.put(place, step);
+      note(filled, place, partition);
     }
+  }
+
+  private void note(Map<Place, Map<Integer, Long>> steps, Place place, int partition) {
+    steps.computeIfAbsent(place, _ -> new HashMap<>()).put(partition, step);
   }
 
   private Map<Value, Long> tuplesOf(Stream stream) {

@@ -131,7 +131,7 @@ final class SerialReplay {
       }
       case TraceEvent.Removed removed -> {
         Value value = Value.of(removed.tuple());
-        keyOrder.removed(value);
+        keyOrder.removed(value, partition);
         if (space.failedMerges.remove(value)) {
           justUnparked.put(partition, value);
           yield true;
@@ -203,7 +203,7 @@ final class SerialReplay {
       }
     }
     Optional<String> overtaker =
-        keyOrder.fires(declared.schema, rule, trigger, chosen, fired.stage());
+        keyOrder.fires(declared.schema, rule, trigger, chosen, fired.stage(), partition);
     verdict.check(
         SERIAL,
         overtaker.isEmpty(),

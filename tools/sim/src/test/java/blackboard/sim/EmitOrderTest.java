@@ -108,14 +108,14 @@ class EmitOrderTest {
   /** Each ends with one more letter, from a later task of the same batch. */
   @ParameterizedTest
   @ValueSource(strings = {"w", "wp", "pwpwp"})
-  void norIsOneOvertakenThatGoesHomeWithARoundsRelease(String word) {
+  void norIsOneOvertakenWhoseBagARoundHolds(String word) {
     script.await(
         script.space.write(LongStream.range(0, KEYS).mapToObj(it -> new Swear(it, word)).toList()));
     assertHeardEverywhere(word + "p");
   }
 
   @Test
-  void aTupleThatRidesInAReleaseWakesTheTasksOfThatRound() {
+  void aTupleThatARoundEmitsToAKeyThatItHoldsWakesItsTasks() {
     long far = KEYS - 1;
     script.await(
         script.space.write(new Wish(far), new Swear(far, "w"), new Swear(far, "w"), new Wish(far)));

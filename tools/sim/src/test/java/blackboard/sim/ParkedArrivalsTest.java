@@ -65,9 +65,49 @@ class ParkedArrivalsTest {
   void whenTheBagLosesItsMerge(long row) {
     write(script.space, row, "a", "b", "c");
     retryUnder(script.space, Merge.NONE);
-    assertThat(script.await(script.space.take(Match.of(Word.class), 3, Duration.ZERO)))
-        .extracting(Word::text)
-        .containsExactly("a", "b", "c");
+    assertThat(take(script.space, 3)).containsExactly("a", "b", "c");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void alsoThoseThatAreOlderThanTheWaitingOne(boolean restored) {
+    write(script.space, 0, "a", "b", "c");
+    assertThat(take(script.space, 1)).containsExactly("a");
+    write(script.space, 0, "d", "e");
+    AsyncSpace space = restored ? copy() : script.space;
+    retryUnder(space, Merge.NONE);
+    assertThat(take(space, 4)).containsExactly("b", "c", "d", "e");
+  }
+
+  @Test
+  void alsoWhenARetryHasMadeOneOfThemTheWaitingOne() {
+    write(script.space, 0, "a", "b", "c");
+    assertThat(take(script.space, 1)).containsExactly("a");
+    script.await(script.space.unpark(Optional.empty(), false));
+    retryUnder(script.space, Merge.NONE);
+    assertThat(take(script.space, 2)).containsExactly("b", "c");
+  }
+
+  @Test
+  void alsoWhenAnOlderOneWasRetriedInVain() {
+    write(script.space, 0, "a", "b");
+    assertThat(take(script.space, 1)).containsExactly("a");
+    write(script.space, 0, "c");
+    script.await(script.space.unpark(Optional.empty(), false));
+    retryUnder(script.space, Merge.NONE);
+    assertThat(take(script.space, 2)).containsExactly("b", "c");
+  }
+
+  @Test
+  void alsoWithSeveralRowsAndAMergeThatComesBack() {
+    write(script.space, 0, "a", "b");
+    write(script.space, 1, "x", "y");
+    assertThat(take(script.space, 1)).containsExactly("a");
+    write(script.space, 0, "c");
+    upgrade(script.space, Merge.NONE);
+    upgrade(script.space, Merge.FAILING);
+    retryUnder(script.space, Merge.NONE);
+    assertThat(take(script.space, 4)).containsSubsequence("b", "c").containsSubsequence("x", "y");
   }
 
   @Test
@@ -76,12 +116,7 @@ class ParkedArrivalsTest {
     write(script.space, 0, "a", "x", "x", "x", "x");
     script.await(script.space.unpark(Optional.empty(), true));
     write(script.space, 0, "b", "c", "d", "e");
-    Client client = script.clients.operator();
-    var file = new ByteArrayOutputStream();
-    script.await(Backup.save(client, "test", file));
-    var in = new ByteArrayInputStream(file.toByteArray());
-    script.await(Restore.from(client, in, Optional.of("copy"), OptionalInt.empty()));
-    AsyncSpace copy = script.await(client.space("copy")).within(Duration.ofSeconds(50));
+    AsyncSpace copy = copy();
     write(copy, 0, "f", "g");
     retryUnder(copy, Merge.JOINING);
     assertThat(script.await(copy.readAll(Match.of(Word.class))))
@@ -152,9 +187,28 @@ class ParkedArrivalsTest {
     }
   }
 
+  private List<String> take(AsyncSpace space, int most) {
+    return script.await(space.take(Match.of(Word.class), most, Duration.ZERO)).stream()
+        .map(Word::text)
+        .toList();
+  }
+
+  private AsyncSpace copy() {
+    Client client = script.clients.operator();
+    var file = new ByteArrayOutputStream();
+    script.await(Backup.save(client, "test", file));
+    var in = new ByteArrayInputStream(file.toByteArray());
+    script.await(Restore.from(client, in, Optional.of("copy"), OptionalInt.empty()));
+    return script.await(client.space("copy")).within(Duration.ofSeconds(50));
+  }
+
   private void retryUnder(AsyncSpace space, Merge merge) {
+    upgrade(space, merge);
+    script.await(space.unpark(Optional.empty(), false));
+  }
+
+  private void upgrade(AsyncSpace space, Merge merge) {
     script.await(script.clients.upgradeJudged(space.storedSpec().id(), new Words(merge)));
     assertThat(script.await(space.await(Duration.ofSeconds(50))).finished()).isTrue();
-    script.await(space.unpark(Optional.empty(), false));
   }
 }

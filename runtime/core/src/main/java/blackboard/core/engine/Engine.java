@@ -5,6 +5,7 @@ import blackboard.wire.codec.Input;
 import blackboard.wire.space.Away;
 import blackboard.wire.space.Reply;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -227,16 +228,21 @@ public final class Engine {
       case Letter.Grant grant -> rounds.granted(from, grant);
       case Letter.Release release -> {
         List<Spot> touched = release.wakeFor().stream().filter(locks::wasTouched).toList();
-        Tuples.readRelease(
-            context.store, release, this::add, p -> remove(p.spot(), p.row()), audience::arrived);
+        lentChanges().read(release.changes());
         reservations.release(from, release, touched);
       }
+      case Letter.Changes some -> lentChanges().read(some.changes());
       case Letter.Wake(Spot spot) -> matcher.wake(spot);
       case Letter.NoWake(Spot spot) -> reservations.noWake(from, spot);
       case Letter.Spans spans -> reservations.widen(from, spans);
       case Letter.Forget() -> reservations.forget(from);
       case Letter.Deferred() -> {}
     }
+  }
+
+  private LentChanges lentChanges() {
+    return new LentChanges(
+        context.store, this::add, it -> remove(it.spot(), it.row()), audience::arrived);
   }
 
   /** Whether it is time to hand over more arrivals, before running more tasks. */
@@ -470,13 +476,25 @@ public final class Engine {
 
   /**
    * A task that a hot key wakes in vain would be ahead again whenever the turn of the one behind it
-   * came. So it does not sleep, but is tried once more in a round that has both.
+   * came. So it does not sleep, but is tried once more in a round that has both. That round may
+   * fail to get both, so it then sleeps in any case, and is not itself what keeps the other
+   * waiting.
    */
   private void escortTheStarving(Round round) {
-    if (blocked.isEmpty() || lanes.isEmpty()) {
+    if (blocked.isEmpty()) {
       return;
     }
-    for (Task task : lanes.aheadOfStarving(round.tasks.stream().filter(blocked::has).toList())) {
+    var woken = new ArrayList<Task>();
+    for (Task task : round.tasks) {
+      if (blocked.has(task)) {
+        if (!task.hasEscorted) {
+          woken.add(task);
+        }
+        task.hasEscorted = false;
+      }
+    }
+    for (Task task : lanes.aheadOfStarving(woken)) {
+      task.hasEscorted = true;
       blocked.remove(task);
       task.escorts = true;
       agenda.add(task);

@@ -34,8 +34,9 @@ public sealed interface Letter {
   /**
    * Changes the granted rows, asks for a {@link Wake} for some keys, and frees all.
    *
-   * @param changes a delta with each change in its order. A tuple that the round both added and
-   *     took stands in its type's tree of arrivals: watches hear of it, and it is not stored.
+   * @param changes a delta with each change in its order. The tuples that the round added have gone
+   *     ahead on the channel. One that it took again is removed from its type's tree of arrivals,
+   *     at the count of the younger ones at its key.
    */
   record Release(long round, byte[] changes, List<Spot> wakeFor) implements Letter {}
 
@@ -55,6 +56,9 @@ public sealed interface Letter {
 
   /** A chunk's only letter, if its tuples are for a later stage or tier and may wait for that. */
   record Deferred() implements Letter {}
+
+  /** Some of a round's changes, ahead of the {@link Release} that has the rest. */
+  record Changes(long round, byte[] changes) implements Letter {}
 
   /** Rows of a key. Both ends belong to it. */
   record Span(Spot spot, long first, long last) {}

@@ -19,28 +19,29 @@ final class Loan {
   /** Tuples that a round adds to a lent bag lie after all that the owner has numbered. */
   private static final long FIRST_NEW_ROW = 1L << 62;
 
-  private sealed interface Change {}
+  /** With so many bytes, changes leave ahead of the release. */
+  private static final int PIECE_BYTES = 256 << 10;
 
-  private record Stored(Parcel row, byte @Nullable [] before) implements Change {}
-
-  private record Added(Parcel tuple) implements Change {}
-
-  private record Removed(Spot spot, long row) implements Change {}
+  /** A tuple that the round has added and taken again, by its number among those at its key. */
+  private record Retaken(Spot spot, long index) {}
 
   final int partition;
   final Map<Spot, Integer> most = new LinkedHashMap<>();
   final Store rows = new Store();
   boolean isGranted;
 
-  /** Whether its changes add a trigger, which later emits to that partition must stay behind. */
-  boolean bringsTriggers;
-
-  private final List<Change> changes = new ArrayList<>();
+  private final long round;
+  private final Post post;
   private final Map<Spot, Extent> asked = new LinkedHashMap<>(0);
-  private long nextRow = FIRST_NEW_ROW;
+  private final Map<Spot, Long> addedCounts = new LinkedHashMap<>(0);
+  private final List<Retaken> retaken = new ArrayList<>(0);
+  private final Output unsent = new Output();
+  private Delta changes = new Delta(unsent);
 
-  Loan(int partition) {
+  Loan(int partition, long round, Post post) {
     this.partition = partition;
+    this.round = round;
+    this.post = post;
   }
 
   List<Wanted> wanted() {
@@ -78,63 +79,65 @@ final class Loan {
 
   /** Stores a table's row. */
   void store(Parcel row) {
-    changes.add(new Stored(row, rows.get(tree(row), row.high(), row.low(), row.row())));
-    put(row);
+    int tree = Trees.tuples(row.type());
+    byte[] before = rows.get(tree, row.high(), row.low(), row.row());
+    changes.replace(tree, new Row(row.high(), row.low(), row.row(), row.bytes()), before);
+    rows.put(tree, row.high(), row.low(), row.row(), row.bytes());
+    sendIfLarge();
   }
 
-  /** Adds a tuple to a bag. The round's tasks see it if they hold its key, as no Wake will come. */
-  void add(Parcel tuple) {
-    if (!most.containsKey(tuple.spot())) {
-      changes.add(new Stored(tuple, null));
-      return;
-    }
-    Parcel placed = tuple.atRow(nextRow++);
-    changes.add(new Added(placed));
-    put(placed);
+  /**
+   * Shows the round's later tasks a tuple that is on its way to a bag which they read whole. It
+   * arrives ahead of the release, so no other task sees that key without it.
+   */
+  void show(ParcelView tuple) {
+    long count = addedCounts.merge(new Spot(tuple.type, tuple.high, tuple.low), 1L, Long::sum);
+    rows.putCopy(
+        Trees.tuples(tuple.type),
+        tuple.high,
+        tuple.low,
+        FIRST_NEW_ROW + count - 1,
+        tuple.array,
+        tuple.offset,
+        tuple.length);
   }
 
   /** Removes a table's row, and returns whether it was there. */
   boolean remove(Spot spot, long row) {
-    return rows.remove(Trees.tuples(spot.type()), spot.high(), spot.low(), row)
-        && changes.add(new Removed(spot, row));
+    if (!rows.remove(Trees.tuples(spot.type()), spot.high(), spot.low(), row)) {
+      return false;
+    }
+    changes.remove(Trees.tuples(spot.type()), spot.high(), spot.low(), row);
+    sendIfLarge();
+    return true;
   }
 
-  /** Takes a tuple from a bag. The owner has no row for one that this round added. */
+  /** Takes a tuple from a bag. Only the owner knows the row of one that this round added. */
   void take(Spot spot, long row) {
     if (row < FIRST_NEW_ROW) {
       remove(spot, row);
     } else {
       rows.remove(Trees.tuples(spot.type()), spot.high(), spot.low(), row);
+      retaken.add(new Retaken(spot, row - FIRST_NEW_ROW));
     }
   }
 
-  /** The changes, as {@link Letter.Release} holds them. */
-  byte[] changes() {
-    var out = new Output();
-    var delta = new Delta(out);
-    for (Change change : changes) {
-      switch (change) {
-        case Stored(Parcel row, byte[] before) -> delta.replace(tree(row), asRow(row), before);
-        case Added(Parcel tuple) -> {
-          boolean stays = rows.contains(tree(tuple), tuple.high(), tuple.low(), tuple.row());
-          delta.add(stays ? tree(tuple) : Trees.arrived(tuple.type()), asRow(tuple));
-        }
-        case Removed(Spot spot, long row) ->
-            delta.remove(Trees.tuples(spot.type()), spot.high(), spot.low(), row);
-      }
+  /** Returns the keys, with the rest of the changes. */
+  void release(List<Spot> wakeFor) {
+    for (Retaken tuple : retaken) {
+      Spot spot = tuple.spot;
+      long younger = addedCounts.getOrDefault(spot, 0L) - 1 - tuple.index;
+      changes.remove(Trees.arrived(spot.type()), spot.high(), spot.low(), younger);
     }
-    return out.toArray();
+    post.send(partition, new Letter.Release(round, unsent.toArray(), wakeFor));
   }
 
-  private void put(Parcel parcel) {
-    rows.put(tree(parcel), parcel.high(), parcel.low(), parcel.row(), parcel.bytes());
-  }
-
-  private static int tree(Parcel parcel) {
-    return Trees.tuples(parcel.type());
-  }
-
-  private static Row asRow(Parcel parcel) {
-    return new Row(parcel.high(), parcel.low(), parcel.row(), parcel.bytes());
+  private void sendIfLarge() {
+    if (unsent.size() >= PIECE_BYTES) {
+      post.send(partition, new Letter.Changes(round, unsent.toArray()));
+      post.endChunk(partition);
+      unsent.reset();
+      changes = new Delta(unsent);
+    }
   }
 }

@@ -181,8 +181,9 @@ final class Matcher {
 
   private void addMerged(Role role, Parcel parcel) {
     int type = parcel.type();
+    boolean joins = store.contains(Trees.tuples(type), parcel.high(), parcel.low(), parcel.row());
     boolean hasTasks =
-        store.contains(Trees.tuples(type), parcel.high(), parcel.low(), parcel.row())
+        joins
             && !Tuples.isAside(store, type, parcel.high(), parcel.low(), parcel.row())
             && !blocked.drop(type, parcel.high(), parcel.low(), parcel.row());
     Parcel placed = Tuples.add(store, plan.schema, parcel, context::newNumber);
@@ -191,6 +192,12 @@ final class Matcher {
       // The merge failed. The waiting tuple is as it was, but may have lost its blocked tasks.
       returned(type, parcel.high(), parcel.low(), parcel.row());
       return;
+    }
+    // One that is retried has been dated already.
+    if (!joins
+        && !store.isEmpty(Trees.parked(type))
+        && !store.contains(Trees.arrived(type), parcel.high(), parcel.low(), parcel.row())) {
+      new ParkedArrivals(store, parcel.spot()).dateBefore(parcel.row(), context::nowMillis);
     }
     long arrived = arrivedMillis(role, placed);
     for (RuleDef rule : role.rules()) {

@@ -7,7 +7,7 @@ public interface Post {
   /** Letters are sent even when the channel is full, since they are what frees other work. */
   void send(int partition, Letter letter);
 
-  /** A chunk's tuples are added before its letters are read. Those sent after this come after. */
+  /** Letters do not fill a chunk, so a large one must end it. */
   void endChunk(int partition);
 
   boolean isFull(int partition);

@@ -205,8 +205,12 @@ final class Reservations {
     for (Row row : rows) {
       grant.add(Trees.tuples(spot.type()), row);
       if (isWithheld(spot, row)) {
-        // The round need only know that it may not take this tuple, not why.
-        grant.add(Trees.leased(spot.type()), new Row(row.high(), row.low(), row.row(), NOTHING));
+        // In a bag that keeps order, a parked one also holds back those that the round adds.
+        int parked = Trees.parked(spot.type());
+        boolean isParked = store.contains(parked, row.high(), row.low(), row.row());
+        grant.add(
+            isParked ? parked : Trees.leased(spot.type()),
+            new Row(row.high(), row.low(), row.row(), NOTHING));
       }
     }
     return true;

@@ -45,7 +45,7 @@ final class Round {
   int loansGranted;
   Locks.@Nullable Claim localClaim;
 
-  Round(long number, long version, Convoys.Kind kind, List<Task> tasks) {
+  Round(long number, long version, Convoys.Kind kind, List<Task> tasks, Post post) {
     this.number = number;
     this.version = version;
     this.kind = kind;
@@ -53,7 +53,7 @@ final class Round {
     for (Task task : tasks) {
       for (Need need : task.keys) {
         byPartition
-            .computeIfAbsent(need.partition(), Loan::new)
+            .computeIfAbsent(need.partition(), partition -> new Loan(partition, number, post))
             .most
             .merge(need.spot(), need.most(), Wanted::sum);
         for (Letter.Span span : task.spans) {
@@ -72,11 +72,6 @@ final class Round {
       throw new IllegalStateException("round " + number + " does not need partition " + partition);
     }
     return loan;
-  }
-
-  boolean bringsTriggersTo(int partition) {
-    Loan loan = byPartition.get(partition);
-    return loan != null && loan.bringsTriggers;
   }
 
   List<Loan> askedLoans() {

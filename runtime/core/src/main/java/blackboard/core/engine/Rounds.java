@@ -59,7 +59,7 @@ final class Rounds {
   /** Starts a round for each kind that has tasks and none under way. */
   void start(long version) {
     for (Convoys.Load load : convoys.take(kind -> !underWay.containsKey(kind))) {
-      var round = new Round(context.newNumber(), version, load.kind(), load.tasks());
+      var round = new Round(context.newNumber(), version, load.kind(), load.tasks(), post);
       if (round.kind.manner() == Manner.LANE) {
         round.triesFrom = context.partition + 1;
       } else if (round.kind.manner() == Manner.ANY && round.isSpread()) {
@@ -122,11 +122,7 @@ final class Rounds {
   void release(Round round, Predicate<Spot> isWaitedOn) {
     for (Loan loan : round.askedLoans()) {
       if (loan.partition != context.partition) {
-        List<Spot> wakeFor = loan.most.keySet().stream().filter(isWaitedOn).toList();
-        post.send(loan.partition, new Letter.Release(round.number, loan.changes(), wakeFor));
-        if (loan.bringsTriggers) {
-          post.endChunk(loan.partition);
-        }
+        loan.release(loan.most.keySet().stream().filter(isWaitedOn).toList());
       }
     }
     if (round.localClaim != null) {

@@ -357,25 +357,16 @@ final class Runner {
       tally.emissions.note(task.rule, parcel.type);
       if (partition == context.partition) {
         intake.emit(parcel);
-      } else if (round != null && roleOf(parcel).type().guarded()) {
-        // It goes home with the release, so no task there can see the key without it.
-        addToLoan(round.loan(partition), parcel);
-      } else if (round != null && round.bringsTriggersTo(partition)) {
-        // On the channel it would overtake them.
-        addToLoan(round.loan(partition), parcel);
       } else {
         post.send(partition, parcel);
+        if (round != null && roleOf(parcel).type().guarded()) {
+          round.loan(partition).show(parcel);
+          matcher.wake(new Spot(parcel.type, parcel.high, parcel.low));
+        }
       }
     }
     tally.fired(task.rule);
     outputBytes += outputs.bytes();
-  }
-
-  private void addToLoan(Loan loan, ParcelView parcel) {
-    Parcel tuple = parcel.copy();
-    loan.add(tuple);
-    loan.bringsTriggers |= roleOf(parcel).triggers();
-    matcher.wake(tuple.spot());
   }
 
   private void trace(Attempt attempt) {

@@ -51,6 +51,9 @@ final class Task {
   /** Whether its next round is for the sake of those behind it, and so must take them all. */
   boolean escorts;
 
+  /** Whether it has been kept awake for that since it last slept. */
+  boolean hasEscorted;
+
   /** Whether it has been seen to emit very many tuples. */
   boolean wide;
 

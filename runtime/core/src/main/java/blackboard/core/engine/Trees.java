@@ -93,7 +93,7 @@ public final class Trees {
     return tuples(type) + 2;
   }
 
-  /** When a tuple arrived, if a rule waits for its age. */
+  /** When a tuple arrived, if a rule waits for its age or {@link ParkedArrivals} need that. */
   public static int arrived(int type) {
     return tuples(type) + 3;
   }

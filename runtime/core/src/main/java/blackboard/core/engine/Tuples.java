@@ -1,6 +1,5 @@
 package blackboard.core.engine;
 
-import blackboard.core.store.Delta;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.program.AddedFields;
@@ -9,15 +8,12 @@ import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.wire.codec.Codec;
-import blackboard.wire.codec.Input;
 import blackboard.wire.space.Away;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Position;
 import java.util.Arrays;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.BinaryOperator;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 
@@ -29,9 +25,6 @@ public final class Tuples {
   public static final Codec<Failure> FAILURES = Codec.of(Failure.class);
   private static final Codec<Long> MILLIS = Codec.of(Long.class);
   private static final Codec<Integer> COUNTS = Codec.of(Integer.class);
-
-  /** The rows of a merged bag's parked arrivals lie below this. */
-  private static final long END_OF_ASIDE = Long.MIN_VALUE / 2;
 
   private static final String MERGE = "merge ";
 
@@ -161,7 +154,10 @@ public final class Tuples {
    * lies after the others at its key, whose numbers may be those of a backup's partition.
    */
   public static Parcel parkAside(Store store, Parcel parcel, Failure why, LongSupplier numbers) {
-    long row = Math.max(Long.MIN_VALUE + numbers.getAsLong(), afterAside(store, parcel.spot()));
+    long row =
+        Math.max(
+            Long.MIN_VALUE + numbers.getAsLong(),
+            new ParkedArrivals(store, parcel.spot()).nextRow());
     while (store.contains(Trees.tuples(parcel.type()), parcel.high(), parcel.low(), row)) {
       row++;
     }
@@ -169,51 +165,7 @@ public final class Tuples {
     return parcel.atRow(row);
   }
 
-  /** The row after the last that is parked aside at a key. A store cannot be read backwards. */
-  private static long afterAside(Store store, Spot spot) {
-    long from = Long.MIN_VALUE;
-    long to = END_OF_ASIDE;
-    // The first look is at all rows, since most keys have none.
-    for (long look = from; from < to; look = from + (to - from) / 2) {
-      Row found = store.firstAt(Trees.parked(spot.type()), spot.high(), spot.low(), look);
-      if (found == null || found.row() >= to) {
-        to = look;
-      } else {
-        from = found.row() + 1;
-      }
-    }
-    return from;
-  }
-
-  /**
-   * Lets a parked arrival, which has been removed from a row, arrive again. If its merge fails once
-   * more it returns to that row, and so keeps its place among the others.
-   */
-  public static void retryArrival(Store store, Spot spot, long row, Runnable arrive) {
-    long after = afterAside(store, spot);
-    arrive.run();
-    int type = spot.type();
-    Row again = store.firstAt(Trees.parked(type), spot.high(), spot.low(), after);
-    if (again != null && again.row() < END_OF_ASIDE && isFailedMerge(again.bytes())) {
-      byte[] tuple = store.get(Trees.tuples(type), spot.high(), spot.low(), again.row());
-      remove(store, type, spot.high(), spot.low(), again.row());
-      store.put(Trees.tuples(type), spot.high(), spot.low(), row, Objects.requireNonNull(tuple));
-      store.put(Trees.parked(type), spot.high(), spot.low(), row, again.bytes());
-    }
-  }
-
-  /**
-   * Whether a merged bag's tuple is parked in a row of its own. A program's rows may be as low, and
-   * the program that gave them may be gone.
-   */
-  public static boolean isParkedArrival(Store store, int type, Row row, long nextNumber) {
-    byte[] failure = store.get(Trees.parked(type), row.high(), row.low(), row.row());
-    return failure != null
-        && row.row() < END_OF_ASIDE
-        && (row.row() < Long.MIN_VALUE + nextNumber || isFailedMerge(failure));
-  }
-
-  private static boolean isFailedMerge(byte[] failure) {
+  static boolean isFailedMerge(byte[] failure) {
     return FAILURES.decode(failure).rule().startsWith(MERGE);
   }
 
@@ -262,6 +214,8 @@ public final class Tuples {
     if (tuple.arrivedMillis().isPresent()) {
       byte[] arrived = MILLIS.encode(tuple.arrivedMillis().getAsLong());
       store.put(Trees.arrived(type), high, low, row, arrived);
+    } else {
+      store.remove(Trees.arrived(type), high, low, row);
     }
     if (isPlain && tuple.deliveries() > 0) {
       setDeliveries(store, new Spot(type, high, low), row, tuple.deliveries());
@@ -324,26 +278,5 @@ public final class Tuples {
       }
     }
     return false;
-  }
-
-  /** Reads what a round did to the rows that it was lent. A removed parcel has no bytes. */
-  public static void readRelease(
-      Store store,
-      Letter.Release release,
-      Consumer<Parcel> added,
-      Consumer<Parcel> removed,
-      Consumer<Parcel> passed) {
-    Delta.read(
-        new Input(release.changes()),
-        store,
-        (tree, high, low, row, bytes) -> {
-          int type = Trees.typeOf(tree);
-          if (bytes == null) {
-            removed.accept(new Parcel(type, high, low, row, new byte[0]));
-          } else {
-            (tree == Trees.tuples(type) ? added : passed)
-                .accept(new Parcel(type, high, low, row, bytes));
-          }
-        });
   }
 }

@@ -1,6 +1,7 @@
 package blackboard.core.snapshot;
 
 import blackboard.core.channel.Chunk;
+import blackboard.core.engine.LentChanges;
 import blackboard.core.engine.Letter;
 import blackboard.core.engine.Parcel;
 import blackboard.core.engine.Trees;
@@ -115,6 +116,7 @@ final class Snapshot {
     Store whole = state.fork();
     Consumer<Parcel> add = parcel -> Tuples.add(whole, schema, parcel, () -> nextRow++);
     Consumer<Parcel> remove = p -> Tuples.remove(whole, p.type(), p.high(), p.low(), p.row());
+    var lent = new LentChanges(whole, add, remove, _ -> {});
     // Returns lie apart from chunks, and their numbers give the order in which the space had both.
     var rows = new ArrayList<Row>();
     chunks.scan(Trees.LATE, rows::add);
@@ -128,7 +130,9 @@ final class Snapshot {
       chunk.readParcels(add);
       for (Letter letter : chunk.header.letters()) {
         if (letter instanceof Letter.Release release) {
-          Tuples.readRelease(whole, release, add, remove, _ -> {});
+          lent.read(release.changes());
+        } else if (letter instanceof Letter.Changes some) {
+          lent.read(some.changes());
         }
       }
     }

@@ -4,6 +4,7 @@ import blackboard.core.engine.Context;
 import blackboard.core.engine.Engine;
 import blackboard.core.engine.Handovers;
 import blackboard.core.engine.Parcel;
+import blackboard.core.engine.ParkedArrivals;
 import blackboard.core.engine.Spot;
 import blackboard.core.engine.Trees;
 import blackboard.core.engine.Tuples;
@@ -416,10 +417,14 @@ record Changes(
       returned(engine, spot, row);
     } else {
       // Its merge failed, so it must arrive again.
-      new Edit.Remove(spot, row).make(context, engine);
       var arrival = new Parcel(type.id(), spot.high(), spot.low(), home, bytes);
-      context.trace(time -> new TraceEvent.Wrote(time, arrival.tuple()));
-      Tuples.retryArrival(context.store, spot, row, () -> engine.addAgain(arrival));
+      Runnable remove = () -> new Edit.Remove(spot, row).make(context, engine);
+      Runnable arrive =
+          () -> {
+            context.trace(time -> new TraceEvent.Wrote(time, arrival.tuple()));
+            engine.addAgain(arrival);
+          };
+      new ParkedArrivals(context.store, spot).retry(row, home, context.nowMillis(), remove, arrive);
     }
   }
 

@@ -3,6 +3,8 @@ package blackboard.core.verbs;
 import blackboard.core.engine.Context;
 import blackboard.core.engine.Failure;
 import blackboard.core.engine.Parcel;
+import blackboard.core.engine.ParkedArrivals;
+import blackboard.core.engine.Spot;
 import blackboard.core.engine.Trees;
 import blackboard.core.engine.Tuples;
 import blackboard.core.ledger.Regrouped;
@@ -15,6 +17,7 @@ import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Position;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a bag's tuples arrive again, in their order, when it gains or loses a merge. The deploy held
@@ -22,6 +25,7 @@ import java.util.List;
  */
 public record Regrouping(Context context, Schema schema, TupleType type) {
   private static final Codec<Boolean> MERGED = Codec.of(Boolean.class);
+  private static final Codec<Long> MILLIS = Codec.of(Long.class);
   private static final Codec<Integer> REVISIONS = Codec.of(Integer.class);
 
   /** Beside the row of {@link Regrouped}. */
@@ -67,17 +71,19 @@ public record Regrouping(Context context, Schema schema, TupleType type) {
     int id = type.id();
     List.of(Trees.tuples(id), Trees.parked(id), Trees.leased(id), Trees.arrived(id))
         .forEach(context.store::clear);
-    // Parked arrivals lie in the lowest rows, but came after the tuple that they failed to join.
-    for (boolean parkedArrivals : List.of(false, true)) {
-      before.scan(
-          Trees.tuples(id),
-          row -> {
-            if (Tuples.isParkedArrival(before, id, row, context.nextNumber) == parkedArrivals) {
-              arriveAgain(row, before);
-            }
-            return true;
-          });
-    }
+    @Nullable Spot[] done = {null};
+    before.scan(
+        Trees.tuples(id),
+        row -> {
+          var parked = new ParkedArrivals(before, new Spot(id, row.high(), row.low()));
+          if (parked.isEmpty()) {
+            arriveAgain(row, before);
+          } else if (!parked.spot().equals(done[0])) {
+            done[0] = parked.spot();
+            parked.forEachInOrder(context.nextNumber, each -> arriveAgain(each, before));
+          }
+          return true;
+        });
     var waiting = new ArrayList<Row>();
     before.scan(Trees.INBOX, waiting::add);
     for (Row row : waiting) {
@@ -91,6 +97,11 @@ public record Regrouping(Context context, Schema schema, TupleType type) {
     int id = type.id();
     Parcel parcel = atHome(Parcel.of(id, row));
     byte[] failure = before.get(Trees.parked(id), row.high(), row.low(), row.row());
+    byte[] arrived = before.get(Trees.arrived(id), row.high(), row.low(), row.row());
+    boolean startsToWait =
+        failure == null
+            && type.merge() != null
+            && !store.contains(Trees.tuples(id), row.high(), row.low(), parcel.row());
     Parcel placed;
     if (failure != null && type.merge() != null) {
       Failure why = Tuples.FAILURES.decode(failure);
@@ -102,8 +113,12 @@ public record Regrouping(Context context, Schema schema, TupleType type) {
         store.put(Trees.parked(id), row.high(), row.low(), placed.row(), failure);
       }
     }
+    if (startsToWait) {
+      new ParkedArrivals(store, parcel.spot())
+          .dateBefore(
+              placed.row(), () -> arrived == null ? context.clockMillis : MILLIS.decode(arrived));
+    }
     // A merged tuple is as old as the first that went into it.
-    byte[] arrived = before.get(Trees.arrived(id), row.high(), row.low(), row.row());
     if (arrived != null
         && !store.contains(Trees.arrived(id), row.high(), row.low(), placed.row())) {
       store.put(Trees.arrived(id), row.high(), row.low(), placed.row(), arrived);
