@@ -36,6 +36,7 @@ Parking does not wait, since in runs a task that cannot be parked would stop the
 
 `TaskMemory` counts what tasks hold. Past the room, a rule's further tasks go untried to its `Overflow`, in order, where they cost nothing more. Other rules go on, as they do past a held task.
 Stopping the whole agenda would be simpler, but would keep consumers behind their producer's backlog. Rounds do stop it, since nothing may overtake those, and they end by themselves.
+A crowd's index of a bag, at 64 bytes a tuple, stops growing there too, and its tasks then search the bag.
 
 **What failed.** With the tasks' excess charged against the tuples' room, a pipeline of 151,500 jobs fired 38 in 100 s: the waiting tasks took the room that they waited for. It now counts only beyond
 the reserve. And a rebuild that looked at the account only between batches made all its tasks in one.
@@ -51,4 +52,4 @@ the reserve. And a rebuild that looked at the account only between batches made 
 
 ## Still not counted
 
-Pages that removals leave sparse, and a crowd's index of a bag's tuples, at about 70 bytes each.
+Pages that removals leave sparse.

@@ -45,14 +45,15 @@ final class Crowd {
   private final Set<Long> opened = new LinkedHashSet<>();
 
   @SuppressWarnings("ReferenceEquality") // A gate is made of functions.
-  Crowd(Store store, Spot spot, RuleDef rule, int input, Gate gate) {
+  Crowd(Store store, TaskMemory memory, Spot spot, RuleDef rule, int input, Gate gate) {
     this.store = store;
     this.spot = spot;
     this.rule = rule;
     this.input = input;
     this.gate = gate;
     type = rule.inputs().get(input).type();
-    offers = type.isBag() && gate != Gate.ANY_TUPLE ? new Offers(store, type, spot, gate) : null;
+    offers =
+        type.isBag() && gate != Gate.ANY_TUPLE ? new Offers(store, memory, type, spot, gate) : null;
   }
 
   boolean isIdle() {
@@ -167,7 +168,7 @@ final class Crowd {
 
     record Best(long number) implements Supply {}
 
-    /** The gate threw, so only the rule's own tests can tell. */
+    /** The gate threw or the index has no room, so only the rule's own tests can tell. */
     record Unknown() implements Supply {}
   }
 

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class Crowds {
   private final Context context;
   private final Agenda agenda;
+  private final TaskMemory memory;
   final Blocked blocked;
   private final Map<Spot, List<Crowd>> bySpot = new HashMap<>();
   private final ArrayDeque<Crowd> stirred = new ArrayDeque<>();
@@ -27,6 +28,7 @@ final class Crowds {
       Context context, Agenda agenda, int ruleCount, TaskMemory memory, Consumer<Need> abandoned) {
     this.context = context;
     this.agenda = agenda;
+    this.memory = memory;
     blocked = new Blocked(ruleCount, memory, abandoned, this::emptied);
   }
 
@@ -50,7 +52,7 @@ final class Crowds {
         return crowd;
       }
     }
-    var crowd = new Crowd(context.store, spot, rule, input, gate.get());
+    var crowd = new Crowd(context.store, memory, spot, rule, input, gate.get());
     crowds.add(crowd);
     emptied(crowd);
     return crowd;

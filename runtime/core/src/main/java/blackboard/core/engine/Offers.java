@@ -26,6 +26,7 @@ final class Offers {
   }
 
   private final Store store;
+  private final TaskMemory memory;
   private final TupleType type;
   private final Spot spot;
   private final Gate gate;
@@ -37,7 +38,11 @@ final class Offers {
   private long nextRow = Long.MIN_VALUE;
   private long changes;
 
-  Offers(Store store, TupleType type, Spot spot, Gate gate) {
+  /** How many entries {@link #memory} has heard of. */
+  private long counted;
+
+  Offers(Store store, TaskMemory memory, TupleType type, Spot spot, Gate gate) {
+    this.memory = memory;
     this.store = store;
     this.type = type;
     this.spot = spot;
@@ -51,22 +56,29 @@ final class Offers {
         _ -> OptionalLong.empty());
   }
 
-  /** Reads the tuples that have arrived, telling their numbers. Returns whether all have one. */
+  /**
+   * Reads the tuples that have arrived, as far as there is room, telling their numbers. Returns
+   * whether all have one.
+   */
   boolean catchUp(LongConsumer arrived) {
+    boolean[] fits = {true};
     store.scanAt(
         tree(),
         spot.high(),
         spot.low(),
         nextRow,
         row -> {
-          sort(row.row(), row.bytes(), arrived);
-          nextRow = row.row() + 1;
-          return true;
+          fits[0] = !memory.isFullForOffers();
+          if (fits[0]) {
+            sort(row.row(), row.bytes(), arrived);
+            nextRow = row.row() + 1;
+          }
+          return fits[0];
         });
     while (!unsorted.isEmpty() && read(unsorted.first()) == null) {
       unsorted.removeFirst();
     }
-    return unsorted.isEmpty();
+    return fits[0] && unsorted.isEmpty();
   }
 
   /** For a tuple that may have been away while its row was passed, or forgotten since. */
@@ -80,6 +92,7 @@ final class Offers {
     OptionalLong number = of(type, gate, tuple);
     if (number.isPresent()) {
       offers.add(new Offer(number.getAsLong(), row));
+      recount();
       arrived.accept(number.getAsLong());
     } else {
       unsorted.add(row);
@@ -95,6 +108,7 @@ final class Offers {
         return Optional.of(new Row(spot.high(), spot.low(), offer.row, bytes));
       }
       offers.remove(offer);
+      recount();
     }
     return Optional.empty();
   }
@@ -102,6 +116,7 @@ final class Offers {
   OptionalLong best() {
     while (!offers.isEmpty() && read(offers.last().row) == null) {
       offers.removeLast();
+      recount();
     }
     return offers.isEmpty() ? OptionalLong.empty() : OptionalLong.of(offers.last().number);
   }
@@ -111,7 +126,13 @@ final class Offers {
     if (++changes > offers.size() / 2) {
       changes = 0;
       offers.removeIf(offer -> !store.contains(tree(), spot.high(), spot.low(), offer.row));
+      recount();
     }
+  }
+
+  private void recount() {
+    memory.addOffers(offers.size() - counted);
+    counted = offers.size();
   }
 
   boolean isEmpty() {

@@ -19,6 +19,8 @@ final class TaskMemory {
 
   private static final int KEY_BYTES = 120;
 
+  private static final int OFFER_BYTES = 64;
+
   private final Room room;
 
   /** Of the tasks that are blocked or held back. */
@@ -26,6 +28,9 @@ final class TaskMemory {
 
   /** Of the tasks that are in a round, or behind one. */
   private long roundBytes;
+
+  /** Of the crowds' {@link Offers}. */
+  private long offerBytes;
 
   private long waitingBytes;
 
@@ -73,6 +78,11 @@ final class TaskMemory {
     }
   }
 
+  void addOffers(long count) {
+    offerBytes += count * OFFER_BYTES;
+    waitingBytes += count * OFFER_BYTES;
+  }
+
   /** Gives all that so many tasks hold, for the account. */
   long settle(long taskCount) {
     settledBytes = waitingBytes;
@@ -87,6 +97,10 @@ final class TaskMemory {
 
   boolean isFullForRounds() {
     return roundBytes > LITTLE_BYTES && isFull();
+  }
+
+  boolean isFullForOffers() {
+    return offerBytes > LITTLE_BYTES && isFull();
   }
 
   long bytesOf(int rule) {

@@ -212,6 +212,17 @@ class AccountAgainstHeapTest {
   }
 
   @Test
+  void aLargeBagThatWaitingTasksChooseFrom() {
+    var node = new SmallNode(Kind.TAKES_AN_EQUAL_AT_ONE_KEY);
+    long parts = node.fill(size -> new Part(0, size));
+    node.ask(new Request.Take(node.id(), node.all(Part.class), 1000, 0));
+    node.write(List.of(new Job(-1), new Job(-2), new Job(-3)));
+    assertCovered(node);
+    node.write(List.of(new Job(parts - 1), new Part(0, -2)));
+    assertThat(node.count(Job.class)).isEqualTo(2);
+  }
+
+  @Test
   void watchesOfOneLargeTask() {
     long[] withinBatchBytes = {0};
     Program publishes =
