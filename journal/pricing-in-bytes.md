@@ -28,6 +28,9 @@ A cell that opens gives its cliques up, but the order of tasks may first take it
 Tasks ran in post-order, so each leaf's lifts had the earlier subtrees rebuilt again, and the root gathered every clique that they had sent:
 110 MB of changes for 22 MB of growth. Lifts and new shapes now wait for all other work and go level by level, which makes that 18 MB.
 
+Sets spread over a grid still parked a task on such a node, in five runs of six. Each set is a row of a cell's dense matrices, and also a column that nothing
+uses, so 3,000 sets took some 40 MB in each task. A cell that has many more sets than vertices is now eliminated row by row.
+
 A limit of 1.5 million entries in a cell held, but its runs took 4 to 5 s on a loaded machine, so it is a million.
 
 ## A service's searches

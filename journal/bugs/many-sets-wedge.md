@@ -10,5 +10,6 @@
 too large for a task gets 413.
 
 **Cost.** A request of origins reads the cells above its sets' members, and asks each node for its status.
+A cell with thousands of sets is no longer eliminated in vectors; what that costs in speed was not measured.
 
 **Test.** `RoomTest.setsInOneCellAreTakenUntilItWouldBeTooLargeForATask`, and `GrowthTest`.

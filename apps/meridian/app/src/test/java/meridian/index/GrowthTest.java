@@ -11,6 +11,7 @@ import meridian.graph.Graph;
 import meridian.graph.Origin;
 import meridian.graph.TrafficRow;
 import meridian.rules.Change;
+import meridian.rules.Define;
 import meridian.rules.Edit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +56,16 @@ class GrowthTest {
             .toList());
   }
 
+  private TrafficBatch sets(RoadIndex index, Graph graph, String prefix, int count, int members) {
+    return TrafficBatch.ofTuples(
+        count,
+        _ -> true,
+        i -> {
+          long[] ids = random.longs(members).map(_ -> anyId(graph)).toArray();
+          return index.define(new Origin(prefix + i, ids, OptionalLong.empty()));
+        });
+  }
+
   private void run(TrafficBatch batch) {
     storedBytes = 0;
     peakBytes = 0;
@@ -83,20 +94,31 @@ class GrowthTest {
         };
     RoadIndex index = load(graph);
     for (int round = 0; round < 2; round++) {
-      String prefix = round + "-";
       TrafficBatch batch =
           members == 0
               ? edges(index, graph, count)
-              : TrafficBatch.ofTuples(
-                  count,
-                  _ -> true,
-                  i -> {
-                    long[] ids = random.longs(members).map(_ -> anyId(graph)).toArray();
-                    return index.define(new Origin(prefix + i, ids, OptionalLong.empty()));
-                  });
+              : sets(index, graph, round + "-", count, members);
       long foreseen = index.growth(batch).bytes(1, _ -> 0)[0];
       run(batch);
       assertThat(foreseen).isBetween(peakBytes, round == 0 ? 10 * peakBytes : Long.MAX_VALUE);
+    }
+  }
+
+  @Test
+  void aCellWithThousandsOfSetsIsRebuiltInLittleMoreThanItsOwnSize() {
+    Graph graph = Graphs.grid(100);
+    RoadIndex index = load(graph);
+    TrafficBatch batch = sets(index, graph, "s", 2000, 2);
+    long foreseen = index.growth(batch).taskBytes(1, _ -> 0)[0];
+    run(batch);
+    assertThat(space.shape(index.catalog().root()).open()).isFalse();
+    assertThat(4L * space.longestScratch).isLessThan(Math.min(foreseen, 4 << 20));
+
+    var reference = new Reference(graph);
+    long[] members = RoadIndex.origin(((Define) batch.tuples().get(7)).origin()).vertices();
+    var times = reference.times(Long.MAX_VALUE, members);
+    for (long to = 1; to <= graph.vertexCount(); to += 97) {
+      reference.check(index.route("s7", to, true), members, to, times);
     }
   }
 

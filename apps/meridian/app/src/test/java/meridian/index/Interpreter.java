@@ -68,6 +68,9 @@ class Interpreter implements Tables {
   private final Map<At, List<Object>> waiting = new LinkedHashMap<>();
   volatile KeptClimbs climbs = new KeptClimbs();
 
+  /** The most ints that a task has borrowed as one array. */
+  int longestScratch;
+
   /** The rows that the running task has in place. */
   private final Map<Row, OpenRow> open = new HashMap<>();
 
@@ -214,6 +217,7 @@ class Interpreter implements Tables {
 
               @Override
               public int[] scratch(int leastLength, int value) {
+                longestScratch = Math.max(longestScratch, leastLength);
                 return Scratch.current().filled(leastLength, value);
               }
 

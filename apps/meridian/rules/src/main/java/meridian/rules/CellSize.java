@@ -114,7 +114,7 @@ public record CellSize(
     long real =
         Math.min(after.own + after.boundary, Math.max(own + boundary, MOST_JOINED_VERTICES));
     long side = Math.min(real + after.sources, Order.MAX_VERTICES);
-    long matrices = after.places == 0 ? 0 : Math.min(side * side, Dense.MAX_SPREAD * times);
+    long matrices = after.places == 0 ? 0 : Math.min(side * side, Dense.mostElements(real, times));
     return DRAFT_VERTEX_BYTES * after.vertices()
         + DRAFT_PAIR_BYTES * after.pairs
         + DRAFT_REASON_BYTES * after.reasons

@@ -26,9 +26,10 @@ final class Dense {
   private static final int STALE_SHARE = 128;
 
   /** The matrices may have this many elements for each time that the cell stores, and some more. */
-  static final int MAX_SPREAD = 12;
+  private static final int MAX_SPREAD = 12;
 
   private static final int SMALL_ELEMENTS = 1 << 14;
+  private static final int SOURCE_ELEMENTS = 1 << 19;
 
   /** With fewer arcs, all of a cell's own rows fit a core's cache. */
   private static final int LEAST_ARCS_FOR_BANDS = 300_000;
@@ -71,8 +72,15 @@ final class Dense {
   static boolean fits(Shape shape) {
     long size = shape.vertices().length;
     return shape.children().cells().length > 0
-        && size * size
-            <= MAX_SPREAD * (2L * shape.arcCount() + shape.cliqueSize()) + SMALL_ELEMENTS;
+        && size * size <= mostElements(shape.real(), 2L * shape.arcCount() + shape.cliqueSize());
+  }
+
+  /**
+   * For a cell with so many vertices that are not sources, and so many times. No route ends at a
+   * source, so many of those would fill the matrices, and the heap, with columns of nothing.
+   */
+  static long mostElements(long real, long times) {
+    return Math.min(MAX_SPREAD * times + SMALL_ELEMENTS, 2 * real * real + SOURCE_ELEMENTS);
   }
 
   static boolean suits(Shape shape, boolean[] stale) {
