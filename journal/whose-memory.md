@@ -37,4 +37,5 @@ would slow the rules that share their classes.
 A task that hoards costs four or more full collections, where it cost one or two. With 900 MB of tuples on a heap of 2.1 GB, eight kinds of hoarder were all parked in 8 s,
 and the slowest write to another space took 2 s, on a machine with twice as many runnable threads as cores.
 
-Rules pay one read of the reserve at each `new`, each array and each call into the JDK other than `Math`, and nothing in loops of arithmetic or calls of the API.
+Rules pay one read of the reserve at each `new`, each array and each call into the JDK that may keep something, and nothing in loops of arithmetic or calls of the API.
+In a loop of dependent arithmetic the read could not be told from noise (1.5 ns a step either way). In Meridian's repair it falls on calls of lists and bit sets. The main job was not timed.

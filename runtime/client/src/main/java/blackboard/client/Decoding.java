@@ -103,20 +103,22 @@ final class Decoding {
     var scratch = new Output();
     Budget budget = Budget.current();
     for (int i = 0; i < encoded.size(); i++) {
-      budget.begin();
+      byte[] bytes = encoded.get(i);
       try {
-        T tuple = binding.decode(encoded.get(i), as);
+        T tuple = budget.run(() -> binding.decode(bytes, as));
         if (measures) {
-          scratch.reset();
-          binding.codec().write(tuple, scratch);
-          cutShort |= scratch.size() < encoded.get(i).length;
+          int length =
+              budget.run(() -> {
+                scratch.reset();
+                binding.codec().write(tuple, scratch);
+                return scratch.size();
+              });
+          cutShort |= length < bytes.length;
         }
         tuples.add(tuple);
       } catch (RuntimeException | AssertionError | VirtualMachineError e) {
         refused.add(i);
         error = "the record %s does not accept a stored tuple: %s".formatted(binding.type(), e);
-      } finally {
-        budget.end();
       }
     }
     return new Decoded<>(binding.type(), tuples, refused, error, cutShort);

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class FatalTest {
   private static volatile Object[] hoard = {};
+  private static volatile boolean waiting;
   private static volatile boolean full;
 
   /** A thread fails while the heap is full, which it is for a moment only. */
@@ -20,11 +21,14 @@ class FatalTest {
     Object[] empty = hoard;
     Thread.ofPlatform()
         .start(() -> {
-          while (!full) LockSupport.parkNanos(1_000_000);
+          while (!full) {
+            LockSupport.parkNanos(1_000_000);
+            waiting = true;
+          }
           LockSupport.parkNanos(200_000_000);
           hoard = empty;
         });
-    LockSupport.parkNanos(100_000_000);
+    while (!waiting) LockSupport.parkNanos(1_000_000);
     for (int size = 1 << 20; size > 0; ) {
       try {
         hoard = new Object[] {hoard, new byte[size]};

@@ -14,6 +14,7 @@ import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.attribute.CodeAttribute;
 import java.lang.classfile.instruction.ExceptionCatch;
@@ -228,18 +229,24 @@ public final class Checks {
     return body.elementStream().filter(LineNumber.class::isInstance).findFirst();
   }
 
-  /**
-   * Arithmetic is left alone, so that a tight loop costs what it did. So is the API on a large
-   * heap, where a task's outputs are bounded well enough.
-   */
+  /** Arithmetic is left alone, so that a tight loop costs what it did. */
   private boolean mayAllocate(CodeElement element) {
     if (element instanceof InvokeInstruction call) {
       String owner = call.owner().asInternalName();
       return !owner.equals("java/lang/Math")
           && !code.classes().containsKey(owner)
-          && (smallHeap || (owner.startsWith("java/") && !call.name().equalsString("<init>")));
+          && (smallHeap || mayHoard(call, owner));
     }
     return element instanceof NewObjectInstruction || element instanceof InvokeDynamicInstruction;
+  }
+
+  /** On a large heap a task's outputs are bounded well enough, and {@code new} has its check. */
+  private static boolean mayHoard(InvokeInstruction call, String owner) {
+    boolean onlyComputes =
+        call.opcode() == Opcode.INVOKESTATIC
+            && call.typeSymbol().returnType().isPrimitive()
+            && (owner.startsWith("java/lang/") || owner.equals("java/util/Arrays"));
+    return owner.startsWith("java/") && !call.name().equalsString("<init>") && !onlyComputes;
   }
 
   private static void checkLength(CodeBuilder to, int elementBytes) {

@@ -87,7 +87,6 @@ public final class Tuples {
   }
 
   /** If the merge fails, the new tuple is parked in a row of its own and nothing is lost. */
-  @SuppressWarnings("ReferenceEquality") // An equal record may be a sum, and not the arrival.
   private static Parcel merged(
       Store store,
       Schema schema,
@@ -96,27 +95,10 @@ public final class Tuples {
       byte[] waiting,
       Parcel parcel,
       LongSupplier numbers) {
-    Budget budget = Budget.current();
     Failure failure;
-    budget.begin();
     try {
-      Codec<Object> codec = type.codec();
-      Object arrival = codec.decode(parcel.bytes());
-      Object result = merge.apply(codec.decode(waiting), arrival);
-      byte[] bytes = codec.encode(result);
-      AddedFields added = schema.addedFields(type.id());
-      if (added != null) {
-        UnaryOperator<byte[]> asRead = tuple -> codec.encode(codec.decode(tuple));
-        // A merge that just keeps the arrival replaces the tuple, as a write replaces a row.
-        boolean replaces = result == arrival && Arrays.equals(bytes, asRead.apply(parcel.bytes()));
-        bytes =
-            replaces
-                ? added.complete(parcel.bytes(), waiting)
-                : AddedFields.join(
-                    added.merged(bytes, waiting, parcel.bytes(), asRead),
-                    unmerged(added, type, waiting, parcel.bytes()));
-      }
-      Parcel folded = Parcel.of(type, result, bytes);
+      Parcel arrived = parcel;
+      Parcel folded = Budget.current().run(() -> fold(schema, type, merge, waiting, arrived));
       Outputs.checkSize(type, folded.bytes().length);
       if (folded.spot().equals(parcel.spot()) && folded.row() == parcel.row()) {
         failure = null;
@@ -126,8 +108,6 @@ public final class Tuples {
       }
     } catch (Throwable thrown) {
       failure = Failure.of(MERGE + type.name(), thrown);
-    } finally {
-      budget.end();
     }
     if (failure == null) {
       // The tuple that failed a task is no more, so the merged one gets a chance of its own.
@@ -135,6 +115,28 @@ public final class Tuples {
       return parcel;
     }
     return parkAside(store, parcel, failure, numbers);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An equal record may be a sum, and not the arrival.
+  private static Parcel fold(
+      Schema schema, TupleType type, BinaryOperator<Object> merge, byte[] waiting, Parcel parcel) {
+    Codec<Object> codec = type.codec();
+    Object arrival = codec.decode(parcel.bytes());
+    Object result = merge.apply(codec.decode(waiting), arrival);
+    byte[] bytes = codec.encode(result);
+    AddedFields added = schema.addedFields(type.id());
+    if (added != null) {
+      UnaryOperator<byte[]> asRead = tuple -> codec.encode(codec.decode(tuple));
+      // A merge that just keeps the arrival replaces the tuple, as a write replaces a row.
+      boolean replaces = result == arrival && Arrays.equals(bytes, asRead.apply(parcel.bytes()));
+      bytes =
+          replaces
+              ? added.complete(parcel.bytes(), waiting)
+              : AddedFields.join(
+                  added.merged(bytes, waiting, parcel.bytes(), asRead),
+                  unmerged(added, type, waiting, parcel.bytes()));
+    }
+    return Parcel.of(type, result, bytes);
   }
 
   /** The fields that a rolled-back merge does not know, if one choice of them loses nothing. */
