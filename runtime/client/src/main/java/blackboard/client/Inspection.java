@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
+import blackboard.client.BlackboardException.Unknown;
 import blackboard.program.Layout;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.space.Position;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /** The verbs that look into a space's tasks rather than at its tuples. */
 final class Inspection {
@@ -104,7 +106,7 @@ final class Inspection {
                 List.of(
                     unpark(task.partition(), task.type(), Optional.of(task.position()), discard)));
           }
-          List<CompletableFuture<Reply.Counted>> calls = new ArrayList<>();
+          List<CompletableFuture<Long>> calls = new ArrayList<>();
           // A merge parks tuples too, and so may a rule that has gone since.
           for (Layout.Type type : Layout.decode(types.spec.layout()).types()) {
             if (!type.kind().isBag() || (!discard && types.schema.type(type.id()) == null))
@@ -118,16 +120,48 @@ final class Inspection {
                       ? Futures.all(calls)
                       : CompletableFuture.failedFuture(Writes.failure(calls, "the call")));
         })
-        .thenApply(counts -> counts.stream().mapToLong(Reply.Counted::count).sum());
+        .thenApply(counts -> counts.stream().mapToLong(Long::longValue).sum());
   }
 
-  private CompletableFuture<Reply.Counted> unpark(
+  private CompletableFuture<Long> unpark(
       int partition, int type, Optional<Position> position, boolean discard) {
-    return partitions.change(
-        partition,
-        id -> new Request.Unpark(id, type, position, discard),
-        Reply.Counted.class,
-        timeoutMillis);
+    var unparking = new Unparking(partition, type, position, discard, new CompletableFuture<>());
+    unparkFrom(unparking, Optional.empty(), 0);
+    return unparking.count;
+  }
+
+  private record Unparking(
+      int partition,
+      int type,
+      Optional<Position> position,
+      boolean discard,
+      CompletableFuture<Long> count) {}
+
+  private void unparkFrom(Unparking all, Optional<Reply.Unparked.Rest> rest, long count) {
+    var _ =
+        partitions
+            .change(
+                all.partition,
+                id -> new Request.Unpark(id, all.type, all.position, all.discard, rest),
+                Reply.Unparked.class,
+                timeoutMillis)
+            .thenAccept(page -> {
+              if (page.rest().isPresent()) unparkFrom(all, page.rest(), count + page.count());
+              else all.count.complete(count + page.count());
+            })
+            .exceptionally(thrown -> {
+              Throwable failure =
+                  thrown instanceof CompletionException && thrown.getCause() != null
+                      ? thrown.getCause()
+                      : thrown;
+              all.count.completeExceptionally(
+                  count > 0 && failure instanceof Refused refused
+                      ? new Unknown(
+                          refused.reason(),
+                          "only part of the call was saved: " + refused.getMessage())
+                      : failure);
+              return null;
+            });
   }
 
   /** The map is read last, so that its layout names every type in the trace. */

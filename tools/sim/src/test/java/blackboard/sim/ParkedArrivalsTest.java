@@ -26,6 +26,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -151,7 +153,7 @@ class ParkedArrivalsTest {
             4,
             new Words(Merge.FAILING),
             Limits.forHeap(1L << 30),
-            (_, machine) -> refusingDiscards(machine, refused));
+            (_, machine) -> onUnpark(machine, () -> !refused.getAndSet(true)));
     List<Word> words = LongStream.range(0, 80).mapToObj(it -> new Word(it / 2, 0, "")).toList();
     wide.await(wide.space.write(words));
     var discard = wide.space.unpark(Optional.empty(), true);
@@ -160,8 +162,28 @@ class ParkedArrivalsTest {
     assertThat(discard.exceptionNow()).isInstanceOf(Unknown.class);
   }
 
-  /** The first partition that is asked to discard refuses, and the others comply. */
-  private static Machine refusingDiscards(Machine machine, AtomicBoolean refused) {
+  @Test
+  void manyAreRetriedInPagesAndEachOnce() {
+    var calls = new AtomicInteger();
+    Script paged =
+        new Script(
+            3,
+            1,
+            new Words(Merge.FAILING),
+            Limits.forHeap(1L << 30),
+            (_, machine) -> onUnpark(machine, () -> calls.incrementAndGet() < 0));
+    List<Word> words = LongStream.range(0, 9001).mapToObj(it -> new Word(1, 0, "" + it % 10)).toList();
+    paged.await(paged.space.write(words));
+    assertThat(paged.await(paged.space.unpark(Optional.empty(), false))).isEqualTo(9000);
+    assertThat(calls.get()).isGreaterThan(2);
+    paged.await(paged.clients.upgradeJudged(paged.spec.id(), new Words(Merge.JOINING)));
+    paged.finish();
+    assertThat(paged.await(paged.space.unpark(Optional.empty(), false))).isEqualTo(9000);
+    assertThat(paged.readAll(Word.class))
+        .containsExactly(new Word(1, 0, "0123456789".repeat(900) + "0"));
+  }
+
+  private static Machine onUnpark(Machine machine, BooleanSupplier refuses) {
     if (!(machine instanceof Partition)) {
       return machine;
     }
@@ -173,7 +195,7 @@ class ParkedArrivalsTest {
           var caller = (Caller) call[0];
           var body = (byte[]) call[1];
           if (Codec.of(Request.class).decode(body) instanceof Request.Unpark
-              && !refused.getAndSet(true)) {
+              && refuses.getAsBoolean()) {
             caller.answer(Outgoing.REPLIES.encode(new Reply.Refused(Reply.Why.INVALID, "no")));
           } else {
             machine.call(caller, body);

@@ -378,10 +378,8 @@ record Changes(
     Engine engine = turn.engine();
     Layout.Type type = Search.storedType(engine.schema(), unpark.type());
     TupleType declared = engine.schema().type(type.id());
-    var rows = new ArrayList<Row>();
-    context.store.scan(
-        Trees.parked(type.id()),
-        row -> !unpark.position().map(Search.position(row)::equals).orElse(true) || rows.add(row));
+    ParkedPage page = ParkedPage.of(unpark, type, context);
+    List<Row> rows = page.rows();
     if (declared == null && !unpark.drop() && !rows.isEmpty()) {
       throw Refusal.invalid(
           "the program has left %s out; deploy one that has it, or discard the task"
@@ -400,7 +398,7 @@ record Changes(
       }
       engine.unparked(spot);
     }
-    return new Reply.Counted(rows.size());
+    return new Reply.Unparked(rows.size(), page.rest());
   }
 
   private void retry(Engine engine, TupleType type, Spot spot, long row) {

@@ -158,4 +158,10 @@ public sealed interface Reply {
 
   /** The revision that a space is in. */
   record Running(SpaceSpec spec) implements Reply {}
+
+  /** How many tasks were retried or dropped, and where to go on if there are more. */
+  record Unparked(long count, Optional<Rest> rest) implements Reply {
+    /** Tuples numbered from {@code endNumber} on came after the first page, and are left alone. */
+    public record Rest(Position from, long endNumber) {}
+  }
 }

@@ -106,11 +106,16 @@ public sealed interface Request {
   record Remember(RequestId id, byte[] value) implements Change {}
 
   /**
-   * Retries or drops one parked trigger, or all of a type. Gets {@link Reply.Counted}.
+   * Retries or drops one parked trigger, or a page of those of a type. Gets {@link Reply.Unparked}.
    *
    * @param drop whether to remove the tuple instead of trying it again
    */
-  record Unpark(RequestId id, int type, Optional<Position> position, boolean drop)
+  record Unpark(
+      RequestId id,
+      int type,
+      Optional<Position> position,
+      boolean drop,
+      Optional<Reply.Unparked.Rest> rest)
       implements Change {}
 
   /**
