@@ -172,7 +172,8 @@ class ParkedArrivalsTest {
             new Words(Merge.FAILING),
             Limits.forHeap(1L << 30),
             (_, machine) -> onUnpark(machine, () -> calls.incrementAndGet() < 0));
-    List<Word> words = LongStream.range(0, 9001).mapToObj(it -> new Word(1, 0, "" + it % 10)).toList();
+    List<Word> words =
+        LongStream.range(0, 9001).mapToObj(it -> new Word(1, 0, "" + it % 10)).toList();
     paged.await(paged.space.write(words));
     assertThat(paged.await(paged.space.unpark(Optional.empty(), false))).isEqualTo(9000);
     assertThat(calls.get()).isGreaterThan(2);

@@ -89,6 +89,7 @@ final class Attempt implements Out {
       taken.clear();
     }
     outputs.clear();
+    misses.clear();
   }
 
   /** Runs the body and returns true, or notes on the task what it waits for and returns false. */
@@ -127,15 +128,17 @@ final class Attempt implements Out {
     }
     TableAccess table = tables.get(tableCount++);
     table.moveTo(store, type, high, low, keepsRowsDecoded && plan.role(type).staysDecoded());
-    table.check = round == null || !round.isPartial ? null : checkOf(need);
+    table.check = round == null || !round.isPartial ? null : checkOf(needs.get(need));
     return table;
   }
 
-  private Misses.@Nullable Check checkOf(int need) {
-    Spot spot = needs.spot(need);
-    Extent lent =
-        isHere(needs.partition(need)) ? null : round().loan(needs.partition(need)).partOf(spot);
-    return lent == null ? null : misses.checkOf(spot, lent);
+  /** None unless the key was lent in part. */
+  Misses.@Nullable Check checkOf(Need need) {
+    if (round == null || !round.isPartial || isHere(need.partition())) {
+      return null;
+    }
+    Extent lent = round.loan(need.partition()).partOf(need.spot());
+    return lent == null ? null : misses.checkOf(need.spot(), lent);
   }
 
   boolean isHere(int partition) {

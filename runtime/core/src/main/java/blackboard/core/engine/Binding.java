@@ -152,10 +152,31 @@ final class Binding {
     }
 
     void search(Need need) {
+      Misses.Check check = attempt.checkOf(need);
+      if (check != null) {
+        searchPart(need, check);
+        return;
+      }
       int[] tried = {0};
       scan(
           need,
           row -> (tried[0]++ != FEW_TUPLES || !lookUp(need, row.row())) && consider(need, row));
+    }
+
+    /** The tuples that were lent prove nothing about those between them and after them. */
+    private void searchPart(Need need, Misses.Check check) {
+      long[] from = {Long.MIN_VALUE};
+      scan(
+          need,
+          row -> {
+            check.absent(from[0], row.row(), Long.MAX_VALUE);
+            check.found(row.row(), row.bytes().length);
+            from[0] = row.row() + 1;
+            return consider(need, row);
+          });
+      if (!settled) {
+        check.absent(from[0], Long.MAX_VALUE, Long.MAX_VALUE);
+      }
     }
 
     /** Tries those from a row on that pass the input's gate; false if all must be tried. */

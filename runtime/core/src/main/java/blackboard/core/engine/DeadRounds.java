@@ -49,7 +49,7 @@ public final class DeadRounds {
   public static boolean outlives(
       Letter letter, List<Long> lent, Schema schema, Consumer<Parcel> salvaged) {
     return switch (letter) {
-      case Letter.Reserve _, Letter.Try _, Letter.Spans _, Letter.Grant _ -> false;
+      case Letter.Reserve _, Letter.Try _, Letter.Spans _, Letter.Pages _, Letter.Grant _ -> false;
       case Letter.Wake _, Letter.NoWake _, Letter.Forget _, Letter.Deferred _ -> true;
       case Letter.Changes some -> lent.contains(some.round());
       case Letter.Release release when lent.contains(release.round()) -> true;

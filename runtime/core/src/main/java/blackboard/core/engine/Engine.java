@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,9 @@ public final class Engine {
 
   /** A round is decided in one entry, so its later tasks wait once it has written this much. */
   private static final int ROUND_OUTPUT_BYTES = 4 << 20;
+
+  /** Likewise once it has run for so long. In a batch as old as this, it waits for the next. */
+  private static final long ROUND_MILLIS = 100;
 
   private final Context context;
   private final Post post;
@@ -47,7 +51,7 @@ public final class Engine {
   private final TaskMemory memory;
   private final Overflow overflow;
 
-  /** The rounds that got their last keys while the engine stood still. */
+  /** The rounds that got their last keys while the engine stood still, or late in a batch. */
   private final ArrayDeque<Round> undecided = new ArrayDeque<>();
 
   private boolean standsStill;
@@ -83,7 +87,7 @@ public final class Engine {
     blocked = crowds.blocked;
     handovers = new Handovers(context, locks, schema.inRuns());
     reservations = new Reservations(context, schema, locks, post);
-    rounds = new Rounds(context, locks, lanes, post, this::decide);
+    rounds = new Rounds(context, locks, lanes, post, this::decideSoon);
     tally = new Tally(context.store, schema, new Emissions(schema));
     matcher =
         new Matcher(context, plan, agenda, blocked, crowds, locks, reservations, audience, room);
@@ -235,6 +239,7 @@ public final class Engine {
       case Letter.Wake(Spot spot) -> matcher.wake(spot);
       case Letter.NoWake(Spot spot) -> reservations.noWake(from, spot);
       case Letter.Spans spans -> reservations.widen(from, spans);
+      case Letter.Pages pages -> reservations.widen(from, pages);
       case Letter.Forget() -> reservations.forget(from);
       case Letter.Deferred() -> {}
     }
@@ -438,19 +443,28 @@ public final class Engine {
     }
   }
 
-  private void decide(Round round) {
-    if (standsStill) {
+  private void decideSoon(Round round) {
+    boolean isLate = context.nowMillis() - context.clockMillis > ROUND_MILLIS;
+    if (standsStill || (isLate && !round.isCalledOff)) {
       undecided.add(round);
-      return;
+    } else {
+      decide(round);
     }
+  }
+
+  private void decide(Round round) {
     // Keys lent in an earlier run may lack writes that were admitted since.
     boolean current = !round.isCalledOff && (!plan.schema.inRuns() || round.version == version);
     long mostBytes = runner.outputBytes() + ROUND_OUTPUT_BYTES;
+    long endMillis = context.nowMillis() + ROUND_MILLIS;
+    BooleanSupplier hasRoom =
+        () -> runner.outputBytes() <= mostBytes && context.nowMillis() <= endMillis;
     wakeCrowds();
+    boolean mayRun = current;
     for (Task task : round.tasks) {
-      boolean mayRun = current && runner.outputBytes() <= mostBytes;
+      mayRun = mayRun && (task == round.tasks.getFirst() || hasRoom.getAsBoolean());
       if (mayRun) {
-        runThoseAhead(task, round);
+        runThoseAhead(task, round, hasRoom);
       }
       if (!lanes.admits(task)) {
         if (mayRun && round.isPartial) {
@@ -505,12 +519,13 @@ public final class Engine {
    * Tries the older tasks that have woken at a task's key, if the round has what they need. One
    * that each firing wakes in vain would otherwise let a round fire only one.
    */
-  private void runThoseAhead(Task task, Round round) {
+  private void runThoseAhead(Task task, Round round, BooleanSupplier hasRoom) {
     Task older;
     while ((older = lanes.ahead(task)) != null
         && older.waiting().place == Lanes.Place.AGENDA
         && (older.hadTurn || overflow.count() == 0)
-        && agenda.isEnabled(older)) {
+        && agenda.isEnabled(older)
+        && hasRoom.getAsBoolean()) {
       runner.nameKeys(older);
       if (round.lacksRowsOf(older)
           || !older.keys.stream().allMatch(need -> isAtHand(need, round))) {

@@ -1,6 +1,9 @@
 package blackboard.core.engine;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 
@@ -19,9 +22,28 @@ final class Extent {
     lastByFirst.put(first, last);
   }
 
-  boolean covers(long first, long last) {
-    Map.Entry<Long, Long> range = lastByFirst.floorEntry(first);
-    return range != null && range.getValue() >= last;
+  /** The first row from one on that it lacks. */
+  OptionalLong firstLacked(long from) {
+    Map.Entry<Long, Long> range = lastByFirst.floorEntry(from);
+    if (range == null || range.getValue() < from) {
+      return OptionalLong.of(from);
+    }
+    return range.getValue() == Long.MAX_VALUE
+        ? OptionalLong.empty()
+        : OptionalLong.of(range.getValue() + 1);
+  }
+
+  /** The end of the gap that a lacked row is in. */
+  long lastLacked(long from) {
+    Long next = lastByFirst.higherKey(from);
+    return next == null ? Long.MAX_VALUE : next - 1;
+  }
+
+  /** Its ranges, as those of a key. */
+  List<Letter.Span> spansAt(Spot spot) {
+    var spans = new ArrayList<Letter.Span>();
+    forEach((first, last) -> spans.add(new Letter.Span(spot, first, last)));
+    return spans;
   }
 
   void forEach(BiConsumer<Long, Long> firstAndLast) {

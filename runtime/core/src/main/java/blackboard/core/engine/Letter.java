@@ -1,5 +1,6 @@
 package blackboard.core.engine;
 
+import blackboard.wire.codec.Codec;
 import java.util.List;
 
 /** What engines tell each other over the channels, besides tuples: exactly once, and in order. */
@@ -11,24 +12,31 @@ public sealed interface Letter {
   record Wanted(Spot spot, int most) {
     static final int ALL = Integer.MAX_VALUE;
 
-    /**
-     * A table's first rows, and those of its {@link Spans}. If there are more, the grant has a mark
-     * in the type's tree of arrivals, at the last of the first rows.
-     */
+    /** Its first rows, and those of {@link Spans} and {@link Pages}. Less for each further task. */
     static final int SOME = -1;
 
     static int sum(int one, int other) {
-      return one == SOME ? SOME : (int) Math.min(ALL, (long) one + other);
+      if (one == ALL || other == ALL) {
+        return ALL;
+      }
+      int count = (int) Math.min(ALL, (long) Math.abs(one) + Math.abs(other));
+      return one < 0 || other < 0 ? -count : count;
+    }
+
+    boolean isSome() {
+      return most < 0;
     }
   }
 
   /**
-   * The rows at the reserved keys, as a delta from nothing.
+   * The rows at the reserved keys, as a delta from nothing. If it has only some of a key's, each
+   * range that it tells of stands in the type's tree of arrivals: its last row, at its first.
    *
    * @param withheld the keys whose rows did not fit, or that a {@link Try} found held
    */
   record Grant(long round, byte[] rows, List<Spot> withheld) implements Letter {
     static final int MAX_BYTES = 40 << 20;
+    static final Codec<Long> LAST_ROWS = Codec.of(Long.class);
   }
 
   /**
@@ -59,6 +67,23 @@ public sealed interface Letter {
 
   /** Some of a round's changes, ahead of the {@link Release} that has the rest. */
   record Changes(long round, byte[] changes) implements Letter {}
+
+  /** As {@link Spans}, for rows of which the tasks may want only the first. */
+  record Pages(long round, List<Page> pages) implements Letter {}
+
+  /** The first row of a span, and as many of about so many bytes as the grant has room for. */
+  record Page(Span span, int bytes) {
+    private static final int WHOLE_KEY = -1;
+
+    /** All rows of a key if there is room for all, and else none. */
+    static Page wholeKey(Spot spot) {
+      return new Page(new Span(spot, Long.MIN_VALUE, Long.MIN_VALUE), WHOLE_KEY);
+    }
+
+    boolean isWholeKey() {
+      return bytes == WHOLE_KEY;
+    }
+  }
 
   /** Rows of a key. Both ends belong to it. */
   record Span(Spot spot, long first, long last) {}

@@ -6,9 +6,12 @@ import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.wire.codec.Output;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +36,8 @@ final class Loan {
   private final long round;
   private final Post post;
   private final Map<Spot, Extent> asked = new LinkedHashMap<>(0);
+  private final Set<Letter.Page> pages = new LinkedHashSet<>(0);
+  private final Map<Spot, Extent> parts = new HashMap<>(0);
   private final Map<Spot, Long> addedCounts = new LinkedHashMap<>(0);
   private final List<Retaken> retaken = new ArrayList<>(0);
   private final Output unsent = new Output();
@@ -54,11 +59,20 @@ final class Loan {
     asked.computeIfAbsent(span.spot(), _ -> new Extent()).add(span.first(), span.last());
   }
 
-  List<Letter.Span> spans() {
+  void ask(Letter.Page page) {
+    pages.add(page);
+  }
+
+  /** Names the particular rows that its tasks want. It comes before the request for the keys. */
+  void sendAsked() {
     var spans = new ArrayList<Letter.Span>();
-    asked.forEach((spot, extent) ->
-        extent.forEach((first, last) -> spans.add(new Letter.Span(spot, first, last))));
-    return spans;
+    asked.forEach((spot, extent) -> spans.addAll(extent.spansAt(spot)));
+    if (!spans.isEmpty()) {
+      post.send(partition, new Letter.Spans(round, spans));
+    }
+    if (!pages.isEmpty()) {
+      post.send(partition, new Letter.Pages(round, List.copyOf(pages)));
+    }
   }
 
   /** Whether the grant left out rows of any key. */
@@ -68,13 +82,25 @@ final class Loan {
 
   /** The rows of a key that the grant tells of, unless that is all. */
   @Nullable Extent partOf(Spot spot) {
-    Row mark = rows.firstAt(Trees.arrived(spot.type()), spot.high(), spot.low(), Long.MIN_VALUE);
-    if (mark == null) {
+    int marks = Trees.arrived(spot.type());
+    if (rows.firstAt(marks, spot.high(), spot.low(), Long.MIN_VALUE) == null) {
       return null;
     }
-    Extent lent = asked.computeIfAbsent(spot, _ -> new Extent());
-    lent.add(Long.MIN_VALUE, mark.row());
-    return lent;
+    return parts.computeIfAbsent(
+        spot,
+        _ -> {
+          var lent = new Extent();
+          rows.scanAt(
+              marks,
+              spot.high(),
+              spot.low(),
+              Long.MIN_VALUE,
+              mark -> {
+                lent.add(mark.row(), Letter.Grant.LAST_ROWS.decode(mark.bytes()));
+                return true;
+              });
+          return lent;
+        });
   }
 
   /** Stores a table's row. */

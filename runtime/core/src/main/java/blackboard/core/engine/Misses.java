@@ -1,23 +1,37 @@
 package blackboard.core.engine;
 
+import blackboard.core.engine.Letter.Page;
 import blackboard.core.engine.Letter.Span;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
 
 /**
  * The rows that an attempt looked for and its round had not borrowed. An attempt with any is void,
- * whatever it did, and its task asks for them in the next round.
+ * whatever it did. In the next round its task asks for all that it touched, and for a page more.
  */
 final class Misses {
   /** A task goes on past a single row that it missed, so that one more round brings them all. */
   private static final int MOST_ROWS = 1024;
 
-  /** Each look may depend on the last, so after this many rounds a task borrows the whole key. */
+  /** Each look may depend on the last, so after this many rounds a task tries for the whole key. */
   private static final int MOST_ROUNDS = 3;
 
-  /** Hears of rows that a task takes to be absent. It may go on to look as far as {@code end}. */
-  interface Check {
-    void absent(long first, long last, long end);
+  private static final int LEAST_PAGE_BYTES = 4 << 10;
+
+  /** A page is so many times what the task has seen of its key, so a long walk takes few rounds. */
+  private static final int GROWTH = 7;
+
+  /** For a row that is missed again and again, as one is whose number another row keeps raising. */
+  private static final int AHEAD_BYTES = 64 << 10;
+
+  /** The rows that a task needs, and where it may want more. */
+  record Wish(List<Span> spans, List<Page> pages) {
+    static final Wish NONE = new Wish(List.of(), List.of());
   }
 
   private static final class Missed extends RuntimeException {
@@ -26,31 +40,89 @@ final class Misses {
     }
   }
 
-  private final List<Span> spans = new ArrayList<>(0);
+  private final Map<Spot, Check> checks = new LinkedHashMap<>(0);
+  private final List<Span> missed = new ArrayList<>(0);
+
+  /** Hears what an attempt learns of a key that was lent in part. */
+  final class Check {
+    private final Spot spot;
+    private final Extent lent;
+    private final Extent touched = new Extent();
+    private long seenBytes;
+
+    private Check(Spot spot, Extent lent) {
+      this.spot = spot;
+      this.lent = lent;
+    }
+
+    void found(long row, int bytes) {
+      touched.add(row, row);
+      seenBytes += bytes;
+    }
+
+    /** For rows that it takes to be absent. It may go on to look as far as {@code end}. */
+    void absent(long first, long last, long end) {
+      OptionalLong lacked = lent.firstLacked(first);
+      if (lacked.isEmpty() || lacked.getAsLong() > last) {
+        touched.add(first, last);
+        return;
+      }
+      if (lacked.getAsLong() > first) {
+        touched.add(first, lacked.getAsLong() - 1);
+      }
+      missed.add(new Span(spot, lacked.getAsLong(), end));
+      if (first != end || missed.size() > MOST_ROWS) {
+        throw new Missed();
+      }
+    }
+  }
 
   boolean isEmpty() {
-    return spans.isEmpty();
+    return missed.isEmpty();
   }
 
   Check checkOf(Spot spot, Extent lent) {
-    return (first, last, end) -> {
-      if (!lent.covers(first, last)) {
-        spans.add(new Span(spot, first, end));
-        if (first != end || spans.size() > MOST_ROWS) {
-          throw new Missed();
-        }
-      }
-    };
+    return checks.computeIfAbsent(spot, _ -> new Check(spot, lent));
+  }
+
+  void clear() {
+    if (!checks.isEmpty()) {
+      checks.clear();
+      missed.clear();
+    }
   }
 
   /** Hands them to the task. */
   void moveTo(Task task) {
-    boolean givesUp = ++task.missedRounds >= MOST_ROUNDS || spans.size() > MOST_ROWS;
-    var wanted = new ArrayList<>(task.spans);
-    for (Span span : spans) {
-      wanted.add(givesUp ? new Span(span.spot(), Long.MIN_VALUE, Long.MAX_VALUE) : span);
+    int rounds = ++task.missedRounds;
+    // A key that was too large is tried ever less often.
+    boolean wantsAll =
+        missed.size() > MOST_ROWS
+            || rounds == MOST_ROUNDS
+            || (rounds > MOST_ROUNDS && Integer.bitCount(rounds) == 1);
+    var spans = new ArrayList<Span>();
+    var pages = new LinkedHashSet<Page>();
+    checks.forEach((spot, check) -> spans.addAll(check.touched.spansAt(spot)));
+    for (Span span : missed) {
+      if (span.first() == span.last()) {
+        spans.add(span);
+      } else {
+        pages.add(new Page(span, pageBytes(span.spot())));
+      }
+      if (wantsAll) {
+        pages.add(Page.wholeKey(span.spot()));
+      }
     }
-    task.spans = wanted;
-    spans.clear();
+    Span first = missed.getFirst();
+    if (rounds >= MOST_ROUNDS && first.first() == first.last()) {
+      pages.add(new Page(new Span(first.spot(), first.first(), Long.MAX_VALUE), AHEAD_BYTES));
+    }
+    task.wish = new Wish(spans, List.copyOf(pages));
+    clear();
+  }
+
+  private int pageBytes(Spot spot) {
+    long seenBytes = Objects.requireNonNull(checks.get(spot)).seenBytes;
+    return (int) Math.min(Letter.Grant.MAX_BYTES, LEAST_PAGE_BYTES + GROWTH * seenBytes);
   }
 }

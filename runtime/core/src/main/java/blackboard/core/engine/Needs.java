@@ -40,7 +40,7 @@ final class Needs {
       int most =
           switch (input.kind()) {
             case TAKE, TAKE_ANY, READ ->
-                input.suits() == null && task.rule.inputGuard() == null ? 1 : Wanted.ALL;
+                input.suits() == null && task.rule.inputGuard() == null ? 1 : Wanted.SOME;
             case ROWS -> input.type().hasRows() ? Wanted.SOME : Wanted.ALL;
             case GATHER, ALL, EXISTING, SLOT -> Wanted.ALL;
           };

@@ -1,15 +1,10 @@
 package blackboard.core.engine;
 
-import static java.util.stream.Collectors.groupingBy;
-
 import blackboard.core.engine.Letter.Wanted;
-import blackboard.core.store.Delta;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.program.Schema;
-import blackboard.program.TupleType;
 import blackboard.wire.codec.Codec;
-import blackboard.wire.codec.Output;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -29,19 +24,17 @@ final class Reservations {
 
   private static final Codec<Stored> STORED = Codec.of(Stored.class);
   private static final Codec<Letter.Spans> STORED_SPANS = Codec.of(Letter.Spans.class);
+  private static final Codec<Letter.Pages> STORED_PAGES = Codec.of(Letter.Pages.class);
   private static final byte[] NOTHING = {};
-  private static final int ROW_OVERHEAD_BYTES = 16;
 
-  /** The second part of the key of a reservation's row, its mark of a grant, and its spans. */
+  /**
+   * The second part of the key of a reservation's row, its mark of a grant, its spans and pages.
+   */
   static final long KEYS = 0;
 
   static final long GRANTED = 1;
   private static final long SPANS = 2;
-
-  /** A table's key with no more rows than this, in no more bytes, is lent whole. */
-  private static final int FEW_ROWS = 256;
-
-  private static final int FEW_BYTES = 64 << 10;
+  private static final long PAGES = 3;
 
   private final Context context;
   private final Schema schema;
@@ -94,6 +87,10 @@ final class Reservations {
 
   void widen(int from, Letter.Spans spans) {
     store.put(Trees.RESERVATIONS, from, SPANS, spans.round(), STORED_SPANS.encode(spans));
+  }
+
+  void widen(int from, Letter.Pages pages) {
+    store.put(Trees.RESERVATIONS, from, PAGES, pages.round(), STORED_PAGES.encode(pages));
   }
 
   /** Notes what a round wants to hear of, and frees its keys. Its changes are already made. */
@@ -153,6 +150,7 @@ final class Reservations {
     store.remove(Trees.RESERVATIONS, partition, KEYS, round);
     store.remove(Trees.RESERVATIONS, partition, GRANTED, round);
     store.remove(Trees.RESERVATIONS, partition, SPANS, round);
+    store.remove(Trees.RESERVATIONS, partition, PAGES, round);
   }
 
   private void grant(Name name, List<Wanted> keys, List<Spot> held) {
@@ -160,109 +158,15 @@ final class Reservations {
       return;
     }
     store.put(Trees.RESERVATIONS, name.partition(), GRANTED, name.round(), NOTHING);
-    var out = new Output();
-    var rows = new Delta(out);
-    var withheld = new ArrayList<>(held);
-    byte[] asked = store.get(Trees.RESERVATIONS, name.partition(), SPANS, name.round());
-    Map<Spot, List<Letter.Span>> spans =
-        asked == null
-            ? Map.of()
-            : STORED_SPANS.decode(asked).spans().stream().collect(groupingBy(Letter.Span::spot));
-    for (Wanted wanted : keys) {
-      int roomBytes = Letter.Grant.MAX_BYTES - out.size();
-      boolean fits =
-          wanted.most() == Wanted.SOME
-              ? lendSome(
-                  wanted.spot(), spans.getOrDefault(wanted.spot(), List.of()), rows, roomBytes)
-              : lend(wanted, rows, roomBytes);
-      if (!fits) {
-        withheld.add(wanted.spot());
-      }
-    }
-    post.send((int) name.partition(), new Letter.Grant(name.round(), out.toArray(), withheld));
-  }
-
-  /** Adds a key's rows to a grant, unless they need more than the room that is left. */
-  private boolean lend(Wanted wanted, Delta grant, long roomBytes) {
-    Spot spot = wanted.spot();
-    var rows = new ArrayList<Row>(1);
-    long[] bytes = {0};
-    store.scanAt(
-        Trees.tuples(spot.type()),
-        spot.high(),
-        spot.low(),
-        Long.MIN_VALUE,
-        row -> {
-          if (wanted.most() == Wanted.ALL || !isWithheld(spot, row)) {
-            rows.add(row);
-            bytes[0] += row.bytes().length + ROW_OVERHEAD_BYTES;
-          }
-          return rows.size() < wanted.most() && bytes[0] <= roomBytes;
-        });
-    if (bytes[0] > roomBytes) {
-      return false;
-    }
-    for (Row row : rows) {
-      grant.add(Trees.tuples(spot.type()), row);
-      if (isWithheld(spot, row)) {
-        // In a bag that keeps order, a parked one also holds back those that the round adds.
-        int parked = Trees.parked(spot.type());
-        boolean isParked = store.contains(parked, row.high(), row.low(), row.row());
-        grant.add(
-            isParked ? parked : Trees.leased(spot.type()),
-            new Row(row.high(), row.low(), row.row(), NOTHING));
-      }
-    }
-    return true;
-  }
-
-  /** The same for a table's first rows, and those of some spans, which are in order. */
-  private boolean lendSome(Spot spot, List<Letter.Span> spans, Delta grant, long roomBytes) {
-    int tree = Trees.tuples(spot.type());
-    var rows = new ArrayList<Row>(1);
-    long[] bytes = {0};
-    Store.Visitor collect =
-        row -> {
-          rows.add(row);
-          bytes[0] += row.bytes().length + ROW_OVERHEAD_BYTES;
-          return bytes[0] <= roomBytes;
-        };
-    boolean[] hasMore = {false};
-    store.scanAt(
-        tree,
-        spot.high(),
-        spot.low(),
-        Long.MIN_VALUE,
-        row -> {
-          hasMore[0] = rows.size() == FEW_ROWS || bytes[0] > FEW_BYTES;
-          return !hasMore[0] && collect.visit(row);
-        });
-    long through = hasMore[0] ? rows.getLast().row() : Long.MAX_VALUE;
-    for (Letter.Span span : spans) {
-      if (span.last() > through) {
-        long first = Math.max(span.first(), through + 1);
-        store.scanAt(
-            tree,
-            spot.high(),
-            spot.low(),
-            first,
-            row -> row.row() <= span.last() && collect.visit(row));
-      }
-    }
-    if (bytes[0] > roomBytes) {
-      return false;
-    }
-    rows.forEach(row -> grant.add(tree, row));
-    if (hasMore[0]) {
-      grant.add(Trees.arrived(spot.type()), new Row(spot.high(), spot.low(), through, NOTHING));
-    }
-    return true;
-  }
-
-  private boolean isWithheld(Spot spot, Row row) {
-    TupleType type = schema.type(spot.type());
-    return type == null
-        ? Tuples.isAside(store, spot.type(), row.high(), row.low(), row.row())
-        : Tuples.isWithheld(store, type, row);
+    byte[] spans = store.get(Trees.RESERVATIONS, name.partition(), SPANS, name.round());
+    byte[] pages = store.get(Trees.RESERVATIONS, name.partition(), PAGES, name.round());
+    Letter.Grant grant =
+        new Lending(store, schema, held)
+            .grant(
+                name.round(),
+                keys,
+                spans == null ? List.of() : STORED_SPANS.decode(spans).spans(),
+                pages == null ? List.of() : STORED_PAGES.decode(pages).pages());
+    post.send((int) name.partition(), grant);
   }
 }

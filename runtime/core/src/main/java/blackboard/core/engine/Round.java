@@ -56,9 +56,14 @@ final class Round {
             .computeIfAbsent(need.partition(), partition -> new Loan(partition, number, post))
             .most
             .merge(need.spot(), need.most(), Wanted::sum);
-        for (Letter.Span span : task.spans) {
+        for (Letter.Span span : task.wish.spans()) {
           if (span.spot().equals(need.spot())) {
             loan(need.partition()).ask(span);
+          }
+        }
+        for (Letter.Page page : task.wish.pages()) {
+          if (page.span().spot().equals(need.spot())) {
+            loan(need.partition()).ask(page);
           }
         }
       }
@@ -82,7 +87,10 @@ final class Round {
   boolean hasPlentyOf(Need need, int home) {
     Loan loan = byPartition.get(need.partition());
     Integer most = loan == null ? null : loan.most.get(need.spot());
-    return most != null && (need.partition() == home || most == Wanted.ALL || most == Wanted.SOME);
+    return most != null
+        && (need.partition() == home
+            || most == Wanted.ALL
+            || (most <= Wanted.SOME && need.most() != Wanted.ALL));
   }
 
   /** Whether its tasks have few keys in common, so that a key that is held costs only few. */

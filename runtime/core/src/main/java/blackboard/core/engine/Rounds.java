@@ -177,10 +177,7 @@ final class Rounds {
         claimHere(round, loan, tries);
       } else {
         context.store.put(Trees.ENGAGED, loan.partition, 0, 0, new byte[0]);
-        List<Letter.Span> spans = loan.spans();
-        if (!spans.isEmpty()) {
-          post.send(loan.partition, new Letter.Spans(round.number, spans));
-        }
+        loan.sendAsked();
         post.send(
             loan.partition,
             tries

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class Runner {
   private static final int KEPT_BUFFER_BYTES = 1 << 20;
 
+  /** What a tuple costs beside its bytes. */
+  private static final long TUPLE_BYTES = 32;
+
   private final Context context;
   private final Plan plan;
   private final Agenda agenda;
@@ -35,6 +38,10 @@ final class Runner {
 
   private long tracedRun;
   private long outputBytes;
+
+  /** Of the task that is committing. One that it changed in place is not among its outputs. */
+  private long changedRowBytes;
+
   private Output buffer = new Output();
   private @Nullable Attempt batchsAttempt;
 
@@ -152,6 +159,7 @@ final class Runner {
     Task task = attempt.task;
     if (!attempt.misses.isEmpty()) {
       attempt.misses.moveTo(task);
+      task.keys = attempt.needs.toList();
       return Outcome.NEEDS_ROUND;
     }
     return switch (step) {
@@ -328,6 +336,7 @@ final class Runner {
       trace(attempt);
     }
     matcher.consume(task);
+    changedRowBytes = 0;
     for (int i = 0; i < attempt.taken.size(); i++) {
       Placed taken = attempt.taken.get(i);
       Parcel tuple = taken.parcel();
@@ -366,7 +375,7 @@ final class Runner {
       }
     }
     tally.fired(task.rule);
-    outputBytes += outputs.bytes();
+    outputBytes += Math.max(outputs.bytes(), changedRowBytes) + TUPLE_BYTES * outputs.tuples();
   }
 
   private void trace(Attempt attempt) {
@@ -396,6 +405,7 @@ final class Runner {
   private void changeRow(TableAccess table, long row, @Nullable ParcelView parcel) {
     Attempt attempt = Objects.requireNonNull(batchsAttempt);
     attempt.decodedRows.store(table.type, table.high);
+    changedRowBytes += parcel == null ? 0 : parcel.length;
     if (table.store != context.store) {
       var spot = new Spot(table.type.id(), table.high, table.low);
       changeLentRow(

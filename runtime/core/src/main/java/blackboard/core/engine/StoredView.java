@@ -37,6 +37,9 @@ class StoredView implements View<Object> {
 
   @Nullable Object tuple(long row) {
     if (store.read(tree(), high, low, row, input)) {
+      if (check != null) {
+        check.found(row, input.remaining());
+      }
       return type.codec().readAll(input);
     }
     checkLent(row, row);
@@ -88,6 +91,9 @@ class StoredView implements View<Object> {
         ended = next == null;
         if (check != null && (next == null || next.row() != from)) {
           check.absent(from, next == null ? last : next.row() - 1, last);
+        }
+        if (check != null && next != null) {
+          check.found(next.row(), next.bytes().length);
         }
       }
       return next != null;

@@ -22,7 +22,7 @@ final class Task {
   @Nullable Wait wait;
 
   /** The rows of large keys on other partitions that it has looked for, and in how many rounds. */
-  List<Letter.Span> spans = List.of();
+  Misses.Wish wish = Misses.Wish.NONE;
 
   short missedRounds;
 

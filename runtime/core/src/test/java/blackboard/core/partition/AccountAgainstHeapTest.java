@@ -137,7 +137,8 @@ class AccountAgainstHeapTest {
     COMPLETE(node -> new Request.Complete(node.keyedId(), List.of())),
     RENEW(node -> new Request.Renew(node.keyedId(), List.of(), 1)),
     UNPARK(node ->
-        new Request.Unpark(node.keyedId(), node.all(Job.class).type(), Optional.empty(), true, Optional.empty())),
+        new Request.Unpark(
+            node.keyedId(), node.all(Job.class).type(), Optional.empty(), true, Optional.empty())),
     REMEMBER(node -> new Request.Remember(node.keyedId(), new byte[100])),
     ADVANCE(node -> new Request.Advance(node.keyedId().session(), -1, new byte[100])),
     START_WATCH(node -> new Request.StartWatch(node.keyedId(), 1, node.all(Part.class))),
