@@ -132,6 +132,29 @@ class FullSpaceTest {
     script.finish();
   }
 
+  @Test
+  void tasksThatWaitOnManyFarKeysLeaveRoomForWhatTheirOwnersStore() {
+    Program rides =
+        rules -> {
+          var ids = rules.hashed(Long.class);
+          var pages = rules.bag(Page.class, ids, Page::id);
+          rules
+              .rule("match", rules.bag(Job.class, ids, Job::id))
+              .with(
+                  pages.takeAny(
+                      job -> LongStream.range(0, 200).map(i -> job.id * 200 + i).boxed().toList()))
+              .fire((_, _, _) -> {});
+        };
+    Script script = new Script(3, 6, rides, 4 * HEAP_BYTES);
+    script.await(script.space.write(jobs(0)));
+    script.await(script.space.write(jobs(1000)));
+    script.runFor(20 * SECONDS);
+    for (SimNode node : script.cluster.nodes()) {
+      assertThat(node.status().orElseThrow().problems()).anyMatch(it -> it.contains("rule match"));
+      assertThat(node.memory().heldBytes(Use.TUPLES)).isLessThan(node.memory().limitBytes() / 4);
+    }
+  }
+
   private static SpaceSpec deploy(Script script, Program program) {
     Schema next = Schema.of(program, Layout.decode(script.spec.layout()));
     byte[] jar = script.cluster.jarOf(program);

@@ -78,7 +78,7 @@ public final class Engine {
     this.post = post;
     this.audience = audience;
     plan = new Plan(schema, pausedRules);
-    memory = new TaskMemory(room, schema.rules().size());
+    memory = new TaskMemory(room, context.partition, schema.rules().size());
     agenda = new Agenda(schema.rules().size(), this::isCurrent, memory);
     overflow = new Overflow(memory, agenda, schema.rules().size());
     lanes = agenda.lanes;

@@ -19,9 +19,13 @@ final class TaskMemory {
 
   private static final int KEY_BYTES = 120;
 
+  /** Another partition stores a row for a key that is waited on, on each of its replicas. */
+  private static final int WAKE_BYTES = 180;
+
   private static final int OFFER_BYTES = 64;
 
   private final Room room;
+  private final int partition;
 
   /** Of the tasks that are blocked or held back. */
   private final long[] bytesByRule;
@@ -38,18 +42,27 @@ final class TaskMemory {
   private long settledBytes;
   private long settledCount;
 
-  TaskMemory(Room room, int ruleCount) {
+  TaskMemory(Room room, int partition, int ruleCount) {
+    this.partition = partition;
     this.room = room;
     bytesByRule = new long[ruleCount];
   }
 
   void blocked(Task task) {
-    add(task, TupleCosts.BLOCKED_BYTES + Math.max(0, task.keys.size() - 1) * KEY_BYTES, false);
+    add(task, TupleCosts.BLOCKED_BYTES + ofFurtherKeys(task), false);
   }
 
   /** For a task that keeps its place at its key: for a round, or else until it is let go. */
   void keepsPlace(Task task, boolean forRound) {
-    add(task, LANE_BYTES + task.keys.size() * KEY_BYTES, forRound);
+    add(task, LANE_BYTES + (task.keys.isEmpty() ? 0 : KEY_BYTES) + ofFurtherKeys(task), forRound);
+  }
+
+  private int ofFurtherKeys(Task task) {
+    int bytes = 0;
+    for (int i = 1; i < task.keys.size(); i++) {
+      bytes += KEY_BYTES + (task.keys.get(i).partition() == partition ? 0 : WAKE_BYTES);
+    }
+    return bytes;
   }
 
   private void add(Task task, int bytes, boolean forRound) {

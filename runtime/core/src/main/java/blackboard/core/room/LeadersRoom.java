@@ -57,7 +57,13 @@ public final class LeadersRoom implements Room {
   @Override
   public long freeBytesForWaits() {
     Account memory = node.memory();
-    return Math.min(memory.freeTaskBytes(), footprint.unbuiltBytes() + memory.freeWaitBytes());
+    // Its own reserve is safe from others. Past that a deficit counts, or each byte freed would let
+    // in another whole task.
+    long reservedBytes = footprint.unbuiltBytes();
+    long sharedBytes = memory.freeWaitBytes();
+    return Math.min(
+        memory.freeTaskBytes(),
+        reservedBytes > 0 ? reservedBytes + Math.max(0, sharedBytes) : sharedBytes);
   }
 
   /** Its part of what is left of the quota, if all the space's replicas here grow alike. */

@@ -95,7 +95,7 @@ public final class Account {
 
   /** How much more {@link Use#TASKS} may take. Half is left for the inputs that tasks wait for. */
   public long freeWaitBytes() {
-    return Math.max(0, (limitBytes - heldBytes(Use.TUPLES)) / 2 - heldBytes(Use.TASKS));
+    return (limitBytes - heldBytes(Use.TUPLES)) / 2 - heldBytes(Use.TASKS);
   }
 
   public long heldBytes() {
