@@ -57,11 +57,11 @@ final class Hints {
     List<CompletableFuture<Void>> peeks =
         search.onEach(partition ->
             reads
-                .peek(partition, search, DEPTH, true, 0, timeoutMillis)
+                .glance(partition, search, DEPTH, true, 0, timeoutMillis)
                 .thenAccept(found -> {
-                  if (found.isEmpty() || known.contains(partition)) return;
+                  if (found == 0 || known.contains(partition)) return;
                   int used = result.isDone() ? 0 : 1;
-                  known.addAll(Collections.nCopies(found.size() - used, partition));
+                  known.addAll(Collections.nCopies(found - used, partition));
                   result.complete(OptionalInt.of(partition));
                 }));
     Futures.then(
@@ -148,9 +148,9 @@ final class Hints {
 
   private void peek(Lookout lookout, Search search) {
     Futures.when(
-        reads.peek(lookout.partition(), search, 1, lookout.takeable(), PEEK_MILLIS, PEEK_MILLIS),
+        reads.glance(lookout.partition(), search, 1, lookout.takeable(), PEEK_MILLIS, PEEK_MILLIS),
         found -> {
-          if (found.isEmpty()) {
+          if (found == 0) {
             peekAgain(lookout, search);
           } else {
             Objects.requireNonNull(waiters.remove(lookout))

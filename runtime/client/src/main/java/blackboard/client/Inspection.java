@@ -16,60 +16,119 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
+import java.util.function.ToIntFunction;
 
 /** The verbs that look into a space's tasks rather than at its tuples. */
 final class Inspection {
   private final OpenSpace open;
   private final Partitions partitions;
   private final long timeoutMillis;
+  private final ReplyRoom room;
 
   Inspection(AsyncSpace space) {
     this.open = space.open;
     this.partitions = space.open.partitions;
     this.timeoutMillis = space.timeoutMillis;
+    this.room = space.room;
   }
 
   <T extends Record> CompletableFuture<List<Explanation<T>>> explain(
       Types types, Match<T> match, int most) {
     Search search = types.search(match);
     Types.Binding binding = types.bind(match);
-    var request = new Request.Explain(search.filter(), most);
+    var listing =
+        new Listing<Reply.Explanation>(
+            most, each -> each.tuple().bytes().length, (p, left) -> explainAt(p, search, left));
     return open.client
         .onLoop(() ->
-            Futures.all(
-                search.onEach(
-                    p -> partitions.ask(p, request, Reply.Explained.class, 0, timeoutMillis))))
-        .thenApply(replies -> {
-          List<Explanation<T>> all = new ArrayList<>();
-          for (int i = 0; i < replies.size(); i++) {
-            for (Reply.Explanation each : replies.get(i).tuples()) {
-              if (all.size() == most) return all;
-              T tuple =
-                  Decoding.one(binding, match.resultType, each.tuple().bytes())
-                      .orThrow()
-                      .getFirst();
-              all.add(new Explanation<>(tuple, search.first() + i, each.reasons()));
-            }
-          }
-          return all;
-        });
+            Futures.all(search.onEach(p -> explainAt(p, search, 0).thenApply(List::size)))
+                .thenCompose(counts -> listing.from(search.first(), counts)))
+        .thenApply(listed ->
+            listed.stream()
+                .map(it -> {
+                  var tuple = Decoding.one(binding, match.resultType, it.item().tuple().bytes());
+                  return new Explanation<>(
+                      tuple.orThrow().getFirst(), it.partition(), it.item().reasons());
+                })
+                .toList());
+  }
+
+  private CompletableFuture<List<Reply.Explanation>> explainAt(
+      int partition, Search search, int most) {
+    var request = new Request.Explain(search.filter(), most);
+    return partitions
+        .ask(partition, request, Reply.Explained.class, 0, timeoutMillis)
+        .thenApply(Reply.Explained::tuples);
   }
 
   CompletableFuture<Parked> parked(Types types, int most) {
-    var request = new Request.ListParked(most);
-    return open.client
-        .onLoop(() ->
-            partitions.onAll(
-                p -> partitions.ask(p, request, Reply.ParkedTasks.class, 0, timeoutMillis)))
-        .thenApply(replies -> {
-          List<Parked.Task> tasks = new ArrayList<>();
-          for (int p = 0; p < replies.size(); p++) {
-            for (Reply.ParkedTask task : replies.get(p).tasks()) {
-              if (tasks.size() < most) tasks.add(describe(types, p, task));
+    var listing =
+        new Listing<Reply.ParkedTask>(
+            most,
+            task -> task.trigger().bytes().length + task.error().length(),
+            (p, left) -> parkedAt(p, left).thenApply(Reply.ParkedTasks::tasks));
+    return open.client.onLoop(() ->
+        partitions
+            .onAll(p -> parkedAt(p, 0).thenApply(Reply.ParkedTasks::total))
+            .thenCompose(counts ->
+                listing
+                    .from(0, counts)
+                    .thenApply(listed ->
+                        new Parked(
+                            Math.max(listed.size(), counts.stream().mapToLong(it -> it).sum()),
+                            listed.stream()
+                                .map(it -> describe(types, it.partition(), it.item()))
+                                .toList()))));
+  }
+
+  private CompletableFuture<Reply.ParkedTasks> parkedAt(int partition, int most) {
+    return partitions.ask(
+        partition, new Request.ListParked(most), Reply.ParkedTasks.class, 0, timeoutMillis);
+  }
+
+  private record Listed<T>(int partition, T item) {}
+
+  /** Asks one partition after another, so that no more is fetched than one reply will hold. */
+  private final class Listing<T> {
+    private final int most;
+    private final ToIntFunction<T> size;
+    private final BiFunction<Integer, Integer, CompletableFuture<List<T>>> fetch;
+    private final List<Listed<T>> listed = new ArrayList<>();
+    private long bytes;
+
+    Listing(
+        int most,
+        ToIntFunction<T> size,
+        BiFunction<Integer, Integer, CompletableFuture<List<T>>> fetch) {
+      this.most = most;
+      this.size = size;
+      this.fetch = fetch;
+    }
+
+    /** Passes over the partitions, from the first on, whose count is 0. */
+    CompletableFuture<List<Listed<T>>> from(int first, List<? extends Number> counts) {
+      int next = 0;
+      while (next < counts.size() && counts.get(next).longValue() == 0) next++;
+      if (next == counts.size() || isFull()) return completedFuture(listed);
+      int partition = first + next;
+      List<? extends Number> rest = counts.subList(next + 1, counts.size());
+      return fetch
+          .apply(partition, most - listed.size())
+          .thenCompose(items -> {
+            for (T item : items) {
+              if (isFull()) break;
+              room.takeForTuples(1, size.applyAsInt(item));
+              bytes += size.applyAsInt(item);
+              listed.add(new Listed<>(partition, item));
             }
-          }
-          return new Parked(replies.stream().mapToLong(Reply.ParkedTasks::total).sum(), tasks);
-        });
+            return from(partition + 1, List.copyOf(rest));
+          });
+    }
+
+    private boolean isFull() {
+      return listed.size() >= most || (room.isBounded() && bytes >= room.pageBytes());
+    }
   }
 
   private Parked.Task describe(Types types, int partition, Reply.ParkedTask task) {

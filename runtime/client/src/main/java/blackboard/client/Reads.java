@@ -163,9 +163,26 @@ final class Reads {
       boolean takeable,
       long waitMillis,
       long timeoutMillis) {
-    var peek = new Request.Peek(search.filter(), most, takeable, waitMillis, search.fit());
+    var peek = new Request.Peek(search.filter(), most, takeable, waitMillis, search.fit(), false);
+    return peek(partition, peek, timeoutMillis);
+  }
+
+  /** How many matches a peek finds. No tuple travels, so every partition may be asked at once. */
+  CompletableFuture<Integer> glance(
+      int partition,
+      Search search,
+      int most,
+      boolean takeable,
+      long waitMillis,
+      long timeoutMillis) {
+    var peek = new Request.Peek(search.filter(), most, takeable, waitMillis, search.fit(), true);
+    return peek(partition, peek, timeoutMillis).thenApply(List::size);
+  }
+
+  private CompletableFuture<List<Found>> peek(
+      int partition, Request.Peek peek, long timeoutMillis) {
     return partitions
-        .ask(partition, peek, Reply.Page.class, waitMillis, timeoutMillis)
+        .ask(partition, peek, Reply.Page.class, peek.waitMillis(), timeoutMillis)
         .thenApply(Reply.Page::found);
   }
 

@@ -103,6 +103,32 @@ public final class ReplyRoom implements AutoCloseable {
     throw new Refused(Reason.BUSY, "other replies have taken the memory for this one; retry soon");
   }
 
+  /**
+   * Sets room aside before a take is sent, since its tuples cannot be refused once they have come.
+   * Most takes get little or nothing, so together they have at most half of the room on a guess.
+   *
+   * @param knownBytes the size of the tuple that is next, if an earlier attempt has shown it
+   * @return how many bytes of tuples it may bring; 0 if the known tuple has no room yet
+   */
+  synchronized int offerForTake(int knownBytes, int mostBytes) {
+    if (memory == null || charge == null || closed) return Math.max(knownBytes, mostBytes);
+    long spare = memory.freeBytes() - memory.readersRoomBytes() / 2;
+    long guess = Math.min(mostBytes, spare / (8 * COPIES));
+    long bytes = Math.max(knownBytes, Math.max(guess, FREE_BYTES / COPIES));
+    long more = COPIES * bytes - FREE_BYTES - charge.bytes();
+    if (more <= 0 || charge.tryAdd(more)) return (int) bytes;
+    if (knownBytes == 0) return FREE_BYTES / COPIES;
+    // One tuple may be larger than the room, and must still be takeable.
+    if (memory.heldBytes(Use.REPLIES) > memory.readersRoomBytes() / 2) return 0;
+    charge.add(more);
+    return (int) bytes;
+  }
+
+  /** Gives back what was set aside for a take, but for what it has brought. */
+  synchronized void settleTake(long broughtBytes) {
+    if (charge != null && !closed) charge.set(Math.max(0, COPIES * broughtBytes - FREE_BYTES));
+  }
+
   /** Charges what a query may allocate before it is weighed. */
   Charge takeForQuery(long bytes) {
     Charge working = (memory == null ? new Account(0) : memory).open(Use.QUERIES);

@@ -149,7 +149,7 @@ record Takes<T extends Record>(AsyncSpace space, Typing typing, boolean keyed, M
 
     private CompletableFuture<Taking.Outcome> run(Taking.Order order, Optional<Replay> replay) {
       orderedMillis = space.open.partitions.millis();
-      return new Taking(space.open, order, replay, caller).run();
+      return new Taking(space.open, order, replay, space.room, caller).run();
     }
 
     private CompletableFuture<Decoding.Decoded<T>> decode(Taking.Order order, List<byte[]> tuples) {

@@ -42,6 +42,7 @@ final class Taking {
   private static final int EAGER_MISSES = 4;
   private static final long MAX_PAUSE_MILLIS = 50;
   private static final long WAITING_LOOK_MILLIS = 1000;
+  private static final long ROOM_MILLIS = 10;
 
   /**
    * What to take.
@@ -77,12 +78,20 @@ final class Taking {
     }
   }
 
-  /** What was taken, and where. The reply is {@link Reply.Handed} or {@link Reply.Delivered}. */
+  /**
+   * What was taken, and where. Only {@link Reply.Handed} and {@link Reply.Delivered} have tuples.
+   */
   record Outcome(int partition, Reply reply) {
     List<byte[]> tuples() {
-      return reply instanceof Reply.Handed handed
-          ? handed.tuples().stream().map(Away::bytes).toList()
-          : ((Reply.Delivered) reply).taken().tuples();
+      return switch (reply) {
+        case Reply.Handed handed -> handed.tuples().stream().map(Away::bytes).toList();
+        case Reply.Delivered delivered -> delivered.taken().tuples();
+        default -> List.of();
+      };
+    }
+
+    long bytes() {
+      return tuples().stream().mapToLong(tuple -> tuple.length).sum();
     }
 
     /** For a call without a key, whose reply says where each tuple lay. */
@@ -110,6 +119,7 @@ final class Taking {
   private final Reads reads;
   private final Hints hints;
   private final Optional<Replay> replay;
+  private final ReplyRoom room;
   private final CompletableFuture<?> caller;
   private final CompletableFuture<Outcome> result = new CompletableFuture<>();
   private final long chooser;
@@ -126,8 +136,17 @@ final class Taking {
   private @Nullable Sent underWay;
   private int misses;
 
+  /** The size of the match that the last attempt had no room for, or 0. */
+  private int nextBytes;
+
   /** Once {@code caller} is done, nobody waits for the outcome. */
-  Taking(OpenSpace space, Order order, Optional<Replay> replay, CompletableFuture<?> caller) {
+  Taking(
+      OpenSpace space,
+      Order order,
+      Optional<Replay> replay,
+      ReplyRoom room,
+      CompletableFuture<?> caller) {
+    this.room = room;
     this.partitions = space.partitions;
     this.reads = space.reads;
     this.hints = space.hints;
@@ -273,6 +292,20 @@ final class Taking {
   }
 
   private void take(int partition, Runnable missed) {
+    int mostBytes = room.offerForTake(nextBytes, order.mostBytes());
+    if (mostBytes > 0) {
+      take(partition, mostBytes, missed);
+    } else if (caller.isDone()) {
+      result.complete(NOTHING);
+    } else if (partitions.millis() < retryEndMillis) {
+      partitions.network.schedule(ROOM_MILLIS, () -> take(partition, missed));
+    } else {
+      result.completeExceptionally(
+          new Refused(Reason.BUSY, "other replies have taken the memory for this one; retry soon"));
+    }
+  }
+
+  private void take(int partition, int mostBytes, Runnable missed) {
     long patienceMillis = Partitions.patience(patience());
     long endMillis = partitions.millis() + patienceMillis;
     Function<RequestId, Request.Change> take =
@@ -283,7 +316,8 @@ final class Taking {
               new Request.Taker(
                   chooser,
                   order.fit(),
-                  order.mostBytes(),
+                  mostBytes,
+                  room.isBounded(),
                   replay.isEmpty(),
                   endMillis - partitions.millis());
           return new Request.Take(
@@ -300,7 +334,11 @@ final class Taking {
         result,
         reply -> {
           underWay = null;
-          if (reply instanceof Reply.Untaken) {
+          room.settleTake(outcome(partition, reply).bytes());
+          nextBytes = reply instanceof Reply.TooLarge(int bytes) ? bytes : 0;
+          if (nextBytes > 0) {
+            propose(partition);
+          } else if (reply instanceof Reply.Untaken) {
             queueAgain(partition);
           } else if (reply instanceof Reply.Unfit(String why)) {
             hints.missed(order.search(), partition);

@@ -74,7 +74,7 @@ final class Watches {
     var poll = new Poll(cursor, room);
     if (waitMillis > 0) {
       for (Bookmark bookmark : bookmarks(cursor)) {
-        if (!polling.containsKey(bookmark)) longPoll(bookmark, timeoutMillis);
+        if (!polling.containsKey(bookmark)) longPoll(bookmark, poll.shareBytes(), timeoutMillis);
         Set<Poll> others = polling.computeIfAbsent(bookmark, _ -> new LinkedHashSet<>());
         others.removeIf(other -> other.result.isDone());
         others.add(poll);
@@ -91,15 +91,15 @@ final class Watches {
   }
 
   private CompletableFuture<Reply.Events> ask(
-      Bookmark bookmark, long waitMillis, long timeoutMillis) {
-    var request = new Request.PollWatch(bookmark.watch(), bookmark.from(), waitMillis);
+      Bookmark bookmark, int mostBytes, long waitMillis, long timeoutMillis) {
+    var request = new Request.PollWatch(bookmark.watch(), bookmark.from(), waitMillis, mostBytes);
     return partitions.ask(
         bookmark.partition(), request, Reply.Events.class, waitMillis, timeoutMillis);
   }
 
-  private void longPoll(Bookmark bookmark, long timeoutMillis) {
+  private void longPoll(Bookmark bookmark, int mostBytes, long timeoutMillis) {
     var _ =
-        ask(bookmark, Timings.WATCH_POLL_MILLIS, timeoutMillis)
+        ask(bookmark, mostBytes, Timings.WATCH_POLL_MILLIS, timeoutMillis)
             .whenCompleteAsync(
                 (events, failure) -> {
                   Set<Poll> polls = Objects.requireNonNull(polling.remove(bookmark));
@@ -112,7 +112,7 @@ final class Watches {
                     polls.forEach(poll -> poll.add(bookmark, events));
                   } else if (!polls.isEmpty()) {
                     polling.put(bookmark, polls);
-                    longPoll(bookmark, timeoutMillis);
+                    longPoll(bookmark, mostBytes, timeoutMillis);
                   }
                 },
                 partitions.network);
@@ -131,13 +131,19 @@ final class Watches {
       this.cursor = cursor;
     }
 
+    /** All partitions may answer at once, and a server has room for one page. */
+    int shareBytes() {
+      return room.pageBytes() / (room.isBounded() ? cursor.from().size() : 1);
+    }
+
     /** The wait is over: "nothing" takes an answer from every partition. */
     void sweep(long timeoutMillis) {
       if (result.isDone()) return;
       List<CompletableFuture<Void>> answers =
           bookmarks(cursor).stream()
               .map(bookmark ->
-                  ask(bookmark, 0, timeoutMillis).thenAccept(events -> add(bookmark, events)))
+                  ask(bookmark, shareBytes(), 0, timeoutMillis)
+                      .thenAccept(events -> add(bookmark, events)))
               .toList();
       Futures.then(Futures.all(answers), result, _ -> finish());
     }

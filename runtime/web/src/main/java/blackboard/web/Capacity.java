@@ -4,6 +4,7 @@ import blackboard.net.Descriptors;
 import blackboard.net.Notice;
 import blackboard.wire.memory.Account;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -13,6 +14,10 @@ public final class Capacity {
   final Account memory;
   final WaitingLine line;
   final AtomicInteger connections = new AtomicInteger();
+
+  /** The heads of requests that wait behind others on their connections. */
+  final AtomicLong pipelinedBytes = new AtomicLong();
+
   final LongAdder shed = new LongAdder();
 
   private final IntPredicate isFull;
@@ -45,6 +50,10 @@ public final class Capacity {
 
   boolean isFull() {
     return isFull.test(connections.get());
+  }
+
+  boolean hasRoomToPipeline() {
+    return pipelinedBytes.get() < memory.limitBytes() / 16;
   }
 
   void refused(HttpError error) {

@@ -27,6 +27,7 @@ import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -39,6 +40,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Conversation extends ChannelInboundHandlerAdapter {
   private static final int MAX_PIPELINED = 256;
+  private static final int EXCHANGE_BYTES = 1000;
+  private static final int HEADER_BYTES = 120;
   private static final byte[] EMPTY = {};
   private static final int LINGER_SECONDS = 30;
   private static final int IDLE_SECONDS = 600;
@@ -59,6 +62,9 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     final Call.Caller caller;
     final boolean keepAlive;
     boolean settled;
+
+    /** What it counts among the requests that wait behind others. */
+    int pipelinedBytes;
 
     Exchange(
         HttpRequest request,
@@ -165,6 +171,11 @@ final class Conversation extends ChannelInboundHandlerAdapter {
       refuse(context, head, fault, false);
       return;
     }
+    if (!exchanges.isEmpty() && !capacity.hasRoomToPipeline()) {
+      // To stop reading would hide a hang-up from the takes that wait. Nothing after this one runs.
+      refuse(context, head, HttpError.busy("too many requests are pipelined; retry soon"), false);
+      return;
+    }
     Protocol.splitWholeUrl(head);
     HttpError refusal = guard.refusal(head.headers());
     if (refusal == null && HttpUtil.getContentLength(head, 0L) > maxBodyBytes) refusal = tooLarge();
@@ -232,15 +243,18 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   }
 
   private CompletableFuture<Response> inTurn(HttpRequest head, byte[] whole, Call.Caller caller) {
-    CompletableFuture<?>[] earlier =
-        exchanges.stream()
-            .filter(other -> !(onlyReads(head) && onlyReads(other.request)))
-            .map(other -> other.reply)
-            .toArray(CompletableFuture<?>[]::new);
-    CompletableFuture<Void> turn = CompletableFuture.allOf(earlier);
+    var earlier = new ArrayList<CompletableFuture<?>>();
+    for (Exchange other : exchanges.reversed()) {
+      if (other.reply.isDone() || (onlyReads(head) && onlyReads(other.request))) continue;
+      earlier.add(other.reply);
+      // That one waits for all before it.
+      if (!onlyReads(other.request)) break;
+    }
+    CompletableFuture<Void> turn =
+        CompletableFuture.allOf(earlier.toArray(CompletableFuture<?>[]::new));
     if (mayHaveHungUp(head, caller)) {
       turn = turn.thenRunAsync(() -> Sockets.readNow(caller.channel()), caller.thread());
-    } else if (earlier.length == 0) {
+    } else if (earlier.isEmpty()) {
       return routes.answer(head, whole, caller);
     }
     return turn.thenComposeAsync(
@@ -282,6 +296,10 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   }
 
   private void enqueue(ChannelHandlerContext context, Exchange exchange) {
+    if (!exchanges.isEmpty()) {
+      exchange.pipelinedBytes = weigh(exchange.request);
+      capacity.pipelinedBytes.addAndGet(exchange.pipelinedBytes);
+    }
     exchanges.add(exchange);
     closing |= !exchange.keepAlive;
     if (exchange.reply.isDone()) {
@@ -301,6 +319,21 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     writeReady(context);
   }
 
+  private Exchange dequeue() {
+    Exchange first = exchanges.removeFirst();
+    if (first.pipelinedBytes > 0) capacity.pipelinedBytes.addAndGet(-first.pipelinedBytes);
+    return first;
+  }
+
+  private static int weigh(HttpRequest head) {
+    int bytes = EXCHANGE_BYTES + head.uri().length();
+    for (var headers = head.headers().iteratorCharSequence(); headers.hasNext(); ) {
+      var header = headers.next();
+      bytes += HEADER_BYTES + header.getKey().length() + header.getValue().length();
+    }
+    return bytes;
+  }
+
   /** Charges for a reply that is built, in place of all that building it took. */
   private static void settle(Exchange exchange) {
     if (exchange.settled) return;
@@ -311,7 +344,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
 
   private void writeReady(ChannelHandlerContext context) {
     while (!exchanges.isEmpty() && exchanges.getFirst().reply.isDone()) {
-      write(context, exchanges.removeFirst());
+      write(context, dequeue());
     }
     noteIfIdle();
     sayContinue(context);
@@ -439,7 +472,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   public void channelInactive(ChannelHandlerContext context) {
     room.addAndGet(takeBody().length);
     while (!exchanges.isEmpty()) {
-      Exchange exchange = exchanges.removeFirst();
+      Exchange exchange = dequeue();
       exchange.caller.abandoned().complete(null);
       if (exchange.settled) exchange.caller.charge().close();
     }

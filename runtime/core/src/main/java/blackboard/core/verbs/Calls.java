@@ -260,7 +260,7 @@ public final class Calls implements Audience {
     inbox.runAdmitted();
     judgeLeases();
     changes.expireLeases(engine);
-    long mostReplyBytes = replyBytes + Math.max(limits.queueBytes(), Search.MAX_BYTES);
+    long mostReplyBytes = replyBytes + changes.replyAllowance(limits.queueBytes());
     admitting = true;
     while (!waitingForRun.isEmpty() && replyBytes < mostReplyBytes) {
       goOn(waitingForRun.removeFirst(), engine, Set.of());
@@ -278,7 +278,7 @@ public final class Calls implements Audience {
   /** Serves calls up to so many bytes of them. */
   public void serve(Engine engine, long mostBytes) {
     boolean inRuns = engine.schema().inRuns();
-    long mostReplyBytes = replyBytes + Math.max(mostBytes, Search.MAX_BYTES);
+    long mostReplyBytes = replyBytes + changes.replyAllowance(mostBytes);
     boolean holdsBack =
         !inRuns
             && !engine.wantsArrivals()
@@ -610,7 +610,7 @@ public final class Calls implements Audience {
       outgoing.answerIfLeading(
           call.caller,
           new Reply.Page(
-              rows.stream().map(Search::found).toList(),
+              rows.stream().map(peek.bare() ? Search::bare : Search::found).toList(),
               Optional.empty(),
               ledger.phase().revision()));
     }

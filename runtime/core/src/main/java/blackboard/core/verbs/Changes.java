@@ -16,6 +16,8 @@ import blackboard.core.store.Row;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
+import blackboard.wire.memory.Account;
+import blackboard.wire.memory.Use;
 import blackboard.wire.space.Away;
 import blackboard.wire.space.Lease;
 import blackboard.wire.space.Position;
@@ -48,6 +50,7 @@ record Changes(
     Watches watches,
     Consumer<Parcel> onReturn,
     BooleanSupplier isBacklogged) {
+  private static final int LEAST_REPLY_BYTES = 64 << 10;
 
   /** Whether a change depends on the tuples, so that in runs it must wait for a finished state. */
   static boolean needsFinishedRun(Request.Change change) {
@@ -173,6 +176,16 @@ record Changes(
     return saved();
   }
 
+  /**
+   * The bytes of replies after which a batch serves no more calls. Each is also stored and logged
+   * on every replica, and all of a node's leaders may be at it, so it shrinks as the node fills.
+   */
+  long replyAllowance(long usualBytes) {
+    Account memory = surroundings.memory();
+    long free = memory.limitBytes() - memory.heldBytes() + memory.heldBytes(Use.VERSIONS);
+    return Math.clamp(free / 128, LEAST_REPLY_BYTES, Math.max(usualBytes, Search.MAX_BYTES));
+  }
+
   private Reply take(Request.Take take, Turn turn) {
     var search = new Search(turn.engine().schema(), take.filter(), true);
     TupleType type = search.type;
@@ -184,8 +197,15 @@ record Changes(
       refuseIfHeld();
     }
     search.narrowTo(take.taker().fit());
-    search.limitTo(take.taker().mostBytes());
+    search.limitTo((int) Math.min(take.taker().mostBytes(), replyAllowance(0)));
     List<Row> rows = turn.matches(search, context.store, take.most());
+    if (take.taker().hasNoMore()
+        && rows.stream().mapToLong(row -> row.bytes().length).sum() > take.taker().mostBytes()) {
+      if (rows.size() == 1) {
+        return new Reply.TooLarge(rows.getFirst().bytes().length);
+      }
+      rows = rows.subList(0, rows.size() - 1);
+    }
     if (rows.isEmpty() && search.passedOverWiderTuple()) {
       // A reply and not a Refusal, so that no later copy of the call takes another tuple.
       int fields = Math.max(0, take.taker().fit().fields());

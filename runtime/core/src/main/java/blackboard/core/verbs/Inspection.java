@@ -47,6 +47,10 @@ public record Inspection(Context context, Engine engine, Phase phase, String wai
     String otherwise = waitsFor.isEmpty() ? "it is about to run" : waitsFor;
     int most = Math.min(explain.most(), MAX_LISTED) - found.size();
     Search.Finds finds = search.first(context.store, stretch, most, _ -> true);
+    if (explain.most() == 0 && !finds.rows().isEmpty()) {
+      found.add(new Reply.Explanation(Search.bare(finds.rows().getFirst()), List.of()));
+      return;
+    }
     for (Row row : finds.rows()) {
       List<String> reasons = engine.explain(Parcel.of(search.type.id(), row), otherwise);
       found.add(new Reply.Explanation(Search.found(row), reasons));

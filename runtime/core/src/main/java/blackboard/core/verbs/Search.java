@@ -118,6 +118,11 @@ public final class Search {
     return new Found(position(row), row.bytes());
   }
 
+  /** For a caller that only wants to know where matches are. */
+  static Found bare(Row row) {
+    return new Found(position(row), new byte[0]);
+  }
+
   /** Whether a tuple that is arriving matches. */
   public boolean matches(Parcel parcel) {
     return parcel.type() == type.id()

@@ -36,7 +36,7 @@ final class Watches {
   /** A stored watch: it holds the events from {@code first} up to {@code next}. */
   record Stored(Filter filter, long first, long next, long polledMillis) {}
 
-  private record Poll(Caller caller, Watch watch, long from, long deadlineMillis) {}
+  private record Poll(Caller caller, Watch watch, long from, long deadlineMillis, int mostBytes) {}
 
   private static final Codec<Stored> STORED = Codec.of(Stored.class);
 
@@ -213,7 +213,13 @@ final class Watches {
       watch.changed = true;
     }
     watch.attendedMillis = context.clockMillis;
-    polls.add(new Poll(caller, watch, poll.from(), deadlineMillis));
+    polls.add(
+        new Poll(
+            caller,
+            watch,
+            poll.from(),
+            deadlineMillis,
+            Math.min(poll.mostBytes(), Search.MAX_BYTES)));
   }
 
   /** Stores the watches and answers their polls; returns when a wait or a watch next ends. */
@@ -304,7 +310,7 @@ final class Watches {
           }
           events.add(row.bytes());
           bytes[0] += row.bytes().length;
-          return events.size() < Search.MAX_TUPLES && bytes[0] < Search.MAX_BYTES;
+          return events.size() < Search.MAX_TUPLES && bytes[0] < poll.mostBytes;
         });
     if (events.isEmpty() && poll.from < watch.next) {
       // To pass over the event would be a gap.

@@ -164,4 +164,7 @@ public sealed interface Reply {
     /** Tuples numbered from {@code endNumber} on came after the first page, and are left alone. */
     public record Rest(Position from, long endNumber) {}
   }
+
+  /** A take got nothing, since the first match has so many bytes, and its taker room for fewer. */
+  record TooLarge(int bytes) implements Reply {}
 }

@@ -44,7 +44,12 @@ public sealed interface Request {
           most,
           leaseMillis,
           new Taker(
-              0, new Fit(Fit.ALL_FIELDS), Integer.MAX_VALUE, false, Timings.IDEMPOTENCY_MILLIS));
+              0,
+              new Fit(Fit.ALL_FIELDS),
+              Integer.MAX_VALUE,
+              false,
+              false,
+              Timings.IDEMPOTENCY_MILLIS));
     }
   }
 
@@ -53,10 +58,18 @@ public sealed interface Request {
    *
    * @param salt random, so that its leases differ from those of any copy of the space
    * @param mostBytes it gets no further tuple once it has so many bytes
+   * @param hasNoMore whether the last tuple too must fit those bytes; if the first does not, it
+   *     gets {@link Reply.TooLarge}
    * @param mayGiveBack whether it wants {@link Reply.Handed} for a take without a lease
    * @param patienceMillis how much longer it waits for the reply
    */
-  record Taker(long salt, Fit fit, int mostBytes, boolean mayGiveBack, long patienceMillis) {}
+  record Taker(
+      long salt,
+      Fit fit,
+      int mostBytes,
+      boolean hasNoMore,
+      boolean mayGiveBack,
+      long patienceMillis) {}
 
   /** Under a take's own id: it gets {@link Reply.Untaken}, unless it already has a reply. */
   record Withdraw(RequestId id) implements Change {}
@@ -129,24 +142,31 @@ public sealed interface Request {
 
   /**
    * To the leader: the events from number {@code from}, counting from 0; earlier ones may then be
-   * dropped. Waits for one. Gets {@link Reply.Events}.
+   * dropped. Waits for one, and ends with the one that passes {@code mostBytes}. Gets {@link
+   * Reply.Events}.
    */
-  record PollWatch(long watch, long from, long waitMillis) implements Request {}
+  record PollWatch(long watch, long from, long waitMillis, int mostBytes) implements Request {}
 
   /**
    * To the leader of a free-running space: the matches that are here now, waiting up to {@code
    * waitMillis} for one. With {@code takeable}, leased and parked tuples do not count. Gets {@link
    * Reply.Page}, without a next position. An empty page proves nothing about a bag, whose tuples
    * may be on their way. In a space that works in runs it is only a hint of when to look again.
+   *
+   * @param bare whether the matches come without their bytes
    */
-  record Peek(Filter filter, int most, boolean takeable, long waitMillis, Optional<Fit> fit)
+  record Peek(
+      Filter filter, int most, boolean takeable, long waitMillis, Optional<Fit> fit, boolean bare)
       implements Request {
     public Peek(Filter filter, int most, boolean takeable, long waitMillis) {
-      this(filter, most, takeable, waitMillis, Optional.empty());
+      this(filter, most, takeable, waitMillis, Optional.empty(), false);
     }
   }
 
-  /** To the leader: why the matching tuples have not fired. Gets {@link Reply.Explained}. */
+  /**
+   * To the leader: why the matching tuples have not fired. Gets {@link Reply.Explained}. With a
+   * {@code most} of 0 that has only the place of the first.
+   */
   record Explain(Filter filter, int most) implements Request {}
 
   /** To the leader. Gets {@link Reply.ParkedTasks}. */
