@@ -8,14 +8,13 @@
 **Cause.** The merge saw the default of a field that the arrival had left out, as if it had been written. The field was kept only
 when the merge returned the very arrival.
 
-**Fix.** After the merge, `AddedFields.merged` looks at each field that one side lacked. If the result has just the value that the
-lacking side was read as, the other side's value stays. Fields that neither had are cut off again, so that they still count as
-unwritten.
+**Fix.** `AddedFields.mayErase` looks at each field that the arrival lacked. If the result has just the value that the arrival was
+read as, and the waiting tuple had another, the arrival is parked. Fields that neither had are cut off again, so that they still
+count as unwritten.
 
-**Cost.** For a type that has gained fields, each merge walks both tuples, and a short one is decoded again. A merge cannot clear
-a field by choosing the default of a side that lacks it.
+**Cost.** For a type that has gained fields, each merge walks both tuples, and a short one is decoded again.
 
-**Test.** `OldBytesTest.aMergeKeepsAFieldThatOneSideLeftOutWithoutCountingItTwice`.
+**Test.** `OldBytesTest.anArrivalIsParkedIfItsMergeWouldEraseAFieldThatItLeftOut`.
 
 **On the way.** Filling the field in before the merge would double a sum. Comparing with zeros would miss a constructor that fills
-in a default of its own.
+in a default of its own. The first fix put the other side's value into the result, which [was wrong](merge-grafts-losers-field.md).

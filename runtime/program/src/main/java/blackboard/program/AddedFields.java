@@ -2,10 +2,10 @@ package blackboard.program;
 
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.MalformedException;
-import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Cuts and joins the encoded tuples of a type that has gained fields. A tuple's bytes end after the
@@ -54,31 +54,35 @@ public final class AddedFields {
   }
 
   /**
-   * The result of a merge, but for the fields that one side left out. There the merge saw a default
-   * that nobody wrote, and if it chose that, the other side's value stays.
+   * Whether a merge's result has, in place of a waiting value, the default of a field that the
+   * arrival left out. Nothing tells if the merge meant that, or copied what nobody wrote.
    *
    * @param asRead gives a tuple with the values that its missing fields are read as
    */
-  public byte[] merged(byte[] result, byte[] one, byte[] other, UnaryOperator<byte[]> asRead) {
-    boolean oneIsShorter = fieldCount(one) < fieldCount(other);
-    byte[] shorter = oneIsShorter ? one : other;
-    byte[] longer = oneIsShorter ? other : one;
-    int count = fieldCount(result);
-    int known = fieldCount(shorter);
+  public boolean mayErase(
+      byte[] result, byte[] waiting, byte[] arrived, UnaryOperator<byte[]> asRead) {
+    int known = fieldCount(arrived);
+    int count = Math.min(fieldCount(result), fieldCount(waiting));
     if (known >= count) {
-      return result;
+      return false;
     }
-    byte[] defaults = asRead.apply(shorter);
-    var kept = new ByteArrayOutputStream();
-    kept.writeBytes(first(known, result));
-    int end = kept.size();
-    for (int i = known; i < count; i++) {
-      boolean unwritten = Arrays.equals(field(i, result), field(i, defaults));
-      boolean given = i < fieldCount(longer);
-      kept.writeBytes(field(i, unwritten && given ? longer : result));
-      end = unwritten && !given ? end : kept.size();
-    }
-    return Arrays.copyOf(kept.toByteArray(), end);
+    byte[] defaults = asRead.apply(arrived);
+    return IntStream.range(known, count)
+        .anyMatch(i ->
+            Arrays.equals(field(i, result), field(i, defaults))
+                && !Arrays.equals(field(i, result), field(i, waiting)));
+  }
+
+  /**
+   * A merge's result without the last fields that neither side had, as far as it reads the same
+   * without them. They then still count as unwritten.
+   */
+  public byte[] trimmed(byte[] result, byte[] one, byte[] other, UnaryOperator<byte[]> asRead) {
+    return IntStream.range(Math.max(fieldCount(one), fieldCount(other)), fieldCount(result))
+        .mapToObj(fields -> first(fields, result))
+        .filter(shorter -> Arrays.equals(asRead.apply(shorter), result))
+        .findFirst()
+        .orElse(result);
   }
 
   public static byte[] join(byte[] first, byte[] rest) {

@@ -38,6 +38,7 @@ final class Declarations implements Rules {
   private boolean madeKeys;
   private final List<TupleType> joiners = new ArrayList<>();
   private boolean closed;
+  private boolean earlyEdition;
 
   Declarations(@Nullable Layout previous) {
     this.previous = previous;
@@ -45,6 +46,8 @@ final class Declarations implements Rules {
   }
 
   Schema define(Program program) {
+    earlyEdition =
+        program.getClass().getClassLoader() instanceof ProgramLoader loader && loader.earlyEdition;
     try {
       program.define(this);
     } catch (ProgramException e) {
@@ -155,7 +158,7 @@ final class Declarations implements Rules {
   public <K> Keys<K> hashed(Class<K> type) {
     requireStorable(type);
     madeKeys = true;
-    return new Keying<>(Shapes.boxed(type), 0, shares, 0);
+    return new Keying<>(Shapes.boxed(type), 0, shares, 0, earlyEdition);
   }
 
   @Override

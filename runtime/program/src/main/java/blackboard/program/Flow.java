@@ -165,7 +165,15 @@ final class Flow {
           };
       default ->
           switch (opcode) {
-            case POP, DUP, CHECKCAST, INSTANCEOF, NEWARRAY, ANEWARRAY, TABLESWITCH, LOOKUPSWITCH ->
+            case ARETURN,
+                POP,
+                DUP,
+                CHECKCAST,
+                INSTANCEOF,
+                NEWARRAY,
+                ANEWARRAY,
+                TABLESWITCH,
+                LOOKUPSWITCH ->
                 1;
             case POP2, DUP2, DUP_X1, SWAP -> 2;
             case DUP_X2, DUP2_X1 -> 3;

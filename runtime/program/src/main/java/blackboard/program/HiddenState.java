@@ -97,7 +97,7 @@ final class HiddenState {
   /**
    * Whether this is a lambda that goes straight to a stream or a collection, which won't keep it.
    */
-  private static boolean runsAtOnce(List<Instruction> body, int index) {
+  static boolean runsAtOnce(List<Instruction> body, int index) {
     return body.get(index) instanceof InvokeDynamicInstruction
         && body.get(index + 1) instanceof InvokeInstruction next
         && RUNS_LAMBDAS.matcher(next.owner().asInternalName()).matches()

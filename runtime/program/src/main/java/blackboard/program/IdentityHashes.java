@@ -1,5 +1,7 @@
 package blackboard.program;
 
+import blackboard.program.HashOrders.Body;
+import blackboard.program.HashOrders.Step;
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
@@ -7,7 +9,7 @@ import java.lang.classfile.FieldModel;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
-import java.lang.classfile.TypeKind;
+import java.lang.classfile.Signature;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
@@ -15,10 +17,13 @@ import java.lang.classfile.instruction.LineNumber;
 import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.constant.MethodTypeDesc;
 import java.lang.reflect.AccessFlag;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -39,15 +44,19 @@ final class IdentityHashes {
   private static final Pattern HASHES_ELEMENTS =
       Pattern.compile("java/util/(Objects\\.hash|Arrays\\.hashCode)");
   private static final Pattern COLLECTS =
-      Pattern.compile("java/util/\\w+\\.(of|ofNullable|copyOf|asList|entry)");
+      Pattern.compile(
+          "java/util/(stream/)?\\w+\\.(of|ofNullable|copyOf|asList|entry|stream|toList)");
+  private static final Pattern SELECTS =
+      Pattern.compile(
+          "java/util/(stream/)?\\w+\\.(subList|reversed|filter|distinct|sorted|skip|limit)");
 
   /** A method entered with these slots unsteady, and these holding arrays of unsteady elements. */
   private record Entry(MethodModel method, BitSet values, BitSet elements) {}
 
   private final ProgramCode code;
   private final Map<String, Boolean> unsteadyClasses;
-  private final Set<Entry> entered = new HashSet<>();
-  private final Set<String> problems = new LinkedHashSet<>();
+  private final Map<Entry, Body> entered = new HashMap<>();
+  private final Set<String> hashingLines = new LinkedHashSet<>();
 
   private IdentityHashes(ProgramCode code, Map<String, Boolean> unsteadyClasses) {
     this.code = code;
@@ -56,7 +65,14 @@ final class IdentityHashes {
 
   /** The problems, each with its line. */
   static Set<String> inKeys(ProgramCode code) {
-    var search = new IdentityHashes(code, new HashMap<>());
+    var unsteadyClasses = new HashMap<String, Boolean>();
+    var orders = new HashOrders();
+    var setup = new IdentityHashes(code, unsteadyClasses);
+    code.methods().stream()
+        .map(ProgramCode::memberOf)
+        .filter(method -> method.name().startsWith("<"))
+        .forEach(method -> setup.follow(method).forEach(orders::learnFields));
+    var problems = new LinkedHashSet<String>();
     for (MethodModel method : code.methods()) {
       List<Instruction> body = ProgramCode.instructions(method);
       boolean declares = body.stream().anyMatch(IdentityHashes::takesRowFunction);
@@ -64,13 +80,33 @@ final class IdentityHashes {
         if (instruction instanceof InvokeDynamicInstruction lambda) {
           String type = lambda.typeSymbol().returnType().displayName();
           if (type.equals("Field") || (declares && type.equals("ToLongFunction"))) {
-            Member.usedBy(lambda)
-                .forEach(callee -> search.follow(callee, new BitSet(), new BitSet()));
+            problems.addAll(new IdentityHashes(code, unsteadyClasses).inKey(lambda, orders));
           }
         }
       }
     }
-    return search.problems;
+    return problems;
+  }
+
+  private List<String> inKey(InvokeDynamicInstruction function, HashOrders orders) {
+    String tuple = typeAsUsed(function).parameterType(0).displayName();
+    String whose = ": " + tuple.substring(tuple.lastIndexOf('$') + 1) + "'s ";
+    var problems = new ArrayList<String>();
+    for (Member callee : Member.usedBy(function)) {
+      for (Body body : follow(callee)) {
+        orders.linesIn(body).forEach(line -> problems.add(line + whose + HashOrders.ADVICE));
+      }
+    }
+    hashingLines.forEach(line -> problems.add(line + whose + ADVICE));
+    return problems;
+  }
+
+  /** A lambda's type with the type arguments of the place that makes it. */
+  private static MethodTypeDesc typeAsUsed(InvokeDynamicInstruction dynamic) {
+    List<ConstantDesc> constants = dynamic.bootstrapArgs();
+    return constants.size() > 2 && constants.get(2) instanceof MethodTypeDesc type
+        ? type
+        : ConstantDescs.MTD_void;
   }
 
   private static boolean takesRowFunction(Instruction instruction) {
@@ -79,23 +115,43 @@ final class IdentityHashes {
         && call.type().stringValue().contains("/ToLongFunction;");
   }
 
-  private void follow(Member callee, BitSet values, BitSet elements) {
+  private List<Body> follow(Member callee) {
+    return follow(callee, new BitSet(), new BitSet());
+  }
+
+  private List<Body> follow(Member callee, BitSet values, BitSet elements) {
+    var bodies = new ArrayList<Body>();
     for (MethodModel method : code.targets(callee)) {
       var entry = new Entry(method, (BitSet) values.clone(), (BitSet) elements.clone());
       int slot = 0;
       if (!method.flags().has(AccessFlag.STATIC)) {
         entry.values.set(slot++, isUnsteadyClass(ProgramCode.memberOf(method).owner()));
       }
-      for (ClassDesc type : method.methodTypeSymbol().parameterList()) {
-        if (isUnsteady(type.descriptorString())) entry.values.set(slot);
-        if (holdsUnsteady(type.descriptorString())) entry.elements.set(slot);
-        slot += TypeKind.from(type).slotSize();
+      for (String type : parametersOf(method)) {
+        if (isUnsteady(type)) entry.values.set(slot);
+        if (holdsUnsteady(type)) entry.elements.set(slot);
+        slot += type.equals("J") || type.equals("D") ? 2 : 1;
       }
-      if (entered.add(entry)) read(entry);
+      var body = new Body();
+      Body known = entered.putIfAbsent(entry, body);
+      if (known == null) read(entry, body.steps);
+      bodies.add(known == null ? body : known);
     }
+    return bodies;
   }
 
-  private void read(Entry entry) {
+  /** With type arguments, unless the compiler has added parameters that the signature lacks. */
+  private static List<String> parametersOf(MethodModel method) {
+    List<ClassDesc> erased = method.methodTypeSymbol().parameterList();
+    return method
+        .findAttribute(Attributes.signature())
+        .map(generic -> generic.asMethodSignature().arguments())
+        .filter(types -> types.size() == erased.size())
+        .map(types -> types.stream().map(Signature::signatureString).toList())
+        .orElseGet(() -> erased.stream().map(ClassDesc::descriptorString).toList());
+  }
+
+  private void read(Entry entry, List<Step> steps) {
     ClassModel owner = entry.method.parent().orElseThrow();
     var values = new Flow(entry.values);
     var elements = new Flow(entry.elements);
@@ -103,24 +159,24 @@ final class IdentityHashes {
     for (CodeElement element :
         entry.method.code().map(body -> body.elementList()).orElse(List.of())) {
       if (element instanceof LineNumber number) line = number.line();
+      String where = ProgramCode.where(owner, line);
       if (!(element instanceof Instruction next)) {
+        steps.add(new Step(element, new BitSet(), List.of(), where));
         values.step(element, false);
         elements.step(element, false);
         continue;
       }
       BitSet given = values.operands(next);
       BitSet inside = elements.operands(next);
+      var callees = new ArrayList<Body>();
       if (hashesUnsteady(next, owner, given, inside)) {
-        problems.add(ProgramCode.where(owner, line) + ": a " + ADVICE);
+        hashingLines.add(where);
       } else {
-        Member.usedBy(next).forEach(callee -> follow(callee, given, inside));
+        Member.usedBy(next).forEach(callee -> callees.addAll(follow(callee, given, inside)));
       }
+      steps.add(new Step(next, withFirstArgument(next, given), callees, where));
       String result = resultType(next);
-      boolean collected =
-          next instanceof InvokeInstruction call
-              && COLLECTS.matcher(nameOf(call)).matches()
-              && !call.typeSymbol().returnType().isArray()
-              && !(call.type().stringValue().startsWith("([") ? inside : given).isEmpty();
+      boolean collected = next instanceof InvokeInstruction call && collects(call, given, inside);
       values.step(next, collected || isUnsteady(result));
       elements.step(next, holdsUnsteady(result));
       if (next.opcode() == Opcode.CHECKCAST && isUnsteady(result)) {
@@ -130,6 +186,27 @@ final class IdentityHashes {
         elements.markTop(true);
       }
     }
+  }
+
+  private BitSet withFirstArgument(Instruction next, BitSet given) {
+    var unsteady = (BitSet) given.clone();
+    if (next instanceof InvokeDynamicInstruction lambda
+        && typeAsUsed(lambda).parameterCount() > 0) {
+      unsteady.set(
+          Flow.argumentSlots(lambda),
+          isUnsteady(typeAsUsed(lambda).parameterType(0).descriptorString()));
+    }
+    return unsteady;
+  }
+
+  /** Whether a call of the JDK gives a collection or a stream of unsteady values. */
+  private static boolean collects(InvokeInstruction call, BitSet given, BitSet inside) {
+    String name = nameOf(call);
+    if (name.matches("java/util/stream/\\w+\\.map(ToObj)?")) return given.get(1);
+    if (SELECTS.matcher(name).matches()) return given.get(0);
+    return COLLECTS.matcher(name).matches()
+        && !call.typeSymbol().returnType().isArray()
+        && !(call.type().stringValue().startsWith("([") ? inside : given).isEmpty();
   }
 
   private boolean hashesUnsteady(Instruction next, ClassModel owner, BitSet given, BitSet inside) {
@@ -146,7 +223,7 @@ final class IdentityHashes {
         && (call.type().equalsString("()I") || nameOf(call).equals("java/util/Objects.hashCode"));
   }
 
-  private static String nameOf(InvokeInstruction call) {
+  static String nameOf(InvokeInstruction call) {
     return call.owner().asInternalName() + "." + call.name().stringValue();
   }
 
@@ -155,6 +232,8 @@ final class IdentityHashes {
     return switch (instruction) {
       case NewObjectInstruction created -> created.className().asSymbol().descriptorString();
       case TypeCheckInstruction cast -> cast.type().asSymbol().descriptorString();
+      // A function counts as what it gives.
+      case InvokeDynamicInstruction lambda -> typeAsUsed(lambda).returnType().descriptorString();
       case FieldInstruction field -> typeOf(Member.of(field.field()), field.typeSymbol());
       case InvokeInstruction call ->
           typeOf(Member.of(call.method()), call.typeSymbol().returnType());
@@ -218,7 +297,7 @@ final class IdentityHashes {
           .noneMatch(from -> from.owner().matches("java/util/\\w*(List|Set|Map)"));
     }
     var own = new IdentityHashes(code, unsteadyClasses);
-    own.follow(hashCode, new BitSet(), new BitSet());
-    return !own.problems.isEmpty();
+    own.follow(hashCode);
+    return !own.hashingLines.isEmpty();
   }
 }

@@ -20,35 +20,52 @@ import java.util.Set;
  * beginning makes one read a field that is not yet set, so each beginning is walked through first.
  */
 final class Initializers {
+  /** Which lambdas a walk takes to run where they are made. Any may be kept for later instead. */
+  private enum Lambdas {
+    NONE,
+    OF_STREAMS,
+    ALL
+  }
+
   private final ProgramCode code;
+  private final Lambdas lambdas;
   private final Set<String> begun;
   private final Set<Member> unset = new HashSet<>();
   private final Set<MethodModel> walked = new HashSet<>();
   private boolean readsUnset;
 
-  private Initializers(ProgramCode code, Set<String> done) {
+  private Initializers(ProgramCode code, Set<String> done, Lambdas lambdas) {
     this.code = code;
     this.begun = new HashSet<>(done);
+    this.lambdas = lambdas;
   }
 
   /** The classes to initialize in turn; each brings on those that it uses. */
   static List<String> order(ProgramCode code) {
     var order = new ArrayList<String>();
-    Set<String> done = Set.of();
-    for (int before = -1; before < order.size(); ) {
-      before = order.size();
+    var done = new HashSet<String>();
+    // A beginning that is safe whichever lambdas run goes before one that needs some to wait.
+    List<Lambdas> all = List.of(Lambdas.values());
+    for (int cases = all.size(); cases > 0; ) {
+      int before = order.size();
       for (ClassModel type : code.classes().values()) {
         String name = type.thisClass().asInternalName();
         if (done.contains(name) || initializer(type).isEmpty()) continue;
-        var trial = new Initializers(code, done);
-        trial.initialize(name);
-        if (!trial.readsUnset) {
+        if (all.stream().limit(cases).noneMatch(run -> trial(code, done, run, name).readsUnset)) {
           order.add(name);
-          done = trial.begun;
+          done.addAll(trial(code, done, Lambdas.NONE, name).begun);
+          if (cases < all.size()) break;
         }
       }
+      cases = order.size() > before ? all.size() : cases - 1;
     }
     return order;
+  }
+
+  private static Initializers trial(ProgramCode code, Set<String> done, Lambdas run, String first) {
+    var trial = new Initializers(code, done, run);
+    trial.initialize(first);
+    return trial;
   }
 
   private static Optional<MethodModel> initializer(ClassModel type) {
@@ -87,7 +104,9 @@ final class Initializers {
 
   private void walk(MethodModel method) {
     if (!walked.add(method)) return;
-    for (Instruction next : ProgramCode.instructions(method)) {
+    List<Instruction> body = ProgramCode.instructions(method);
+    for (int i = 0; i < body.size(); i++) {
+      Instruction next = body.get(i);
       switch (next) {
         case NewObjectInstruction created -> initialize(created.className().asInternalName());
         case FieldInstruction field when field.opcode() == Opcode.GETSTATIC -> {
@@ -96,16 +115,22 @@ final class Initializers {
           readsUnset |= unset.contains(declared);
         }
         case FieldInstruction field -> unset.remove(Member.of(field.field()));
-        // A lambda is mostly kept for later, when all is set.
-        case InvokeDynamicInstruction _ -> {}
+        case InvokeDynamicInstruction _ -> {
+          if (runs(body, i)) Member.usedBy(next).forEach(this::call);
+        }
         default -> Member.usedBy(next).forEach(this::call);
       }
     }
   }
 
+  private boolean runs(List<Instruction> body, int lambda) {
+    return lambdas == Lambdas.ALL
+        || (lambdas == Lambdas.OF_STREAMS && HiddenState.runsAtOnce(body, lambda));
+  }
+
   private void call(Member callee) {
     for (MethodModel method : code.targets(callee)) {
-      if (method.flags().has(AccessFlag.STATIC)) {
+      if (method.flags().has(AccessFlag.STATIC) || callee.name().equals("<init>")) {
         initialize(ProgramCode.memberOf(method).owner());
       }
       walk(method);

@@ -17,11 +17,18 @@ import java.util.regex.Pattern;
  * @param end the end of a range of keys, or 0 if they are hashed
  * @param shares those of the space's tiers
  * @param tier the tier that has these keys, or {@link PartitionTable#ACROSS_TIERS}
+ * @param isEarly whether half a surrogate pair counts as {@code ?}, as the stored keys of a program
+ *     from 0.3.0 or before need
  */
-record Keying<K>(Class<K> type, long end, List<Integer> shares, int tier) implements Keys<K> {
+record Keying<K>(Class<K> type, long end, List<Integer> shares, int tier, boolean isEarly)
+    implements Keys<K> {
   private static final Pattern DESCRIBED =
       Pattern.compile(
           "(?:ranged\\((?<end>\\d+)\\)|hashed\\(.*\\))(?: in (?:tier (?<tier>\\d+)|(?<all>all)) of \\[(?<shares>[1-9]\\d*(?:, [1-9]\\d*)+)])?");
+
+  Keying(Class<K> type, long end, List<Integer> shares, int tier) {
+    this(type, end, shares, tier, false);
+  }
 
   boolean isInteger() {
     return type == Long.class || type == Integer.class;
@@ -34,8 +41,10 @@ record Keying<K>(Class<K> type, long end, List<Integer> shares, int tier) implem
     if (isInteger()) {
       return new Key(((Number) raw).longValue(), 0);
     }
+    Codec<K> codec = Codec.of(type);
+    byte[] bytes = isEarly ? codec.encode(type.cast(raw)) : codec.encodeExactly(type.cast(raw));
     // A digest is not reused: a rule's stack may overflow inside it, and leave it half fed.
-    var digest = new Input(Digests.sha256().digest(Codec.of(type).encodeExactly(type.cast(raw))));
+    var digest = new Input(Digests.sha256().digest(bytes));
     return new Key(digest.fixedLong(), digest.fixedLong());
   }
 
@@ -54,7 +63,7 @@ record Keying<K>(Class<K> type, long end, List<Integer> shares, int tier) implem
   }
 
   Keying<K> inTier(int other) {
-    return new Keying<>(type, end, shares, other);
+    return new Keying<>(type, end, shares, other, isEarly);
   }
 
   /** Enough of the keying with this description to find a key's partition. */

@@ -20,6 +20,7 @@ final class ProgramLoader extends ClassLoader {
       MethodHandles.empty(MethodType.methodType(void.class));
 
   final MutableCallSite checks = new MutableCallSite(NOTHING);
+  final boolean earlyEdition;
   private final Map<String, byte[]> classes;
   private boolean checking;
 
@@ -27,10 +28,12 @@ final class ProgramLoader extends ClassLoader {
    * Makes a loader.
    *
    * @param classes by internal name
+   * @param earlyEdition whether they were deployed by 0.3.0 or before
    */
-  ProgramLoader(Map<String, byte[]> classes) {
+  ProgramLoader(Map<String, byte[]> classes, boolean earlyEdition) {
     super("program-" + COUNT.incrementAndGet(), Program.class.getClassLoader());
     this.classes = classes;
+    this.earlyEdition = earlyEdition;
   }
 
   /** The program's own classes come first: the node may have others with the same names. */

@@ -82,7 +82,7 @@ public final class Programs {
     order.addAll(classes.keySet());
     JdkClasses.initializeFor(code);
     return start(() -> {
-      var loader = new ProgramLoader(classes);
+      var loader = new ProgramLoader(classes, code.isEarlyEdition());
       Watchdog.watch(loader);
       // An initializer that failed inside a task would break its class until the next restart.
       for (String name : order) {

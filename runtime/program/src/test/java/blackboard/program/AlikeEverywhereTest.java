@@ -3,6 +3,8 @@ package blackboard.program;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import blackboard.wire.codec.Codec;
+import blackboard.wire.space.Position;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -66,6 +68,10 @@ class AlikeEverywhereTest {
           static class A { static int f() { return 1; } } static class B extends A {} interface I { static int f() { return 2; } } static class C extends B implements I {} | C.f() | 1
           static class Fee { static final Fee USUAL = new Banded(); double cents; } static class Banded extends Fee { static final double RATE = Math.sqrt(4); Banded() { cents = RATE; } } | Fee.USUAL.cents | 2.0
           static class Z { static final int K = "ab".length(); static final A ONE = new A(); } static class A { static final int TWICE = 2 * Z.K; int v = TWICE; } | Z.ONE.v | 4
+          static class A { static final List<Integer> ALL = IntStream.of(1).mapToObj(i -> i * B.K).toList(); } static class B { static final int K = "ab".length(); static final Object ALL = A.ALL; } | B.ALL | [2]
+          static class A { static final Object ALL = Stream.of(1).collect(Collectors.toMap(i -> B.K, i -> i)); } static class B { static final int K = "ab".length(); static final Object ALL = A.ALL; } | B.ALL | {2=1}
+          static class A { static final Object ALL = f(() -> B.K); static Object f(Supplier<Object> s) { return s.get(); } } static class B { static final int K = "ab".length(); static final Object ALL = A.ALL; } | B.ALL | 2
+          static class A { static final Supplier<Object> LATER = () -> A.ALL; static final Object ALL = Stream.of(1).map(i -> B.K).toList(); } static class B { static final int K = "ab".length(); static final Object ALL = A.ALL; } | B.ALL | [2]
           ; | Stream.of(java.time.Instant.EPOCH.atZone(java.time.ZoneId.of("UTC"))).map(java.time.ZonedDateTime::toEpochSecond).toList() | [0]
           ; | java.time.ZoneId.of("Asia/Tokyo").getRules().getOffset(java.time.Instant.EPOCH) | +09:00
           static final BitSet B = BitSet.valueOf(new long[] {10}); | B.nextSetBit(0) | 1
@@ -127,6 +133,71 @@ class AlikeEverywhereTest {
           .hasMessageMatching("(?s)P.java:\\d: .*would differ between processes.*");
       assertThat(Programs.load(early(jar), null).types()).hasSize(1);
     }
+  }
+
+  @Test
+  void aKeyThatCutsASurrogatePairStaysWhereAnEarlierReleasePutIt() throws IOException {
+    byte[] jar =
+        Sources.jar(
+            folder,
+            "record Name(String text) {}",
+            "p.bag(Name.class, p.hashed(String.class), n -> n.text().substring(0, 1));");
+    byte[] name = Codec.of(String.class).encode("\uD83D\uDE00 Cy");
+    TupleType stored = Programs.load(early(jar), null).types().getFirst();
+    assertThat(stored.placeOf(name)).hasValue(new Position(stored.key("?"), 0));
+    assertThat(Programs.load(jar, null).types().getFirst().placeOf(name)).isEmpty();
+  }
+
+  private byte[] keyedByDays(String body) {
+    return Sources.jar(
+        folder,
+        """
+        record Plan(List<java.time.DayOfWeek> days, List<String> names) {}
+        record Kept(Set<java.time.DayOfWeek> days) { Kept { days = new HashSet<>(days); } }
+        static final Set<java.time.DayOfWeek> ALL = new HashSet<>(Arrays.asList(java.time.DayOfWeek.values()));
+        static <T> Set<T> setOf(List<T> all) { return new HashSet<>(all); }
+        static String show(Set<?> set) { return String.valueOf(set); }
+        """,
+        "p.table(Plan.class, p.hashed(String.class), t -> { " + body + " });");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "return t.days().stream().collect(Collectors.toSet()).toString();",
+        "return t.days().stream().skip(1).collect(Collectors.toCollection(HashSet::new)).toString();",
+        "return t.names().stream().map(java.time.DayOfWeek::valueOf).collect(Collectors.toSet()) + \"\";",
+        "return t.days().stream().collect(Collectors.groupingBy(d -> d)).keySet().toString();",
+        "return new HashSet<>(t.days()).stream().map(Enum::name).collect(Collectors.joining());",
+        "return new ArrayList<>(new HashSet<>(t.days())).get(0).name();",
+        "var m = new HashMap<Object, Integer>(); for (var d : t.days()) m.put(d, 1); return \"\" + m;",
+        "var s = new HashSet<Object>(); t.days().forEach(s::add); return s.toString();",
+        "for (var d : setOf(t.days())) return d.name(); return \"\";",
+        "return show(new HashSet<>(t.days()));",
+        "return new Kept(Set.copyOf(t.days())).days().toString();",
+        "return ALL.stream().filter(t.days()::contains).toList().toString();"
+      })
+  void aKeyMayNotFollowTheOrderOfHashedEnums(String body) {
+    assertThatThrownBy(() -> Programs.loadToDeploy(keyedByDays(body), null))
+        .hasMessageMatching("(?s)P.java:\\d: Plan's key or row would differ.*EnumSet.*");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "return t.days().stream().collect(Collectors.toCollection(TreeSet::new)).toString();",
+        "return t.days().stream().map(d -> d.name()).collect(Collectors.toSet()).toString();",
+        "return t.days().stream().collect(Collectors.groupingBy(d -> d.name())).toString();",
+        "return t.days().stream().collect(Collectors.groupingBy(d -> d, TreeMap::new, Collectors.counting())).toString();",
+        "return setOf(t.days()).size() + \"\" + ALL.containsAll(t.days()) + new HashSet<>(t.names());",
+        "return setOf(t.days()).stream().map(Enum::name).sorted().toList() + \"\" + EnumSet.copyOf(ALL);",
+        "return setOf(t.names()) + \"\" + setOf(t.days()).size() + setOf(t.names());",
+        "var l = new ArrayList<>(setOf(t.days())); Collections.sort(l); return l.toString();",
+        "var m = new HashMap<String, Object>(); m.put(\"a\", t.days()); return m.toString();",
+        "return new LinkedHashSet<>(t.days()) + \"\" + new TreeSet<>(ALL);"
+      })
+  void aKeyMayUseHashedEnumsWithoutTheirOrder(String body) {
+    assertThat(Programs.loadToDeploy(keyedByDays(body), null).types()).hasSize(1);
   }
 
   @Test

@@ -104,7 +104,20 @@ class ProgramsTest {
             "enum Color { RED, BLUE } record Tile(Color color) {}",
             "p.bag(Tile.class, p.hashed(Integer.class), t -> " + key + ");");
     assertThatThrownBy(() -> Programs.loadToDeploy(jar, null))
-        .hasMessageContaining("key or row would differ between processes");
+        .hasMessageMatching("(P.java:[24]: )?Tile's key or row would differ between processes.*");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"t -> new Object().toString()", "t -> \"\", t -> (\"\" + new int[0]).hashCode()"})
+  void anIdentityThatTheCodeHidesShowsBetweenTwoLoads(String functions) {
+    byte[] jar =
+        Sources.jar(
+            folder,
+            "record Tile(int size) {}",
+            "p.table(Tile.class, p.hashed(String.class), " + functions + ");");
+    assertThatThrownBy(() -> Programs.loadToDeploy(jar, null))
+        .hasMessageStartingWith("Tile's key or row would differ between processes");
   }
 
   @Test

@@ -73,7 +73,7 @@ class RetrialTest {
     Budget.keepReserve();
     Reserve.renew();
     if (!args[0].equals("unwatched")) {
-      Watchdog.watch(new ProgramLoader(Map.of()));
+      Watchdog.watch(new ProgramLoader(Map.of(), false));
     }
     List<CompletableFuture<String>> pieces = new ArrayList<>();
     switch (args[0]) {

@@ -24,6 +24,12 @@ class OldBytesTest {
 
     record Hits(long page, long count) {}
 
+    record Offer(long item, long price) {}
+
+    record Tab(long id, long paid) {}
+
+    record Note(long id, long views) {}
+
     record Job(long id) {}
 
     record Table(long id, @Packed int[] first, int[] second) {}
@@ -33,6 +39,9 @@ class OldBytesTest {
       var ids = rules.hashed(Long.class);
       rules.table(Account.class, ids, Account::id);
       rules.bag(Hits.class, ids, Hits::page);
+      rules.bag(Offer.class, ids, Offer::item).merge((w, a) -> a.price < w.price ? a : w);
+      rules.bag(Tab.class, ids, Tab::id).merge((w, a) -> new Tab(w.id, w.paid + a.paid));
+      rules.bag(Note.class, ids, Note::id).merge((_, a) -> a);
       rules.bag(Job.class, ids, Job::id);
       rules.table(Table.class, ids, Table::id);
     }
@@ -46,6 +55,12 @@ class OldBytesTest {
     }
 
     record Hits(long page, long count, String title, long bonus) {}
+
+    record Offer(long item, long price, String payTo) {}
+
+    record Tab(long id, long paid, long owed) {}
+
+    record Note(long id, long views, String title) {}
 
     record Job(long id, String tier) {
       Job {
@@ -64,6 +79,11 @@ class OldBytesTest {
       rules
           .bag(Hits.class, ids, Hits::page)
           .merge((w, a) -> new Hits(w.page, w.count + a.count, a.title, w.bonus + a.bonus));
+      rules.bag(Offer.class, ids, Offer::item).merge((w, a) -> a.price < w.price ? a : w);
+      rules
+          .bag(Tab.class, ids, Tab::id)
+          .merge((w, a) -> new Tab(w.id, w.paid + a.paid, w.owed + a.owed - a.paid));
+      rules.bag(Note.class, ids, Note::id).merge((_, a) -> a);
       rules.bag(Job.class, ids, Job::id);
       var tables = rules.table(Table.class, ids, Table::id);
       rules
@@ -113,17 +133,75 @@ class OldBytesTest {
         .hasMessageContaining("start a new one");
   }
 
+  private void assertHolds(AsyncSpace space, Record merged, Record... parked) {
+    assertThat(script.await(space.parked(10)).tasks()).hasSize(parked.length);
+    List<Record> all = List.copyOf(script.readAll(merged.getClass()));
+    assertThat(all).hasSize(1 + parked.length).contains(merged).containsAll(List.of(parked));
+  }
+
   @Test
   void aMergeKeepsAFieldThatOneSideLeftOutWithoutCountingItTwice() {
     AsyncSpace space = upgrade();
     script.await(space.write(new After.Hits(1, 1, "Home", 5)));
-    script.await(space.write(new Partial(new After.Hits(1, 1, "", 0), 2)));
-    assertThat(script.await(space.read(Match.of(After.Hits.class))))
-        .contains(new After.Hits(1, 2, "Home", 5));
+    script.await(space.write(new Partial(new After.Hits(1, 1, "Start", 0), 3)));
+    assertHolds(space, new After.Hits(1, 2, "Start", 5));
 
     script.await(space.write(new After.Hits(1, 1, "", 0)));
-    assertThat(script.await(space.read(Match.of(After.Hits.class))))
-        .contains(new After.Hits(1, 3, "", 5));
+    assertHolds(space, new After.Hits(1, 3, "", 5));
+  }
+
+  @Test
+  void anArrivalIsParkedIfItsMergeWouldEraseAFieldThatItLeftOut() {
+    AsyncSpace space = upgrade();
+    script.await(space.write(new After.Hits(1, 1, "Home", 5)));
+    script.await(script.space.write(new Before.Hits(1, 1)));
+    assertHolds(space, new After.Hits(1, 1, "Home", 5), new After.Hits(1, 1, "", 0));
+  }
+
+  @Test
+  void theWinnerOfAMergeGetsNoFieldOfTheLoser() {
+    script.await(script.space.write(new Before.Offer(1, 5)));
+    AsyncSpace space = upgrade();
+    script.await(space.write(new After.Offer(1, 9, "Bob")));
+    assertHolds(space, new After.Offer(1, 5, ""));
+
+    script.await(space.write(new After.Offer(1, 4, "Cy")));
+    script.await(script.space.write(new Before.Offer(1, 3)));
+    assertHolds(space, new After.Offer(1, 4, "Cy"), new After.Offer(1, 3, ""));
+  }
+
+  @Test
+  void nothingOfTheLoserIsAddedByARolledBackMergeEither() {
+    AsyncSpace space = upgrade();
+    script.await(space.write(new After.Offer(1, 9, "Bob")));
+    script.await(script.space.write(new Before.Offer(2, 5)));
+    script.await(
+        script.clients.upgrade(
+            script.await(script.clients.operator().currentMap()).space("test").orElseThrow().spec(),
+            new Before()));
+    script.runFor(Timeline.SECONDS);
+    script.await(script.space.write(new Before.Offer(1, 5)));
+    script.await(space.write(new After.Offer(2, 9, "Bob")));
+    assertThat(script.await(space.parked(10)).tasks()).hasSize(2);
+  }
+
+  @Test
+  void aComputedFieldIsNotOverwrittenWhenItEqualsTheDefault() {
+    AsyncSpace space = upgrade();
+    script.await(space.write(new After.Tab(1, 0, 100)));
+    script.await(script.space.write(new Before.Tab(1, 99)));
+    assertHolds(space, new After.Tab(1, 99, 1));
+
+    script.await(script.space.write(new Before.Tab(1, 1)));
+    assertHolds(space, new After.Tab(1, 99, 1), new After.Tab(1, 1, 0));
+  }
+
+  @Test
+  void aMergeThatAlwaysKeepsTheArrivalReplacesAsAWriteDoes() {
+    AsyncSpace space = upgrade();
+    script.await(space.write(new After.Note(1, 1, "Home")));
+    script.await(script.space.write(new Before.Note(1, 2)));
+    assertHolds(space, new After.Note(1, 2, "Home"));
   }
 
   @Test

@@ -27,6 +27,9 @@ public final class Tuples {
   private static final Codec<Integer> COUNTS = Codec.of(Integer.class);
 
   private static final String MERGE = "merge ";
+  private static final String UNCLEAR =
+      "the merge would drop an added field that only one side has; retry once the waiting tuple is"
+          + " gone, or with a merge that keeps the field";
 
   private Tuples() {}
 
@@ -121,22 +124,45 @@ public final class Tuples {
   private static Parcel fold(
       Schema schema, TupleType type, BinaryOperator<Object> merge, byte[] waiting, Parcel parcel) {
     Codec<Object> codec = type.codec();
-    Object arrival = codec.decode(parcel.bytes());
-    Object result = merge.apply(codec.decode(waiting), arrival);
+    byte[] arrived = parcel.bytes();
+    Object stored = codec.decode(waiting);
+    Object arrival = codec.decode(arrived);
+    Object result = merge.apply(stored, arrival);
     byte[] bytes = codec.encode(result);
     AddedFields added = schema.addedFields(type.id());
-    if (added != null) {
-      UnaryOperator<byte[]> asRead = tuple -> codec.encode(codec.decode(tuple));
-      // A merge that just keeps the arrival replaces the tuple, as a write replaces a row.
-      boolean replaces = result == arrival && Arrays.equals(bytes, asRead.apply(parcel.bytes()));
-      bytes =
-          replaces
-              ? added.complete(parcel.bytes(), waiting)
-              : AddedFields.join(
-                  added.merged(bytes, waiting, parcel.bytes(), asRead),
-                  unmerged(added, type, waiting, parcel.bytes()));
+    if (added == null) {
+      return Parcel.of(type, result, bytes);
     }
-    return Parcel.of(type, result, bytes);
+    UnaryOperator<byte[]> asRead = tuple -> codec.encode(codec.decode(tuple));
+    boolean mayErase = added.mayErase(bytes, waiting, arrived, asRead);
+    if (result == arrival && Arrays.equals(bytes, asRead.apply(arrived))) {
+      boolean inherits = mayErase || (type.wouldLoseData(waiting) && !added.isWhole(arrived));
+      if (inherits && !keepsAnyArrival(codec, merge, arrived, waiting)) {
+        throw new IllegalStateException(UNCLEAR);
+      }
+      return Parcel.of(type, result, added.complete(arrived, waiting));
+    }
+    if (mayErase || (result == stored && type.wouldLoseData(arrived))) {
+      throw new IllegalStateException(UNCLEAR);
+    }
+    return Parcel.of(
+        type,
+        result,
+        AddedFields.join(
+            added.trimmed(bytes, waiting, arrived, asRead),
+            unmerged(added, type, waiting, arrived)));
+  }
+
+  /**
+   * Tries a merge that kept the arrival with the sides swapped. If it does so again, it replaces
+   * the tuple as a write replaces a row. Otherwise it chose a winner, which must get nothing of the
+   * loser's.
+   */
+  @SuppressWarnings("ReferenceEquality") // As in fold.
+  private static boolean keepsAnyArrival(
+      Codec<Object> codec, BinaryOperator<Object> merge, byte[] first, byte[] second) {
+    Object arrival = codec.decode(second);
+    return merge.apply(codec.decode(first), arrival) == arrival;
   }
 
   /** The fields that a rolled-back merge does not know, if one choice of them loses nothing. */
