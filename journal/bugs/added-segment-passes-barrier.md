@@ -12,6 +12,7 @@ anywhere: past a barrier, or through a zone from its mouth.
 through traffic. It does not leave from a copy that has been stopped by a barrier, or has come out of a zone.
 
 **Cost.** The map must be loaded again to get the flags; without them the edges are as before, so `reset` still finds those that
-were added. A segment that is added inside a zone is still an open road, which can join the zone to the network.
+were added. A segment that was added inside a zone could still join it to the network, until
+[added-segment-opens-zone](added-segment-opens-zone.md).
 
 **Test.** `MapRulesTest.anAddedSegmentLeadsToABarrierButNotPastIt` and `anAddedSegmentAtAZonesMouthSendsNoTrafficThroughIt`.

@@ -11,6 +11,7 @@ network, so the car counted as through traffic. Where the segment led only into 
 **Fix.** A trip from a node begins as leaving if any of its segments does not lead back to the network by open roads. This was
 already so for local segments.
 
-**Cost.** A trip from such a fork may leave through the zone, as one from a zone's mouth may. The map must be loaded again.
+**Cost.** A trip from such a fork may leave through the zone, as one from a zone's mouth may;
+[fork-start-crosses-zone](fork-start-crosses-zone.md) ended that. The map must be loaded again.
 
 **Test.** `RandomMapsTest.destinationOnlyRoadsCutNothingOff`. It was not shown on real processes.

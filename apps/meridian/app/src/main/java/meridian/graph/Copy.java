@@ -23,18 +23,40 @@ public final class Copy {
   /** Nor may it end partway along the edges that lead here. */
   public static final int BY_DETOUR = 32;
 
-  /** At a zone's mouth, a car that came by an open road and may take any turn. */
-  public static final int THROUGH = 64;
+  /** Added segments bring cars here that are in the same part of their trip. Any turn is open. */
+  public static final int ENTRY = 64;
 
   /** The node can be reached, but not passed. */
   public static final int BARRIER = 128;
 
-  private static final int FLAG_BITS = 8;
+  /** The car is not on the open network yet, and may pass zones to get there. */
+  public static final int LEAVING = 256;
+
+  /** The car has gone from the open network into a zone, and may not return. */
+  public static final int ARRIVING = 512;
+
+  /** Trips begin at the heads of these edges if they start partway along the segment. */
+  public static final int PARTWAY = 1024;
+
+  /** On a map with zones, no road joins the node to the largest part. */
+  public static final int APART = 2048;
+
+  /** Stored labels have this many flags below the id, so the others lie above it. */
+  private static final int LOW_FLAG_BITS = 8;
+
+  private static final int LOW_FLAGS = (1 << LOW_FLAG_BITS) - 1;
+
+  /** A map's ids are below 2 * 10^15. */
+  private static final int ID_BITS = 51;
 
   private Copy() {}
 
   public static long label(long id, int flags) {
-    return ~((id << FLAG_BITS) | flags);
+    return ~((id << LOW_FLAG_BITS) | bits(flags));
+  }
+
+  private static long bits(int flags) {
+    return (flags & LOW_FLAGS) | ((long) (flags & ~LOW_FLAGS) << ID_BITS);
   }
 
   public static boolean isCopy(long label) {
@@ -42,11 +64,11 @@ public final class Copy {
   }
 
   public static long id(long label) {
-    return isCopy(label) ? ~label >>> FLAG_BITS : label;
+    return isCopy(label) ? (~label >>> LOW_FLAG_BITS) & ((1L << ID_BITS) - 1) : label;
   }
 
   public static boolean has(long label, int flag) {
-    return isCopy(label) && (~label & flag) != 0;
+    return isCopy(label) && (~label & bits(flag)) != 0;
   }
 
   /** True of exactly one of the edges into which a segment is split. */

@@ -245,8 +245,12 @@ final class Release {
           }
         };
     Catalog catalog = new Assembly(plan, next, depot, progress).build(firstCell).orElseThrow();
-    job.source()
-        .ifPresent(source -> upload.all(TrafficBatch.of(source.unloading(), next).tuples()));
+    if (job.source().isPresent()) {
+      // A map that was given up during its upload has parts of cells, on which work would fail.
+      // One that is given up after this look is deleted whole, and work for it is dropped.
+      own();
+      upload.all(TrafficBatch.of(job.source().get().unloading(), next).tuples());
+    }
     // The carried rows take other channels, so these must be in a finished run before them.
     own();
     space.write(catalog.at(Catalog.spareKey(next.map())));

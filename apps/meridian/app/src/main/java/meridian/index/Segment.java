@@ -2,6 +2,7 @@ package meridian.index;
 
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import java.util.function.LongUnaryOperator;
 import meridian.graph.Copy;
 import meridian.rules.Names;
@@ -54,29 +55,51 @@ public record Segment(long[] tails, long[] heads, boolean loaded) {
     if (from[0] == to[0]) {
       return new Segment(from, to, false);
     }
-    long[] starts =
-        Arrays.stream(from).filter(tail -> mayLeave(labels.applyAsLong(tail))).toArray();
-    long[] ends = new long[starts.length];
-    Arrays.fill(ends, arrival(to, labels));
-    return new Segment(starts, ends, false);
-  }
-
-  /** Whether a car in this state may take an added segment. */
-  private static boolean mayLeave(long label) {
-    return Copy.has(label, Copy.START) || !Copy.has(label, Copy.BARRIER | Copy.UNFINISHED);
+    for (long tail : from) {
+      entry(labels.applyAsLong(tail), to, labels)
+          .ifPresent(head -> {
+            tails.add(tail);
+            heads.add(head);
+          });
+    }
+    return new Segment(tails.toArray(), heads.toArray(), false);
   }
 
   /**
-   * Where an added segment ends. The first copy, where trips begin, may pass barriers and zones.
+   * Where an added segment brings a car with this label, if it may take one. The segment is an open
+   * road, so the car keeps what it may do about zones. The first copy always may take it.
    */
-  private static long arrival(long[] copies, LongUnaryOperator labels) {
-    if (Copy.has(labels.applyAsLong(copies[0]), Copy.BARRIER)) {
-      long nodeItself = copies[0] - 1;
-      return nodeItself;
+  private static OptionalLong entry(long car, long[] copies, LongUnaryOperator labels) {
+    if (!Copy.has(car, Copy.START)
+        && Copy.has(car, Copy.BARRIER | Copy.UNFINISHED | Copy.PARTWAY)) {
+      return OptionalLong.empty();
     }
+    long first = labels.applyAsLong(copies[0]);
+    if (Copy.has(first, Copy.BARRIER)) {
+      long nodeItself = copies[0] - 1;
+      return OptionalLong.of(nodeItself);
+    }
+    // A car from another part of the map has yet to reach the network of this one.
+    boolean leaving =
+        Copy.has(car, Copy.LEAVING) || Copy.has(car, Copy.APART) != Copy.has(first, Copy.APART);
+    if (!leaving && Copy.has(car, Copy.ARRIVING)) {
+      return entryFor(Copy.ARRIVING, copies, labels);
+    }
+    long through = entryFor(0, copies, labels).orElse(copies[0]);
+    return OptionalLong.of(
+        leaving ? entryFor(Copy.LEAVING, copies, labels).orElse(through) : through);
+  }
+
+  /** The phase is the flag for leaving or arriving, or neither. */
+  private static OptionalLong entryFor(int phase, long[] copies, LongUnaryOperator labels) {
+    int others = (Copy.LEAVING | Copy.ARRIVING) & ~phase;
     return Arrays.stream(copies)
-        .filter(copy -> Copy.has(labels.applyAsLong(copy), Copy.THROUGH))
-        .findFirst()
-        .orElse(copies[0]);
+        .filter(copy -> {
+          long label = labels.applyAsLong(copy);
+          return Copy.has(label, Copy.ENTRY)
+              && (phase == 0 || Copy.has(label, phase))
+              && !Copy.has(label, others);
+        })
+        .findFirst();
   }
 }

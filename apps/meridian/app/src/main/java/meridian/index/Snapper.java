@@ -60,7 +60,8 @@ final class Snapper {
     }
     boolean connected =
         end == Snap.End.START
-            ? Copy.standsForSegment(tailLabel, headLabel) && !Copy.has(headLabel, Copy.NO_WAY_OUT)
+            ? (Copy.standsForSegment(tailLabel, headLabel) || Copy.has(tailLabel, Copy.PARTWAY))
+                && !Copy.has(headLabel, Copy.NO_WAY_OUT)
             : !Copy.has(tailLabel, Copy.NO_WAY_IN);
     if (connected || !onlyConnected) {
       Snap snap = project(atlas.spot(tail), atlas.spot(head), connected);

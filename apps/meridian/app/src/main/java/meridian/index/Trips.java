@@ -113,7 +113,6 @@ record Trips(Tables tables, Nodes nodes) {
     return best;
   }
 
-  /** A car that starts has no past, so it takes the edge of the first copy, which has none. */
   private Stop start(Snap snap) {
     if (snap.isNode()) {
       return new Stop(List.of(), List.of(new Leg(nodes.start(snap.from()), 0, NO_NODE)));
@@ -123,8 +122,18 @@ record Trips(Tables tables, Nodes nodes) {
         sides,
         sides.stream()
             .map(side ->
-                new Leg(side.edges().heads()[0], side.weight() - side.before(), side.from()))
+                new Leg(departure(side.edges()), side.weight() - side.before(), side.from()))
             .toList());
+  }
+
+  /** A car that starts has no past, like the first copy, but may have a copy of its own. */
+  private long departure(Segment edges) {
+    int edge =
+        IntStream.range(1, edges.tails().length)
+            .filter(one -> Copy.has(tables.label(edges.tails()[one]), Copy.PARTWAY))
+            .findFirst()
+            .orElse(0);
+    return edges.heads()[edge];
   }
 
   private Stop finish(Snap snap) {

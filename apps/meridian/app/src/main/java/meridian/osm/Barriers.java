@@ -35,12 +35,19 @@ final class Barriers {
     if ("yes".equals(tags.get("locked"))) {
       return Verdict.closed("with a barrier", tags, "locked");
     }
-    // On any other node, a width is that of a hump, a crossing or the like.
     Verdict opening =
-        tags.containsKey("barrier")
-            ? SizeLimits.judge(tags, "width", SizeLimits.WIDTH_METRES)
-            : Verdict.OPEN;
+        hasOpening(tags) ? SizeLimits.judge(tags, "width", SizeLimits.WIDTH_METRES) : Verdict.OPEN;
     return judge(tags, "forward").and(judge(tags, "backward")).and(opening);
+  }
+
+  /** On any other node, a width is that of a hump, a kerb, a crossing or the like. */
+  private static boolean hasOpening(Map<String, String> tags) {
+    String kind = tags.getOrDefault("barrier", "no");
+    return !kind.equals("no") && !kind.equals("kerb") && !isCrossing(tags);
+  }
+
+  private static boolean isCrossing(Map<String, String> tags) {
+    return "crossing".equals(tags.get("highway"));
   }
 
   private static Verdict judge(Map<String, String> tags, String direction) {
@@ -55,8 +62,7 @@ final class Barriers {
     // A crossing's kerbs are beside the road, though mapped on it.
     boolean lowKerb =
         kind.equals("kerb")
-            && (LOW_KERBS.contains(tags.getOrDefault("kerb", ""))
-                || "crossing".equals(tags.get("highway")));
+            && (LOW_KERBS.contains(tags.getOrDefault("kerb", "")) || isCrossing(tags));
     return lowKerb || PASSABLE.contains(kind)
         ? Verdict.OPEN
         : Verdict.closed("with a barrier", tags, "barrier");

@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.LongHashSet;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import meridian.graph.Copy;
 
 /**
@@ -17,6 +18,8 @@ final class OpenNetworks {
 
   /** The separate part that each state is in. A barrier may stand in two. */
   private final int[] regions;
+
+  private final int largestRegion;
 
   private final BitSet regionsWithOne = new BitSet();
 
@@ -49,6 +52,9 @@ final class OpenNetworks {
     tails = links.tails();
     IntPredicate inside = move -> some.test(tails[move]) && some.test(states.heads.get(move));
     regions = links.keeping(inside).weakParts();
+    int[] sizes = Links.sizes(regions);
+    largestRegion =
+        IntStream.range(0, sizes.length).reduce(0, (a, b) -> sizes[b] > sizes[a] ? b : a);
     Links open = links.keeping(move -> inside.test(move) && !isLocal(move));
     var core = new BitSet();
     int[] parts = open.strongParts();
@@ -131,6 +137,10 @@ final class OpenNetworks {
   /** Whether the state's region has a network. */
   boolean isAround(int state) {
     return regionsWithOne.get(regions[state]);
+  }
+
+  boolean isApart(int state) {
+    return regions[state] != largestRegion;
   }
 
   boolean leadsToOne(int state) {

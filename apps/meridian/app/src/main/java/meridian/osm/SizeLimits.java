@@ -25,6 +25,10 @@ final class SizeLimits {
 
   private static final Pattern FEET = Pattern.compile("(\\d+) ?' ?(?:(\\d+(?:\\.\\d+)?) ?\")?");
   private static final Pattern AMOUNT = Pattern.compile("(\\d+(?:[.,]\\d+)?) ?([a-z]*)");
+
+  /** In these small units, a comma before three digits sets off thousands. */
+  private static final Pattern THOUSANDS = Pattern.compile("\\d{1,3}(?:,\\d{3})+ ?(?:kg|lbs)");
+
   private static final Map<String, Double> UNITS =
       Map.of(
           "", 1.0, "m", 1.0, "cm", 0.01, "ft", 0.3048, "t", 1.0, "kg", 0.001, "lbs", 0.0004536,
@@ -60,7 +64,8 @@ final class SizeLimits {
       double inches = feet.group(2) == null ? 0 : Double.parseDouble(feet.group(2));
       return (Double.parseDouble(feet.group(1)) * 12 + inches) * 0.0254;
     }
-    Matcher amount = AMOUNT.matcher(text);
+    Matcher amount =
+        AMOUNT.matcher(THOUSANDS.matcher(text).matches() ? text.replace(",", "") : text);
     return amount.matches()
         ? Double.parseDouble(amount.group(1).replace(',', '.'))
             * UNITS.getOrDefault(amount.group(2), 0.0)

@@ -38,6 +38,10 @@ final class States {
     return (flags.get(state) & flag) != 0;
   }
 
+  void mark(int state, int more) {
+    flags.set(state, flags.get(state) | more);
+  }
+
   void move(int segment, int head) {
     segments.add(segment);
     heads.add(head);

@@ -134,6 +134,72 @@ class MapRulesTest {
     assertThat(index.route(1, 8, true).path()).containsExactly(1, 2, 6, 4, 8);
   }
 
+  /** The open road is 7-1-3-4-5-6, and a zone 2-10-11-12-5 cuts it short by way of 1-2. */
+  private RoadIndex loadShortcut(String street) {
+    map.node(7, -2, -3, "").node(1, -2, 0, "").node(3, 0, 20, "").node(4, 6, 20, "");
+    map.node(5, 6, 0, "").node(6, 8, 0, "").node(2, 0, 0, "");
+    map.node(10, 2, 0, "").node(11, 3, 1, "").node(12, 4, 0, "");
+    map.way(1, "highway=road", 7, 1, 3, 4, 5, 6).way(2, "highway=road," + street, 1, 2);
+    map.way(3, "highway=road,access=destination", 2, 10, 11, 12, 5);
+    space.load(map.read(folder), List.of(), CellTree.Sizes.USUAL);
+    return new RoadIndex(space);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"''", "access=destination"})
+  void aTripFromAForkKeepsOutOfAZoneThatOnlyTripsFromItsStreetNeed(String spur) {
+    map.node(8, -3, 0, "").way(4, "highway=road," + spur, 1, 8);
+    RoadIndex index = loadShortcut("oneway=yes");
+    assertThat(index.route(1, 6, true).path()).containsExactly(1, 3, 4, 5, 6);
+    assertThat(index.route(8, 6, true).path()).containsExactly(8, 1, 3, 4, 5, 6);
+    assertThat(index.route(1, 11, true).path()).containsExactly(1, 2, 10, 11);
+    Snap partway = index.snap(-1000, 0, Snap.End.START).orElseThrow();
+    Snap end = index.snap(8000, 0, Snap.End.FINISH).orElseThrow();
+    assertThat(partway.connected()).isTrue();
+    assertThat(index.route(partway, end, true).path()).containsExactly(1, 2, 10, 11, 12, 5, 6);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,2", "1,10", "12,10", "10,12", "11,1", "12,2", "11,6", "7,11"})
+  void aSegmentAddedInOrBesideAZoneServesOnlyTheTripsThatNeedTheZone(long from, long to) {
+    RoadIndex index = loadShortcut("oneway=-1");
+    add(index, from, to);
+    assertThat(index.route(7, 6, true).path()).containsExactly(7, 1, 3, 4, 5, 6);
+    assertThat(index.route(6, 7, true).path()).containsExactly(6, 5, 4, 3, 1, 7);
+    assertThat(index.route(from, to, true).path()).containsExactly(from, to);
+  }
+
+  @Test
+  void carsThatLeaveAZoneOrArriveInItTakeItsAddedSegments() {
+    RoadIndex index = loadShortcut("oneway=-1");
+    add(index, 12, 10);
+    assertThat(index.route(6, 2, true).path()).containsExactly(6, 5, 12, 10, 2);
+    assertThat(index.route(12, 7, true).path()).containsExactly(12, 10, 2, 1, 7);
+    add(index, 7, 11);
+    add(index, 10, 4);
+    assertThat(index.route(1, 10, true).path()).containsExactly(1, 7, 11, 10);
+    assertThat(index.route(11, 3, true).path()).containsExactly(11, 10, 4, 3);
+  }
+
+  @Test
+  void addedSegmentsJoinAnIslandToAZone() {
+    map.node(20, 3, -5, "").node(21, 4, -5, "").way(4, "highway=road", 20, 21);
+    RoadIndex index = loadShortcut("oneway=-1");
+    add(index, 12, 20);
+    add(index, 20, 12);
+    assertThat(index.route(6, 21, true).path()).containsExactly(6, 5, 12, 20, 21);
+    assertThat(index.route(21, 6, true).path()).containsExactly(21, 20, 12, 5, 6);
+  }
+
+  @Test
+  void addedSegmentsMakeAWayThroughOpenRoadsThatLayBehindAZone() {
+    map.node(20, 3, -5, "").node(21, 4, -5, "").way(4, "highway=road", 11, 20, 21);
+    RoadIndex index = loadShortcut("oneway=-1");
+    add(index, 1, 20);
+    add(index, 21, 5);
+    assertThat(index.route(7, 6, true).path()).containsExactly(7, 1, 20, 21, 5, 6);
+  }
+
   @Test
   void anOnlyTurnThatLeavesTheExtractStillBansTheOthers() {
     map.way(5, "highway=road", 2, 99)

@@ -11,18 +11,24 @@ import blackboard.client.Space;
 import blackboard.node.Embedded;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import meridian.cut.Overview;
+import meridian.graph.Block;
 import meridian.graph.Columns;
 import meridian.graph.EdgeList;
 import meridian.graph.Graph;
+import meridian.graph.GraphParts;
 import meridian.graph.Pace;
 import meridian.graph.StoredParts;
+import meridian.graph.TrafficRow;
 import meridian.rules.Catalog;
 import meridian.rules.Change;
 import meridian.rules.Edit;
 import meridian.rules.IdPage;
 import meridian.rules.Meridian;
+import meridian.rules.Weights;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -117,6 +123,75 @@ class RivalLoadersTest {
           };
       loader(node, rival).load(road(1), List.of(), false);
       assertThat(cluster.space(SPACE).count(Match.of(Catalog.class))).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void anOvertakenReleaseSendsNoWorkToACellThatIsHalfDeleted() {
+    try (Embedded node = Embedded.start()) {
+      loader(node, _ -> {}).load(road(1), List.of(), false);
+      Space space = node.client().space(SPACE, new Meridian());
+      Catalog first = space.read(Match.of(Catalog.class).at(Catalog.KEY)).orElseThrow();
+      var overtaken = new AtomicBoolean();
+      Runnable overtakeOnceCellsAreSaved =
+          () -> {
+            space.freshVersion();
+            List<Weights> late =
+                space.scan(Match.of(Weights.class)).filter(row -> !first.has(row.cell())).toList();
+            if (!late.isEmpty() && !overtaken.getAndSet(true)) {
+              loader(node, _ -> {}).load(road(2), List.of(), true);
+              // As when a batch that was on its way begins in the middle of a cell.
+              space.write(late);
+            }
+          };
+      var added = new TrafficRow(1, 2, Edit.Traffic.UNLOAD);
+      var job =
+          new Loader.Job(
+              new Watched(
+                  StoredParts.of(road(1), StoredParts.BLOCK_SIZE, Columns.TEMPORARY),
+                  overtakeOnceCellsAreSaved),
+              List.of(),
+              true,
+              Leftovers.IGNORED,
+              Share.ALL,
+              Columns.TEMPORARY,
+              Optional.empty(),
+              Optional.of(new ServedGraph.Source(first.map(), List.of(added))));
+
+      assertThatThrownBy(() -> loader(node, _ -> {}).load(job))
+          .hasMessageContaining("changed nothing");
+      assertThat(space.freshVersion().parked()).isZero();
+    }
+  }
+
+  /** A loader asks for ids by rank after it has saved its cells. */
+  private record Watched(GraphParts parts, Runnable beforeId) implements GraphParts {
+    @Override
+    public int[] starts() {
+      return parts.starts();
+    }
+
+    @Override
+    public Block block(int index) {
+      return parts.block(index);
+    }
+
+    @Override
+    public boolean hasCoordinates() {
+      return parts.hasCoordinates();
+    }
+
+    @Override
+    public int vertexOf(long id) {
+      return parts.vertexOf(id);
+    }
+
+    @Override
+    public long idAt(int rank) {
+      if (rank == 0) {
+        beforeId.run();
+      }
+      return parts.idAt(rank);
     }
   }
 

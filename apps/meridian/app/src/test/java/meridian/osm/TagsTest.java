@@ -132,11 +132,20 @@ class TagsTest {
           barrier=height_restrictor,maxheight=1.8 > CLOSED
           barrier=gate,width=1.2 > CLOSED
           barrier=gate,width=3 > OPEN
+          barrier=kerb,kerb=lowered,width=1.5 > OPEN
+          highway=crossing,barrier=kerb,width=1.5 > OPEN
+          barrier=no,width=1 > OPEN
           traffic_calming=hump,width=0.5 > OPEN
           motor_vehicle=no > CLOSED
           highway=traffic_signals > OPEN
           """)
   void aNodeIsPassedAsItsTagsSay(String tags, Access access) {
     assertThat(Barriers.judge(tags(tags)).access()).isEqualTo(access);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'10,000 lbs', OPEN", "'3,500 kg', OPEN", "'1,500 kg', CLOSED", "'1,500', CLOSED"})
+  void aCommaInPoundsOrKilogramsSetsOffThousands(String limit, Access access) {
+    assertThat(SizeLimits.judge(Map.of("maxweight", limit), "forward").access()).isEqualTo(access);
   }
 }
