@@ -30,13 +30,15 @@ ends the handover with one `EndHandover`, which holds the tuples that go back, u
 | Tasks, writes and reads at a key of a table, of a merged or `inOrder()` bag, or of one that a rule reads with `all` | The handover holds the key, as a reservation does. It goes to the head of the line, since a take that had queued for the key would else hand it to the next writer. A trigger at such a key waits too. |
 | Snapshots, and so counts, scans, backups and every "none" | The take's version cannot close: an open handover counts as a chunk on its way. A return is logged among the late chunks, so the snapshot has the tuple. |
 | A run | Takes are made just before its writes enter, and those now wait for the handovers. |
-| `await`, and an upgrade | The partition is not quiet while a handover that is older than the question is open. Counting all would let busy takers put the answer off for ever. |
+| `await`, and an upgrade | The partition is not quiet while a handover that is older than the question is open. Counting all would let busy takers put the answer off for ever. For `await` a younger one counts too [if a rule could want its tuples](bugs/await-finishes-beside-cancelled-take.md). |
+| A deploy's check of the stored tuples | A hold [begins no handover](bugs/held-space-refuses-return.md), and the check waits for those that are open. |
 
 The keys of other bags are not held, since that would make the workers of one queue take turns, a round trip each. There a younger tuple may be taken or fire while an
-older one is away, as beside a lease. A merged bag's arrivals from other partitions do not queue for keys either; a tuple that goes back is folded in beneath them.
+older one is away, as beside a lease. A merged bag's arrivals do not queue for keys either. They are [stored unmerged](bugs/cancelled-take-regroups-merge.md) until the handover ends.
 
 The 3 s of a handover are counted as three turns of a second, each from the end of the last, and afresh by a new leader. With one deadline, a leader that was
-itself stopped would end handovers whose answers lay in its socket. For a like reason those answers pass the queue of other calls.
+itself stopped would end handovers whose answers lay in its socket. For a like reason those answers pass the queue of other calls,
+and the time [starts afresh after a cut](bugs/cut-outlasts-handover.md) that has held up clients.
 
 ## The taker's side
 

@@ -180,6 +180,68 @@ class CutsTest {
     assertThat(count).isCompleted();
   }
 
+  record Errand(long key) {}
+
+  record Errands() implements Program {
+    @Override
+    public void define(Rules rules) {
+      var keys = rules.ranged(Prefixes.KEYS);
+      rules.table(Place.class, keys, Place::key);
+      rules.bag(Errand.class, keys, Errand::key);
+    }
+  }
+
+  /** Makes the leaders patient by two slow cuts, and then begins one of five seconds. */
+  private void beginALongCut() {
+    for (long millis : List.of(2500L, 3300L)) {
+      deafenFor(millis * MILLIS);
+      script.await(script.space.freshVersion());
+    }
+    deafenFor(5 * SECONDS);
+    var _ = script.space.freshVersion();
+    script.runFor(150 * MILLIS);
+  }
+
+  @Test
+  void aHandoverDoesNotRunOutWhileACutKeepsItsReply() {
+    start(new Errands());
+    Match<Place> row = Match.of(Place.class).at(PROMPT);
+    script.await(other.write(new Place(PROMPT, 0, 0)));
+    beginALongCut();
+    var take = other.take(row);
+    script.runFor(100 * MILLIS);
+    var removed = script.space.remove(row, 0);
+    script.runFor(4 * SECONDS);
+    assertThat(take.cancel(false)).isTrue();
+    script.await(removed);
+    script.runFor(5 * SECONDS);
+
+    assertThat(script.readAll(Place.class)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLeaseRunsFromWhenACutLetsItsReplyGo(boolean isRenewed) {
+    start(new Errands());
+    Match<Errand> any = Match.of(Errand.class).at(PROMPT);
+    Duration term = Duration.ofSeconds(2);
+    script.await(other.write(new Errand(PROMPT)));
+    if (isRenewed) {
+      var held = script.await(other.lease(any, Duration.ofMinutes(1), Duration.ZERO));
+      beginALongCut();
+      script.await(other.renew(held.orElseThrow().lease(), term));
+    } else {
+      beginALongCut();
+      assertThat(script.await(other.lease(any, term, Duration.ZERO))).isPresent();
+    }
+
+    var next = script.space.lease(any, term, Duration.ofMinutes(1));
+    script.runFor(1500 * MILLIS);
+    assertThat(next).isNotDone();
+    script.runFor(SECONDS);
+    assertThat(next).isCompleted();
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {400, 4000})
   void aSnapshotMergesInTheOrderOfTheSpace(long lateMillis) {

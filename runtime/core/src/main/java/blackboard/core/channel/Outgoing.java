@@ -81,6 +81,10 @@ public final class Outgoing implements Peers {
     return !kept.isEmpty() || answers.stream().anyMatch(Answer::mayBeKept);
   }
 
+  public boolean holdsUpAnswers() {
+    return keeps && hasAnswersToKeep();
+  }
+
   public long keptBytes() {
     return keptBytes;
   }

@@ -85,12 +85,12 @@ public final class Engine {
     fences = new Fences(context, plan, agenda, overflow);
     crowds = new Crowds(context, agenda, schema.rules().size(), memory, this::noLongerWaitedOn);
     blocked = crowds.blocked;
-    handovers = new Handovers(context, locks, schema.inRuns());
+    handovers = new Handovers(context, locks, schema.inRuns(), this::addAgain);
     reservations = new Reservations(context, schema, locks, post);
     rounds = new Rounds(context, locks, lanes, post, this::decideSoon);
     tally = new Tally(context.store, schema, new Emissions(schema));
     matcher =
-        new Matcher(context, plan, agenda, blocked, crowds, locks, reservations, audience, room);
+        new Matcher(context, plan, agenda, blocked, crowds, locks, reservations, handovers, audience, room);
     intake = new Intake(plan, matcher);
     throttle = new Throttle(context, plan, post, room, agenda, intake);
     runner =
@@ -143,6 +143,15 @@ public final class Engine {
 
   public Handovers handovers() {
     return handovers;
+  }
+
+  /** Whether a tuple that a taker may yet give back could give a rule something to do. */
+  public boolean missesTakenTuple() {
+    boolean tasksWait = !blocked.isEmpty() || !crowds.isEmpty() || reservations.hasWakes();
+    return handovers.anyOfType(type -> {
+      Plan.Role role = plan.role(type);
+      return role != null && (role.triggers() || (role.shared() && tasksWait));
+    });
   }
 
   /** Adds a chunk's parcels in their order, by the end of the batch at the latest. */

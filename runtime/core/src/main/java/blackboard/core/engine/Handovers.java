@@ -6,11 +6,15 @@ import blackboard.program.TupleType;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Timings;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,11 +23,14 @@ import org.jspecify.annotations.Nullable;
  * take's version does not close, and its run does not begin. journal/handing-over.md has the
  * reasons.
  *
+ * <p>What arrives at a merged tuple's key meanwhile is stored unmerged, and folded in afterwards. A
+ * merge need not be associative.
+ *
  * <p>They are stored beside the reservations, and a new leader gives each its full time again.
  */
 public final class Handovers {
-  /** A stored handover, with the version of its take and the keys that it holds. */
-  public record Stored(long version, List<Spot> spots) {}
+  /** A stored handover, with the version and type of its take and the keys that it holds. */
+  public record Stored(long version, int type, List<Spot> spots) {}
 
   private record Open(Stored stored, long kind, Locks.@Nullable Claim claim) {}
 
@@ -35,8 +42,12 @@ public final class Handovers {
 
   private static final int TURNS = 3;
   private static final Codec<Stored> STORED = Codec.of(Stored.class);
+  private static final Codec<Parcel> PARCELS = Codec.of(Parcel.class);
 
-  /** In {@link Trees#RESERVATIONS}: in place of a partition, and then one of two kinds. */
+  /**
+   * In {@link Trees#RESERVATIONS}: in place of a partition. Then comes one of two kinds or, for an
+   * arrival that waits, the complement of its handover's number.
+   */
   private static final long TAKERS = -1;
 
   private static final long FREE_RUNNING = 3;
@@ -45,11 +56,15 @@ public final class Handovers {
   private final Context context;
   private final Locks locks;
   private final boolean inRuns;
-  private final Map<Long, Open> open = new HashMap<>();
+  private final Consumer<Parcel> arrive;
+  private final Map<Long, Open> open = new LinkedHashMap<>();
+  private final Map<Spot, Long> holders = new HashMap<>();
   private final ArrayDeque<Turn> turns = new ArrayDeque<>();
+  private boolean wasHeldUp;
 
   /** To be made before anything else queues for keys. */
-  Handovers(Context context, Locks locks, boolean inRuns) {
+  Handovers(Context context, Locks locks, boolean inRuns, Consumer<Parcel> arrive) {
+    this.arrive = arrive;
     this.context = context;
     this.locks = locks;
     this.inRuns = inRuns;
@@ -91,15 +106,37 @@ public final class Handovers {
     return oldest != null && oldest.row() < number;
   }
 
+  /** Whether any is open, in a space of either kind. */
+  public static boolean any(Store store) {
+    return holdsRun(store) || oldest(store, FREE_RUNNING) != null;
+  }
+
+  public static boolean anyArrivals(Store store) {
+    return !arrivals(store, 1).isEmpty();
+  }
+
+  /** The arrivals that wait for handovers, in their order at each key. */
+  public static List<Parcel> arrivals(Store store) {
+    return arrivals(store, Integer.MAX_VALUE);
+  }
+
+  private static List<Parcel> arrivals(Store store, int most) {
+    var parcels = new ArrayList<Parcel>();
+    store.scan(
+        Trees.RESERVATIONS,
+        row -> row.high() == TAKERS && row.low() < 0 && parcels.add(PARCELS.decode(row.bytes())) && parcels.size() < most);
+    return parcels;
+  }
+
   private static @Nullable Row oldest(Store store, long kind) {
     return store.firstAt(Trees.RESERVATIONS, TAKERS, kind, 0);
   }
 
   /** Returns its number. The keys must be free, or held by the take itself. */
-  public long begin(long version, Collection<Spot> spots) {
+  public long begin(long version, int type, Collection<Spot> spots) {
     long number = context.newNumber();
     long kind = inRuns ? BEFORE_RUN : FREE_RUNNING;
-    var stored = new Stored(version, inRuns ? List.of() : List.copyOf(spots));
+    var stored = new Stored(version, type, inRuns ? List.of() : List.copyOf(spots));
     context.store.put(Trees.RESERVATIONS, TAKERS, kind, number, STORED.encode(stored));
     index(number, kind, stored);
     return number;
@@ -109,19 +146,57 @@ public final class Handovers {
     return Optional.ofNullable(open.get(handover)).map(Open::stored);
   }
 
-  /** Ends one, if it is open. */
+  boolean anyOfType(IntPredicate type) {
+    return open.values().stream().anyMatch(it -> type.test(it.stored.type));
+  }
+
+  /** Stores a merged bag's arrival if a handover holds its key, and returns whether it did. */
+  boolean keepsBack(Parcel parcel) {
+    Long holder = holders.isEmpty() ? null : holders.get(parcel.spot());
+    if (holder != null) {
+      context.store.put(
+          Trees.RESERVATIONS, TAKERS, ~holder, context.newNumber(), PARCELS.encode(parcel));
+    }
+    return holder != null;
+  }
+
+  /** Ends one, if it is open. Whatever goes back must be back by now. */
   public void end(long handover) {
     Open ended = open.remove(handover);
     if (ended != null) {
       context.store.remove(Trees.RESERVATIONS, TAKERS, ended.kind, handover);
       if (ended.claim != null) {
+        ended.stored.spots.forEach(holders::remove);
+        letIn(handover);
         locks.release(ended.claim);
       }
     }
   }
 
-  /** Ends those whose takers have said nothing in time, and returns when to look again. */
-  public long expire() {
+  private void letIn(long handover) {
+    Row row;
+    while ((row = context.store.firstAt(Trees.RESERVATIONS, TAKERS, ~handover, 0)) != null) {
+      Parcel parcel = PARCELS.decode(row.bytes());
+      context.store.remove(Trees.RESERVATIONS, TAKERS, ~handover, row.row());
+      arrive.accept(parcel);
+    }
+  }
+
+  /**
+   * Ends those whose takers have said nothing in time, and returns when to look again.
+   *
+   * @param isHeldUp whether replies cannot leave. One may be a taker's, so all start afresh after.
+   */
+  public long expire(boolean isHeldUp) {
+    boolean startsAfresh = wasHeldUp && !isHeldUp;
+    wasHeldUp = isHeldUp;
+    if (isHeldUp) {
+      return Long.MAX_VALUE;
+    }
+    if (startsAfresh) {
+      turns.clear();
+      open.keySet().forEach(handover -> startTurn(handover, TURNS));
+    }
     while (!turns.isEmpty()) {
       Turn turn = turns.element();
       boolean isOpen = open.containsKey(turn.handover);
@@ -141,11 +216,12 @@ public final class Handovers {
   private void index(long number, long kind, Stored stored) {
     open.put(
         number, new Open(stored, kind, stored.spots.isEmpty() ? null : locks.seize(stored.spots)));
+    stored.spots.forEach(spot -> holders.put(spot, number));
     startTurn(number, TURNS);
   }
 
   private void startTurn(long handover, int turnsLeft) {
-    long endMillis = context.clockMillis + Timings.HANDOVER_MILLIS / TURNS;
+    long endMillis = context.nowMillis() + Timings.HANDOVER_MILLIS / TURNS;
     turns.add(new Turn(handover, endMillis, turnsLeft - 1));
   }
 }

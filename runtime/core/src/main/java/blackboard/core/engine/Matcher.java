@@ -35,6 +35,7 @@ final class Matcher {
   private final Crowds crowds;
   private final Locks locks;
   private final Reservations reservations;
+  private final Handovers handovers;
   private final Audience audience;
   private final Room room;
   final PausedTriggers paused;
@@ -64,6 +65,7 @@ final class Matcher {
       Crowds crowds,
       Locks locks,
       Reservations reservations,
+      Handovers handovers,
       Audience audience,
       Room room) {
     this.room = room;
@@ -75,6 +77,7 @@ final class Matcher {
     this.crowds = crowds;
     this.locks = locks;
     this.reservations = reservations;
+    this.handovers = handovers;
     this.audience = audience;
     paused = new PausedTriggers(store, plan, this::dueMillis);
     for (TupleType type : plan.schema.types()) {
@@ -180,6 +183,9 @@ final class Matcher {
   }
 
   private void addMerged(Role role, Parcel parcel) {
+    if (handovers.keepsBack(parcel)) {
+      return;
+    }
     int type = parcel.type();
     boolean joins = store.contains(Trees.tuples(type), parcel.high(), parcel.low(), parcel.row());
     boolean hasTasks =

@@ -207,6 +207,7 @@ final class Leader {
     Engine current = currentEngine();
     cutting.enter(phase, Optional.ofNullable(current).map(Engine::schema));
     cutting.hear(tracker.passed());
+    calls.giveBackTime();
     if (current != null) {
       // The other partitions wait for the coordinator's entry, so its own tasks go in the next.
       boolean decides =
@@ -231,6 +232,12 @@ final class Leader {
       }
     }
     cutting.tearIfOverdue(current != null && cutting.standsStill() && isHeldUp(current));
+    calls.giveBackTime();
+    if (current != null) {
+      // A call that waits may be a taker's, which asks again for a reply that was lost.
+      boolean holdsUp = outgoing.holdsUpAnswers() || (cutting.standsStill() && calls.hasArrivals());
+      dueMillis = Math.min(dueMillis, current.handovers().expire(holdsUp));
+    }
     dueMillis = Math.min(dueMillis, Math.min(senders.poke(), receivers.acknowledge()));
     dueMillis = Math.min(dueMillis, write(phaseMustBeLogged, current != null && hasWork(current)));
     boolean asks = isInRuns() && !opening.isKnown(phase);
@@ -432,6 +439,7 @@ final class Leader {
   private Report ownReport(Phase phase, Optional<Loaded> loaded) {
     boolean inRuns = loaded.isPresent() && loaded.get().schema().inRuns();
     Engine current = currentEngine();
+    tracker.noteAsk();
     boolean asked = inRuns || tracker.isAskedIfQuiet();
     String waitsFor = asked ? waitsFor() : "";
     boolean quiet = asked && waitsFor.isEmpty();
@@ -488,7 +496,8 @@ final class Leader {
     if (current == null || !(mayStartTasks() || ledger.phase().paused())) {
       what = "waits for revision " + Math.max(1, ledger.phase().revision()) + " of the program";
     } else if (Handovers.holdsRun(context.store)
-        || Handovers.anyBeforeNumber(context.store, tracker.askedAt())) {
+        || Handovers.anyBeforeNumber(context.store, tracker.askedAt())
+        || (mayStartTasks() && current.missesTakenTuple())) {
       what = "waits to hear whether a taker keeps its tuples";
     } else if (!admission.isDone()) {
       what = "is admitting the run's writes";

@@ -160,16 +160,21 @@ final class Tracker {
   }
 
   /**
-   * The {@link Context#nextNumber} as of the present question or pause. Later takes do not hold up
+   * The {@link Context#nextNumber} as of the present question or pause. Not every later take may hold up
    * the answer, since busy takers would never let it come.
    */
   long askedAt() {
+    noteAsk();
+    return askedAt;
+  }
+
+  /** For every batch, so that one pause is not taken for the one before. */
+  void noteAsk() {
     var ask = new Ask(reporters.getFirst().question(), ledger.phase().paused());
     if (!ask.equals(lastAsk)) {
       lastAsk = ask;
       askedAt = context.nextNumber;
     }
-    return askedAt;
   }
 
   void waitFor(Caller caller, Request.LatestVersion latest, Loaded loaded) {

@@ -1,6 +1,7 @@
 package blackboard.core.snapshot;
 
 import blackboard.core.engine.Failure;
+import blackboard.core.engine.Handovers;
 import blackboard.core.engine.Parcel;
 import blackboard.core.engine.Spot;
 import blackboard.core.engine.Trees;
@@ -82,6 +83,9 @@ public final class Exports {
     }
     if (revision > request.revision()) {
       throw Refusal.invalid("the space changed while the deploy checked it; deploy again");
+    }
+    if (Handovers.any(committed)) {
+      throw new Refusal(Reply.Why.NOT_YET, "a taker may yet give tuples back");
     }
     Snapshot since = snapshots.find(request.since());
     Store older = since == null ? null : since.state(program);

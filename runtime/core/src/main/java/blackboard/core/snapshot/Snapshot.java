@@ -1,6 +1,7 @@
 package blackboard.core.snapshot;
 
 import blackboard.core.channel.Chunk;
+import blackboard.core.engine.Handovers;
 import blackboard.core.engine.LentChanges;
 import blackboard.core.engine.Letter;
 import blackboard.core.engine.Parcel;
@@ -21,7 +22,6 @@ import blackboard.wire.space.Reply;
 import blackboard.wire.space.TraceEvent;
 import blackboard.wire.space.Tuple;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +51,7 @@ final class Snapshot {
   Snapshot(long version, Store left, @Nullable Store late) {
     this.version = version;
     this.state = left;
-    this.late = late == null || late.isEmpty(Trees.LATE) ? null : chunksOf(late);
+    this.late = late == null || (late.isEmpty(Trees.LATE) && !Handovers.anyArrivals(left)) ? null : chunksOf(late);
     lateRevision = late == null ? 0 : Regrouping.newestRevision(late);
     lateBytes = late == null ? 0 : late.sizeBytes(Trees.LATE);
     revision = Meta.of(left, 0).phase().revision();
@@ -117,15 +117,14 @@ final class Snapshot {
     Consumer<Parcel> add = parcel -> Tuples.add(whole, schema, parcel, () -> nextRow++);
     Consumer<Parcel> remove = p -> Tuples.remove(whole, p.type(), p.high(), p.low(), p.row());
     var lent = new LentChanges(whole, add, remove, _ -> {});
-    // Returns lie apart from chunks, and their numbers give the order in which the space had both.
+    // What arrived at a tuple's key while it was away waited for it, before the cut and after.
     var rows = new ArrayList<Row>();
-    chunks.scan(Trees.LATE, rows::add);
-    rows.sort(Comparator.comparingLong(Row::row));
+    chunks.scanAt(Trees.LATE, Trees.LATE_RETURNS, 0, 0, rows::add);
+    rows.forEach(row -> putBack((Edit.PutBack) Edit.CODEC.decode(row.bytes()), whole, schema));
+    Handovers.arrivals(state).forEach(add);
+    rows.clear();
+    chunks.scanAt(Trees.LATE, 0, 0, 0, rows::add);
     for (Row row : rows) {
-      if (row.high() == Trees.LATE_RETURNS) {
-        putBack((Edit.PutBack) Edit.CODEC.decode(row.bytes()), whole, schema);
-        continue;
-      }
       var chunk = new Chunk(row.bytes());
       chunk.readParcels(add);
       for (Letter letter : chunk.header.letters()) {

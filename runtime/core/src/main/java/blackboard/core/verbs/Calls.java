@@ -346,10 +346,15 @@ public final class Calls implements Audience {
       attempt(call, firstLook(engine));
     }
     leases.endBatch();
-    long holdMillis = Math.min(endHolds(engine), engine.handovers().expire());
+    long holdMillis = endHolds(engine);
     long servingMillis =
         Math.min(holdMillis, arrived.isEmpty() ? Long.MAX_VALUE : gathering.restEndMillis());
     return Math.min(servingMillis, Math.min(watches.endBatch(), peeks.nextDeadlineMillis()));
+  }
+
+  /** Keeps the leases whose replies have waited from running out. It comes before any is judged. */
+  public void giveBackTime() {
+    leases.giveBackTime(outgoing.holdsUpAnswers());
   }
 
   private void hold(Call call) {

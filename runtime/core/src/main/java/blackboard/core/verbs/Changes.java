@@ -193,7 +193,8 @@ record Changes(
       throw Refusal.invalid(
           "only a bag without a merge can be leased, and %s is none".formatted(type.name()));
     }
-    if (take.leaseMillis() > 0) {
+    // A deploy must judge whatever could come back.
+    if (take.leaseMillis() > 0 || take.taker().mayGiveBack()) {
       refuseIfHeld();
     }
     search.narrowTo(take.taker().fit());
@@ -247,7 +248,7 @@ record Changes(
         spots.add(spot);
       }
     }
-    return new Reply.Handed(engine.handovers().begin(ledger.version(), spots), tuples);
+    return new Reply.Handed(engine.handovers().begin(ledger.version(), type.id(), spots), tuples);
   }
 
   private Reply endHandover(Request.EndHandover end, Turn turn) {
@@ -259,9 +260,12 @@ record Changes(
   }
 
   private void putBack(Request.EndHandover end, Turn turn) {
-    refuseIfHeld();
     Engine engine = turn.engine();
     Optional<Handovers.Stored> open = engine.handovers().find(end.handover());
+    // A deploy's check waits for the handovers that are open.
+    if (open.isEmpty()) {
+      refuseIfHeld();
+    }
     List<Away> tuples =
         end.returned().stream().map(it -> placed(engine.schema(), end.type(), it)).toList();
     var back = new Edit.PutBack(end.type(), tuples, open.isEmpty());

@@ -44,7 +44,7 @@ public final class Leases {
   /** The end of a lease that reached nobody, and so counts as no delivery. */
   private static final long UNDELIVERED = -1;
 
-  /** A lease may lose one part in so many to its batch, which spares most a second write. */
+  /** A lease may lose one part in so many to its reply's wait, which spares most a second write. */
   private static final int SLACK_PARTS = 20;
 
   /** The index holds this many leases, or one in so many if that is more. */
@@ -67,8 +67,11 @@ public final class Leases {
   /** Leases are judged as of this time, so that one is not lost while its worker's call queues. */
   private long judgedMillis;
 
-  /** Those that were granted or renewed in this batch. */
-  private final List<Held> begun = new ArrayList<>();
+  /** A lease whose term counts from a time at which its worker had not been answered. */
+  private record Begun(Held held, long sinceMillis) {}
+
+  /** Those that were granted or renewed, until their replies have left. */
+  private final List<Begun> begun = new ArrayList<>();
 
   Leases(Context context) {
     this.context = context;
@@ -106,7 +109,7 @@ public final class Leases {
 
   Lease grant(Spot spot, long row, long millis, long salt) {
     long token = salt + context.newNumber();
-    begun.add(store(spot, row, token, endAfter(millis)));
+    begun.add(new Begun(store(spot, row, token, endAfter(millis)), context.clockMillis));
     var position = new Position(new Key(spot.high(), spot.low()), row);
     return new Lease(context.partition, spot.type(), position, token);
   }
@@ -131,7 +134,7 @@ public final class Leases {
   /** With no time left, its tuple returns as soon as leases are next expired. */
   void renew(Held held, long millis) {
     if (millis > 0) {
-      begun.add(moveEnd(held, endAfter(millis)));
+      begun.add(new Begun(moveEnd(held, endAfter(millis)), context.clockMillis));
     } else {
       moveEnd(held, millis == Request.Renew.UNDELIVERED ? UNDELIVERED : 0);
     }
@@ -158,22 +161,28 @@ public final class Leases {
     judgedMillis = millis;
   }
 
-  /** A worker's time runs from its reply, which has had to wait for the batch's tasks. */
   void endBatch() {
     if (unindexedMillis != Long.MAX_VALUE && rowCount() == 0) {
       unindexedMillis = Long.MAX_VALUE;
     }
+  }
+
+  /** A worker's time runs from its reply, which waits for the batch's tasks, and for a cut. */
+  void giveBackTime(boolean repliesWait) {
     if (begun.isEmpty()) {
       return;
     }
-    long lostMillis = context.nowMillis() - context.clockMillis;
-    for (Held held : begun) {
-      long endMillis = held.term.endMillis;
-      if (lostMillis > (endMillis - context.clockMillis) / SLACK_PARTS && isStored(held)) {
-        moveEnd(held, endMillis + lostMillis);
-      }
+    long nowMillis = context.nowMillis();
+    begun.replaceAll(it -> {
+      long endMillis = it.held.term.endMillis;
+      long lostMillis = nowMillis - it.sinceMillis;
+      return lostMillis > (endMillis - it.sinceMillis) / SLACK_PARTS && isStored(it.held)
+          ? new Begun(moveEnd(it.held, endMillis + lostMillis), nowMillis)
+          : it;
+    });
+    if (!repliesWait) {
+      begun.clear();
     }
-    begun.clear();
   }
 
   private boolean isStored(Held held) {
