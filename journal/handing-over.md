@@ -81,4 +81,7 @@ A partition cannot tell a taker that got its tuple and died from one that never 
 workload's takes are now cancelled, of every kind of tuple. The trace shows each return, and the checkers demand that every removal reached a client or came back, and that a row which came back
 in time found its place empty. With the holding of keys taken out, one seed of 600 failed that check.
 
+The checkers once excused every return that the trace called late, and so would have excused a [handover that ran out by itself](bugs/cut-outlasts-handover.md). `LateReturns` now demands, for each,
+a take of that type that was given up while the simulator cut its client off, or held up its frames, for a second or more. 3,000 seeds passed with that.
+
 The storms found one fault in this design: a snapshot had a tuple that came back late in its version, while its trace ended with the take. The snapshot now adds the return to its trace.

@@ -77,6 +77,7 @@ public final class Checkers {
     checkers.readsAreFresh();
     checkers.finishesAreTrue();
     SerialReplay.check(ending, history.watches, verdict);
+    LateReturns.check(history, ending, verdict);
     checkers.noWriteLacksAMajority();
   }
 

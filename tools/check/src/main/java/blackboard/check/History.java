@@ -27,6 +27,9 @@ public final class History {
   /** A take, or a lease that was completed. */
   public record Take(Span span, Record tuple) {}
 
+  /** A take that was cancelled or failed, so that a tuple of this type may have gone back. */
+  public record GivenUp(Span span, String type) {}
+
   /** A lease, which hides its tuple from takes whether or not it is ever completed. */
   public record Lease(Span span, Record tuple) {}
 
@@ -63,6 +66,7 @@ public final class History {
 
   public final List<Watch> watches = new ArrayList<>();
   public final List<Take> takes = new ArrayList<>();
+  public final List<GivenUp> givenUp = new ArrayList<>();
   public final List<Lease> leases = new ArrayList<>();
 
   /** The leased tuples whose completion was asked for. */
@@ -74,4 +78,9 @@ public final class History {
 
   /** Times throughout which no two nodes could talk, so that no partition had a majority. */
   public final List<Span> outages = new ArrayList<>();
+
+  /**
+   * Times, in nanoseconds, in which a fault held up what the clients and a node sent each other.
+   */
+  public final List<Span> cutOffs = new ArrayList<>();
 }

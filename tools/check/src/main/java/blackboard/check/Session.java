@@ -201,8 +201,9 @@ public final class Session {
     return change(space -> space.take(match, wait)).thenApply(it -> noteTake(began, scope, it));
   }
 
-  /** Cancels a take after a while, unless it has ended. The history then knows nothing of it. */
-  public <T extends Record> CompletableFuture<?> takeOrCancel(Match<T> match, long millis) {
+  /** Cancels a take after a while, unless it has ended. The history then knows no tuple of it. */
+  public <T extends Record> CompletableFuture<?> takeOrCancel(
+      Class<?> type, Match<T> match, long millis) {
     long began = clock.getAsLong();
     AsyncSpace space = any();
     CompletableFuture<Optional<T>> take = space.take(match);
@@ -210,6 +211,9 @@ public final class Session {
     return sleep(millis)
         .thenCompose(_ -> {
           take.cancel(false);
+          if (take.isCompletedExceptionally()) {
+            history.givenUp.add(new History.GivenUp(since(began), type.getSimpleName()));
+          }
           return space.after(take);
         });
   }

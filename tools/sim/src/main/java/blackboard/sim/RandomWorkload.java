@@ -274,14 +274,16 @@ final class RandomWorkload implements Workload {
   }
 
   private CompletableFuture<?> take(Session session) {
-    Match<? extends Record> match = Match.of(anyType(session));
+    Class<? extends Record> type = anyType(session);
+    Match<? extends Record> match = Match.of(type);
     if (session.random.nextBoolean()) {
       match = match.where("key", session.random.nextLong(keyCount));
     } else if (session.random.nextBoolean()) {
       match = match.where("fuel", session.random.nextInt(3));
     }
     if (!lasting && session.random.nextInt(3) == 0) {
-      return session.takeOrCancel(match, session.random.nextLong(1L << session.random.nextInt(9)));
+      return session.takeOrCancel(
+          type, match, session.random.nextLong(1L << session.random.nextInt(9)));
     }
     return session.take(match, _ -> false, Duration.ofMillis(session.random.nextLong(2) * 100));
   }

@@ -2,6 +2,7 @@ package blackboard.sim;
 
 import static blackboard.sim.Timeline.SECONDS;
 
+import blackboard.check.History.Span;
 import blackboard.wire.Network.Connection;
 import blackboard.wire.Network.Receiver;
 import java.nio.ByteBuffer;
@@ -14,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,7 @@ final class SimNetwork {
   private final Map<String, Long> delayNanos = new HashMap<>();
   private final Set<End> open = new LinkedHashSet<>();
   private final List<End> stalled = new ArrayList<>();
+  private final Map<String, List<Span>> cutOffs = new HashMap<>();
   private int endCount;
 
   SimNetwork(Timeline timeline, Dice dice, Weather weather, Coverage coverage) {
@@ -89,12 +92,25 @@ final class SimNetwork {
     for (Direction direction : directions) {
       cuts.merge(direction, new Cut(1, timeline.nanos()), (old, _) -> old.plus(1));
     }
+    long began = timeline.nanos();
     return () -> {
+      noteCutOff(Stream.concat(senders.stream(), receivers.stream()), began, timeline.nanos());
       for (Direction direction : directions) {
         cuts.computeIfPresent(direction, (_, cut) -> cut.count == 1 ? null : cut.plus(-1));
       }
       retryStalled();
     };
+  }
+
+  /** A list that from now on gains each cut of an address as it ends, and each long delay. */
+  List<Span> cutOffsOf(String address) {
+    return cutOffs.computeIfAbsent(address, _ -> new ArrayList<>());
+  }
+
+  private void noteCutOff(Stream<String> addresses, long began, long ended) {
+    addresses
+        .filter(cutOffs::containsKey)
+        .forEach(address -> cutOffsOf(address).add(new Span(began, ended)));
   }
 
   /** Holds up all that an address sends, until the result is run. */
@@ -219,10 +235,13 @@ final class SimNetwork {
       }
       transmitting = true;
       boolean late = weather.isLate();
+      long nanos = late ? weather.longDelayNanos() : weather.latencyNanos();
       if (late) {
         coverage.count("network: frames late");
+        noteCutOff(
+            Stream.of(process.address(), remote), timeline.nanos(), timeline.nanos() + nanos);
       }
-      timeline.after(late ? weather.longDelayNanos() : weather.latencyNanos(), this::transmit);
+      timeline.after(nanos, this::transmit);
     }
 
     void transmit() {

@@ -169,6 +169,7 @@ final class Simulation {
     if (!plan.stormFromBirth) {
       clients.await(starting, () -> "creating the space");
     }
+    var cutOffs = world.network().cutOffsOf(clients.process.address());
     nemesis.rage(plan.faults, plan.faultGapNanos);
     world.timeline().runFor(plan.stormNanos);
 
@@ -178,6 +179,7 @@ final class Simulation {
     running.trial.stop();
     running.mirror.stop();
     running.session.history.outages.addAll(nemesis.outages());
+    running.session.history.cutOffs.addAll(cutOffs);
     Verdict verdict = conclude(running);
     if (verdict.passed() && world.dice().chance(cutChance)) {
       workAroundACut(running.session);

@@ -49,7 +49,8 @@ class TuplesAwayTest {
     @Override
     public void define(Rules rules) {
       var keys = rules.ranged(3);
-      rules.table(Row.class, keys, Row::key, it -> edition == 9 && it.number() == 7777 ? 0 : it.number());
+      rules.table(
+          Row.class, keys, Row::key, it -> edition == 9 && it.number() == 7777 ? 0 : it.number());
       rules.bag(Note.class, keys, Note::key);
       var trails =
           rules
@@ -198,7 +199,8 @@ class TuplesAwayTest {
         "call",
         call -> {
           takeHasCome |=
-              real instanceof Partition && REQUESTS.decode((byte[]) call[1]) instanceof Request.Take;
+              real instanceof Partition
+                  && REQUESTS.decode((byte[]) call[1]) instanceof Request.Take;
           real.call((Caller) call[0], (byte[]) call[1]);
         });
   }

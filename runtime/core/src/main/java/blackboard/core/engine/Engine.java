@@ -90,7 +90,8 @@ public final class Engine {
     rounds = new Rounds(context, locks, lanes, post, this::decideSoon);
     tally = new Tally(context.store, schema, new Emissions(schema));
     matcher =
-        new Matcher(context, plan, agenda, blocked, crowds, locks, reservations, handovers, audience, room);
+        new Matcher(
+            context, plan, agenda, blocked, crowds, locks, reservations, handovers, audience, room);
     intake = new Intake(plan, matcher);
     throttle = new Throttle(context, plan, post, room, agenda, intake);
     runner =

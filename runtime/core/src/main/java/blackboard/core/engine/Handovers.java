@@ -124,7 +124,11 @@ public final class Handovers {
     var parcels = new ArrayList<Parcel>();
     store.scan(
         Trees.RESERVATIONS,
-        row -> row.high() == TAKERS && row.low() < 0 && parcels.add(PARCELS.decode(row.bytes())) && parcels.size() < most);
+        row ->
+            row.high() == TAKERS
+                && row.low() < 0
+                && parcels.add(PARCELS.decode(row.bytes()))
+                && parcels.size() < most);
     return parcels;
   }
 

@@ -160,8 +160,8 @@ final class Tracker {
   }
 
   /**
-   * The {@link Context#nextNumber} as of the present question or pause. Not every later take may hold up
-   * the answer, since busy takers would never let it come.
+   * The {@link Context#nextNumber} as of the present question or pause. Not every later take may
+   * hold up the answer, since busy takers would never let it come.
    */
   long askedAt() {
     noteAsk();

@@ -51,7 +51,10 @@ final class Snapshot {
   Snapshot(long version, Store left, @Nullable Store late) {
     this.version = version;
     this.state = left;
-    this.late = late == null || (late.isEmpty(Trees.LATE) && !Handovers.anyArrivals(left)) ? null : chunksOf(late);
+    this.late =
+        late == null || (late.isEmpty(Trees.LATE) && !Handovers.anyArrivals(left))
+            ? null
+            : chunksOf(late);
     lateRevision = late == null ? 0 : Regrouping.newestRevision(late);
     lateBytes = late == null ? 0 : late.sizeBytes(Trees.LATE);
     revision = Meta.of(left, 0).phase().revision();
