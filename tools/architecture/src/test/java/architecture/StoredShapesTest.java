@@ -59,7 +59,7 @@ class StoredShapesTest {
     "Watches.Stored, Watches.Stored",
     "space.Reply, space.Reply",
     "TraceEvent, TraceEvent",
-    "Taking.Step, Taking.Step",
+    "Taking.Step, TakeStep",
     "Tokens.Token, Tokens.Token",
     "BackupFile.Part, BackupFile.Part"
   })

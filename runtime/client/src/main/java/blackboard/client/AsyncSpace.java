@@ -7,9 +7,7 @@ import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
-import blackboard.wire.space.Filter;
 import blackboard.wire.space.Found;
-import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
@@ -163,7 +161,17 @@ public final class AsyncSpace {
 
   /** Refused as {@code BUSY} while the client has too many bytes of unfinished writes. */
   public CompletableFuture<Saved> write(List<? extends Record> tuples) {
-    return write(Request.Write.UNFENCED, tuples);
+    return write(Request.Write.UNFENCED, tuples, Optional.empty());
+  }
+
+  /** Writes the records of a text, by which a repeat under a key is known after a deploy. */
+  @Internal
+  public CompletableFuture<Saved> writeFrom(Supplier<List<Record>> records, TupleSource text) {
+    try {
+      return write(Request.Write.UNFENCED, records.get(), Optional.of(text));
+    } catch (Refused refused) {
+      return keyed().map(call -> KeyedWrite.repeat(call, text, refused)).orElseThrow(() -> refused);
+    }
   }
 
   /** Throws what a write of this tuple would be refused with before anything is sent. */
@@ -174,10 +182,11 @@ public final class AsyncSpace {
   /** A write that is refused as {@code INVALID} wherever the space has passed this revision. */
   public CompletableFuture<Saved> writeUpTo(int lastRevision, List<? extends Record> tuples) {
     if (lastRevision < 1) throw new IllegalArgumentException("revisions count from 1");
-    return write(lastRevision, tuples);
+    return write(lastRevision, tuples, Optional.empty());
   }
 
-  private CompletableFuture<Saved> write(int lastRevision, List<? extends Record> tuples) {
+  private CompletableFuture<Saved> write(
+      int lastRevision, List<? extends Record> tuples, Optional<TupleSource> source) {
     Optional<KeyedCall> keyed = keyed();
     CompletableFuture<Batch> encoded =
         typing
@@ -191,7 +200,7 @@ public final class AsyncSpace {
     CompletableFuture<Saved> saved =
         keyed.isEmpty()
             ? inOrder(encoded.thenApply(batch -> millis -> open.writes.write(batch, millis)))
-            : encoded.thenCompose(batch -> KeyedWrite.of(keyed.get(), batch));
+            : encoded.thenCompose(batch -> KeyedWrite.of(keyed.get(), batch, source));
     return saved
         .whenComplete((_, _) ->
             Futures.when(encoded, it -> client.pendingBytes.addAndGet(-it.bytes()), _ -> {}))
@@ -214,38 +223,21 @@ public final class AsyncSpace {
   }
 
   public CompletableFuture<Long> remove(Match<?> key, long row) {
-    CompletableFuture<Search> place = typing.typed(types -> completedFuture(tableKey(types, key)));
+    CompletableFuture<TableKey> place =
+        typing.typed(types -> completedFuture(TableKey.of(types, key)));
     if (idempotencyKey.isEmpty()) {
       return inOrder(
-          place.thenApply(search ->
-              millis -> open.writes.inTurn(search.first(), removal(search, row), millis)));
+          place.thenApply(
+              it -> millis -> open.writes.inTurn(it.search().first(), it.removal(row), millis)));
     }
     return place
-        .thenCompose(search ->
+        .thenCompose(it ->
             changeOne(
-                search.first(),
-                () -> new Replay.Content("remove").add(search.identity()).add(row),
-                removal(search, row),
+                it.search().first(),
+                () -> new Replay.Content("remove").add(it.search().identity()).add(row),
+                it.removal(row),
                 Reply.Saved.class))
         .thenApply(Reply.Saved::version);
-  }
-
-  private static Search tableKey(Types types, Match<?> key) {
-    Search search = types.search(key);
-    if (types.bind(key).type().isBag()
-        || search.filter().key().isEmpty()
-        || key.fields.size() + (key.key == null ? 0 : 1) > 1) {
-      throw new Refused(
-          Reason.INVALID,
-          "name a table and its key alone; to remove by other fields, or from a bag, take");
-    }
-    return search;
-  }
-
-  private static Function<RequestId, Request.Change> removal(Search search, long row) {
-    Filter filter = search.filter();
-    return id ->
-        new Request.Remove(id, filter.type(), new Position(filter.key().orElseThrow(), row));
   }
 
   public <T extends Record> CompletableFuture<Optional<T>> read(Match<T> match) {
@@ -423,9 +415,19 @@ public final class AsyncSpace {
   public CompletableFuture<String> watch(Match<?> match) {
     return typing.typed(types -> {
       Search search = types.search(match);
-      return client
-          .onLoop(() -> open.watches.start(search, timeoutMillis))
-          .thenApply(cursor -> Tokens.write(cursor, partitions));
+      CompletableFuture<String> started =
+          client
+              .onLoop(() -> open.watches.start(search, timeoutMillis))
+              .thenApply(cursor -> Tokens.write(cursor, partitions));
+      if (match.key != null || search.filter().key().isEmpty()) return started;
+      // The field may have ceased to be the key. A peek tells which program the leader runs.
+      return started.thenCompose(cursor ->
+          typing.unlessOutdated(
+              types,
+              client
+                  .onLoop(() -> open.reads.peek(search.first(), search, 1, false, 0, timeoutMillis))
+                  .thenApply(_ -> cursor),
+              () -> unwatch(cursor).thenCompose(_ -> watch(match))));
     });
   }
 

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 
 /**
@@ -34,7 +33,15 @@ public final class Handover<T> {
   private final List<Integer> indexes = new ArrayList<>();
 
   private final int takenCount;
-  private final AtomicBoolean decided = new AtomicBoolean();
+  private boolean decided;
+
+  /** The indexes in the reply of those that went back before the decision. */
+  private final BitSet wentBack = new BitSet();
+
+  private CompletableFuture<Boolean> goingBack = completedFuture(true);
+
+  /** Completes if the client is being closed before the holder has decided. */
+  final CompletableFuture<Boolean> hurried = new CompletableFuture<>();
 
   /** Completes once the partition knows what was kept, or need not. */
   final CompletableFuture<Boolean> ended = new CompletableFuture<>();
@@ -70,20 +77,51 @@ public final class Handover<T> {
     return !keyed;
   }
 
-  /** Keeps the first so many tuples. Only the first call counts, and one must come soon. */
-  public void keep(int count) {
-    if (decided.compareAndSet(false, true)) {
-      var returned = new BitSet();
-      returned.set(0, takenCount);
-      indexes.subList(0, count).forEach(returned::clear);
-      Futures.pipe(end(returned), ended);
+  /** Runs an action if the client is about to close, and so needs the decision within seconds. */
+  public void onClosing(Runnable action) {
+    var _ = hurried.thenRun(action);
+  }
+
+  /**
+   * For a holder whose decision depends on a reader: no more than the first so many tuples will be
+   * kept, and the others go back now.
+   */
+  public synchronized void offer(int count) {
+    BitSet rest = allBut(count);
+    if (!decided && !rest.isEmpty()) {
+      wentBack.or(rest);
+      goingBack = inTurn(rest, false);
     }
   }
 
-  private CompletableFuture<Boolean> end(BitSet returned) {
+  /** Keeps the first so many tuples. Only the first call counts, and one must come soon. */
+  public synchronized void keep(int count) {
+    if (!decided) {
+      decided = true;
+      Futures.pipe(inTurn(allBut(count), true), ended);
+    }
+  }
+
+  private BitSet allBut(int count) {
+    var rest = new BitSet();
+    rest.set(0, takenCount);
+    indexes.subList(0, count).forEach(rest::clear);
+    rest.andNot(wentBack);
+    return rest;
+  }
+
+  /** A return that came after the handover's end would be late. */
+  private CompletableFuture<Boolean> inTurn(BitSet returned, boolean isWhole) {
+    CompletableFuture<Boolean> earlier = goingBack;
+    return Futures.ended(List.of(earlier))
+        .thenCompose(_ -> giveBack(returned, isWhole))
+        .thenCompose(_ -> earlier);
+  }
+
+  private CompletableFuture<Boolean> giveBack(BitSet returned, boolean isWhole) {
     if (outcome.reply() instanceof Reply.Handed handed && takenCount > 0) {
       List<Away> back = returned.stream().mapToObj(handed.tuples()::get).toList();
-      return send(id -> new Request.EndHandover(id, handed.handover(), type, back));
+      return send(id -> new Request.EndHandover(id, handed.handover(), type, back, isWhole));
     }
     if (outcome.reply() instanceof Reply.Delivered it && !keyed && !returned.isEmpty()) {
       List<Lease> leases = returned.stream().mapToObj(it.taken().leases()::get).toList();

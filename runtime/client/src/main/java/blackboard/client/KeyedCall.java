@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Begins a call under an idempotency key: finds out what the key was first used for, and refuses
@@ -52,25 +53,49 @@ record KeyedCall(AsyncSpace space, String key, long begunMillis) {
       List<Function<Types, F>> forms,
       BiFunction<Replay, F, CompletableFuture<T>> make) {
     var mine = new FirstUse(sessionOf(content.apply(form)), markOf(types.spec));
-    Client client = space.open.client;
     return space.settingOut(() ->
         firstUse(mine)
             .thenCompose(first -> {
               if (first.program() == ANY_PROGRAM || first.program() == mine.program()) {
                 return make.apply(replay(first, mine.session()), form);
               }
-              return programOf(first)
-                  .thenApplyAsync(
-                      program ->
-                          forms.stream()
-                              .flatMap(each -> ifPossible(each, program).stream())
-                              .filter(it -> sessionOf(content.apply(it)).equals(first.session()))
-                              .findFirst()
-                              .orElseThrow(() -> different(key)),
-                      client.background)
-                  .thenCompose(
-                      was -> client.onLoop(() -> make.apply(replay(first, first.session()), was)));
+              return asFirstMade(first, content, forms, make, () -> different(key));
             }));
+  }
+
+  /** For a call that the present program refuses, which can only be a repeat. It uses no key up. */
+  <F, T> CompletableFuture<T> repeat(
+      Refused otherwise,
+      Function<F, Replay.Content> content,
+      Function<Types, F> form,
+      BiFunction<Replay, F, CompletableFuture<T>> make) {
+    return space.settingOut(() ->
+        remember(new byte[0])
+            .exceptionallyCompose(failure ->
+                failedFuture(Futures.isRefusal(failure, Reason.INVALID) ? otherwise : failure))
+            .thenCompose(first ->
+                first.program() == ANY_PROGRAM
+                    ? failedFuture(otherwise)
+                    : asFirstMade(first, content, List.of(form), make, () -> otherwise)));
+  }
+
+  private <F, T> CompletableFuture<T> asFirstMade(
+      FirstUse first,
+      Function<F, Replay.Content> content,
+      List<Function<Types, F>> forms,
+      BiFunction<Replay, F, CompletableFuture<T>> make,
+      Supplier<Refused> ifNone) {
+    Client client = space.open.client;
+    return programOf(first)
+        .thenApplyAsync(
+            program ->
+                forms.stream()
+                    .flatMap(each -> ifPossible(each, program).stream())
+                    .filter(it -> sessionOf(content.apply(it)).equals(first.session()))
+                    .findFirst()
+                    .orElseThrow(ifNone),
+            client.background)
+        .thenCompose(was -> client.onLoop(() -> make.apply(replay(first, first.session()), was)));
   }
 
   /** A call that belongs to this one. */
@@ -96,9 +121,12 @@ record KeyedCall(AsyncSpace space, String key, long begunMillis) {
   }
 
   private CompletableFuture<FirstUse> firstUse(FirstUse mine) {
+    return remember(USES.encode(mine));
+  }
+
+  private CompletableFuture<FirstUse> remember(byte[] value) {
     Partitions partitions = space.open.partitions;
     Key keyAlone = sessionOf(new Replay.Content("key"));
-    byte[] value = USES.encode(mine);
     return partitions
         .changeAs(
             keyAlone,

@@ -4,12 +4,15 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
@@ -32,16 +35,33 @@ final class KeyedWrite {
     timeoutMillis = replay.left(call.space().timeoutMillis);
   }
 
-  static CompletableFuture<Saved> of(KeyedCall call, Batch batch) {
+  /**
+   * A constructor may have changed what the tuples' source said, so a repeat reads it again.
+   *
+   * @param source the tuples under a given program, if they were made from a text
+   */
+  static CompletableFuture<Saved> of(KeyedCall call, Batch batch, Optional<TupleSource> source) {
     int lastRevision = batch.lastRevision;
-    return call.run(
-        batch.types,
-        batch,
-        Batch::content,
-        List.of(
-            first -> first.place(batch.tuples(), lastRevision),
-            first -> first.place(first.encodeAgain(batch.tuples(), batch.types), lastRevision)),
-        (replay, asFirst) -> new KeyedWrite(call, replay, asFirst).send());
+    List<Function<Types, Batch>> forms = new ArrayList<>();
+    forms.add(first -> first.place(batch.tuples(), lastRevision));
+    forms.add(first -> first.place(first.encodeAgain(batch.tuples(), batch.types), lastRevision));
+    source.ifPresent(it -> forms.add(formOf(it)));
+    return call.run(batch.types, batch, Batch::content, forms, sender(call));
+  }
+
+  /**
+   * For tuples that the present program refuses, though it may have applied under an earlier one.
+   */
+  static CompletableFuture<Saved> repeat(KeyedCall call, TupleSource source, Refused otherwise) {
+    return call.repeat(otherwise, Batch::content, formOf(source), sender(call));
+  }
+
+  private static Function<Types, Batch> formOf(TupleSource source) {
+    return program -> program.batch(source.under(program.schema));
+  }
+
+  private static BiFunction<Replay, Batch, CompletableFuture<Saved>> sender(KeyedCall call) {
+    return (replay, asFirst) -> new KeyedWrite(call, replay, asFirst).send();
   }
 
   private CompletableFuture<Saved> send() {
@@ -87,7 +107,7 @@ final class KeyedWrite {
     KeyedCall part = call.part("piece %d of partition %d".formatted(sequence, piece.partition));
     return CompletableFuture.supplyAsync(
             () -> call.space().types().place(piece.tuples, batch.lastRevision), client.background)
-        .thenCompose(moved -> of(part, moved))
+        .thenCompose(moved -> of(part, moved, Optional.empty()))
         .thenApply(Saved::version)
         .whenCompleteAsync((_, _) -> {}, client.network);
   }

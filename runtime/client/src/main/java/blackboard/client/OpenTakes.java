@@ -30,7 +30,10 @@ final class OpenTakes {
     }
   }
 
-  /** Refuses new takes and withdraws the open ones. Completes once all have ended. */
+  /**
+   * Refuses new takes, withdraws the open ones, and hurries the holders of handovers. Completes
+   * once all have ended.
+   */
   CompletableFuture<Boolean> stop() {
     List<CompletableFuture<?>> callers;
     List<CompletableFuture<?>> ends;
@@ -40,7 +43,12 @@ final class OpenTakes {
       ends = List.copyOf(open.values());
     }
     var closed = new Unknown(Reason.UNAVAILABLE, "the client was closed during the call");
-    callers.forEach(caller -> caller.completeExceptionally(closed));
+    for (CompletableFuture<?> caller : callers) {
+      caller.completeExceptionally(closed);
+      if (!caller.isCompletedExceptionally() && caller.join() instanceof Handover<?> held) {
+        held.hurried.complete(true);
+      }
+    }
     return Futures.ended(ends);
   }
 

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -64,11 +65,21 @@ public final class Space {
    * one key apply in order. The write as a whole is not atomic.
    */
   public Saved write(List<? extends Record> tuples) {
+    return whenThereIsRoom(() -> async.write(tuples));
+  }
+
+  /** As {@link AsyncSpace#writeFrom}. */
+  @Internal
+  public Saved writeFrom(Supplier<List<Record>> records, TupleSource text) {
+    return whenThereIsRoom(() -> async.writeFrom(records, text));
+  }
+
+  private Saved whenThereIsRoom(Supplier<CompletableFuture<Saved>> write) {
     Client client = async.open.client;
     long deadlineNanos = System.nanoTime() + async.timeoutMillis * 1_000_000;
     while (true) {
       try {
-        return Futures.await(async.write(tuples));
+        return Futures.await(write.get());
       } catch (Refused e) {
         if (e.reason() != Reason.BUSY || System.nanoTime() - deadlineNanos >= 0) throw e;
       }

@@ -1,5 +1,7 @@
 package blackboard.client;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
@@ -40,8 +42,14 @@ record Takes<T extends Record>(AsyncSpace space, Typing typing, boolean keyed, M
         lease,
         wait,
         result,
-        handover ->
-            handover.keep(result.complete(shape.apply(handover)) ? handover.tuples().size() : 0));
+        handover -> {
+          R value = shape.apply(handover);
+          // The latest dependent runs first, so the caller's own do not hold the handover up.
+          var _ =
+              result.whenComplete(
+                  (got, _) -> handover.keep(got == value ? handover.tuples().size() : 0));
+          result.complete(value);
+        });
     return result;
   }
 
@@ -87,6 +95,7 @@ record Takes<T extends Record>(AsyncSpace space, Typing typing, boolean keyed, M
     int mostBytes =
         space.room.pageBytes() / (keyed && space.room.isBounded() ? KEYED_PAGE_SHARE : 1);
     return new Taking.Order(
+        types.spec.revision(),
         search,
         most,
         mostBytes,
@@ -149,7 +158,14 @@ record Takes<T extends Record>(AsyncSpace space, Typing typing, boolean keyed, M
 
     private CompletableFuture<Taking.Outcome> run(Taking.Order order, Optional<Replay> replay) {
       orderedMillis = space.open.partitions.millis();
-      return new Taking(space.open, order, replay, space.room, caller).run();
+      return new Taking(space.open, order, replay, space.room, caller).run(this::update);
+    }
+
+    private CompletableFuture<Taking.Order> update(Taking.Order order) {
+      return typing.unlessOutdated(
+          types,
+          completedFuture(order),
+          () -> typing.typed(newer -> completedFuture(order.under(newer, match))));
     }
 
     private CompletableFuture<Decoding.Decoded<T>> decode(Taking.Order order, List<byte[]> tuples) {

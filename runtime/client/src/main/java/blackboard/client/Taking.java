@@ -1,9 +1,12 @@
 package blackboard.client;
 
+import static blackboard.wire.space.TakeStep.NONE;
+import static blackboard.wire.space.TakeStep.UNFIT;
+import static blackboard.wire.space.TakeStep.WAIT;
+
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
-import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Away;
 import blackboard.wire.space.Fit;
 import blackboard.wire.space.Found;
@@ -12,6 +15,7 @@ import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
+import blackboard.wire.space.TakeStep;
 import blackboard.wire.space.Timings;
 import java.util.Collections;
 import java.util.List;
@@ -35,9 +39,6 @@ import org.jspecify.annotations.Nullable;
  * reply, instead of taking a second tuple elsewhere.
  */
 final class Taking {
-  private static final int WAIT = -1;
-  private static final int NONE = -2;
-  private static final int UNFIT = -3;
   private static final Outcome NOTHING = new Outcome(NONE, new Reply.Handed(0, List.of()));
   private static final int EAGER_MISSES = 4;
   private static final long MAX_PAUSE_MILLIS = 50;
@@ -47,10 +48,12 @@ final class Taking {
   /**
    * What to take.
    *
+   * @param revision of the program that made the search
    * @param leaseMillis 0 to consume
    * @param refusal why the caller's record refused a match earlier in the call, if it did
    */
   record Order(
+      int revision,
       Search search,
       int most,
       int mostBytes,
@@ -65,6 +68,7 @@ final class Taking {
     Order without(List<Found> tuples, String why, long waitedMillis) {
       Fit narrower = fit.without(tuples, waitedMillis < waitMillis);
       return new Order(
+          revision,
           search.narrowedTo(narrower),
           most,
           mostBytes,
@@ -74,6 +78,23 @@ final class Taking {
           inRuns,
           needsSnapshot,
           Math.max(0, waitMillis - waitedMillis),
+          timeoutMillis);
+    }
+
+    /** The same call under another program, whose keys may differ. */
+    Order under(Types types, Match<?> match) {
+      Search whole = types.search(match);
+      return new Order(
+          types.spec.revision(),
+          search.fit().map(whole::narrowedTo).orElse(whole),
+          most,
+          mostBytes,
+          leaseMillis,
+          fit,
+          refusal,
+          inRuns,
+          types.needsSnapshot(match),
+          waitMillis,
           timeoutMillis);
     }
   }
@@ -107,12 +128,6 @@ final class Taking {
     }
   }
 
-  /**
-   * A partition to try, {@code WAIT}, {@code NONE} or {@code UNFIT}, and which attempt at the call
-   * chose it.
-   */
-  record Step(int choice, long chooser) {}
-
   private record Sent(int partition, RequestId id) {}
 
   private final Partitions partitions;
@@ -125,6 +140,8 @@ final class Taking {
   private final long chooser;
   private final long waitEndMillis;
   private Order order;
+  private Function<Order, CompletableFuture<Order>> update = CompletableFuture::completedFuture;
+  private int checkedRevision;
   private boolean needsRun;
 
   /** Whether the latest step is known, and is this attempt's own. */
@@ -158,9 +175,12 @@ final class Taking {
     this.retryEndMillis = waitEndMillis + order.timeoutMillis();
     this.needsRun = order.needsSnapshot();
     this.isUpToDate = replay.isEmpty();
+    this.checkedRevision = order.revision();
   }
 
-  CompletableFuture<Outcome> run() {
+  /** The function gives an order as the program that the partitions run would make it. */
+  CompletableFuture<Outcome> run(Function<Order, CompletableFuture<Order>> update) {
+    this.update = update;
     var _ =
         caller.whenComplete((_, _) -> {
           if (!result.isDone()) partitions.network.execute(this::withdraw);
@@ -213,6 +233,8 @@ final class Taking {
     long left = waitEndMillis - partitions.millis();
     if (caller.isDone()) {
       result.complete(NOTHING);
+    } else if (isOutdated()) {
+      lookUnderNewProgram();
     } else if (left > 0
         && replay.isPresent()
         && partitions.millis() > steppedMillis + Timings.TAKE_STEP_MILLIS) {
@@ -241,7 +263,30 @@ final class Taking {
     Futures.then(
         reads.sample(order.search(), true, order.timeoutMillis()),
         result,
-        sample -> afterRun(sample.next().map(Tokens.ScanCursor::partition).orElse(otherwise)));
+        sample -> {
+          if (isOutdated()) {
+            lookUnderNewProgram();
+          } else {
+            afterRun(sample.next().map(Tokens.ScanCursor::partition).orElse(otherwise));
+          }
+        });
+  }
+
+  /** Whether the search may be at a key that only an older program computes. */
+  private boolean isOutdated() {
+    return partitions.enteredRevision() > checkedRevision;
+  }
+
+  private void lookUnderNewProgram() {
+    checkedRevision = partitions.enteredRevision();
+    Futures.then(
+        update.apply(order).whenCompleteAsync((_, _) -> {}, partitions.network),
+        result,
+        updated -> {
+          needsRun |= updated.needsSnapshot() && !order.needsSnapshot();
+          order = updated;
+          look();
+        });
   }
 
   private void afterRun(int choice) {
@@ -259,22 +304,22 @@ final class Taking {
     } else if (tooEarly && isUpToDate) {
       Futures.then(reads.fresh(patience()), result, _ -> afterRun(choice));
     } else if (replay.isEmpty()) {
-      follow(new Step(choice, chooser), choice);
+      follow(new TakeStep(choice, chooser), choice);
     } else {
-      byte[] mine = Codec.of(Step.class).encode(new Step(tooEarly ? WAIT : choice, chooser));
+      byte[] mine = TakeStep.CODEC.encode(new TakeStep(tooEarly ? WAIT : choice, chooser));
       Futures.then(
           replay.get().advance(stepNumber, mine, patience()),
           result,
           latest -> {
             stepNumber = latest.number();
             steppedMillis = partitions.millis();
-            follow(Codec.of(Step.class).decode(latest.value()), choice);
+            follow(TakeStep.CODEC.decode(latest.value()), choice);
           });
     }
   }
 
   /** Unless the step is the one that this attempt wanted, its choice is proposed again. */
-  private void follow(Step step, int wanted) {
+  private void follow(TakeStep step, int wanted) {
     isUpToDate = step.chooser() == chooser;
     boolean asWanted = isUpToDate && step.choice() == wanted;
     if (step.choice() == NONE || caller.isDone()) {

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import jdk.net.ExtendedSocketOptions;
@@ -30,6 +31,7 @@ public final class Call {
    * The connection that a request came on, and the request's charge.
    *
    * @param pausedNanos for how long the process may have stood still since the request arrived
+   * @param catchUp on the connection's thread, finds a hang-up that a write would not show
    */
   record Caller(
       boolean secure,
@@ -39,7 +41,8 @@ public final class Call {
       CompletableFuture<Boolean> sent,
       Capacity capacity,
       Charge charge,
-      LongSupplier pausedNanos) {
+      LongSupplier pausedNanos,
+      Runnable catchUp) {
     void requireTimely() {
       if (pausedNanos.getAsLong() > MAX_PAUSE.toNanos()) {
         throw HttpError.unavailable("this server was paused while the request waited; retry");
@@ -181,10 +184,19 @@ public final class Call {
     onAbandoned(() -> caller.sent().complete(false));
     return CompletableFuture.supplyAsync(
         () -> {
-          var _ = Sockets.readNow(caller.channel());
+          caller.catchUp().run();
           return reply;
         },
         caller.thread());
+  }
+
+  /** Breaks a {@link #deliver} off, which then says that the reply was not sent. */
+  public void hangUpUnlessSentIn(Duration time) {
+    Runnable hangUp =
+        () -> {
+          if (!caller.sent().isDone()) Sockets.closeNow(caller.channel());
+        };
+    var _ = caller.channel().eventLoop().schedule(hangUp, time.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   /**

@@ -46,6 +46,8 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   private static final int LINGER_SECONDS = 30;
   private static final int IDLE_SECONDS = 600;
   private static final int STALL_SECONDS = 30;
+  private static final long SILENCE_NANOS = 100_000_000;
+  private static final int MAX_CATCH_UP_READS = 64;
 
   /** A move to another thread costs a few requests, which a short connection would not repay. */
   private static final int REQUESTS_BEFORE_MOVING = 16;
@@ -119,6 +121,9 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   private int awaited;
 
   private long requests;
+  private long messages;
+  private long repliedNanos = System.nanoTime();
+  private boolean catchingUp;
   private boolean moving;
 
   Conversation(
@@ -152,6 +157,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     try {
+      messages++;
       if (closing) return;
       if (message instanceof HttpRequest head) begin(context, head);
       if (message instanceof HttpContent content && request != null) {
@@ -239,7 +245,28 @@ final class Conversation extends ChannelInboundHandlerAdapter {
         new CompletableFuture<>(),
         capacity,
         capacity.memory.open(Use.REPLIES),
-        pausedNanos);
+        pausedNanos,
+        () -> catchUp(context));
+  }
+
+  /**
+   * The end of the stream may lie behind requests that are being held back, and only reading them
+   * shows it. Soon after another reply there is no need: a closed socket has answered that one with
+   * a reset.
+   */
+  private void catchUp(ChannelHandlerContext context) {
+    if (System.nanoTime() - repliedNanos > SILENCE_NANOS) {
+      catchingUp = true;
+      pushBack(context);
+      for (int i = 0; i < MAX_CATCH_UP_READS; i++) {
+        long before = messages;
+        if (!Sockets.readNow(context.channel()) || messages == before) break;
+      }
+      catchingUp = false;
+      pushBack(context);
+    } else {
+      var _ = Sockets.readNow(context.channel());
+    }
   }
 
   private CompletableFuture<Response> inTurn(HttpRequest head, byte[] whole, Call.Caller caller) {
@@ -356,6 +383,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   }
 
   private void write(ChannelHandlerContext context, Exchange exchange) {
+    repliedNanos = System.nanoTime();
     settle(exchange);
     var response = Protocol.reply(exchange.request, exchange.response(), exchange.keepAlive);
     Charge charge = exchange.caller.charge();
@@ -402,7 +430,8 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   }
 
   private void pushBack(ChannelHandlerContext context) {
-    boolean read = exchanges.size() < MAX_PIPELINED && context.channel().isWritable();
+    boolean read =
+        catchingUp || (exchanges.size() < MAX_PIPELINED && context.channel().isWritable());
     if (context.channel().config().isAutoRead() != read) {
       context.channel().config().setAutoRead(read);
     }

@@ -17,4 +17,9 @@ final class Sockets {
     }
     return false;
   }
+
+  /** On the channel's thread. An ordinary close under TLS first waits for what is unsent. */
+  static void closeNow(Channel channel) {
+    channel.unsafe().close(channel.voidPromise());
+  }
 }

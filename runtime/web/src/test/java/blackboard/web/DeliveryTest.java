@@ -39,4 +39,33 @@ class DeliveryTest {
       assertThat(wasSent.get()).isEqualTo(!hangsUp);
     }
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHangUpBehindManyPipelinedRequestsCounts(boolean hangsUp) throws Exception {
+    var begun = new CompletableFuture<Void>();
+    var match = new CompletableFuture<Void>();
+    var wasSent = new CompletableFuture<Boolean>();
+    Routes routes =
+        new Routes()
+            .post(
+                "/take",
+                call -> {
+                  begun.complete(null);
+                  return match.thenCompose(
+                      _ -> call.deliver(Response.json("the tuple"), wasSent::complete));
+                });
+    var options = new WebServer.Options("127.0.0.1", 0, 1, 1000, Optional.empty());
+    try (var server = WebServer.start(options, routes);
+        var client = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
+      String take = "POST /take HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n";
+      client.getOutputStream().write(take.repeat(1000).getBytes(US_ASCII));
+      begun.get();
+      Thread.sleep(300);
+      if (hangsUp) client.shutdownOutput();
+      match.complete(null);
+
+      assertThat(wasSent.get()).isEqualTo(!hangsUp);
+    }
+  }
 }

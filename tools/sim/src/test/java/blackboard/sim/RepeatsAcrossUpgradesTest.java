@@ -10,8 +10,11 @@ import blackboard.client.BlackboardException.Reason;
 import blackboard.client.Match;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What clients have left at a key, when a deploy changes the key or the encoding. */
 class RepeatsAcrossUpgradesTest {
@@ -21,12 +24,15 @@ class RepeatsAcrossUpgradesTest {
 
   record Job(long id, long account) {}
 
+  record Limit(long id, long account) {}
+
   record Bank(boolean spread) implements Program {
     @Override
     public void define(Rules rules) {
       var ids = rules.hashed(Long.class);
       var paid = rules.bag(Paid.class, ids, Paid::id);
       rules.bag(Job.class, ids, spread ? it -> spread(it.id(), it.account()) : Job::account);
+      rules.table(Limit.class, ids, spread ? it -> spread(it.id(), it.account()) : Limit::account);
       rules
           .rule(
               "pay",
@@ -120,6 +126,40 @@ class RepeatsAcrossUpgradesTest {
 
     assertThat(script.await(space.once("k").take(jobs))).contains(new Job(1, 4711));
     assertThat(script.await(space.readAll(jobs))).containsExactly(new Job(2, 4711));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "false, 600", "true, 0", "true, 600"})
+  void aTakeByAFieldFindsItsMatchOnceThatIsNoLongerTheKey(boolean keyed, int waitSeconds) {
+    Match<Job> jobs = Match.of(Job.class).where(Job::account, 4711L);
+    AsyncSpace older = connect("older");
+    AsyncSpace taker = keyed ? older.once("k") : older;
+    var waiting = waitSeconds > 0 ? taker.take(jobs, Duration.ofSeconds(waitSeconds)) : null;
+    AsyncSpace space = deploy(new Bank(true));
+    script.await(space.write(new Job(1, 4711)));
+    var take = waiting == null ? taker.take(jobs) : waiting;
+    script.runFor(15 * Timeline.SECONDS);
+
+    assertThat(take).isCompletedWithValue(Optional.of(new Job(1, 4711)));
+  }
+
+  @Test
+  void aClientThatMissedTheDeployNeitherWatchesNorRemovesAtTheOldKey() {
+    AsyncSpace watcher = connect("watcher");
+    AsyncSpace remover = connect("remover");
+    AsyncSpace space = deploy(new Bank(true));
+
+    String cursor = script.await(watcher.watch(Match.of(Job.class).where(Job::account, 4711L)));
+    script.await(space.write(new Job(1, 4711), new Limit(1, 4711)));
+    assertThat(script.await(space.poll(cursor, Job.class, Duration.ofSeconds(1))).tuples())
+        .containsExactly(new Job(1, 4711));
+    var removal = remover.remove(Match.of(Limit.class).where(Limit::account, 4711L), 0);
+    assertThat(Depot.failureOf(script, removal).reason()).isEqualTo(Reason.INVALID);
+  }
+
+  private AsyncSpace connect(String name) {
+    return script.await(
+        new SimClients(name, script.world, script.cluster).operator().space("test"));
   }
 
   @Test

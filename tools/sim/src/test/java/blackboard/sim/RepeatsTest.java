@@ -207,6 +207,22 @@ class RepeatsTest {
   }
 
   @Test
+  void aTakeThatFoundNothingIsForgottenHoweverOftenItIsRepeated() {
+    Script script = new Script(3, 2, new Depot(false));
+    AsyncSpace once = script.space.once("k");
+    Match<Job> jobs = Match.of(Job.class);
+    assertThat(script.await(once.take(jobs))).isEmpty();
+    script.await(script.space.write(new Job(1, 1), new Job(1, 2)));
+    script.runFor(9 * 60 * SECONDS);
+    assertThat(script.await(once.take(jobs))).isEmpty();
+
+    script.runFor(3 * 60 * SECONDS);
+    assertThat(script.await(once.take(jobs))).contains(new Job(1, 1));
+    assertThat(script.await(once.take(jobs))).contains(new Job(1, 1));
+    assertThat(script.readAll(Job.class)).containsExactly(new Job(1, 2));
+  }
+
+  @Test
   void aQuietSpaceGivesUpLargeRepliesAndTheEventsOfAnUnreadWatch() {
     Script script = new Script(3, 1, new TreeSum(false));
     Match<TreeSum.Note> notes = Match.of(TreeSum.Note.class);

@@ -82,7 +82,10 @@ record Changes(
         Imports.addPiece(piece.bytes(), context, ledger.phase(), surroundings);
         yield saved();
       }
-      case Request.Remember remember -> new Reply.Remembered(remember.value());
+      case Request.Remember remember -> {
+        if (remember.value().length == 0) throw Refusal.invalid("nothing is remembered");
+        yield new Reply.Remembered(remember.value());
+      }
       case Request.StartWatch start -> {
         newerClients().checkFilter(start.id(), start.filter(), turn.engine());
         watches.start(start.watch(), start.filter(), turn.engine().schema());
@@ -158,6 +161,7 @@ record Changes(
     if (type.isBag()) {
       throw Refusal.invalid("%s is a bag; take its tuples instead".formatted(type.name()));
     }
+    newerClients().checkKeyField(remove, type);
     if (turn.engine().schema().inRuns() && inbox.isFull()) {
       throw busy();
     }
@@ -255,7 +259,9 @@ record Changes(
     if (!end.returned().isEmpty()) {
       putBack(end, turn);
     }
-    turn.engine().handovers().end(end.handover());
+    if (end.isWhole()) {
+      turn.engine().handovers().end(end.handover());
+    }
     return saved();
   }
 

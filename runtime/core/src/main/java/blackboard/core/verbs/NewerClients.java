@@ -10,6 +10,7 @@ import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.wire.space.Filter;
 import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
 import blackboard.wire.space.Tuple;
 import java.util.HashMap;
@@ -50,6 +51,19 @@ record NewerClients(Context context, Ledger ledger, Surroundings surroundings) {
     if (isNewer(id)) {
       var _ = type(running(engine), type);
     }
+  }
+
+  /** A removal by a field that is not the key here would leave the row that it means. */
+  void checkKeyField(Request.Remove remove, TupleType type) {
+    int field = remove.keyField();
+    if (field == Request.Remove.NO_FIELD || field == type.keyField().orElse(-1)) {
+      return;
+    }
+    throw isNewer(remove.id())
+        ? notYet()
+        : Refusal.invalid(
+            "since a deploy that field is not the key of %s; name the key, or take"
+                .formatted(type.name()));
   }
 
   void checkFilter(RequestId id, Filter filter, Engine engine) {

@@ -6,11 +6,13 @@ import blackboard.core.engine.Trees;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.wire.codec.Input;
+import blackboard.wire.codec.MalformedException;
 import blackboard.wire.codec.Output;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
+import blackboard.wire.space.TakeStep;
 import blackboard.wire.space.Timings;
 import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * has its reply in the {@link ReplyLog}, unless it was stored in format 1.
  *
  * <p>A take under an idempotency key is a series of steps, which may go on for longer than a reply
- * is kept. So its session has one row with the latest step, which each proposal renews.
+ * is kept. So its session has one row with the latest step, which each proposal renews. A step that
+ * is the take's result, such as "none", is not renewed, and is forgotten when a reply would be.
  */
 final class Sessions {
   static final long FLOOR = -1;
@@ -128,11 +131,22 @@ final class Sessions {
 
   Reply.Step advance(Request.Advance proposal) {
     Key session = proposal.session();
-    Input stored = read(session, LATEST_STEP);
-    Reply.Step latest =
-        stored == null
-            ? lastStepOfFormatTwo(session)
-            : new Reply.Step(stored.varLong(), stored.raw(stored.remaining()));
+    byte[] stored = store.get(Trees.SESSIONS, session.high(), session.low(), LATEST_STEP);
+    Reply.Step latest;
+    if (stored == null) {
+      latest = lastStepOfFormatTwo(session);
+    } else {
+      var in = new Input(stored);
+      long ageMillis = context.clockMillis - (in.varLong() - STEP_HEAD_START_MILLIS);
+      latest = new Reply.Step(in.varLong(), in.raw(in.remaining()));
+      if (isResult(latest)) {
+        if (ageMillis <= Timings.KEEP_REPLY_MILLIS) {
+          return latest;
+        }
+        // The numbers go on, since the requests of the earlier use may still be known.
+        latest = new Reply.Step(latest.number() + 2, proposal.value());
+      }
+    }
     if (latest == null || latest.number() == proposal.after()) {
       latest = new Reply.Step(proposal.after() + 2, proposal.value());
     }
@@ -142,6 +156,14 @@ final class Sessions {
     row.raw(latest.value());
     store.put(Trees.SESSIONS, session.high(), session.low(), LATEST_STEP, row.toArray());
     return latest;
+  }
+
+  private static boolean isResult(Reply.Step step) {
+    try {
+      return TakeStep.CODEC.decode(step.value()).isResult();
+    } catch (MalformedException _) {
+      return false;
+    }
   }
 
   /** Each step was then a reply of its own, numbered from 1, with gaps of one for its request. */

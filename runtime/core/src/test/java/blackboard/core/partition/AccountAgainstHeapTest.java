@@ -133,7 +133,10 @@ class AccountAgainstHeapTest {
     EMPTY_TAKE(node -> new Request.Take(node.keyedId(), node.all(Part.class), 1, 0)),
     REMOVE(node ->
         new Request.Remove(
-            node.keyedId(), node.all(Page.class).type(), new Position(new Key(1, 0), 0))),
+            node.keyedId(),
+            node.all(Page.class).type(),
+            new Position(new Key(1, 0), 0),
+            Request.Remove.NO_FIELD)),
     COMPLETE(node -> new Request.Complete(node.keyedId(), List.of())),
     RENEW(node -> new Request.Renew(node.keyedId(), List.of(), 1)),
     UNPARK(node ->

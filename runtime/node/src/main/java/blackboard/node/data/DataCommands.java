@@ -2,6 +2,7 @@ package blackboard.node.data;
 
 import static blackboard.node.data.Documents.object;
 
+import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException;
 import blackboard.client.Events;
 import blackboard.client.Handover;
@@ -9,16 +10,21 @@ import blackboard.client.Match;
 import blackboard.client.Page;
 import blackboard.client.Parked;
 import blackboard.client.Progress;
+import blackboard.client.Saved;
 import blackboard.client.Space;
+import blackboard.client.TupleSource;
 import blackboard.node.command.CommandException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -55,7 +61,8 @@ public final class DataCommands {
     @Override
     boolean run(Space space) throws IOException {
       if (text.isPresent()) {
-        save(space, json.tuples(type, utf8(text.get())));
+        byte[] bytes = utf8(text.get());
+        save(space, () -> json.tuples(type, bytes), json.source(type, bytes));
       } else {
         saveInput(space);
       }
@@ -77,9 +84,9 @@ public final class DataCommands {
             Files.newInputStream(copy),
             tuple -> {
               part.add(tuple);
-              if (part.size() == PART_TUPLES) save(space, part);
+              if (part.size() == PART_TUPLES) savePart(space, part, copy);
             });
-        save(space, part);
+        savePart(space, part, copy);
       } finally {
         Files.delete(copy);
       }
@@ -93,17 +100,28 @@ public final class DataCommands {
       }
     }
 
-    private void save(Space space, List<Record> part) {
+    private void savePart(Space space, List<Record> part, Path input) {
+      save(space, () -> part, json.source(type, () -> open(input), saved, part.size()));
+      part.clear();
+    }
+
+    private static InputStream open(Path input) {
       try {
-        version =
-            Math.max(
-                version, once.apply(space, saved == 0 ? "" : "/" + saved).write(part).version());
+        return Files.newInputStream(input);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    private void save(Space space, Supplier<List<Record>> records, TupleSource source) {
+      try {
+        Saved part = once.apply(space, saved == 0 ? "" : "/" + saved).writeFrom(records, source);
+        version = Math.max(version, part.version());
+        saved += part.versions().length;
       } catch (BlackboardException e) {
         if (saved > 0) note("The first " + saved + " tuples were saved.");
         throw e;
       }
-      saved += part.size();
-      part.clear();
     }
   }
 
@@ -178,10 +196,19 @@ public final class DataCommands {
     boolean run(Space space) {
       var printout = new Printout(this);
       Runtime.getRuntime().addShutdownHook(new Thread(printout::stop));
-      Handover<Record> taken =
-          once.apply(space, "").async().takeFor(where.match(json), limit, lease, wait.time).join();
+      AsyncSpace from = once.apply(space, "").async();
+      Handover<Record> taken = from.takeFor(where.match(json), limit, lease, wait.time).join();
       List<?> lines = lease.isPresent() ? taken.leased() : taken.tuples();
-      printout.print(taken, lines);
+      int shown = printout.print(taken, lines, lease.isEmpty() && taken.canGiveBack());
+      // What went back is taken again, in portions that the reader has managed.
+      int left = lines.size() - shown;
+      while (left > 0 && !printout.isStopped()) {
+        taken =
+            from.takeFor(where.match(json), Math.clamp(2L * shown, 1, left), lease, Duration.ZERO)
+                .join();
+        shown = printout.print(taken, taken.tuples(), true);
+        left = taken.tuples().isEmpty() ? 0 : left - shown;
+      }
       return !lines.isEmpty();
     }
   }

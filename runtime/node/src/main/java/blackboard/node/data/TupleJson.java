@@ -6,9 +6,11 @@ import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Match;
+import blackboard.client.TupleSource;
 import blackboard.node.data.ValueWriter.Naming;
 import blackboard.program.Budget;
 import blackboard.program.QueryDef;
+import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.wire.codec.Codec;
 import java.io.ByteArrayInputStream;
@@ -151,6 +153,26 @@ public final class TupleJson {
     values(json, type + " objects", tupleReader(type, each));
   }
 
+  /** The tuples of a text, or as many of them from an index on, as any revision reads them. */
+  public TupleSource source(String name, Supplier<InputStream> json, long from, long most) {
+    return program -> {
+      TupleType type = program.type(name);
+      if (type == null) throw invalid("the program has no " + name);
+      List<Record> part = new ArrayList<>();
+      long[] index = {-from};
+      Consumer<Record> each =
+          tuple -> {
+            if (index[0]++ >= 0 && part.size() < most) part.add(tuple);
+          };
+      values(json.get(), name + " objects", tupleReader(program, type, each));
+      return part;
+    };
+  }
+
+  public TupleSource source(String name, byte[] json) {
+    return source(name, () -> new ByteArrayInputStream(json), 0, Long.MAX_VALUE);
+  }
+
   /** Reads an object that has an array of tuples under each type's name. */
   public List<Record> tuplesByType(byte[] json) {
     return parse(
@@ -210,13 +232,19 @@ public final class TupleJson {
 
   private Consumer<JsonParser> tupleReader(String name, Consumer<Record> each) {
     TupleType type = space.type(name);
-    int required = space.schema().layout().types().get(type.id()).required();
+    return tupleReader(space.schema(), type, each);
+  }
+
+  private Consumer<JsonParser> tupleReader(Schema program, TupleType type, Consumer<Record> each) {
+    String name = type.name();
+    JsonMapper itsMapper = MAPPERS.get(program.program().getClass());
+    int required = program.layout().types().get(type.id()).required();
     long[] count = {0};
     return parser -> {
       if (!parser.isExpectedStartObjectToken())
         throw unexpected(parser, "an array of " + name + " objects");
       count[0]++;
-      var reader = new ValueReader(mapper, parser);
+      var reader = new ValueReader(itsMapper, parser);
       try {
         each.accept(programCode(name, () -> reader.tuple(type.recordClass(), required)));
       } catch (JsonMistake e) {

@@ -7,6 +7,7 @@ import blackboard.client.BlackboardException.Unknown;
 import blackboard.client.Handover;
 import blackboard.client.Leased;
 import blackboard.web.Response;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +24,9 @@ record TakeReply(
   private static final long MAX_BYTES =
       Math.clamp(Runtime.getRuntime().maxMemory() / 64, 1 << 20, 16 << 20);
 
+  /** Of the 5 s that a stopping node waits, the rest is for the tuples to go back. */
+  private static final Duration LAST_CHANCE = Duration.ofMillis(1500);
+
   CompletableFuture<Response> send() {
     List<Leased<Record>> all = taken.leased();
     CompletableFuture<Integer> fitting =
@@ -33,6 +37,8 @@ record TakeReply(
   }
 
   private CompletableFuture<Response> send(List<Leased<Record>> part) {
+    taken.offer(part.size());
+    taken.onClosing(() -> to.call().hangUpUnlessSentIn(LAST_CHANCE));
     return to.tuples(part.stream().map(Leased::tuple).toList(), moreFields.apply(part))
         .thenCompose(reply -> to.call().deliver(reply, sent -> taken.keep(sent ? part.size() : 0)));
   }

@@ -32,7 +32,9 @@ final class TupleVerbs {
   private TupleVerbs() {}
 
   static CompletableFuture<Response> write(SpaceCall to) {
-    return to.withBody(body -> to.once().write(to.json().tuples(to.call().path("type"), body)))
+    String type = to.call().path("type");
+    return to.withBody(body ->
+            to.once().writeFrom(() -> to.json().tuples(type, body), to.json().source(type, body)))
         .thenApply(saved ->
             to.reply(object("saved", saved.versions().length, "version", saved.version())));
   }

@@ -14,6 +14,8 @@ import blackboard.node.cluster.FreePorts;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -177,6 +179,24 @@ class TakersThatLeaveTest extends OnCluster {
   }
 
   @Test
+  void aCommandWithASlowReaderLeavesTheRestInTheSpaceUntilItsTurn() throws Exception {
+    space.write(LongStream.range(0, TOTAL).mapToObj(id -> new Job(1, id)).toList());
+    Process take = command(words("take", "Job", "box=1", "--limit", "" + TOTAL)).start();
+    try {
+      int first = take.getInputStream().read();
+      assertThat(space.read(JOBS.at(1L).where(Job::id, TOTAL - 1L), Duration.ofSeconds(20)))
+          .isPresent();
+
+      String shown = (char) first + new String(take.getInputStream().readAllBytes(), UTF_8);
+      assertThat(shown.lines()).hasSize(TOTAL).doesNotHaveDuplicates();
+      assertThat(take.waitFor()).isZero();
+      assertThat(space.count(JOBS)).isZero();
+    } finally {
+      take.destroyForcibly();
+    }
+  }
+
+  @Test
   void aCommandThatCanWriteNothingFailsAndTakesNothing() {
     space.write(new Job(1, 1));
 
@@ -194,6 +214,49 @@ class TakersThatLeaveTest extends OnCluster {
     int received = boxesIn(take("Flags").body());
     assertThat(received).isPositive().isLessThan(count);
     assertThat(space.count(Match.of(Flags.class))).isEqualTo(count - received);
+  }
+
+  @Test
+  void tuplesThatAreNotInAReplyDoNotWaitForItsReader() throws Exception {
+    Match<Flags> all = Match.of(Flags.class);
+    space.write(hugeAndSmall());
+    try (Socket _ = takeUnread(1)) {
+      assertThat(space.readAll(all)).containsExactly(new Flags(1, List.of()));
+    }
+  }
+
+  @Test
+  void aNodeThatIsStoppedGivesBackWhatItsReaderIsTooSlowFor() throws Exception {
+    space.write(hugeAndSmall());
+    try (Socket _ = takeUnread(2)) {
+      ProcessHandle node = ProcessHandle.of(nodes.pid(2).orElseThrow()).orElseThrow();
+      node.destroy();
+      node.onExit().join();
+      assertThat(space.count(Match.of(Flags.class))).isEqualTo(2);
+    } finally {
+      nodes.start(2);
+      nodes.awaitHealthy(LONG);
+    }
+  }
+
+  /** The first one's JSON is more than sockets hold, and fills a reply alone. */
+  private static List<Flags> hugeAndSmall() {
+    return List.of(
+        new Flags(1, Collections.nCopies(150_000, new Flag(true))), new Flags(1, List.of()));
+  }
+
+  /** Returns once the reply has begun. */
+  private Socket takeUnread(int node) throws IOException {
+    URI server = URI.create(nodes.http(node).orElseThrow());
+    var socket = new Socket();
+    socket.setReceiveBufferSize(4096);
+    socket.connect(new InetSocketAddress(server.getHost(), server.getPort()));
+    String request =
+        "POST /v1/spaces/%s/tuples/Flags/take?box=1&max_tuples=2 HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n"
+            .formatted(space.spec().name());
+    socket.getOutputStream().write(request.getBytes(UTF_8));
+    assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8)).endsWith("200");
+    return socket;
   }
 
   @Test

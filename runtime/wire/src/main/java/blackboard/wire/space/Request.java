@@ -27,8 +27,14 @@ public sealed interface Request {
     }
   }
 
-  /** Removes a table's row, if it is there. Gets {@link Reply.Saved}. */
-  record Remove(RequestId id, int type, Position position) implements Change {}
+  /**
+   * Removes a table's row, if it is there. Gets {@link Reply.Saved}.
+   *
+   * @param keyField the field that the caller took for the key, if it named one
+   */
+  record Remove(RequestId id, int type, Position position, int keyField) implements Change {
+    public static final int NO_FIELD = -1;
+  }
 
   /**
    * Takes up to {@code most} matches that are here now. Gets {@link Reply.Delivered}, {@link
@@ -77,8 +83,10 @@ public sealed interface Request {
   /**
    * Ends the handover of a {@link Reply.Handed}, and returns those of its tuples that reached
    * nobody. Unlike a write, it replaces no row and needs no room. Gets {@link Reply.Saved}.
+   *
+   * @param isWhole false if the handover goes on for the other tuples
    */
-  record EndHandover(RequestId id, long handover, int type, List<Away> returned)
+  record EndHandover(RequestId id, long handover, int type, List<Away> returned, boolean isWhole)
       implements Change {}
 
   /** Gets {@link Reply.Saved}, or {@link Reply.Lapsed} if some of the leases no longer stood. */
@@ -98,8 +106,8 @@ public sealed interface Request {
 
   /**
    * To the leader: proposes the next step of a call that several clients may be making at once. It
-   * counts if the latest step is still number {@code after}, or if none is known. Gets {@link
-   * Reply.Step}.
+   * counts if the latest step is still number {@code after}, or if none is known. Its value is a
+   * {@link TakeStep}. Gets {@link Reply.Step}.
    */
   record Advance(Key session, long after, byte[] value) implements Request {}
 
@@ -114,7 +122,7 @@ public sealed interface Request {
 
   /**
    * Gets {@link Reply.Remembered}, with the first value that was sent under this id. The same value
-   * again renews it.
+   * again renews it. An empty value only asks, and is refused as invalid if there is none.
    */
   record Remember(RequestId id, byte[] value) implements Change {}
 
