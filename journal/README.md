@@ -55,6 +55,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Moving work off a node that limps](a-node-that-limps.md)
 - [A partial cut: detours for posts and calls](round-a-cut-link.md)
 - [A new life for a space whose partition has gone back](a-new-life.md)
+- [A leap past the lost map](a-leap-past-the-lost-map.md)
 
 ## Memory and overload
 

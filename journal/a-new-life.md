@@ -29,6 +29,7 @@ starts on a damaged folder, in the write that gives up the damage. A partition s
 | The phase | An open version 65,536 above any that a partition knows, at the newest revision. No earlier one is announced again. In runs it is one joint run, which takes in all that was unfinished or waiting. |
 | A release | It stands if its owner still has the grant, since the keys have then been held all along. Otherwise it could overwrite a later write, or patch another row, so only the tuples that it adds to bags arrive. |
 | Other reservations | They are forgotten, as after a failover. |
+| Numbers of watches' events | They leap in each life, and a cursor that has passed lost events is expired. |
 | Numbers of rows, rounds and leases | The partition that went back skips 2^40, so that an old name means nothing new. |
 
 Forgetting all counts and emptying the outboxes would have been shorter, but it loses the chunks that healthy partitions still hold for each other.

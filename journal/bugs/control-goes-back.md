@@ -12,3 +12,4 @@
 - **Cost.** The control log has a third kind of entry. Freeing the control group waits up to 3 s for a silent member. A program that only the lost entries
   brought keeps running, but cannot be rolled back to once it is replaced. A node whose admission no survivor saw is refused, until it is emptied.
 - **Test.** `AcceptedLossTest.aControlGroupThatLostItsMajorityGoesOnFromTheNewestMap`.
+- **Later.** Skipping only when a survivor had a later map was not enough: see [a leap past the lost map](../a-leap-past-the-lost-map.md).

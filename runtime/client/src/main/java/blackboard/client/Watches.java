@@ -121,7 +121,7 @@ final class Watches {
   private final class Poll {
     private final Tokens.WatchCursor cursor;
     private final CompletableFuture<Events> result = new CompletableFuture<>();
-    private final Map<Integer, List<byte[]>> gathered = new TreeMap<>();
+    private final Map<Integer, Reply.Events> gathered = new TreeMap<>();
 
     private final ReplyRoom room;
     private long gatheredBytes;
@@ -169,7 +169,7 @@ final class Watches {
       if (gathered.isEmpty()) {
         partitions.network.schedule(cursor.from().size() == 1 ? 0 : GATHER_MILLIS, this::finish);
       }
-      gathered.put(index, fitting);
+      gathered.put(index, new Reply.Events(events.first(), fitting));
     }
 
     private void finish() {
@@ -177,8 +177,8 @@ final class Watches {
       List<Long> from = new ArrayList<>(cursor.from());
       List<byte[]> tuples = new ArrayList<>();
       gathered.forEach((index, events) -> {
-        from.set(index, from.get(index) + events.size());
-        tuples.addAll(events);
+        from.set(index, events.first() + events.tuples().size());
+        tuples.addAll(events.tuples());
       });
       var next =
           new Tokens.WatchCursor(

@@ -170,7 +170,8 @@ final class Operator {
               + lost
               + " is gone from "
               + removal.waitingGroups());
-      var abandon = new NodeRequest.Abandon(List.of(lost), removal.waiting(), removal.risky());
+      var abandon =
+          new NodeRequest.Abandon(List.of(lost), removal.waiting(), removal.risky(), List.of());
       var _ = clients.operator().node(cluster.node(node).address(), abandon);
     }
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
 import blackboard.client.AsyncSpace;
+import blackboard.client.BlackboardException.Reason;
 import blackboard.client.Match;
 import blackboard.core.health.Health;
 import blackboard.core.health.Removal;
@@ -13,8 +14,10 @@ import blackboard.wire.Group;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlRequest;
-import blackboard.wire.control.NodeRequest;
+import blackboard.wire.control.SpentVersions;
 import blackboard.wire.space.SpaceSpec;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +52,8 @@ class AcceptedLossTest {
 
     SpaceSpec next = script.await(script.clients.create("next", new TreeSum(false), 1, false));
     script.runFor(5 * SECONDS);
+    // The dead are marked down about now, and that version may be on its way.
+    script.world.timeline().runUntil(() -> mapVersions(script) == 1, SECONDS / 10);
     assertThat(next.id()).isGreaterThan(later.id());
     ClusterMap map = behind.map().orElseThrow();
     assertThat(map.version()).isGreaterThan(newest.version());
@@ -57,6 +62,131 @@ class AcceptedLossTest {
     assertThat(script.cluster.staying())
         .map(node -> maps.encode(node.map().orElseThrow()))
         .containsOnly(maps.encode(map));
+  }
+
+  private static long mapVersions(Script script) {
+    return script.cluster.staying().stream()
+        .map(node -> node.map().orElseThrow().version())
+        .distinct()
+        .count();
+  }
+
+  @Test
+  void noNumberIsUsedAgainThoughNoSurvivorHasSeenIt() {
+    Script script = unaudited(3, 1);
+    SimNode survivor = script.cluster.node(3);
+    survivor.kill();
+    SpaceSpec lost = script.await(script.clients.create("staging", new TreeSum(false), 1, false));
+    for (int i = 0; i < 40; i++) {
+      script.await(script.clients.pause(script.spec, "add", i % 2 == 0));
+    }
+    script.runFor(2 * SECONDS);
+    ClusterMap lostMap = script.cluster.liveMap().orElseThrow();
+    loseAllBut(script, survivor);
+
+    SpaceSpec next = script.await(script.clients.create("staging", new TreeSum(false), 1, false));
+    ClusterMap map = survivor.map().orElseThrow();
+    assertThat(next.id()).isGreaterThan(lost.id());
+    assertThat(next.firstVersion()).isGreaterThanOrEqualTo(SpentVersions.Name.of(lost).end());
+    assertThat(map.version()).isGreaterThan(lostMap.version());
+    assertThat(map.specs().getFirst().revision())
+        .isGreaterThan(lostMap.specs().getFirst().revision());
+    script.await(script.space.write(script.onePerPartition()));
+    script.finish();
+  }
+
+  @Test
+  void onlyACursorThatHasPassedLostEventsExpires() {
+    Script script = unaudited(3, 1);
+    String first = script.await(script.space.watch(Match.of(Note.class)));
+    script.await(script.space.write(new Note(0, new long[1])));
+    script.runFor(2 * SECONDS);
+    SimNode survivor = script.cluster.node(3);
+    survivor.kill();
+    script.await(script.space.write(new Note(1, new long[1])));
+    String cursor = script.await(script.space.poll(first, Note.class, Duration.ZERO)).cursor();
+    loseAllBut(script, survivor);
+
+    script.await(script.space.write(List.of(new Note(2, new long[1]), new Note(3, new long[1]))));
+    assertThat(
+            Depot.failureOf(script, script.space.poll(cursor, Note.class, Duration.ZERO)).reason())
+        .isEqualTo(Reason.EXPIRED);
+
+    List<Note> seen = new ArrayList<>();
+    String next = first;
+    for (int i = 0; i < 4; i++) {
+      var events = script.await(script.space.poll(next, Note.class, Duration.ZERO));
+      seen.addAll(events.tuples());
+      next = events.cursor();
+    }
+    assertThat(seen).map(Note::key).containsExactly(0L, 2L, 3L);
+  }
+
+  private static void loseAllBut(Script script, SimNode survivor) {
+    script.cluster.nodes().subList(0, 2).forEach(SimNode::destroy);
+    survivor.start();
+    script.runFor(5 * SECONDS);
+    remove(script, List.of(1, 2));
+    script.runFor(5 * SECONDS);
+  }
+
+  /** It learns of them from the operator, or else from their calls. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theSurvivingVoterTakesTheMapOfNodesThatItsOwnLacks(boolean operatorKnowsThem) {
+    Script script = unaudited(3, 1);
+    SimNode survivor = script.cluster.node(3);
+    survivor.kill();
+    SimNode newer = script.cluster.add();
+    newer.isAudited = false;
+    script.runFor(3 * SECONDS);
+    script.await(script.clients.create("later", new TreeSum(false), 1, false));
+    script.runFor(2 * SECONDS);
+    script.cluster.nodes().subList(0, 2).forEach(SimNode::destroy);
+    survivor.notInJoin = List.of(newer);
+    if (operatorKnowsThem) {
+      newer.process().pause();
+    }
+    survivor.start();
+    script.runFor(15 * SECONDS);
+    ClusterMap own = survivor.map().orElseThrow();
+    assertThat(own.member(4)).isEmpty();
+
+    List<Integer> gone = List.of(1, 2);
+    Health health =
+        operatorKnowsThem
+            ? Health.of(
+                newer.map().orElseThrow(),
+                List.of(survivor.status().orElseThrow(), newer.status().orElseThrow()))
+            : Health.of(own, List.of(survivor.status().orElseThrow()));
+    var word = Removal.plan(health, gone).word(health, gone);
+    script.await(script.clients.operator().node(survivor.address(), word));
+    if (operatorKnowsThem) {
+      newer.process().resume();
+    }
+    script.runFor(10 * SECONDS);
+    ClusterMap map = survivor.map().orElseThrow();
+    assertThat(map.term()).isGreaterThan(own.term());
+    assertThat(map.specs()).map(SpaceSpec::name).containsExactly("test", "later");
+  }
+
+  @Test
+  void groupsThatAreDownToOneVoterGiveUpADeadNewcomer() {
+    Script script = unaudited(3, 1);
+    for (int i = 0; i < 3; i++) {
+      script.cluster.add().isAudited = false;
+    }
+    script.runFor(15 * SECONDS);
+    assertThat(script.placement(Group.CONTROL).replicas()).containsOnly(1, 2, 3);
+    Stream.of(1, 2, 4).map(script.cluster::node).forEach(SimNode::destroy);
+    script.cluster.markDrained(4);
+    script.runFor(2 * SECONDS);
+    remove(script, List.of(1, 2));
+
+    script.runFor(60 * SECONDS);
+    assertThat(script.moves()).isEmpty();
+    assertThat(script.placement(Group.CONTROL).replicas()).containsOnly(3, 5, 6);
+    assertThat(script.placement(script.partition(0)).replicas()).containsOnly(3, 5, 6);
   }
 
   @Test
@@ -91,6 +221,7 @@ class AcceptedLossTest {
     remove(script, List.of(1, 2));
     script.runFor(15 * SECONDS);
     assertThat(survivor.map().orElseThrow().members()).hasSize(1);
+    int revision = survivor.map().orElseThrow().specs().getFirst().revision();
 
     survivor.kill();
     removed.forEach(node -> node.process().resume());
@@ -105,7 +236,7 @@ class AcceptedLossTest {
 
     ClusterMap map = survivor.map().orElseThrow();
     assertThat(map.members()).hasSize(1);
-    assertThat(map.specs()).map(SpaceSpec::revision).containsExactly(script.spec.revision());
+    assertThat(map.specs()).map(SpaceSpec::revision).containsExactly(revision);
   }
 
   @ParameterizedTest
@@ -235,7 +366,7 @@ class AcceptedLossTest {
             rest.getLast().map().orElseThrow(),
             rest.stream().flatMap(node -> node.status().stream()).toList());
     Removal removal = Removal.plan(health, gone);
-    var abandon = new NodeRequest.Abandon(gone, removal.waiting(), removal.risky());
+    var abandon = removal.word(health, gone);
     rest.forEach(node -> script.await(script.clients.operator().node(node.address(), abandon)));
     script.await(script.clients.change(new ControlRequest.Remove(1, gone, true)));
   }

@@ -110,7 +110,8 @@ class DepartedTest {
     List<Integer> gone = List.of(3);
     script.cluster.markDrained(3);
     var abandon =
-        new NodeRequest.Abandon(gone, Removal.plan(health(script), gone).waiting(), List.of());
+        new NodeRequest.Abandon(
+            gone, Removal.plan(health(script), gone).waiting(), List.of(), List.of());
     for (SimNode node : script.cluster.staying()) {
       script.await(script.clients.operator().node(node.address(), abandon));
     }
@@ -131,7 +132,7 @@ class DepartedTest {
     script.runFor(3 * SECONDS);
     Health health = Health.of(first.map().orElseThrow(), first.status().stream().toList());
     Removal removal = Removal.plan(health, gone);
-    var abandon = new NodeRequest.Abandon(gone, removal.waiting(), removal.risky());
+    var abandon = new NodeRequest.Abandon(gone, removal.waiting(), removal.risky(), List.of());
     script.await(script.clients.operator().node(first.address(), abandon));
     script.await(script.clients.change(new ControlRequest.Remove(1, gone, true)));
     script.runFor(15 * SECONDS);

@@ -236,7 +236,7 @@ class NewLifeTest {
             .term();
     var abandon =
         new NodeRequest.Abandon(
-            List.of(), List.of(new NodeRequest.BestLog(group, term, 0)), List.of(group));
+            List.of(), List.of(new NodeRequest.BestLog(group, term, 0)), List.of(group), List.of());
     for (SimNode node : script.cluster.nodes()) {
       var _ = script.clients.operator().node(node.address(), abandon);
     }

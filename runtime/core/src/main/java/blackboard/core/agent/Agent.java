@@ -467,8 +467,8 @@ public final class Agent implements Owner {
           answer(caller, new NodeReply.Refused("only a node may report that"));
       case NodeRequest.Forward(int hops, ControlRequest report) ->
           calls.forward(hops, report, reply -> answer(caller, new NodeReply.Forwarded(reply)));
-      case NodeRequest.Abandon(var nodes, var groups, var risky) -> {
-        replicas.abandon(nodes, groups, risky);
+      case NodeRequest.Abandon word -> {
+        replicas.abandon(word);
         parts.storage().sync(() -> answer(caller, new NodeReply.Status(status())));
       }
     }

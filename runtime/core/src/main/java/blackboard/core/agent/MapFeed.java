@@ -18,8 +18,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -47,6 +50,10 @@ final class MapFeed {
   private final Runnable changed;
   private final Silence silence = new Silence();
   private final List<Child> waiting = new ArrayList<>();
+
+  /** The addresses of nodes that have called since the map last changed, and that it lacks. */
+  private final Map<Integer, String> unlistedCallers = new TreeMap<>();
+
   private int parent;
   private boolean inTouch;
   private int beatsWithoutWord;
@@ -218,38 +225,48 @@ final class MapFeed {
         });
   }
 
-  /** Runs a job once its map is as new as that of every member that answers, but for some. */
-  void catchUp(List<Integer> excepted, Runnable then) {
+  /**
+   * Runs a job once its map is as new as that of every member that answers, but for some.
+   *
+   * @param others the addresses of nodes that its map may be too old to list
+   */
+  void catchUp(List<Integer> excepted, List<String> others, Runnable then) {
     ClusterMap before = map();
-    Set<Integer> awaited = new HashSet<>();
-    Consumer<Integer> heard =
-        node -> {
-          if (!awaited.remove(node) || !awaited.isEmpty() || closed) {
+    Set<String> addresses = new TreeSet<>(others);
+    addresses.addAll(unlistedCallers.values());
+    for (Member member : before.members()) {
+      if (!excepted.contains(member.id())) {
+        addresses.add(member.address());
+      }
+    }
+    addresses.remove(config.address());
+    Set<String> awaited = new HashSet<>(addresses);
+    awaited.add(config.address());
+    Consumer<String> heard =
+        address -> {
+          if (!awaited.remove(address) || !awaited.isEmpty() || closed) {
             return;
           }
           if (!nodesOf(before).containsAll(nodesOf(map()))) {
-            catchUp(excepted, then);
+            catchUp(excepted, List.of(), then);
           } else {
             then.run();
           }
         };
-    awaited.add(self);
-    for (Member member : map().members()) {
-      if (!excepted.contains(member.id()) && awaited.add(member.id())) {
-        Runnable done = () -> heard.accept(member.id());
-        getMap(
-            member.address(),
-            before.version(),
-            reply -> {
-              if (reply.filter(MapFeed::hasNews).isPresent()) {
-                fetchFrom(member.address(), done);
-              } else {
-                done.run();
-              }
-            });
-      }
+    for (String address : addresses) {
+      Runnable done = () -> heard.accept(address);
+      getMap(
+          address,
+          before.version(),
+          reply -> {
+            if (reply.filter(MapFeed::hasNews).isPresent()) {
+              fetchFrom(address, done);
+            } else {
+              done.run();
+            }
+          });
     }
-    heard.accept(self);
+    heard.accept(config.address());
   }
 
   private static List<Integer> nodesOf(ClusterMap map) {
@@ -307,6 +324,7 @@ final class MapFeed {
     beatsWithoutWord = 0;
     boolean news = history.learn(reply);
     if (news) {
+      unlistedCallers.clear();
       findPlace();
       answerChildren();
     }
@@ -320,6 +338,8 @@ final class MapFeed {
     ClusterMap map = history.map();
     if (map.member(follow.node()).filter(m -> m.address().equals(follow.address())).isPresent()) {
       silence.heard(follow.node());
+    } else if (follow.have() > map.version()) {
+      unlistedCallers.put(follow.node(), follow.address());
     }
     if (follow.have() < map.version()) {
       answer(new Child(caller, follow.have()));

@@ -381,20 +381,22 @@ final class Replicas {
         .anyMatch(follower -> follower.node() == node && follower.lagEntries() <= CLOSE_ENTRIES);
   }
 
-  void abandon(List<Integer> nodes, List<NodeRequest.BestLog> groups, List<Group> risky) {
-    loneVoters.giveUp(nodes);
-    for (NodeRequest.BestLog best : groups) {
+  void abandon(NodeRequest.Abandon word) {
+    loneVoters.giveUp(word.nodes());
+    for (NodeRequest.BestLog best : word.groups()) {
       Runnable goOn =
-          () ->
-              nodes.forEach(
-                  node -> host.forceRemove(best.group(), node, best.lastTerm(), best.lastIndex()));
+          () -> {
+            if (word.risky().contains(best.group())) {
+              host.beginEraAfter(best.group(), best.lastTerm());
+            }
+            for (int node : word.nodes()) {
+              host.forceRemove(best.group(), node, best.lastTerm(), best.lastIndex());
+            }
+          };
       if (best.group().equals(Group.CONTROL)) {
         // Its log may lack entries whose maps the nodes have, and it must go on from those.
-        feed.catchUp(nodes, goOn);
+        feed.catchUp(word.nodes(), word.running(), goOn);
       } else {
-        if (risky.contains(best.group())) {
-          host.beginEraAfter(best.group(), best.lastTerm());
-        }
         goOn.run();
       }
     }

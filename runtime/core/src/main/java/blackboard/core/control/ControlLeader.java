@@ -36,10 +36,6 @@ final class ControlLeader {
   private static final Codec<ControlRequest> REQUESTS = Codec.of(ControlRequest.class);
   private static final Codec<ControlReply> REPLIES = Codec.of(ControlReply.class);
 
-  // More than lost entries can have used up, unseen by any node that is left.
-  private static final int SKIPPED_VERSIONS = 1_000_000;
-  private static final int SKIPPED_SPACES = 1000;
-
   private record Proposal(Entry entry, ControlState result) {}
 
   private record Follower(Caller caller, long have) {}
@@ -100,9 +96,9 @@ final class ControlLeader {
   }
 
   /**
-   * For a log that is behind the nodes' map, after a loss that an operator has accepted. Going on
-   * from the log would give versions, ids and epochs a second meaning. The new map starts far
-   * ahead, so that every node takes it whole.
+   * For a log that may have lost entries, as an operator has accepted; see {@link Leap}.
+   *
+   * @param known the newest map that is left
    */
   static ControlLeader adopt(
       ControlState state,
@@ -110,17 +106,7 @@ final class ControlLeader {
       Leadership leadership,
       Tuning tuning,
       LongSupplier nanos) {
-    var map =
-        new ClusterMap(
-            known.cluster(),
-            known.version() + SKIPPED_VERSIONS,
-            known.term(),
-            known.members(),
-            known.control(),
-            known.spaces(),
-            known.lastSpace() + SKIPPED_SPACES,
-            known.roll(),
-            known.replications());
+    ClusterMap map = Leap.from(known, leadership.term());
     var leader = new ControlLeader(state.adopting(map), leadership, tuning, nanos);
     // A deposed leader can be behind too, and its map must never be seen.
     leader.published = new MapHistory(known);

@@ -6,6 +6,7 @@ import blackboard.core.control.ControlState.Entry;
 import blackboard.core.control.ControlState.Founded;
 import blackboard.core.control.ControlState.Jar;
 import blackboard.core.control.ControlState.Receipt;
+import blackboard.core.limits.Eras;
 import blackboard.core.limits.Tuning;
 import blackboard.core.log.Shelf;
 import blackboard.core.machine.Caller;
@@ -83,10 +84,16 @@ public final class ControlMachine implements Machine {
   @Override
   public void lead(Leadership leadership) {
     ClusterMap known = nodesMap.get();
-    if (state != null && state.map().version() >= known.version()) {
-      leader = ControlLeader.resume(state, leadership, tuning, nanos);
-    } else if (known.version() > 1) {
+    boolean isBehind = state == null || state.map().version() < known.version();
+    if (state != null && !isBehind) {
+      known = state.map();
+    }
+    // Entries may be lost even though no node that is left has seen them.
+    boolean isNewEra = known.version() > 0 && Eras.of(leadership.term()) > Eras.of(known.term());
+    if (isNewEra || (isBehind && known.version() > 1)) {
       leader = ControlLeader.adopt(stateOrFirst(known), known, leadership, tuning, nanos);
+    } else if (state != null) {
+      leader = ControlLeader.resume(state, leadership, tuning, nanos);
     } else if (known.version() == 1) {
       leader = ControlLeader.found(known, leadership, tuning, nanos);
     } else {

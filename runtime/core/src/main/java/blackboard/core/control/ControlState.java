@@ -32,7 +32,7 @@ record ControlState(
 
   record Changed(MapDelta delta, Optional<Jar> jar, Optional<Receipt> receipt) implements Entry {}
 
-  /** A map that the nodes have, from entries that this log has lost. */
+  /** The map to go on from, after this log may have lost entries. */
   record Adopted(ClusterMap map) implements Entry {}
 
   static ControlState founded(ClusterMap map) {

@@ -92,7 +92,7 @@ final class Planner {
     // Only founders can start a group, so they stay until it has formed or never can by itself.
     long givenUp = placement.replicas().stream().filter(this::isGivenUp).count();
     boolean held = placement.forming() && 2 * givenUp < placement.replicas().size();
-    if (held || !tally.canChange(placement)) {
+    if (held || !(tally.canChange(placement) || mayHaveFewVoters(placement))) {
       return;
     }
     int wanted =
@@ -126,6 +126,19 @@ final class Planner {
       replicas.add(newcomer.get().id());
       tally.move(group, replicas);
     }
+  }
+
+  /**
+   * Whether a group on the move may have a majority although most of its holders are down. One that
+   * is growing, or has gone on without some nodes, may have one voter, and newcomers have no vote.
+   */
+  private boolean mayHaveFewVoters(Placement placement) {
+    List<Integer> holders = placement.holders();
+    return !placement.settled()
+        && !placement.forming()
+        && holders.stream().anyMatch(map::isUp)
+        && (holders.size() <= ClusterMap.USUAL_REPLICAS
+            || holders.stream().anyMatch(this::isGivenUp));
   }
 
   private boolean isLost(int node) {

@@ -2,6 +2,8 @@ package blackboard.core.health;
 
 import blackboard.core.health.Health.GroupHealth;
 import blackboard.wire.Group;
+import blackboard.wire.control.Member;
+import blackboard.wire.control.NodeRequest.Abandon;
 import blackboard.wire.control.NodeRequest.BestLog;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -98,6 +100,16 @@ public record Removal(
             .toList();
     return new Removal(
         waiting, waiting.isEmpty() ? List.of() : all.survivors, List.of(), List.of());
+  }
+
+  /** What the survivors must be told. */
+  public Abandon word(Health health, List<Integer> gone) {
+    List<String> running =
+        health.map().members().stream()
+            .filter(it -> health.nodes().containsKey(it.id()) && !gone.contains(it.id()))
+            .map(Member::address)
+            .toList();
+    return new Abandon(gone, waiting, risky, running);
   }
 
   public List<Group> waitingGroups() {

@@ -4,6 +4,7 @@ import blackboard.core.channel.Outgoing;
 import blackboard.core.engine.Context;
 import blackboard.core.engine.Parcel;
 import blackboard.core.engine.Trees;
+import blackboard.core.ledger.Life;
 import blackboard.core.limits.PartitionLimits;
 import blackboard.core.machine.Caller;
 import blackboard.core.store.Store;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Clients' watches. Each matching arrival is numbered and stored in the entry that brings it, and
  * is kept until the client asks for a later one, so no failover makes a gap or a repeat.
+ *
+ * <p>The numbers leap in each new {@link Life}. A cursor that has passed events which the partition
+ * has since lost therefore follows no stored event, and is refused.
  */
 final class Watches {
   /** A stored watch: it holds the events from {@code first} up to {@code next}. */
@@ -54,12 +58,17 @@ final class Watches {
 
   private static final int EVENT_OVERHEAD_BYTES = 16;
 
+  private static final long NUMBERS_PER_LIFE = 1L << 40;
+
   private final Account memory;
   private final Context context;
   private final Store store;
   private final Outgoing outgoing;
   private final long mostBytes;
   private final long batchBytes;
+
+  /** No event that arrives in this life has a lower number. */
+  private final long leastNumber;
 
   /** The size of the events as the last batch left it, and so as the account has it. */
   private long chargedBytes;
@@ -106,6 +115,9 @@ final class Watches {
     this.outgoing = outgoing;
     mostBytes = limits.watchBytes();
     batchBytes = limits.batchBytes();
+    // A space of one partition can forget a life's number, but not its group's era.
+    Life life = Life.of(store);
+    leastNumber = (life.number() + life.era()) * NUMBERS_PER_LIFE;
     chargedBytes = store.sizeBytes(Trees.EVENTS);
     store.scan(
         Trees.WATCHES,
@@ -179,6 +191,7 @@ final class Watches {
     }
     for (Watch watch : watches.values()) {
       if (watch.search != null && watch.search.matches(parcel)) {
+        watch.next = Math.max(watch.next, leastNumber);
         store.put(Trees.EVENTS, watch.id, 0, watch.next++, parcel.bytes());
         watch.bytes += watch.bytes < 0 ? 0 : parcel.bytes().length + EVENT_OVERHEAD_BYTES;
         watch.changed = true;
@@ -202,6 +215,12 @@ final class Watches {
     }
     if (polls.size() >= MAX_POLLS) {
       throw new Refusal(Reply.Why.BUSY, "too many calls wait for watches; try again");
+    }
+    if (leastNumber > 0
+        && poll.from() > watch.first
+        && !store.contains(Trees.EVENTS, watch.id, 0, poll.from() - 1)) {
+      throw new Refusal(
+          Reply.Why.EXPIRED, "the watch's partition has lost data since; start a new one");
     }
     if (poll.from() > watch.next) {
       throw Refusal.invalid(
@@ -298,12 +317,16 @@ final class Watches {
     }
     var events = new ArrayList<byte[]>();
     long[] bytes = {0};
+    long first = numberFrom(watch, poll.from);
     store.scanAt(
         Trees.EVENTS,
         watch.id,
         0,
-        poll.from,
+        first,
         row -> {
+          if (row.row() != first + events.size()) {
+            return false;
+          }
           if (row.row() < watch.firstOfRevision
               && !Objects.requireNonNull(watch.search).decodes(row.bytes())) {
             return false;
@@ -319,13 +342,20 @@ final class Watches {
       outgoing.answer(poll.caller, new Refusal(Reply.Why.EXPIRED, why).reply);
       return true;
     }
-    outgoing.answerIfLeading(poll.caller, new Reply.Events(events));
+    outgoing.answerIfLeading(poll.caller, new Reply.Events(first, events));
     return true;
   }
 
+  /** The number of the first event from this number on, or else of the next. */
+  private long numberFrom(Watch watch, long number) {
+    var event = store.firstAt(Trees.EVENTS, watch.id, 0, number);
+    return event == null ? watch.next : event.row();
+  }
+
   private void dropBelow(Watch watch, long number) {
-    for (; watch.first < number; watch.first++) {
-      store.remove(Trees.EVENTS, watch.id, 0, watch.first);
+    while (watch.first < number) {
+      boolean wasStored = store.remove(Trees.EVENTS, watch.id, 0, watch.first);
+      watch.first = wasStored ? watch.first + 1 : numberFrom(watch, watch.first);
       watch.bytes = -1;
     }
   }

@@ -130,6 +130,20 @@ class PlacementTest {
   }
 
   @Test
+  void oneNodeGivesUpANewcomerThatDies() {
+    var cluster = new PaperCluster(1);
+    cluster.create("s", 1);
+    cluster.movesFinish = false;
+    cluster.grow(2);
+    cluster.dead.add(2);
+    cluster.pass(10);
+    cluster.grow(4);
+    cluster.movesFinish = true;
+    cluster.pass(60);
+    assertThat(cluster.partitions().getFirst().replicas()).containsOnly(1, 3, 4);
+  }
+
+  @Test
   void oneNodeGrowsToThreeReplicas() {
     var cluster = new PaperCluster(1);
     cluster.create("s", 0);

@@ -55,6 +55,9 @@ public final class LocalCluster implements AutoCloseable {
   private final Probe probe;
   private final Consumer<String> progress;
 
+  /** The members that {@link #startMore} has tried, and has not seen up since. */
+  private final Set<Integer> failedToStart = new TreeSet<>();
+
   private LocalCluster(ClusterFolder folder, Consumer<String> progress) {
     this.folder = folder;
     this.progress = progress;
@@ -351,19 +354,27 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  /** Brings so many more nodes up: first members of this folder that are down, then new ones. */
+  /**
+   * Brings so many more nodes up: first members of this folder that have stopped, then new ones. A
+   * member that is down though its process runs, or that a start has not brought up, is passed
+   * over.
+   */
   void startMore(int count) {
     ClusterMap map = forgetDeparted();
+    failedToStart.removeIf(node -> map.isUp(node) || map.member(node).isEmpty());
     List<Integer> listed = nodes();
     List<Integer> starting =
         map.members().stream()
             .filter(member -> listed.contains(member.id()) && !member.up() && !member.draining())
             .map(Member::id)
+            .filter(node -> pid(node).isEmpty() && !failedToStart.contains(node))
             .limit(count)
             .collect(Collectors.toCollection(ArrayList::new));
+    failedToStart.addAll(starting);
     starting.addAll(addNodes(count - starting.size(), map));
     launch(starting, Deadline.inSeconds(600), true);
     await(health -> starting.stream().allMatch(health.map()::isUp), Duration.ofMinutes(2), true);
+    failedToStart.removeAll(starting);
   }
 
   /** Makes room in the folder for so many nodes in all. */

@@ -9,7 +9,6 @@ import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeReply;
-import blackboard.wire.control.NodeRequest;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -233,7 +232,7 @@ final class Moves {
 
   private void tell(Health health, List<Integer> nodes, Removal removal) {
     told.addAll(removal.waitingGroups());
-    var abandon = new NodeRequest.Abandon(nodes, removal.waiting(), removal.risky());
+    var abandon = removal.word(health, nodes);
     for (int node : removal.survivors()) {
       String address = health.map().member(node).orElseThrow().address();
       if (!(probe.node(address, abandon, 10_000).join().orElse(null) instanceof NodeReply.Status)) {

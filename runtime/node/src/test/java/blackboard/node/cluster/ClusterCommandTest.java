@@ -1,6 +1,7 @@
 package blackboard.node.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
@@ -230,6 +231,24 @@ class ClusterCommandTest {
   }
 
   @Test
+  void growthPassesOverAMemberThatIsFrozenOrCannotStart() throws IOException {
+    start(3);
+    cluster.awaitHealthy(PATIENCE);
+    cluster.pause(3);
+    awaitUp(3, false);
+    assertThat(CompletableFuture.runAsync(() -> cluster.startMore(1))).succeedsWithin(PATIENCE);
+    assertThat(cluster.probe().currentMap().isUp(4)).isTrue();
+
+    cluster.kill(3);
+    try (var squatter = new ServerSocket()) {
+      squatter.bind(Address.parse(cluster.address(3)).resolve());
+      assertThatThrownBy(() -> cluster.startMore(1)).hasMessageContaining("node 3 needs");
+      cluster.startMore(1);
+    }
+    assertThat(cluster.probe().currentMap().isUp(5)).isTrue();
+  }
+
+  @Test
   void aMachineThatIsInUseAgainIsNotReleased(@TempDir Path notes)
       throws IOException, InterruptedException {
     start(4);
@@ -393,7 +412,7 @@ class ClusterCommandTest {
               probe
                   .node(
                       cluster.address(1),
-                      new NodeRequest.Abandon(List.of(3), logs, List.of()),
+                      new NodeRequest.Abandon(List.of(3), logs, List.of(), List.of()),
                       10_000)
                   .join())
           .isPresent();

@@ -57,8 +57,10 @@ public sealed interface NodeRequest {
    * stop waiting for them. Gets {@link NodeReply.Status}.
    *
    * @param risky those of the groups that may lose commits
+   * @param running the addresses of the nodes that have answered the operator. They may have a
+   *     later map than this node, and be missing from its own.
    */
-  record Abandon(List<Integer> nodes, List<BestLog> groups, List<Group> risky)
+  record Abandon(List<Integer> nodes, List<BestLog> groups, List<Group> risky, List<String> running)
       implements NodeRequest {}
 
   /** Where the latest log among a group's survivors ends. */

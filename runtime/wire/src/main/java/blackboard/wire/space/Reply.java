@@ -67,8 +67,10 @@ public sealed interface Reply {
   /** This copy of a change may have been too long on its way. Send one that names this moment. */
   record Redate(RequestId.Moment now) implements Reply {}
 
-  /** Encoded tuples, numbered from the poll's {@code from}. */
-  record Events(List<byte[]> tuples) implements Reply {}
+  /**
+   * Encoded tuples, numbered from {@code first}, which may have leapt past the poll's {@code from}.
+   */
+  record Events(long first, List<byte[]> tuples) implements Reply {}
 
   /** Some matches, and the position after which to go on unless there are no more. */
   record Page(List<Found> found, Optional<Position> next, int revision) implements Reply {}
