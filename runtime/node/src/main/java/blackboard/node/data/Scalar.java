@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonToken;
 
@@ -37,6 +38,11 @@ record Scalar(String demand, Set<JsonToken> tokens, Function<String, @Nullable O
   /** JSON has no numbers for these, so they come as text. */
   private static final Set<String> NOT_FINITE = Set.of("NaN", "Infinity", "-Infinity");
 
+  /** Java also reads "1d" and hexadecimal, which a map's key could hold. */
+  private static final Pattern DECIMAL = Pattern.compile("[-+]?[\\d.]+([eE][-+]?\\d+)?");
+
+  private static final Pattern ZERO = Pattern.compile("[-+]?[0.]+([eE][-+]?\\d+)?");
+
   private static final Map<Class<?>, Scalar> PLAIN = new HashMap<>();
 
   static {
@@ -50,23 +56,23 @@ record Scalar(String demand, Set<JsonToken> tokens, Function<String, @Nullable O
     add("", WHOLE, Short::valueOf, short.class, Short.class);
     add("", WHOLE, Integer::valueOf, int.class, Integer.class);
     add("", WHOLE, Long::valueOf, long.class, Long.class);
-    add("", NUMBER, text -> unlessOverflown(Float.valueOf(text), text), float.class, Float.class);
+    add("", NUMBER, text -> ifInRange(Float.valueOf(text), text), float.class, Float.class);
     add(
         "",
         NUMBER,
-        text -> unlessOverflown(Double.valueOf(text), text),
+        text -> ifInRange(Double.valueOf(text), text),
         double.class,
         Double.class);
     add(", such as 19.90", NUMBER_OR_TEXT, BigDecimal::new, BigDecimal.class);
     add("", TEXT, text -> text.length() == 1 ? text.charAt(0) : null, char.class, Character.class);
     add("", TEXT, text -> text, String.class);
-    add(", such as \"2030-01-31T12:00:00Z\"", TEXT, Instant::parse, Instant.class);
+    add(", such as \"2030-01-31T12:00:00Z\"", TEXT, Scalar::instant, Instant.class);
     add(", such as \"2030-01-31\"", TEXT, LocalDate::parse, LocalDate.class);
     add(", such as \"PT1H30M\"", TEXT, Duration::parse, Duration.class);
     add(
         ", such as \"123e4567-e89b-12d3-a456-426614174000\"",
         TEXT,
-        text -> text.length() == 36 ? UUID.fromString(text) : null,
+        Scalar::uuid,
         UUID.class);
   }
 
@@ -80,8 +86,21 @@ record Scalar(String demand, Set<JsonToken> tokens, Function<String, @Nullable O
     }
   }
 
-  private static @Nullable Object unlessOverflown(Number value, String text) {
-    return Double.isFinite(value.doubleValue()) || NOT_FINITE.contains(text) ? value : null;
+  /** Java makes too large a number infinite, and too small a one zero. */
+  private static @Nullable Object ifInRange(Number value, String text) {
+    if (!Double.isFinite(value.doubleValue())) return NOT_FINITE.contains(text) ? value : null;
+    return (value.doubleValue() == 0 ? ZERO : DECIMAL).matcher(text).matches() ? value : null;
+  }
+
+  /** Java reads a leap second as the second before it. */
+  private static @Nullable Instant instant(String text) {
+    return text.contains(":60") ? null : Instant.parse(text);
+  }
+
+  /** Java pads short groups of digits, and cuts long ones. */
+  private static @Nullable UUID uuid(String text) {
+    UUID value = UUID.fromString(text);
+    return value.toString().equalsIgnoreCase(text) ? value : null;
   }
 
   /** Null for a type that holds other values. */
